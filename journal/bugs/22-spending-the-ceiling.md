@@ -27,3 +27,5 @@ Nor did valid singles or nested batches from a fifth of the nodes, and honest ne
 Probes could also keep a source's singles from the twin of a dead merger, so that 1,451 of 3,000 missed the deadline. The first copy to each twin now counts as a wave: `probes_do_not_keep_a_large_sources_singles_from_the_twin_of_a_dead_merger`.
 The flood test's old bound only showed that its flood was strong. The new one is sound, since the planted bug `no-ceiling` is still caught on that scenario.
 Another reader read that last rule. It raises only a frame that carries the first copy of an original given to this node, so no peer can trigger it. What else is in that frame leaves with it.
+
+A tester of the later fix sent 7,000 valid singles of a dead row to one of 8 real nodes, beside a builder's votes, and all were delivered (measured). That was an honest flood, and no hostile peer's was tried.

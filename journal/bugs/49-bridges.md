@@ -38,3 +38,6 @@ instead, since it had left in a cell, or was held only as a merge. So a committe
 26 failed before and 4 do now. The test is `votes_of_tiny_committees_cross_a_bridge`. It costs such a committee's mergers the check of each batch's seals, and a tenth more bytes in a split.
 
 **What is left.** Of 100 small networks with two bridges in a row, 7 miss. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).
+
+**Attacked again.** The script that showed the tiny committees now has every vote at every node in 8 of 8 slots. On 12 and 24 real nodes in twelve rows, 24 split slots lost no owed vote. With overlapping batches as well, 9 of 21 splits missed (all measured):
+only sums cross a large network's bridge, so a node that holds a rival batch never gets the singles that would cut it. We have not tried to mend that. A request for the pieces would have to pass through a head, the go-between and another head.

@@ -26,3 +26,5 @@ is put right from one that is wrongly put back after the slot's true end, and in
 The driver now keeps such a slot until the core would take it, and none of the 1,500 fails. `a_clock_that_comes_back_by_way_of_a_slots_last_moments_does_not_cost_that_slot` shows it on a real node.
 The changed test had asserted the loss, and asks for more now.
 Another reader found the driver's new condition equal to the core's, though the 500 ms are written out in both, and ran both tests of leaping clocks.
+
+A tester of the later fix let a clock leap two slots ahead, take a client's votes there, leap on and come back. In 5 of 5 cases the slot then ran whole, and meanwhile got a 503 (measured). It did not try a signer inside the node.

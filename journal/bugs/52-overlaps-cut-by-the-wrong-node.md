@@ -31,3 +31,5 @@ and that of 6354 42 times before and 19 now. Of 2,000 fresh small networks, 3 br
 Seed 149651 had been left in no test, and now has `seed_149651_is_delivered`. By reading, only a verified membership can turn a batch into singles, and that needs a seal by one of the batch's own keys. So neither a stranger nor another
 validator can cause it, a restart gives the same membership again, and a single has no rival, so nothing loops. The host and the ledger treat it as any other overlap. The contest on arrival needs no proof, and that is [bug 65](65-false-batch-breaks-up-cells.md).
 A tester of the later rules posted overlapping batches and singles to 8 real nodes under faults, with no miss in 197 readings (measured), but did not try one key in two signers across a split.
+
+A tester of the joins posted drawn overlapping batches to 6 to 12 real nodes for 120 slots. Over 900 aggregates all verified, none lost a vote, and nobody was banned (measured). It could send no false merge, and found by reading that a join cannot blame an honest peer.

@@ -11,3 +11,5 @@
 **Test.** `a_builder_has_the_votes_by_the_deadline_of_a_short_slot`.
 
 **Cost.** In slots under 1.6 s, a merger whose clock is further ahead than the wait can again make a builder the last holder of a sum, if all who hold it on the roster then die. Such a slot has no room for both.
+
+**Attacked.** A new tester reran the first script, which passed with slots of 750 ms and 350 ms, and of 1 s at 150 ms (measured). It tried nothing else.

@@ -11,3 +11,5 @@
 **Test.** `a_builder_gets_four_waves_of_votes_for_16_heads`.
 
 **Cost.** None with few values.
+
+**Attacked.** A new tester reran the first script, which passed. With 64 committees and six builders, 16 heads are over the strangers' share, as [bug 72](72-builders-starve-each-other.md) says (measured).

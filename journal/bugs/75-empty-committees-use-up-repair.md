@@ -11,3 +11,5 @@
 **Test.** `committees_with_no_vote_do_not_use_up_a_builders_repair_in_a_long_slot`.
 
 **Cost.** In a 12 s slot a peer may send three times as many requests and digests, within the same bytes and ceiling. A slot with empty committees has fewer frames.
+
+**Attacked.** A new tester reran the first script, which passed. Slots with no vote until 0.72, in which a node had just been killed or deaf for 250 ms, ended whole in 33 of 33 (measured).

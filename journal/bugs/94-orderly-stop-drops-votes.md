@@ -36,3 +36,5 @@ If the peers have just been lost, one reply waits until 500 ms after the deadlin
 The embedded signer's late votes wait as before: nobody is told that they are saved.
 
 Nobody has yet tried to break this part.
+
+**Attacked again.** A new tester killed a node as soon as it had confirmed late votes, 25 times, in small networks and one of twelve rows. Every other node ended with them. Replies took under 20 ms, and up to 0.67 s in the large one (measured).

@@ -14,7 +14,7 @@ use types::NodeId;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
 use super::peers::Peers;
-use super::quotas::{COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, STRANGERS_BETWEEN, spend};
+use super::quotas::{COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, GUESTS, spend};
 use super::times::{NEVER, SLACK};
 use crate::view::mix;
 use crate::wire::{Item, MOST_NAMED};
@@ -64,6 +64,8 @@ pub(super) struct Bridge {
     /// The peers that have said so of themselves, with the nodes that each has named, and all those nodes.
     known: BTreeMap<Peer, Vec<NodeId>>,
     beyond: BTreeSet<NodeId>,
+    /// The builders among them, the last to have said so first. One that still reaches both sides says so anew.
+    builders: Vec<Peer>,
     /// When the first of those peers did. An ack from before then may be older than the split.
     pub(super) heard_at: Time,
     /// Those of them that are yet to be probed.
@@ -138,7 +140,7 @@ impl Bridge {
 
     /// The same for builders.
     pub(super) fn builders(&self, peers: &Peers) -> Vec<Peer> {
-        let mut guests = Vec::from_iter(self.known.keys().copied().filter(|it| matches!(it, Peer::Guest(_))));
+        let mut guests = self.builders.clone();
         guests.sort_by_key(|guest| self.is_idle(*guest, peers));
         guests
     }
@@ -189,13 +191,17 @@ impl Bridge {
         let place = &scene.place;
         let is_new = !self.known.contains_key(&peer);
         let strangers = || self.known.keys().filter(|it| it.is_stranger()).count();
-        if place.me.is_none() || (is_new && peer.is_stranger() && strangers() >= STRANGERS_BETWEEN) {
+        if place.me.is_none() || (is_new && peer.is_stranger() && strangers() >= GUESTS) {
             return;
         }
         if self.known.is_empty() {
             self.heard_at = io.now;
         }
         self.is_stirred |= is_new;
+        if matches!(peer, Peer::Guest(_)) && !named.is_empty() {
+            self.builders.retain(|it| *it != peer);
+            self.builders.insert(0, peer);
+        }
         // One lost probe must not cost a node its only way out.
         if let Peer::Node(node) = peer
             && io.peers.is_lost(node)
@@ -213,7 +219,8 @@ impl Bridge {
             }
             names.push(node);
             self.is_stirred = true;
-            self.untried.extend(Some(node).filter(|node| self.beyond.insert(*node)));
+            let has_room = !peer.is_stranger() || self.beyond.len() < MOST_BEYOND;
+            self.untried.extend(Some(node).filter(|node| has_room && self.beyond.insert(*node)));
         }
         if scene.is_small() {
             self.try_beyond(scene, io);

@@ -13,6 +13,7 @@ use super::bridge::Bridge;
 use super::duty::Duty;
 use super::io::{Io, Scene};
 use super::outbox::Turn;
+use super::quotas::GUESTS;
 use super::state::{Phase, SlotState};
 use super::times::{NEVER, SLACK, TICK};
 use crate::wire::{Want, WantKind};
@@ -129,7 +130,7 @@ impl<P: Point> Duty<P> {
             (scene.times.trips.far + 2 * SLACK).max(scene.view.length / if is_in_time { 20 } else { 8 });
         links.renewed_until = Some(io.now + pause);
         if is_in_time && !io.peers.are_busy() {
-            links.more = (3 * links.more + 2 * FOLLOWED).min(scene.place.roster.len());
+            links.more = (3 * links.more + 2 * FOLLOWED).min(scene.place.roster.len().max(GUESTS));
         }
         let gathered = links.gathered.iter().map(|node| (*node, WantKind::Gather));
         let followed = links.followed.iter().map(|node| (*node, WantKind::Cover));

@@ -59,9 +59,6 @@ pub(super) const NOTES_PER_DUTY: usize = 32;
 pub(super) const COMPLAINTS_PER_PEER: usize = 4;
 pub(super) const COMPLAINTS_PER_SLOT: usize = 48;
 
-/// Strangers that are heard in one slot when they say that they are go-betweens.
-pub(super) const STRANGERS_BETWEEN: usize = 4;
-
 /// Digests from one peer that get a reply: one in each round.
 pub(super) const DIGESTS_PER_SLOT: usize = 32;
 

@@ -194,6 +194,21 @@ fn strangers_get_the_totals_of_many_heads_no_faster_than_the_transport_lets_them
 }
 
 #[test]
+fn builders_that_were_go_betweens_a_slot_before_do_not_keep_out_the_one_that_still_is() {
+    for bridge in 4..12 {
+        let plan = Plan { nodes: 4, builders: 8, validators: 64, committees: 2, ..Plan::default() };
+        let mut world = World::new(Plan { are_builders_named: false, ..plan });
+        world.part(&[0, 2], &[1, 3]);
+        world.run_until(world.at(2, 100));
+        world.part(&Vec::from_iter((4..12).filter(|at| *at != bridge)), &[1, 3]);
+        world.run_until(world.at(2, 600));
+        (0..4).for_each(|at| world.vote(at));
+        world.run_until(world.at(2, 2666));
+        assert!((0..4).all(|at| world.count(at, world.slot(2)) == 64), "through builder {bridge}");
+    }
+}
+
+#[test]
 fn a_builder_has_the_votes_by_the_deadline_of_a_short_slot() {
     for (slot, delay) in [(1000, 75), (750, 1), (500, 1), (350, 1)] {
         let plan = Plan { nodes: 3, builders: 1, validators: 48, committees: 2, ..Plan::default() };
