@@ -843,6 +843,60 @@ def test_165_a_watch_does_not_take_a_keys_last_own_vote_for_anothers(rig):
 
 
 @story
+def test_270_a_watch_does_not_pass_a_key_while_a_spare_that_has_heard_it_is_slow_or_fails(rig):
+    """The spare hangs over the question, then fails, then is busy, and answers only once epoch 2 is over."""
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, heard = calling_live(lambda *_: False), calling_live(lambda *_: True)
+
+    def fault(path, *rest):
+        if path.endswith(("/liveness/1", "/liveness/2")):
+            time.sleep(SECONDS * (rig.now() < 9))
+            refuse(500 if path.endswith("1") else 429)
+        time.sleep(0.3 * SECONDS * ("/liveness/" in path))
+        return heard(path, *rest)
+
+    spare.fault = fault
+    assert verdict_of_a_watch(rig, [first, spare], 0) == ["RISK OF SLASHING"]
+    assert "has not answered about liveness" in rig.log("signer")
+
+
+@story
+def test_270_a_spare_that_does_not_serve_liveness_holds_up_no_key(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, spare.fault = calling_live(lambda *_: False), lambda path, *_: "/liveness/" in path and refuse(404)
+    assert verdict_of_a_watch(rig, [first, spare], 0) == ["begin to sign"]
+    assert "does not serve liveness" in rig.log("a")
+
+
+@story
+def test_271_a_block_that_cannot_be_read_does_not_make_a_keys_last_own_vote_anothers(rig):
+    [only] = rig.beacon_nodes("main")
+    live, unread = calling_live(lambda epoch, _: epoch == 1), only.block(6) + "/attestations"
+    only.fault = lambda path, *rest: refuse(500) if unread in path and rig.now() < 10 else live(path, *rest)
+    holding(only, block=4, slot=3)
+    assert verdict_of_a_watch(rig, [only], 24) == ["begin to sign"]
+
+
+@story
+def test_272_a_signer_apart_passes_its_watch_though_the_blocks_take_over_a_slot_to_read(rig):
+    """Seven blocks are needed, at two requests each."""
+    [only], live = rig.beacon_nodes("main"), calling_live(lambda *_: False)
+    only.fault = lambda path, *rest: time.sleep(0.1 * SECONDS) if "/0x" in path else live(path, *rest)
+    assert verdict_of_a_watch(rig, [only], 24) == ["begin to sign"]
+
+
+@story
+def test_273_a_stuck_spare_is_left_for_a_beacon_node_without_its_execution_client(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault = lambda path, *rest: path == SYNCING and {"data": first.reply(path, *rest)["data"] | {"el_offline": True}}
+    spare.empty = set(range(5, 99))
+    node = rig.node(first, spare, keys=None)
+    rig.until(5)
+    wait_for("the first", lambda: usable(node) == [True, False], seconds=8 * SECONDS)
+    assert int(node.data("/eth/v1/beacon/headers/head")["header"]["message"]["slot"]) > 4
+
+
+@story
 def test_167_a_validator_is_live_whose_vote_only_the_node_has(rig):
     [only] = rig.beacon_nodes("main")
     only.fault = calling_live(lambda _, validator: validator == 17)

@@ -1,9 +1,10 @@
 //! Reads the chain's new blocks, for whose votes they hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use chain::Committees;
+use parking_lot::Mutex;
 use types::{Attestation, Hash256, Slot, ValidatorIndex};
 
 use crate::BeaconNode;
@@ -21,12 +22,14 @@ pub struct NewBlocks {
 }
 
 /// A block's votes.
+#[derive(Clone)]
 pub struct Block {
     /// Its slot.
     pub slot: Slot,
     /// What it holds.
     pub attestations: Vec<Attestation>,
     root: Hash256,
+    parent: Hash256,
 }
 
 impl Blocks {
@@ -37,7 +40,7 @@ impl Blocks {
             let is_earlier = blocks.last().is_none_or(|child| header.slot < child.slot);
             anyhow::ensure!(is_earlier, "it has a block that is not later than its parent");
             let attestations = node.attestations(header.root).await?;
-            blocks.push(Block { slot: header.slot, attestations, root: header.root });
+            blocks.push(Block { slot: header.slot, attestations, root: header.root, parent: header.parent });
             header = node.header(&header.parent.to_string()).await?;
         }
         Ok(NewBlocks { common: header.slot, blocks })
@@ -52,6 +55,39 @@ impl Blocks {
     /// How many come after `slot`.
     pub fn count_after(&self, slot: Slot) -> usize {
         self.0.range(slot + 1..).count()
+    }
+}
+
+/// Blocks by their roots, for a reader that wants the same ones again, and may be cut short.
+#[derive(Default)]
+pub struct KeptBlocks(Mutex<HashMap<Hash256, Block>>);
+
+impl KeptBlocks {
+    /// All of the node's chain after the slot `after`, the latest first. Only those that are not kept are asked for.
+    pub async fn read(&self, node: &BeaconNode, after: Slot) -> Result<Vec<Block>> {
+        self.0.lock().retain(|_, block| block.slot > after);
+        let (mut root, mut blocks) = (node.header("head").await?.root, Vec::<Block>::new());
+        while let Some(block) = self.block(node, root, after).await? {
+            let is_earlier = blocks.last().is_none_or(|child| block.slot < child.slot);
+            anyhow::ensure!(is_earlier, "it has a block that is not later than its parent");
+            root = block.parent;
+            blocks.push(block);
+        }
+        Ok(blocks)
+    }
+
+    async fn block(&self, node: &BeaconNode, root: Hash256, after: Slot) -> Result<Option<Block>> {
+        if let Some(kept) = self.0.lock().get(&root) {
+            return Ok((kept.slot > after).then(|| kept.clone()));
+        }
+        let header = node.header(&root.to_string()).await?;
+        if header.slot <= after {
+            return Ok(None);
+        }
+        let attestations = node.attestations(root).await?;
+        let block = Block { slot: header.slot, attestations, root, parent: header.parent };
+        self.0.lock().insert(root, block.clone());
+        Ok(Some(block))
     }
 }
 

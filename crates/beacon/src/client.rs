@@ -190,8 +190,9 @@ impl BeaconNode {
         }
         let asked: Vec<_> = validators.iter().map(|&value| Quoted { value }).collect();
         let request = self.request(Method::POST, &format!("/eth/v1/validator/liveness/{epoch}"));
-        let listed =
-            parse::<Data<Vec<Liveness>>>(&send(request.json(&asked).timeout(self.timeout)).await?)?.data;
+        // No vote waits for this, but a signer apart waits only a slot.
+        let request = request.json(&asked).timeout(3 * self.timeout);
+        let listed = parse::<Data<Vec<Liveness>>>(&send(request).await?)?.data;
         ensure!(listed.len() == asked.len(), "its liveness lists other validators than were asked for");
         Ok(listed.iter().filter(|it| it.is_live).map(|it| it.index.value).collect())
     }

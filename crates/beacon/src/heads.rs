@@ -306,7 +306,7 @@ impl Heads<'_> {
         if let Ok(answer) = timeout(self.node().timeout, &mut answer).await {
             return (answer, true);
         }
-        if self.pool.standing(self.rank) == Standing::Usable {
+        if self.pool.standing(self.rank) > Standing::Slow {
             warn!(beacon_node = %self.node(), "this beacon node is slow to answer");
             self.pool.note_problem(self.rank, &anyhow!("it has not answered for a quarter of a slot"));
             self.stand(Standing::Slow);
@@ -382,10 +382,13 @@ impl Heads<'_> {
             }
         }
         // It can neither build a block nor verify one.
-        let is_crippled = (syncing.el_offline && self.pool.has_whole_beside(self.rank))
-            .then(|| "its execution client is offline, and another's is not".to_owned());
-        match memory.fault.clone().or_else(|| is_outrun(is_prompt)).or(is_crippled) {
+        let is_crippled = syncing.el_offline && self.pool.has_whole_beside(self.rank);
+        match memory.fault.clone().or_else(|| is_outrun(is_prompt)) {
             Some(fault) => self.complain(memory, Standing::Slow, &anyhow!(fault)),
+            None if is_crippled => {
+                let error = anyhow!("its execution client is offline, and another's is not");
+                self.complain(memory, Standing::Crippled, &error);
+            }
             None => {
                 self.stand(Standing::Usable);
                 memory.logged.clear();
@@ -407,7 +410,7 @@ impl Heads<'_> {
         let lacks = |(of, builds_on_it): (Slot, bool)| {
             of.since(head_slot).is_some_and(|lead| lead >= if builds_on_it { 1 } else { FAR_BEHIND })
         };
-        self.pool.has_usable_beside(self.rank)
+        self.pool.has_stand_in_for(self.rank)
             && self.feed.latest_blocks(self.rank, slot.saturating_sub(2)).into_iter().any(lacks)
     }
 

@@ -28,9 +28,9 @@ mod stream;
 mod time_bounds;
 
 pub use asked::latest_head;
-pub use blocks::{Block, Blocks, NewBlocks, attesters};
+pub use blocks::{Block, Blocks, KeptBlocks, NewBlocks, attesters};
 pub use client::{AGGREGATES, BeaconNode, FOR_ALL};
 pub use feed::{BeaconFeed, Clock};
 pub use follow::follow;
-pub use pool::{Errand, Pool, Relayed};
+pub use pool::{Errand, Live, Pool, Relayed};
 pub use sending::{NotTaken, Sending};

@@ -13,14 +13,14 @@ use reqwest::{Method, Response, StatusCode};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{sleep, sleep_until, timeout_at};
-use tracing::info;
+use tracing::{info, warn};
 use types::{
     Attestation, Epoch, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec, ValidatorIndex,
 };
 
-use self::Standing::{Slow, Unknown, Unusable, Usable};
+use self::Standing::{Crippled, Slow, Unknown, Unusable, Usable};
 use crate::backlog::Backlog;
-use crate::client::{AGGREGATES, Post, SETTINGS, SINGLES, SUBSCRIPTIONS, Syncing, is_busy};
+use crate::client::{AGGREGATES, Post, Refused, SETTINGS, SINGLES, SUBSCRIPTIONS, Syncing, is_busy};
 use crate::sending::{NotTaken, Recipient};
 use crate::{BeaconNode, Sending};
 
@@ -32,6 +32,8 @@ pub(crate) enum Standing {
     Unusable,
     /// It is synced, but keeps us waiting or refuses values. While no other is usable it is still asked, as a client would.
     Slow,
+    /// It is synced and prompt, and has given way only because its execution client is offline.
+    Crippled,
     Usable,
 }
 
@@ -57,6 +59,14 @@ pub struct Relayed {
     pub reply: Response,
     /// Whether it is the followed node's, and no failure. A spare may be on another fork.
     pub is_firsthand: bool,
+}
+
+/// What the beacon nodes say of some validators in an epoch.
+pub struct Live {
+    /// Those that any has seen.
+    pub seen: BTreeSet<ValidatorIndex>,
+    /// Why there may be more.
+    pub doubt: Option<anyhow::Error>,
 }
 
 /// A beacon node is *usable* while it answers, is synced, and is on our chain and fork.
@@ -152,7 +162,12 @@ impl Pool {
         self.standings.borrow().iter().enumerate().any(|(other, it)| *it == Usable && other != rank)
     }
 
-    /// The same, for one whose execution client is there.
+    /// Whether another is usable, or would be without this one.
+    pub(crate) fn has_stand_in_for(&self, rank: usize) -> bool {
+        self.standings.borrow().iter().enumerate().any(|(other, it)| *it >= Crippled && other != rank)
+    }
+
+    /// Whether another is usable, and has its execution client.
     pub(crate) fn has_whole_beside(&self, rank: usize) -> bool {
         let (standings, progress) = (self.standings.borrow().clone(), self.progress.lock());
         let is_whole = |other: usize| progress[other].is_some_and(|it| !it.el_offline);
@@ -231,20 +246,29 @@ impl Pool {
         asking.await
     }
 
-    /// Those of the validators that any synced node has seen in the epoch. Each knows only what it has heard since it started.
-    pub async fn live(
-        &self,
-        epoch: Epoch,
-        validators: &[ValidatorIndex],
-    ) -> Result<BTreeSet<ValidatorIndex>> {
+    /// Those of the validators that any synced node has seen in the epoch. Each knows only what it has heard since it
+    /// started, so "none" needs the word of all that serve the question.
+    pub async fn live(&self, epoch: Epoch, validators: &[ValidatorIndex]) -> Live {
         let synced =
             (0..self.nodes.len()).filter(|rank| self.standing(*rank) >= Slow).map(|rank| &self.nodes[rank]);
-        let answers = join_all(synced.map(|node| node.live(epoch, validators))).await;
-        let (heard, failed): (Vec<_>, Vec<_>) = answers.into_iter().partition(Result::is_ok);
-        if heard.is_empty() {
-            return Err(failed.into_iter().find_map(Result::err).unwrap_or_else(|| anyhow!(NONE_USABLE)));
+        let answers =
+            join_all(synced.map(|node| async move { (node, node.live(epoch, validators).await) })).await;
+        let is_any_heard = answers.iter().any(|(_, answer)| answer.is_ok());
+        let mut live =
+            Live { seen: BTreeSet::new(), doubt: answers.is_empty().then(|| anyhow!(NONE_USABLE)) };
+        for (node, answer) in answers {
+            match answer {
+                Ok(seen) => live.seen.extend(seen),
+                Err(error) if is_any_heard && is_unserved(&error) => {
+                    let error = format!("{error:#}");
+                    warn!(beacon_node = %node, error, "this beacon node does not serve liveness; the watch goes without it");
+                }
+                Err(error) => {
+                    live.doubt = Some(error.context(format!("{node} has not answered about liveness")))
+                }
+            }
         }
-        Ok(heard.into_iter().flatten().flatten().collect())
+        live
     }
 
     /// The same as [`Self::ask`] for a question that may rightly take long, and so has no short timeout. One request can be lost while its
@@ -455,6 +479,14 @@ impl Pool {
 }
 
 const NONE_USABLE: &str = "no beacon node is usable; the node's log says why";
+
+/// Whether it is a refusal that asking again will not change. Some give a 400 unless they were started with a flag.
+fn is_unserved(error: &anyhow::Error) -> bool {
+    let is_final = |status: StatusCode| {
+        status == StatusCode::NOT_IMPLEMENTED || status.is_client_error() && !is_busy(status)
+    };
+    error.downcast_ref::<Refused>().is_some_and(|it| is_final(it.status))
+}
 
 fn json(path: &'static str, fork: Option<&str>, list: &[impl Serialize]) -> Result<Post> {
     let mut headers = HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("application/json"))]);

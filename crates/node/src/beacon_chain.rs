@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
-use beacon::{BeaconFeed, BeaconNode, Pool, Sending};
+use beacon::{BeaconFeed, BeaconNode, KeptBlocks, Pool, Sending};
 use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -45,6 +45,8 @@ pub(crate) struct BeaconChain {
     pub(crate) hands_over: bool,
     /// Whether the last try to read its blocks failed.
     pub(crate) cannot_read_blocks: Arc<AtomicBool>,
+    /// Those that a watch has had read.
+    pub(crate) watched_blocks: Arc<KeptBlocks>,
     /// Oldest first.
     prepared: Arc<Mutex<VecDeque<Prepared>>>,
 }
@@ -81,6 +83,7 @@ impl BeaconChain {
             roster: Arc::new(network.roster.clone()),
             hands_over: config.hand_over_votes,
             cannot_read_blocks: Arc::default(),
+            watched_blocks: Arc::default(),
             prepared: Arc::default(),
         }))
     }

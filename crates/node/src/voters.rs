@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use beacon::{Blocks, attesters};
+use beacon::attesters;
 use chain::{Committees, Registry};
 use rustc_hash::FxHashMap;
 use signer::manager::Lookout;
@@ -79,16 +79,16 @@ async fn on_the_chain(
     let asked = Vec::from_iter(validators.keys().copied());
     let (live, in_blocks) =
         tokio::join!(chain.pool.live(epoch, &asked), in_blocks(chain, epoch, committees, validators));
-    let none = InBlocks::default();
-    let InBlocks { voters, carried_over, .. } = in_blocks.as_ref().unwrap_or(&none);
-    let seen = live.iter().flat_map(|live| live.difference(carried_over));
-    let voters = BTreeSet::from_iter(voters.iter().chain(seen).copied());
+    // Without the blocks, a key's own last vote cannot be told from another signer's.
+    let InBlocks { mut voters, carried_over, is_complete } = in_blocks?;
+    voters.extend(live.seen.difference(&carried_over));
     if voters.is_empty() {
         ensure!(
-            live?.is_empty(),
+            live.seen.is_empty(),
             "a beacon node calls a key live, but may mean its vote of the epoch before"
         );
-        ensure!(in_blocks?.is_complete, "too few blocks have followed epoch {epoch} to hold its last votes");
+        live.doubt.map_or(Ok(()), Err)?;
+        ensure!(is_complete, "too few blocks have followed epoch {epoch} to hold its last votes");
     }
     Ok(voters.into_iter().collect())
 }
@@ -99,10 +99,10 @@ async fn in_blocks(
     committees: &Committees,
     validators: &Validators,
 ) -> Result<InBlocks> {
-    let (spec, unread) = (chain.feed.spec(), Blocks::default());
+    let spec = chain.feed.spec();
     let start = spec.first_slot(epoch);
-    let read = chain.pool.ask_followed(|node| unread.read(node, start.saturating_sub(1))).await;
-    let blocks = read.context("cannot read the chain's blocks")?.blocks;
+    let read = chain.pool.ask_followed(|node| chain.watched_blocks.read(node, start.saturating_sub(1))).await;
+    let blocks = read.context("cannot read the chain's blocks")?;
     ensure!(!chain.feed.awaits_committees(start), "a reorg has put the committees of epoch {epoch} in doubt");
     let mut found = InBlocks::default();
     let is_asked = |validator: &ValidatorIndex| validators.contains_key(validator);

@@ -429,13 +429,20 @@ impl Client {
         reply.context("the node has no usable beacon node")?.map(drop).map_err(|error| anyhow!(error.message))
     }
 
-    /// Those of the keys that voted in an epoch that has just ended.
-    pub(super) async fn voters(
-        &self,
-        epoch: Epoch,
-        keys: &[PublicKeyBytes],
-    ) -> Result<Option<Vec<PublicKeyBytes>>> {
-        self.ask(&format!("/sealcast/v1/voted/{epoch}"), keys, <[_]>::to_vec).await
+    /// Those of the keys that voted in an epoch that has just ended. "Not yet" fails too, with the node's reason.
+    pub(super) async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        let mut all = Vec::new();
+        for some in keys.chunks(ASKED_AT_ONCE) {
+            let request = self.http.post(self.at(&format!("/sealcast/v1/voted/{epoch}"))).json(some);
+            let response = self.call(request).await?;
+            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+                let reply: ErrorReply =
+                    serde_json::from_slice(&whole_body(response).await?).unwrap_or_default();
+                return Err(anyhow!(reply.message).context("the node cannot tell"));
+            }
+            all.extend(Self::data_in::<Vec<PublicKeyBytes>>(response).await?.context("it is not ready")?);
+        }
+        Ok(all)
     }
 
     /// Posts a list, and returns the items that were refused.

@@ -19,7 +19,7 @@ impl Lookout for Nodes {
         for node in &self.nodes {
             asking.push(async {
                 node.greet(&self.spec).await?;
-                node.voters(epoch, keys).await?.context("the node was down, unfed or without peers")
+                node.voters(epoch, keys).await
             });
         }
         let answers = join_all(asking).await.into_iter();
