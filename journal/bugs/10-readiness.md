@@ -59,3 +59,5 @@ And it is not ready by agreement or by calm while any reply has shown more than 
 keeps a node from being ready until the next slot begins.
 
 **What is left** has [no fix](no-fix.md#where-no-node-can-know) either: an honest peer outside the sample, and votes that only their source holds while its mergers lie.
+
+**Attacked once more**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). In rosters of 2 and 6, a node was killed and restarted at 0.45 of a slot. It was ready by 0.75 of that slot or the next, and stayed ready. One dead peer of six made no other unready. Lying peers were not tried.

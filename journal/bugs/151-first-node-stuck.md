@@ -18,3 +18,6 @@ One of those stories failed once in 20 runs: between its beacon node's first ans
 
 **Cost.** One more header in a reply. In a slot with no block, a signer with several nodes asks each, and its votes wait up to a sixteenth of a slot for one that is slow. A node of an older release sends no such header, and is left only at eight.
 If the first node's fork has no block for eight slots and a spare's has, the signer votes for the spare's.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). Beside a stuck first node, a signer apart cast every vote for the chain's head: with `--fail-over`, with `--batches`, with other duties at the second node, with late blocks, at a distance of 70 ms, and when the first recovered. Ten empty slots at both cost nothing, and going back and forth made no two votes conflict.
+If the second node takes over a sixteenth of a slot for a header, votes go to the old block for 7 slots, until the distance is eight. That is the known cost.

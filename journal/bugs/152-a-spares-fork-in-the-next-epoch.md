@@ -13,3 +13,5 @@ or build on it, as for a value. The first mend lacked that second rule.
 The tester's six cases have 96 of 96 (measured). The one with no spare needed [bug 155's fix](155-signer-apart-waits-for-duties.md).
 
 **Cost.** If the followed node fails on duties and has sent no event, or has lost that of a reorg, a spare on another fork is refused until the next event, even if its committees are the same.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). The followed node took 0.8 of a slot over duties, and two epochs began with empty slots. The spare was on another fork, with other committees. A signer apart cast 88 of 88 votes.

@@ -13,3 +13,5 @@ That holds for stock clients too. The beacon node still comes first, since a cli
 **Tests.** The three `test_155_` stories in `interop/`. The tester's cases all have 96 of 96 (measured).
 
 **Cost.** If the feed has lost the event of a reorg and the beacon node is slow, a client gets the old duties, under their own `dependent_root`, until the feed's next check.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). When duties got a 429 the node gave those that it held, and after a reorg beside a slow beacon node it gave the new ones. A signer whose first node could get no duties cast 104 of 104 votes through its second.

@@ -11,3 +11,5 @@
 **Test.** The `test_160_` story in `interop/`.
 
 **Cost.** A client that needs the list waits for a synced beacon node, as its votes do.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). A node that started beside a syncing beacon node gave a 503. Before genesis, or beside a synced one, it listed the fork that its file lacked.

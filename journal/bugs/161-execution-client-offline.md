@@ -11,3 +11,5 @@
 **Test.** The `test_161_` story in `interop/`. In the tester's case the node now says `el_offline`, and a distance of 11 (measured).
 
 **Cost.** A failover that was not made before. Stock clients make it too.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). No vote was lost when the first said `el_offline` beside a whole spare, or when that spare then hung. A stuck spare broke the fix: that is [273](273-stuck-spare-followed-for-good.md), now mended.

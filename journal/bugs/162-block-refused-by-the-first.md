@@ -12,3 +12,5 @@ A block that is posted with `broadcast_validation=consensus_and_equivocation` is
 **Test.** The `test_162_` story in `interop/`.
 
 **Cost.** A spare checks a bad block too, and may get a slow one just before gossip brings it.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). When the first refused a block with 400, 429 or 503, or hung, the spare got it once, within 0.43 s. A 202 was passed on, and two refusals gave a 400. If the first refuses and the spare hangs, the client waits for the spare, which took 9 s.

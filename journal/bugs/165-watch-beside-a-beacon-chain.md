@@ -16,3 +16,6 @@ A key that is only called live, and whose vote of the epoch before may be in thi
 **Cost.** Two requests for each block of an epoch, at each look, while keys are watched. Keys pass up to three blocks later, which as a rule costs no vote, since they sign from the next epoch anyway.
 After a restart late in an epoch the watch can take one epoch more. While the chain has no blocks, or the beacon node will not serve their attestations, no key passes.
 A vote that none of our beacon nodes hears and three blocks leave out is still not seen; the guide says that the watch is no proof.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). The watch saw a twin whose vote was only in the third block, one that only a spare had heard while the first node was stuck, and one that also had an earlier vote carried over. Empty slots did not stop a key, and refused blocks did.
+Three attacks broke it, and are mended: a slow spare ([270](270-watch-drops-a-spares-failure.md)), one failed request for a block ([271](271-own-vote-after-an-unread-block.md)) and a distant beacon node ([272](272-watch-beside-a-distant-beacon-node.md)). Keys then passed beside a spare that hung over `liveness`; since 270 they wait.

@@ -11,3 +11,5 @@
 **Test.** The `test_167_` story in `interop/`. The tester's case says `true`.
 
 **Cost.** None worth measuring.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). `liveness` called live exactly those whose votes the node had counted. A past, a coming and a huge epoch each got a 200, as did a huge index.

@@ -11,3 +11,5 @@
 **Test.** `a_node_that_was_left_for_a_better_one_is_asked_again_when_it_is_the_best`. The tester's cases have a 200 each time.
 
 **Cost.** A beacon node may get a request twice.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). The first tester's scripts for this bug and 171 were run again, and all 8 cases pass. Nothing new was tried.

@@ -11,3 +11,5 @@
 **Test.** The `test_170_` story in `interop/`. The tester's cases have 96 of 96 (measured).
 
 **Cost.** None.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). After a 429 a block went on to the spare. After a 429 on the duties of an epoch that the node did not yet hold, a client got those of a spare on another fork, under that fork's `dependent_root`. No vote was shown to be lost by that.

@@ -11,3 +11,5 @@
 **Test.** The `test_171_` story in `interop/`. The tester's cases have 96 of 96 (measured).
 
 **Cost.** None.
+
+**Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). The first tester's scripts for this bug and 168 were run again, and all 8 cases pass. The only new try was the failing duties on [155](155-signer-apart-waits-for-duties.md)'s page.

@@ -15,3 +15,6 @@ sent in a sum that could not be counted, as when batches overlap. Why these buil
 **Cost.** No traffic. A slot in which a node misses a vote that it was shown does not count towards a watch, and raises no missed duty. A hostile roster peer can cause that at the nodes that send it a digest. In slots too short for a round of repair, nothing is ever denied.
 
 **Not covered.** `health` stays 200 at such a node, since a liar could else keep its peers out of every load balancer. Its aggregates say `"witnessed": false` from that slot's end on.
+
+**Attacked**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). A roster node, and then a builder, was cut off until the slot's end, from seven moments between 0.2 and 0.8 of it, just before a vote came. In all 14 cases it said `witnessed: false` and did not deny the vote.
+With no fault, idle rosters of 1, 2 and 6 with a builder gave every answer. So did the 6 with two heads, and with votes as late as 0.88 of the slot. At 0.97, 2 of 77 answers were a 503, and none was wrong.

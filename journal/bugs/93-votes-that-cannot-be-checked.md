@@ -50,3 +50,5 @@ gatherers as many to the column (calculated). With none, nothing is sent. The wi
 **What is left.** A key that votes through a node off the roster is still denied, if that node has another file, or is on a fork of its own and no merger has named it. The test is `known_issue_93_a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied`.
 We built the rule without its exception for strangers. Then one frame from anybody puts a whole committee in doubt at every node, and `nothing_is_passed_on_of_votes_that_are_counted_or_that_a_stranger_has_made_up` fails.
 To check the signature is no help, since a frame has only the value's root, which hides the slot, so any old vote would do. Left to try, for the fork: send the whole value, which needs a new version of the wire format, and spend checks on strangers' unknown values.
+
+**Attacked once more**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). One node of nine got a single vote for a head that no other knew, at seven moments from 0.2 to 0.8 of the slot. The other eight and a builder said that they did not know, in all 63 answers. With two heads that all knew, an idle validator still got a plain "no".

@@ -26,3 +26,5 @@ And the reply itself says what the node does not know: `aggregates/{slot}` has `
 The tests are `a_node_that_no_peer_answers_knows_by_two_thirds_and_until_one_does` and `a_node_that_heard_nobody_says_so_with_the_slots_aggregates_and_after_a_restart_too`. Each fails without its fix, and so do the two above.
 
 **What that costs.** A node whose only peers stand still for a second is not ready meanwhile. A kept slot has one more byte on disk. This release reads the older files as not witnessed, and the older one passes over the new.
+
+**Attacked once more**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). In rosters of 2 and 6, a node was cut off for three slots. It was unready by 0.75 of the first, and ready again by 0.75 of the first slot after the healing. The other five stayed ready. One-way cuts were not tried.
