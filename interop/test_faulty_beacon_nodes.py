@@ -434,10 +434,11 @@ def test_36_a_beacon_node_that_is_syncing_is_still_relayed_to_but_never_asked_wh
 @story
 def test_37_the_relay_turns_to_the_spare_on_a_servers_error(rig):
     first, spare = rig.beacon_nodes("main", "main")
-    first.fault = lambda path, *_: "/duties/" in path and refuse(500) or "/blocks/7" in path and refuse(400)
+    first.fault = lambda path, *_: ("/duties/" in path or "/blocks/8" in path) and refuse(500) or "/blocks/7" in path and refuse(400)
     rig.signer(node := rig.node(first, spare, keys=None))
     rig.assert_all_voted(spare, range(4, 6))
     assert node.get("/eth/v3/validator/blocks/7").status_code == 400
+    assert node.get("/eth/v3/validator/blocks/8").status_code == 200, "unlike duties, only the spare can give this"
     spare.fault = lambda path, *_: "/duties/" in path and refuse(502)
     assert node.post("/eth/v1/validator/duties/attester/99", ["0"]).status_code == 500, "the node holds no duties of that epoch"
 

@@ -32,7 +32,9 @@ def digests_are_as_documented(facts):
 
     A holding may lag what is served or have grown since, so hashes are compared where both have the final size. A
     node that was seen to gain votes during an exchange need not have agreed. It is asked again, and the last time counts."""
+    last_salt = {link: entry["salt"] for link, entry in exchanges(facts) if entry["true"]}
     grew = {(e["node"], e["peer"], e["slot"], e["salt"]) for e in facts.of["grew"]}
+    grew -= {(*link, salt) for link, salt in last_salt.items()}
     replies = {(e["node"], e["peer"], e["slot"], e["salt"]): e["marks"] for e in facts.of["marks"]}
     for link, entry in exchanges(facts):
         ours, theirs = entry["marks"], replies.get((*link, entry["salt"] | REPLY))

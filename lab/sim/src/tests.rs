@@ -52,15 +52,13 @@ fn ordinary(changes: &[&str]) -> Scenario {
     Scenario::parse(ORDINARY).unwrap().with(&overrides).unwrap()
 }
 
-/// With early votes the slowest node is a builder, whose fixed wait for its totals would hide what else takes time. So
-/// these are the median with the builder, and the slowest node without it.
-fn early_settle_ms(changes: &[&str], options: &Options) -> [f64; 2] {
-    [("operators.builders=1", "settle_ms.p50"), ("operators.builders=0", "settle_ms.max")].map(
-        |(set, figure)| {
-            let scenario = ordinary(&[&["votes.release_ms=[900, 900]", set], changes].concat());
-            Trial::run(scenario, options).figure(figure).unwrap()
-        },
-    )
+/// With early votes the slowest node is a builder, whose fixed wait for its totals can hide what else takes time. So
+/// these are the slowest node without the builder, and the median and the slowest with it.
+fn early_settle_ms(changes: &[&str], options: &Options) -> [f64; 3] {
+    let [without, with] = ["operators.builders=0", "operators.builders=1"]
+        .map(|set| Trial::run(ordinary(&[&["votes.release_ms=[900, 900]", set], changes].concat()), options));
+    [without.figure("settle_ms.max"), with.figure("settle_ms.p50"), with.figure("settle_ms.max")]
+        .map(Option::unwrap)
 }
 
 /// The fault tests' own prices, and those measured last.
@@ -278,7 +276,7 @@ fn nodes_that_share_a_machine_slow_each_other() {
         early_settle_ms(&[], &options)
     };
     let (shared, ample) = (settle(1.0), settle(64.0));
-    (0..2).for_each(|at| assert!(shared[at] > ample[at] + 50.0, "{shared:?} {ample:?}"));
+    (0..3).for_each(|at| assert!(shared[at] > ample[at] + 50.0, "{shared:?} {ample:?}"));
 }
 
 #[test]
@@ -298,10 +296,12 @@ fn a_strategy_that_loses_votes_fails_the_run() {
 fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
     let [usual, slow, far] = [&[][..], &["operators.cores=0.2"], &["network.rtt_ms.eu-asia=380"]]
         .map(|changes| early_settle_ms(changes, &Options::default()));
-    for at in 0..2 {
+    for at in 0..3 {
         assert!(usual[at] > 110.0, "votes cannot outrun the longest link");
-        assert!(slow[at] > usual[at] && far[at] > usual[at] + 50.0, "{usual:?} {slow:?} {far:?}");
+        assert!(slow[at] > usual[at], "{usual:?} {slow:?}");
     }
+    // The longer link still fits within the builder's wait.
+    (0..2).for_each(|at| assert!(far[at] > usual[at] + 50.0, "{usual:?} {far:?}"));
 }
 
 #[test]
