@@ -149,13 +149,13 @@ A reader who wrote none of the changes went through every test, planted bug and 
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `digests_are_as_documented` excuses an exchange during which the node gained votes, and asks again, four times at most | The digest that it called true was stale by then | **Looser in that one case,** where the old clause was wrong. The gain must be seen in a second reading, a reply is still demanded, and the fourth time is never excused. If the node refuses the next reading, that slot has no exchange that counts |
+| `digests_are_as_documented` excuses an exchange during which the node gained votes, and asks again, four times at most | The digest that it called true was stale by then | **Looser in that one case,** where the old clause was wrong. The gain must be seen in a second reading, a reply is still demanded, and the fourth time is never excused. If the node refused the next reading, that slot had no exchange that counted; that is [now closed](#strictness-that-was-put-back) |
 | `a_restarted_node_is_sent_the_votes_again` took `liveness` in place of a refused reading | A fix of bug 10 had made a lone node refuse | **Not sound, and undone.** The node was mended. The clause has its old demand, and four more cases |
 | `cuts_and_evidence_keep_to_their_quota` connects its merger later | It found no case to judge | Sound. The limits and the frames are the same, and the change makes the attack land |
 | The audit reads one more slot, keeps exit codes, reads two more items, and prepares and judges at a low priority | | As strict. Nodes and clients run as before |
 | `orders.rs` waits for each head's event before it goes on, and demands that a new block tells the time (`3f14614`) | An event that came after the time had moved failed it by chance | Stricter. The orders and the check for slashable votes are the same, and a step that used to be skipped in silence now fails |
 | `test_known_issue_66_...` must pass (`3f14614`) | Bug 66 is mended | Stricter, with the same story and limits |
-| Two tests of the simulator's settle time have their builder back, beside the run without one (`6ecc7f3`) | It had been taken out | Stricter than at `f1aaf83`, but **not the test of `2a7fa1c`:** with the builder they go by the median, and not by the slowest node. They test the simulator, and no promise |
+| Two tests of the simulator's settle time have their builder back, beside the run without one (`6ecc7f3`) | It had been taken out | Stricter than at `f1aaf83`, but **not the test of `2a7fa1c`:** with the builder they go by the median, and not by the slowest node. They test the simulator, and no promise. [Three of the four old clauses are back](#strictness-that-was-put-back) |
 | `a_flooded_node_stays_under_its_ceiling` demands that the flood takes 49%, for 45%, and the large signer's test has a run that must fail (`6ecc7f3`) | Both had lost strength | Stricter. At `2a7fa1c` it was over 50%, where a flood is now stopped (bug 22) |
 | `known_issue_57_...tenth_is_cut_off` must pass, and a half split is the expected failure | That case is mended | Stricter, with the same scenario and seed |
 | `committees_or_a_value_that_come_late...`, and the fuzzers, have more cases | Bugs 91 and 49 | Stricter. The old seeds draw what they did |
@@ -176,43 +176,48 @@ A reader who wrote none of them judged these, by reading.
 
 ## Late votes, wrong clocks and ports
 
+From here on, the verdicts are by a reader who wrote none of the changes, and went through every test, planted bug and checker that differs from `6c3294c`.
+
 | what changed | why | verdict |
 | --- | --- | --- |
-| `known_issue_94_...` is replaced by `late_votes_that_were_confirmed_outlive_a_kill_of_their_source` | It had the embedded signer vote, which gets no 200. The new one has a client, kills the node when it would confirm, and tries a large network, a merger and four times | Not yet read |
-| `known_issue_50_a_slot_in_which_...` must pass, at all nine nodes and in four cases. A leap that cuts a slot short is the new expected failure | Bug 50 | Not yet read |
-| The made-up network offers a slot that ended with votes again, as the driver does, and lets it end twice only if no peer had a part in it | Bug 50 | Not yet read |
-| `running_nodes_that_the_file_adds_...` also wants the other newcomer in `/eth/v1/node/peers` | Bug 203 | Not yet read |
-| `stop_between_two_waves` takes the signal, `vote_until` and `prepare_slot_with_ports` share their steps with new tests, and two helpers set a new field | No step, figure or assertion changed. A client's late vote now leaves before the stop, so the two tests of an orderly stop no longer need its wait | Not yet read |
+| `known_issue_94_...` is replaced by `late_votes_that_were_confirmed_outlive_a_kill_of_their_source` | It had the embedded signer vote, which gets no 200. The new one has a client, kills the node when it would confirm, and tries a large network, a merger and four times | **Another story, and rightly.** The old one killed a node half a second after its own signer had voted. Nobody had been told that those votes were saved, and a node that stays down is connected to none. The new one kills sooner, at the receipt, in 16 cases. The old story is in no test, and is not mended |
+| `known_issue_50_a_slot_in_which_...` must pass, at all nine nodes and in four cases. A leap that cuts a slot short is the new expected failure | Bug 50 | Stricter. Its first case is the old one, with the same times and count |
+| The made-up network offers a slot that ended with votes again, as the driver does, and lets it end twice only if no peer had a part in it | Bug 50 | **Looser in that one case,** which is the fix: no slot with votes could end twice before. A peer's vote or receipt in it still fails the test. The ledger is kept across both runs, so the second end must hold all that the first did, and no forward may be repeated |
+| `running_nodes_that_the_file_adds_...` also wants the other newcomer in `/eth/v1/node/peers` | Bug 203 | Stricter: one more step, at the end |
+| `stop_between_two_waves` takes the signal, `vote_until` and `prepare_slot_with_ports` share their steps with new tests, and two helpers set a new field | No step, figure or assertion changed. A client's late vote now leaves before the stop, so the two tests of an orderly stop no longer need its wait | As strict about votes that got a 200, and a kill is now tried too. **But no test would now notice if the stop's wait were lost,** and the embedded signer's late votes still need it. That takes a test whose head comes between two waves |
 
 ## Beacon nodes and the Beacon API
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `test_known_issue_155_...` must pass | Bug 155 is mended. The story is the same | |
-| The last clause of `test_37_the_relay_turns_to_the_spare_on_a_servers_error` asks about epoch 99, and not 1 | Bug 155: the node now answers from the committees that it holds. It still demands the first beacon node's error where the node has no answer | |
-| The feed's test of expected values wants block 6's too in slot 64, and has a clause for the limit | Bug 166. It still demands the exact list | |
-| The last clause of `a_spare_on_another_fork_does_not_list_an_epoch_that_is_not_held_yet` gives both nodes one head first | It demanded what was left of bug 152, that any spare is believed. A new test has the other heads | |
-| The beacon node of `test_the_watch_sees_a_key_that_votes_only_on_the_beacon_chain` serves headers, and blocks with no votes | Bug 165: no key passes while the blocks cannot be read. Steps, limits and assertions are the same | |
+| `test_known_issue_155_...` must pass | Bug 155 is mended. The story is the same | Stricter, with the same story and slots |
+| The last clause of `test_37_the_relay_turns_to_the_spare_on_a_servers_error` asks about epoch 99, and not 1 | Bug 155: the node now answers from the committees that it holds. It still demands the first beacon node's error where the node has no answer | That clause is sound: a right answer for epoch 1 beats an error. **But the test had become looser,** since the signer now gets its duties even if the relay never turns to the spare. It now also asks for a block, which the first fails with a 500 and only the spare can give |
+| The feed's test of expected values wants block 6's too in slot 64, and has a clause for the limit | Bug 166. It still demands the exact list | Stricter. The old list left out a block whose votes were valid, and both sides of the limit are now demanded |
+| The last clause of `a_spare_on_another_fork_does_not_list_an_epoch_that_is_not_held_yet` gives both nodes one head first | It demanded what was left of bug 152, that any spare is believed. A new test has the other heads | Sound. The old clause demanded the bug, and the new test refuses a spare with no head, an older one or one on a fork |
+| The beacon node of `test_the_watch_sees_a_key_that_votes_only_on_the_beacon_chain` serves headers, and blocks with no votes | Bug 165: no key passes while the blocks cannot be read. Steps, limits and assertions are the same | As strict. The blocks hold no vote, so only `liveness` can still show the key |
 
 ## Unchecked votes, and votes that nobody confirmed
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| The two tests named `nothing_is_denied_...another_network_file` waited for a plain "no" of an idle validator beside the stale node. They now require three witnessed slots with no answer, and the first a plain "no" once that node is mended | Bug 93: that "no" was the wrong answer | Not yet read |
-| `known_issue_93_a_key_on_a_spare_...` must pass, also after a restart. The other `known_issue_93_...` shares its steps with a new test, and wants its vote to be timely | Bug 93 | Not yet read |
-| Four rows of `a_counted_vote_is_delivered_only_once_...`, `votes_that_reach_nobody_are_counted_as_left_out_and_explained` and the browser's `own_votes_page.mjs` require `unknown` where they had `left_out`, with the same reasons, counts and alerts. The slot in `a_receipt_counts_for_our_own_seats_...` is witnessed | Bug 97: that outcome was a guess | Not yet read |
-| `agree_until_ready` shares its step with a new test, and two helpers of `recent` set a new field | No step, figure or assertion changed | Not yet read |
+| The two tests named `nothing_is_denied_...another_network_file` waited for a plain "no" of an idle validator beside the stale node. They now require three witnessed slots with no answer, and the first a plain "no" once that node is mended | Bug 93: that "no" was the wrong answer | Stricter about wrong answers: all three calls must refuse, in three slots, and the ten slots that followed are still there. The old "no" could have been of a key on the stale node. **Looser as a control:** the second test no longer shows that the node can say "no" at all. The first does, and both demand witnessed slots |
+| `known_issue_93_a_key_on_a_spare_...` must pass, also after a restart. The other `known_issue_93_...` shares its steps with a new test, and wants its vote to be timely | Bug 93 | The first is stricter: six slots for one. The second has a narrower workload, but it is an expected failure, which now has to show on an owed vote |
+| Four rows of `a_counted_vote_is_delivered_only_once_...`, `votes_that_reach_nobody_are_counted_as_left_out_and_explained` and the browser's `own_votes_page.mjs` require `unknown` where they had `left_out`, with the same reasons, counts and alerts. The slot in `a_receipt_counts_for_our_own_seats_...` is witnessed | Bug 97: that outcome was a guess | As strict: each still demands one exact outcome and reason. The old word was wrong in recorded runs, where every node held the vote. The counter, the warning, `doctor`'s failure and the least count of 14 are still demanded, and two rows still demand `left_out`. No test on real nodes demands that word now |
+| `agree_until_ready` shares its step with a new test, and two helpers of `recent` set a new field | No step, figure or assertion changed | As strict |
+
 ## Bridges, builders and joins
 
 | what changed | verdict |
 | --- | --- |
-| Five expected failures now must pass, with the same cases: `votes_cross_a_bridge_in_a_large_network`, `votes_of_tiny_committees_cross_a_bridge`, `votes_cross_a_builder`, `overlapping_batches_are_cut_by_whoever_can` and `seed_6354_is_delivered` | Not yet read |
-| `no_guest_gathers_and_nobody_does_in_a_large_network` and `a_healthy_node_does_not_complain_and_neither_does_one_of_a_large_network` have new names, and `tests/server.rs` fills one more field | Not yet read |
+| Five expected failures now must pass, with the same cases: `votes_cross_a_bridge_in_a_large_network`, `votes_of_tiny_committees_cross_a_bridge`, `votes_cross_a_builder`, `overlapping_batches_are_cut_by_whoever_can` and `seed_6354_is_delivered` | Stricter, with the same cases and seeds, and seed 6354 at both prices. Like the other mended cases of that file, they let `late_spread` break, as they did before |
+| `no_guest_gathers_and_nobody_does_in_a_large_network` and `a_healthy_node_does_not_complain_and_neither_does_one_of_a_large_network` have new names, and `tests/server.rs` fills one more field | As strict: only the names changed, since the old ones claimed what is no longer the rule |
+
 ## Spare nodes, moves and the doctor
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `known_issue_144_...` must pass, and has lost that prefix | Bug 242. Its steps and assertion are the same | |
+| `known_issue_144_...` must pass, and has lost that prefix | Bug 242. Its steps and assertion are the same | Stricter. It was itself new since `6c3294c` |
+
 ## Repair under attack
 
 | what changed | why | verdict |
@@ -226,3 +231,23 @@ A reader who wrote none of them judged these, by reading.
 | --- | --- | --- |
 | The three plants of `delivered_by_two_thirds` take the first slot with no fault that has a timely vote of their kind. The first now takes a plain single | They always took slot 1. After a block at 0.26 to 0.28 of it, or under load, that slot had no batch or sampled vote by one-third slot. So nothing was planted, or a late vote was taken out, which the clause rightly passed. The clause is unchanged, the slot is chosen without asking it, and a run with no such slot still fails. Three records that had failed so now have all three caught | Not yet read |
 | `alone` and `restarts` have two more clauses, on `witnessed`, each with a plant. `unseen` is a new run. `Stage` can give a node a head of its own, and does so only there | P121 to P127. No clause, limit, timing or workload of an earlier run changed | Not yet read |
+| Seeds 1 to 3 of `known_issue_60_...` must pass, under another name, and seed 119 is the expected failure | Bug 60: the audit mends those three | **A seed changed, but not to pass.** The three old seeds must now all pass, in the same case, and the new one was picked because it fails. So it is stricter. One seed in twenty is a thin witness: if it comes to pass, that does not show that the bug is mended |
+| The scripted node has a third size, `scene` shares its steps with a new test, and the carrier's test of doubt names its eight witnesses | Bug 59. No figure or assertion changed | As strict. Both older sizes have the same nodes and mergers, `scene` the same four committees, and eight was the constant |
+
+## Changes that had no row
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| The signer's `life` in `real_time.rs` calls `staggered_life` | Bug 230 | As strict: its one new step is empty for the older tests |
+| The planted bugs `slow-clock-beats-the-beacon-nodes`, `apart-trusts-its-slow-clock` and `apart-trusts-its-fast-clock` also switch off the new bounds on the time | Bugs 230 to 233. The bounds are a second guard against the same fault | Sound. Each plants a larger edit, but the same fault, and has the same run and clause. They no longer show that a test notices the loss of the first guard alone |
+| `lacking` in `safety/overlaps.rs` takes the times of its batches | Bug 71 | Stricter: the six old cases have the same times, and there are two more |
+| The host in `late_reports.rs` can forget its report; readings in `chain_time.rs` have a grain; the made-up network can ignore a split, tell a node other values, and note two more outputs; the fuzzer's signer, the baselines and the simulator follow new types | New tests and signatures | As strict. Each is off, or has the old value, in the older tests |
+
+## Strictness that was put back
+
+That reader made these changes, and the one to `test_37_the_relay...` above. Each only adds a demand.
+
+| what changed | what is still short of `2a7fa1c` |
+| --- | --- |
+| The two tests of the settle time again go by the slowest node with the builder too: shared machines cost it over 50 ms, it takes over 110 ms, and a slow CPU slows it | That a longer link costs it over 50 ms. The builder waits for its totals ([bug 48](bugs/48-builder-is-last-holder.md)), and settles at 734 ms with either link (simulated). Only undoing that fix, or another workload, would bring the clause back. The median and the slowest roster node still have it |
+| `digests_are_as_documented` never excuses a slot's last exchange, whichever that is | An earlier exchange during which the node was seen to gain votes. To judge that one, the audit would have to know what the node held at that instant. In four records, with about 1,090 slots' exchanges, the one that lost its excuse was of a node that was then killed, which is not judged (measured) |

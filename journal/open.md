@@ -15,7 +15,8 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees.
-- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
+- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars or as a split heals (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
+- **[An external chain whose posts are all late](bugs/150-first-report-read-late.md)** (150) can make a signer with a slow clock and no record **vote twice**. No signer can tell.
 - **[The head's parent](bugs/163-head-after-a-restart-or-reorg.md)** (163) on an external chain, which no node can know.
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[Votes through a stranger on a fork of its own, or with another file](bugs/93-votes-that-cannot-be-checked.md)** (93), are denied, so that a watch passes their keys. Left to try: send the whole value with such a vote.
@@ -30,6 +31,9 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **The ceiling** is about three times what `censor` and `overlap` cost the busiest node. No test reaches that of bytes or checks, and the checker takes its numbers from the core.
 - **The quota of answers** leaves a follower 72 for each request, so `dribble` still costs five times a healthy slot's CPU.
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
+- Signers that all restart together wait for a chain that waits for them, until they are vouched for ([bug 244](bugs/244-upgrading-together.md)).
+- A signer that starts with a slow clock and no record is safe only once a beacon node whose clock is right has answered ([bug 231](bugs/231-a-quick-answer-hides-a-late-one.md)).
+- No test needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).
 - The audit once saw six checks of repeated messages, which must cost none, and the cause was never found ([audit](audit.md), finding 13).

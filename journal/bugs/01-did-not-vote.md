@@ -1,5 +1,7 @@
 # 1. A node said "did not vote" of a slot that it had not seen
 
+**Partly open,** with [no fix](no-fix.md#where-no-node-can-know): see what is left. That page names the four tests that are expected to fail.
+
 **How it showed.** A node was paused through an epoch, started in a slot's last moments, or had no peer. Asked afterwards, it answered `liveness` with `false`,
 `voted` with an empty list, and `votes/{slot}` with `not_seen`. Doppelganger protection rests on those answers. With `--watch-epochs`, a signer sent 128 votes
 with keys that were voting elsewhere.

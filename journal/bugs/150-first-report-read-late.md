@@ -1,5 +1,7 @@
 # 150. A true first report that was read late reopened a slot
 
+**Partly open,** with [no fix](no-fix.md#posts-that-are-all-late): an external chain whose posts are all late.
+
 Found by a tester of the beacon fixes. It was as old as the restart horizon.
 
 **How it showed.** A signer apart voted in slot 4, was killed, and started at once on an empty disk with its clock a slot slow. Its node's true answer, "slot 4", was held up for 0.9 of a slot.

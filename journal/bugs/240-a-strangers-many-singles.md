@@ -1,5 +1,7 @@
 # 240. A node off the roster lost a fifth of 5,700 timely singles
 
+**Partly open,** with [no fix](no-fix.md#more-singles-than-the-strangers-share-holds): singles that do not fit the strangers' share.
+
 **Found by** a tester of the operator's tools. It was left of [bug 47](47-spare-nodes-singles.md).
 
 **How it showed.** A node that had left the roster was restarted, so its 5,700 keys voted with singles. The three others held 4,786 to 4,932 of 6,000 votes, even at the slot's end (measured).

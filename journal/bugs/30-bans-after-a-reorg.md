@@ -1,5 +1,7 @@
 # 30. After a reorg, honest nodes banned each other for 16 slots
 
+**Partly open:** the slot of the reorg itself. See what is left.
+
 **How it showed.** Three real nodes each followed a beacon node. One got a reorg's block late, or took 150 ms to list the new committees. The nodes banned each other,
 and held 2 or 4 of 6 votes for the next 15 slots, long after they agreed again.
 

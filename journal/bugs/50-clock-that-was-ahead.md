@@ -1,6 +1,6 @@
 # 50. A clock that was ahead cost the slot that it showed
 
-**One case is open,** and has no fix: see what is left.
+**One case is open,** and has [no fix](no-fix.md#a-slot-that-a-leap-cut-short): see what is left.
 
 **How it showed.** A clock was 5 to 7 s ahead for under a second. In the next slot, for all of which it was right, the node held no vote and refused valid ones as `slot_over`.
 And votes that its signer had released meanwhile never reached its peers.

@@ -15,7 +15,7 @@ since a few votes for a stray head are usual on a real chain, and must not hold 
 
 A roster node that has shown another file or release is known to be running. So nothing is denied of its validators until it answers again, or has not shown that for 64 slots. The log and `doctor` now name a difference of releases.
 
-**Tests.** `a_node_with_another_head_does_not_deny_the_votes_that_it_cannot_check` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file`. Both also require a plain "no" for an idle validator.
+**Tests.** `a_node_with_another_head_does_not_deny_the_votes_that_it_cannot_check` and `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file`. Both also require a plain "no" for an idle validator, the second once that file is mended.
 In the tester's script the watched keys now never sign.
 
 **Cost.** A hostile roster peer can keep a watch waiting, by naming votes for a value that does not exist. That is the safe side. Strangers cannot.

@@ -33,7 +33,7 @@ Only a network of twelve rows or more holds it until its wave, before the deadli
 **Cost.** A late vote's reply takes a round trip, and in a large network up to 1.1 s of a 4 s slot (calculated). Clients' late votes can make a wave of cells and totals in each round, where they made four in a slot.
 With 2,560 clients' singles, of which 30% trickle in late, a node among 128 sends 115 kB in the slot for 50, and one among nine 220 kB for 183 (simulated).
 If the peers have just been lost, one reply waits until 500 ms after the deadline, or after it came. A node that no peer answers still confirms by its disk alone, as it does on a roster of one.
-The embedded signer's late votes wait as before: nobody is told that they are saved.
+The embedded signer's late votes wait as before: nobody is told that they are saved. Only they still need an orderly stop's wait, so no test now fails without that wait.
 
 Nobody has yet tried to break this part.
 

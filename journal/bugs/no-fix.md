@@ -16,7 +16,7 @@ off the roster, and so a weaker first promise. Where the singles and batches sti
 The test is `known_issue_54_a_merge_crosses_a_builder`.
 
 **A censoring fifth.** A censor answers as an honest node does, and only leaves votes out. A node cannot tell whom to ask, and has time and bandwidth for only some of 2,500 peers,
-so there is always a chance that all whom it asks lack the vote or keep it back. That excuses a small rate of misses. It does not excuse today's 1 in 5, which is bug 60.
+so there is always a chance that all whom it asks lack the vote or keep it back. That excuses a small rate of misses. It does not excuse the 1 in 5 of [bug 60](60-censoring-fifth.md), which is only partly mended.
 The test is `known_issue_60_a_censoring_fifth_causes_no_miss`.
 
 ## Where no node can know
@@ -43,6 +43,11 @@ And a node of 2,500 can ask only some, so one that it did not ask may be cut off
 
 **The moment after a split heals** (bug 10). A node that restarts in a split must become ready, since its side is all that it is connected to. Until a packet has crossed, it has been sent the same whether or not the split has healed.
 The test is `known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heals`, and the other run is `a_node_is_ready_in_a_split_and_has_the_other_sides_votes_soon_after_it_heals`.
+
+### A slot that a leap cut short
+
+[Bug 50](50-clock-that-was-ahead.md). A node's clock leaps past the end of a slot in which it has exchanged votes, and then comes back. In one run the leap was wrong. In the other it was right, and the step back is wrong.
+The clock reads the same in both, and the slot's aggregates have been served as final. To go on would, in the second, count votes after the end. The test is `known_issue_50_a_slot_that_a_leap_of_the_clock_cut_short_goes_on`.
 
 ### What a node that is cut off serves
 
