@@ -222,15 +222,15 @@ From here on, the verdicts are by a reader who wrote none of the changes, and we
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| Seeds 1 to 3 of `known_issue_60_...` must pass, under another name, and seed 119 is the expected failure | Bug 60: the audit mends those three | |
-| The scripted node has a third size, `scene` shares its steps with a new test, and the carrier's test of doubt names its eight witnesses | Bug 59. No figure or assertion changed | |
+| Seeds 1 to 3 of `known_issue_60_...` must pass, under another name, and seed 119 is the expected failure | Bug 60: the audit mends those three | **A seed changed, but not to pass.** The three old seeds must now all pass, in the same case, and the new one was picked because it fails. So it is stricter. One seed in twenty is a thin witness: if it comes to pass, that does not show that the bug is mended |
+| The scripted node has a third size, `scene` shares its steps with a new test, and the carrier's test of doubt names its eight witnesses | Bug 59. No figure or assertion changed | As strict. Both older sizes have the same nodes and mergers, `scene` the same four committees, and eight was the constant |
 
 ## The audit's plants, and its new clauses
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| The three plants of `delivered_by_two_thirds` take the first slot with no fault that has a timely vote of their kind. The first now takes a plain single | They always took slot 1. After a block at 0.26 to 0.28 of it, or under load, that slot had no batch or sampled vote by one-third slot. So nothing was planted, or a late vote was taken out, which the clause rightly passed. The clause is unchanged, the slot is chosen without asking it, and a run with no such slot still fails. Three records that had failed so now have all three caught | Not yet read |
-| `alone` and `restarts` have two more clauses, on `witnessed`, each with a plant. `unseen` is a new run. `Stage` can give a node a head of its own, and does so only there | P121 to P127. No clause, limit, timing or workload of an earlier run changed | Not yet read |
+| The three plants of `delivered_by_two_thirds` take the first slot with no fault that has a timely vote of their kind. The first now takes a plain single | They always took slot 1. After a block at 0.26 to 0.28 of it, or under load, that slot had no batch or sampled vote by one-third slot. So nothing was planted, or a late vote was taken out, which the clause rightly passed. The clause is unchanged, the slot is chosen without asking it, and a run with no such slot still fails. Three records that had failed so now have all three caught | Sound. The clause is the same, and each plant must still be caught. The old ones could take out a vote that was not owed |
+| `alone` and `restarts` have two more clauses, on `witnessed`, each with a plant. `unseen` is a new run. `Stage` can give a node a head of its own, and does so only there | P121 to P127. No clause, limit, timing or workload of an earlier run changed | Stricter |
 | Seeds 1 to 3 of `known_issue_60_...` must pass, under another name, and seed 119 is the expected failure | Bug 60: the audit mends those three | **A seed changed, but not to pass.** The three old seeds must now all pass, in the same case, and the new one was picked because it fails. So it is stricter. One seed in twenty is a thin witness: if it comes to pass, that does not show that the bug is mended |
 | The scripted node has a third size, `scene` shares its steps with a new test, and the carrier's test of doubt names its eight witnesses | Bug 59. No figure or assertion changed | As strict. Both older sizes have the same nodes and mergers, `scene` the same four committees, and eight was the constant |
 

@@ -6,7 +6,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 Each of these loses votes, delays them or gives a wrong answer, and they come before any speed work. They are the README's [known issues](../README.md#known-issues), which name the tests that are expected to fail.
 
-- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, and most with two bridges in a row.
+- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, more with two bridges in a row, and most in a large network whose batches overlap.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52) of equivocators, beyond a one-way cut.
 - **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together, and now and then one that is the only bridge.
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
@@ -21,7 +21,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[Votes through a stranger on a fork of its own, or with another file](bugs/93-votes-that-cannot-be-checked.md)** (93), are denied, so that a watch passes their keys. Left to try: send the whole value with such a vote.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
-- **[A long line of nodes, a merge behind a builder, and more singles than the strangers' share holds](bugs/no-fix.md),** which no protocol can mend.
+- **[A long line of nodes, a merge behind a builder, and more singles or totals than the strangers' share holds](bugs/no-fix.md),** which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).

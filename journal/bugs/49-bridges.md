@@ -1,6 +1,6 @@
 # 49. Votes do not cross a bridge, or a one-way cut
 
-**Mended at every size, but for a few splits in 100, and open for two bridges in a row.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
+**Mended at every size, but for a few splits in 100, and open for two bridges in a row, and for overlapping batches in a large network.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
 
 **How it showed.** Two sides of a split reach each other only through a few nodes. The promise calls them connected, but each side got the other's votes late or never.
 Of 400 small networks with one to three such nodes, 259 missed. On 14 real nodes, up to 309 timely votes came late (measured).

@@ -15,6 +15,4 @@ It leaves as an answer, so no forward is added.
 
 **Cost.** A client's repeat may cost one check, if a peer asks for its piece. A duty's shelf has room for one for each seat where batches may overlap, and else for 256.
 
-Nobody has yet tried to break this fix.
-
 **Attacked.** A new tester reran the first script, which passed in 5 of 5 slots. Singles inside drawn overlapping batches all arrived in 36 slots with no cut, and in 21 bridged splits of small networks. In a large one they may not cross a [bridge](49-bridges.md) (all measured).

@@ -1,5 +1,7 @@
 # 72. Builders that follow many committees at one node starve each other
 
+**Partly open,** with [no fix](no-fix.md#more-singles-than-the-strangers-share-holds): totals that do not fit the strangers' share.
+
 **Found by** a tester of the core, on real processes.
 
 **How it showed.** One roster node, 64 committees and six builders that it had not named. In every slot about half of them lacked most of the votes, for good, with no fault (measured).

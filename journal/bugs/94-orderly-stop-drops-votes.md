@@ -35,6 +35,4 @@ With 2,560 clients' singles, of which 30% trickle in late, a node among 128 send
 If the peers have just been lost, one reply waits until 500 ms after the deadline, or after it came. A node that no peer answers still confirms by its disk alone, as it does on a roster of one.
 The embedded signer's late votes wait as before: nobody is told that they are saved. Only they still need an orderly stop's wait, so no test now fails without that wait.
 
-Nobody has yet tried to break this part.
-
 **Attacked again.** A new tester killed a node as soon as it had confirmed late votes, 25 times, in small networks and one of twelve rows. Every other node ended with them. Replies took under 20 ms, and up to 0.67 s in the large one (measured).

@@ -58,7 +58,7 @@ both demand a reading of every running node, and fail a run that lacks one. So t
 ## More singles than the strangers' share holds
 
 Bug [240](240-a-strangers-many-singles.md). All strangers together have a fixed share of each node, and nobody takes a merge from one. A single has a signature of 96 bytes of its own.
-So whatever the share is, some number of singles does not fit it by two-thirds slot.
+So whatever the share is, some number of singles does not fit it by two-thirds slot. The same goes for the totals that strangers are sent ([bug 72](72-builders-starve-each-other.md)).
 
 ## Votes that the signing promise costs
 
