@@ -23,7 +23,7 @@ The older floors stay, by the clock and by the feed's slots, and the highest cou
 | a beacon node's `Date` | that second, as the answer arrives | its end, as the question left | its clock is right, and so is the header |
 | its `sync_distance`, with no `Date` | that slot's start, likewise | its end, likewise | its clock is right |
 | with neither, a new block | the block's slot | that slot's end, as the last question left whose answer lacked the block | the block reached it less than a slot late |
-| several beacon nodes | the highest | the highest, of slow answers too | for `earliest`, none is ahead. For `latest`, one that has answered is right |
+| several beacon nodes | the highest of the usable ones | the highest, of slow answers, refusals and unusable nodes too | for `earliest`, none is ahead. For `latest`, one that has answered is right |
 | an external chain | the start of the last slot posted | the node's clock, but at least that start plus the post's age, and at most a slot more | for `latest`, the post came as its slot began; or it came within its slot, and the node's clock is right |
 | the development chain | none: it is the machine's clock | none | that clock is right |
 | a feed that embeds the node | its own, if it gives any | its own | it keeps [the guide's rule](../docs/guides/embedding.md) |
@@ -38,8 +38,8 @@ One beacon node's readings are carried forward by the monotonic clock, widened b
 | a block's event | it is dated by the last question that did not show the block |
 | the time since the feed last heard anything | both are carried forward, and an external post has an age |
 | a signer apart's question or answer, or a pause of any signer | the signer dates `latest` by its own question. `earliest` is not carried forward |
-| one of a signer's nodes answers before another | each node's last word is kept, and the highest counts |
-| a key is added | it is told only what was asked after it came |
+| one of a signer's nodes answers before another | each is asked eight times a slot, its last word is kept, and the highest counts |
+| a key is added | it is told only what was asked after it came, and every node is asked at once |
 | **an external chain's post** | **nothing**, if every post so far was late and the clocks are slow by as much. [No signer can tell](bugs/no-fix.md#posts-that-are-all-late) |
 
 The floor by `latest` falls again as that becomes tighter, since the new bound is as true as the old. But it also falls when the one right beacon node has been silent for two slots, and is forgotten.
@@ -52,6 +52,7 @@ Nothing covers a start at which every clock that has been heard is slow alike, o
 - **An ordinary start: nothing.** At 600 moments of a 12 s slot the floor was the same with and without the bounds (simulated, 10 ms round trip).
   That needs `latest` within 250 ms, and a `Date` has whole seconds. So a node whose bound is over 200 ms loose asks once more, 150 ms before or after the next slot's start. Drift makes that one request in about 100 s (calculated).
 - **A slow link,** to any beacon node or from a signer apart: a start that comes within about that delay and a second of a slot's end may sit out one more slot. Where that crosses an epoch's start, it is that epoch's vote.
+  After a restart within a slot it is the rest of the epoch, even if the slow answer is a spare's and comes when the signer is already voting ([bug 282](bugs/282-a-spares-slow-answer.md)).
   A slot opens as much later as the way back takes, beyond 250 ms.
 - **No `Date`:** a start usually sits out one more slot, and two if there is no `sync_distance` either. Then, too, a slot opens only as early as a block has come in any, less 250 ms, so a proposer's signature waits.
 - **A header,** `Sealcast-Time-Bounds`. A signer apart or a node that does not know it works as before, without this protection.

@@ -243,6 +243,9 @@ From here on, the verdicts are by a reader who wrote none of the changes, and we
 | `lacking` in `safety/overlaps.rs` takes the times of its batches | Bug 71 | Stricter: the six old cases have the same times, and there are two more |
 | The host in `late_reports.rs` can forget its report; readings in `chain_time.rs` have a grain; the made-up network can ignore a split, tell a node other values, and note two more outputs; the fuzzer's signer, the baselines and the simulator follow new types | New tests and signatures | As strict. Each is off, or has the old value, in the older tests |
 
+Two more changes came after that reading, and have had no second reader. The made-up beacon node in `beacon_lives` gives no `Date` while it is down. Its server used to add the machine's own, which is not the test's clock, and which counts since [bug 280](bugs/280-a-right-spare-is-not-counted.md). No demand changed.
+And `the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved...` also asks about a validator that has moved to the node that is asked ([bug 281](bugs/281-operators-that-a-chain-has-replaced.md)). That only adds a demand.
+
 ## Strictness that was put back
 
 That reader made these changes, and the one to `test_37_the_relay...` above. Each only adds a demand.

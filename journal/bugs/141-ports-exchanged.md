@@ -22,3 +22,5 @@ The test is `nodes_take_over_each_others_ports_though_the_roster_has_two_names_f
 before an exchange tries its old port, which the other has taken already, and exits with code 75 (2 of 2, measured). The systemd unit starts it again; one run by hand must be started again by hand.
 
 **Mended.** A node whose port is in use at its start now takes that of the next slot, if the roster gives it another then: `a_node_starts_though_the_port_that_it_is_about_to_leave_has_been_taken_over`.
+
+**Attacked again.** A tester restarted a node 0.4 s and 0.04 s before an exchange of ports, and 0.04 s after a shift. It started each time. Its signer sat out that slot, in which all nodes held the other 24 votes, and they held all 32 from the next (measured, one run each).

@@ -21,3 +21,5 @@ from above the files' times too. The tests are `a_file_that_alone_cannot_be_read
 **Attacked.** Another tester found that the first script holds (measured).
 
 **Attacked again.** A later rerun of that script passed too: the third life had all 16 slots of the life that could not read its files (measured). That tester tried no other case.
+
+**Attacked again.** A tester ran the first script: the third life had all 16 slots of the one that could not read its files (measured). No new case was tried.

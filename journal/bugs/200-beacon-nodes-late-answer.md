@@ -14,3 +14,5 @@ with a signer apart (measured). That is slashable.
 **Cost.** None if any beacon node answers within 250 ms. Until readings have narrowed each other, the feed is unsure near a slot's end, and a signer that starts then may sit out one more slot, which can cross an epoch's start.
 
 **Attacked.** A second reader found three more of the kind, bugs [230](230-a-slow-clock-inside-a-reading.md) to 232. [chain-time](../chain-time.md) has the rule that covers them all.
+
+**Attacked again.** A tester restarted a node on an empty disk, with its clock and one beacon node's 5 s slow, beside a synced spare that was right. It signed nothing twice, and nor did a signer apart whose quicker node was the right one (2 of 2 each, measured). The first scripts, and a slow clock with no `Date`, were not run again.

@@ -14,3 +14,5 @@
 **Cost.** A moved key's watch also waits while a former operator's row is out of reach, for as long as that node is on the roster.
 
 **Attacked.** Another developer reran the three cases, and tried the reverse. With the former operator alone down, the watch passed. With its whole row down it waited, as it is meant to, and passed if that node had been removed from the roster (measured, one run each).
+
+**Attacked again.** A tester found that both first cases hold for edits of the file, but not for an external chain's moves ([bug 281](281-operators-that-a-chain-has-replaced.md)).

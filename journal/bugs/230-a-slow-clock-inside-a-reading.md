@@ -16,3 +16,5 @@ A reading from a block is dated by the last answer that lacked it, since its eve
 **Cost.** None for an ordinary start, and a slot or two without a `Date`: [the list](../chain-time.md#what-it-costs).
 
 **Not taken.** To pass the doubt on as a number of slots would be simpler. But every signer that started in a slot's last second would lose the next.
+
+**Attacked.** A tester restarted a node on an empty disk, with its clock and one beacon node's 5 s slow, beside a synced spare that was right. It signed nothing twice, and nor did a signer apart whose quicker node was the right one (2 of 2 each, measured). The first scripts, and a slow clock with no `Date`, were not run again.

@@ -10,6 +10,8 @@
 
 **Tests.** `a_quick_answer_from_a_slow_clock_does_not_hide_a_late_one_from_a_right_clock`, `a_beacon_node_with_a_slow_clock_that_answers_first_does_not_reopen_the_slot_of_the_start`, and the random test of [bug 230](230-a-slow-clock-inside-a-reading.md). Each fails without the fix.
 
-**Cost.** A spare that answers slowly raises the floor by its delay, which can cost a start one more slot. A slow spare whose clock is ahead now bars a signer as a prompt one does ([bug 32](32-spare-whose-clock-is-ahead.md)).
+**Cost.** A spare that answers slowly raises the floor by its delay, which can cost a start one more slot, and on a chain with epochs the rest of that epoch. A slow spare whose clock is ahead now bars a signer as a prompt one does ([bug 32](32-spare-whose-clock-is-ahead.md)).
 
 **Not covered.** Until the right one has answered at all, the signer has heard only slow clocks. To wait for every beacon node would let one dead spare silence it.
+
+**Attacked.** A tester broke it: a right spare was not counted if another node gave the heads, or if it was syncing or optimistic ([bug 280](280-a-right-spare-is-not-counted.md)). The fix also lets a spare's slow answer silence a signer that is already voting ([bug 282](282-a-spares-slow-answer.md)).

@@ -14,3 +14,5 @@ which an earlier life could have done through another node (measured, 12 s slots
 **Cost.** None with right clocks. A node whose clock is ahead can cost a signer apart one more slot after its start.
 
 **Not covered.** If every post is late, and the node's clock is slow by as much, [no signer can tell](no-fix.md#posts-that-are-all-late). That stays open as [bug 150](150-first-report-read-late.md).
+
+**Attacked.** A tester restarted a node and a signer apart twice within a slot, beside a chain that posted as its guide says. No vote was lost (4 of 4, measured). For overdue posts they only read the code.

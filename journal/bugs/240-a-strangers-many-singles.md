@@ -19,3 +19,5 @@ This replaces the rule of bug 47, by which a try was free if the gatherer had ta
 
 **What is left.** Of 7,500 singles, about 850 came only after two-thirds slot (measured). What does not fit the share is late or lost, and that has [no fix](no-fix.md#more-singles-than-the-strangers-share-holds). The guides now say to name such a node.
 `known_issue_240_a_stranger_delivers_more_singles_than_its_share_holds` shows it.
+
+**Attacked.** A tester sent 5,000 singles through a node that had left the roster, and 4,000 through one that was never on it, while a roster node was paused for 0.6 s. Every node had them all by two-thirds slot (measured, one run each).

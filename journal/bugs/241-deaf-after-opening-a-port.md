@@ -11,3 +11,5 @@
 **Tests.** `a_caller_that_restarts_with_an_open_port_is_reached_there_within_two_seconds` and `a_caller_whose_roster_address_changes_is_reached_at_once_whether_it_has_moved_or_not`.
 
 **Cost.** What is sent to such a node leaves twice, for 8 s at most, and the second copy is not paced. A caller that keeps its path costs nothing more.
+
+**Attacked.** A tester restarted one caller with an open port at its old address, and killed another and started it at a new one. From the next slot on, every node held all 48 votes (measured, one run each).

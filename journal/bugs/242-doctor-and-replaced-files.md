@@ -12,3 +12,5 @@ What cannot be compared is marked `--`.
 **Tests.** `the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_keys`, and `the_doctor_tells_of_a_keystore_that_was_added_and_of_tokens_that_were_replaced`.
 
 **Cost.** One more metric, `signer_keystores_digest`. A keystore that was only added fails the check until the restart, since a digest cannot tell that from one that took another's place.
+
+**Attacked.** A tester got no false alarm from keys that the Keymanager API had imported or deleted, a second copy of a keystore, or a token with a newline. `doctor` rightly failed for a keystore that stated no key or a false one, and for either token replaced or cut short (measured, one run each).

@@ -14,3 +14,5 @@ The operator would take that for proof that the signer had stopped, and start th
 **Cost.** A signer cannot start on those keystores during an export.
 
 **Not covered.** If both folders are copies, or the keys are development keys, nothing ties the export to the running signer.
+
+**Attacked.** A tester's export from a stale data folder was refused beside a running signer, beside a paused one, and through a symbolic link to the keystores. After `kill -9` it went through at once (measured, one run each).

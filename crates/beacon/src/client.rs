@@ -226,6 +226,11 @@ impl BeaconNode {
     }
 
     pub(crate) async fn syncing(&self) -> Result<Syncing> {
+        self.dated_syncing(drop).await
+    }
+
+    /// The same, and `on_date` is given the reply's `Date`, whatever else that says.
+    pub(crate) async fn dated_syncing(&self, on_date: impl FnOnce(Duration)) -> Result<Syncing> {
         const PATH: &str = "/eth/v1/node/syncing";
         let reply = async {
             let response =
@@ -233,6 +238,9 @@ impl BeaconNode {
             let date = response.headers().get(DATE).and_then(|date| {
                 httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
             });
+            if let Some(date) = date {
+                on_date(date);
+            }
             anyhow::Ok(Syncing { date, ..parse::<Data<Syncing>>(&body_of(response).await?)?.data })
         };
         reply.await.context(PATH)

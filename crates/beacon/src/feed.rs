@@ -53,6 +53,8 @@ fn deadline(spec: &Spec, slot: Slot) -> Duration {
 struct State {
     time: ChainTime,
     bounds: TimeBounds,
+    /// The same with the answers of beacon nodes that are of no other use. Only its later bound counts.
+    any_bounds: TimeBounds,
     /// The latest slot that is known to have begun. Later ones may have too.
     begun: Option<Slot>,
     epochs: BTreeMap<Epoch, EpochInfo>,
@@ -205,8 +207,15 @@ impl BeaconFeed {
 
     /// The same for what signers rely on, where every answer counts.
     pub(crate) fn bound_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration) {
+        self.bound_latest(rank, range.clone(), asked_at);
         let reading = self.reading(range, asked_at);
         self.state.write().bounds.note(rank, reading, 2 * self.spec.slot_duration());
+    }
+
+    /// The same from a beacon node that may be unusable. It can bar a slot, and opens none.
+    pub(crate) fn bound_latest(&self, rank: usize, range: Range<Duration>, asked_at: Duration) {
+        let reading = self.reading(range, asked_at);
+        self.state.write().any_bounds.note(rank, reading, 2 * self.spec.slot_duration());
     }
 
     fn reading(&self, range: Range<Duration>, asked_at: Duration) -> Reading {
@@ -422,9 +431,11 @@ impl Feed for BeaconFeed {
 
     fn time_bounds(&self, _: Duration) -> Option<Range<Duration>> {
         let state = self.state.read();
-        let bounds = state.bounds.at(self.monotonic())?;
+        let monotonic = self.monotonic();
+        let latest = state.any_bounds.at(monotonic)?.end;
+        let bounds = state.bounds.at(monotonic).unwrap_or_default();
         let begun = state.begun.map_or(Duration::ZERO, |slot| self.spec.slot_start(slot));
-        Some(bounds.start.max(begun)..bounds.end.max(begun))
+        Some(bounds.start.max(begun)..bounds.end.max(latest).max(begun))
     }
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {

@@ -96,6 +96,7 @@ impl Heads<'_> {
             let question = self.feed.open_question(self.rank);
             let theirs = self.constants().await;
             drop(question);
+            let is_unasked = theirs.as_ref().is_err_and(|error| !is_timeout(error));
             let (error, is_on_our_chain) = match theirs {
                 Ok(theirs) => {
                     let (stream, head) = Default::default();
@@ -114,8 +115,24 @@ impl Heads<'_> {
             };
             self.complain(&mut memory, standing, &error);
             on_failure(error);
-            sleep(RECONNECT_EVERY).await;
+            // Its slots may be another chain's, but its `Date` is as good as any.
+            let asked_at = self.feed.monotonic();
+            let on_date = |date| self.feed.bound_latest(self.rank, second_of(date), asked_at);
+            let time = is_unasked.then(|| timeout(self.node().timeout, self.node().dated_syncing(on_date)));
+            let time = OptionFuture::from(time);
+            _ = tokio::join!(sleep(RECONNECT_EVERY), time);
         }
+    }
+
+    /// What the answer shows of the time counts for the later bound, even if it is a refusal or makes the node unusable.
+    async fn syncing(&self) -> Result<Syncing> {
+        let asked_at = self.feed.monotonic();
+        let bound = |range| self.feed.bound_latest(self.rank, range, asked_at);
+        let syncing = self.node().dated_syncing(|date| bound(second_of(date))).await?;
+        if let Some(range) = time_by(self.feed.spec(), &syncing, None).filter(|_| syncing.date.is_none()) {
+            bound(range);
+        }
+        Ok(syncing)
     }
 
     fn node(&self) -> &BeaconNode {
@@ -186,7 +203,7 @@ impl Heads<'_> {
             };
             if (at..at + NEAR_START).contains(&now)
                 && self.feed.time_of(self.rank).is_some_and(|its| LOOSE_BY.contains(&slack(its)))
-                && let Ok(syncing) = self.node().syncing().await
+                && let Ok(syncing) = self.syncing().await
                 && let Some(range) = time_by(spec, &syncing, None).filter(|_| !syncing.is_syncing)
             {
                 self.feed.bound_time(self.rank, range, asked_at);
@@ -425,9 +442,9 @@ impl Heads<'_> {
         let (spec, asked_at) = (self.feed.spec(), self.feed.monotonic());
         let opening = session.stream.openings.load(Relaxed);
         let asking = async {
-            match self.node().syncing().await {
+            match self.syncing().await {
                 // Once may be chance.
-                Err(error) if !is_timeout(&error) => self.node().syncing().await,
+                Err(error) if !is_timeout(&error) => self.syncing().await,
                 answer => answer,
             }
         };
@@ -480,7 +497,11 @@ fn time_by(spec: &Spec, syncing: &Syncing, new_block: Option<Slot>) -> Option<Ra
         (syncing.sync_distance > 0).then(|| syncing.head_slot.saturating_add(syncing.sync_distance));
     let during =
         |slot: Slot| spec.slot_start(slot)..spec.slot_start(slot).saturating_add(spec.slot_duration());
-    syncing.date.map(|date| date..date + Duration::from_secs(1)).or(by_distance.or(new_block).map(during))
+    syncing.date.map(second_of).or(by_distance.or(new_block).map(during))
+}
+
+fn second_of(date: Duration) -> Range<Duration> {
+    date..date + Duration::from_secs(1)
 }
 
 fn check_same_chain(ours: &Spec, theirs: &Spec) -> Result<(), OtherChain> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
-use types::{AttestationData, Checkpoint, Epoch, Slot, Spec};
+use types::{AttestationData, Checkpoint, Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
 use crate::{Committees, Registry, Roster};
 
@@ -44,6 +44,11 @@ pub trait Feed: Send + Sync + 'static {
 
     /// The epoch's seed, validators and nodes; `None` until they are decided.
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo>;
+
+    /// Every operator that the chain has moved the validator from or to, in any epoch, even one that is still to come.
+    fn moved_among(&self, _: ValidatorIndex) -> Vec<Option<NodeId>> {
+        Vec::new()
+    }
 
     /// The values that the chain knows for `slot`, the preferred one first. More may be learnt later.
     fn values(&self, slot: Slot) -> Vec<AttestationData>;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use types::{Epoch, NodeId, ValidatorIndex};
 
-use crate::{EpochInfo, Network, Registry, RosterChange};
+use crate::{EpochInfo, Feed, Network, Registry, RosterChange};
 
 /// See the [module](self).
 pub struct RosterSchedule {
@@ -56,15 +56,21 @@ impl RosterSchedule {
         Ok(added)
     }
 
-    /// Every operator that the feed's `registry` or any change gives the validator. Its keys are moved by hand, before or
+    /// Every operator that the feed's `registry`, its moves or any change gives the validator. Its keys are moved by hand, before or
     /// after a change takes effect, so they may be running at any of them.
-    pub fn operators_of(&self, validator: ValidatorIndex, registry: &Registry) -> Vec<Option<NodeId>> {
+    pub fn operators_of(
+        &self,
+        validator: ValidatorIndex,
+        feed: &dyn Feed,
+        registry: &Registry,
+    ) -> Vec<Option<NodeId>> {
         let network = self.network();
         let runs = network.changes.iter().flat_map(|change| &change.operators);
         let later =
             runs.filter(|run| validator.0.checked_sub(run.first.0).is_some_and(|nth| nth < run.count));
         [registry.validators().operator(validator)]
             .into_iter()
+            .chain(feed.moved_among(validator))
             .chain(later.map(|run| Some(run.node)))
             .collect()
     }

@@ -165,7 +165,7 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
             ensure!(
                 !node
                     .schedule()
-                    .operators_of(validator, registry)
+                    .operators_of(validator, node.chain().feed().as_ref(), registry)
                     .into_iter()
                     .any(|it| held.is_beyond_reach(it)),
                 "in slot {slot} this node could not reach the part of the network where the keys may be running"

@@ -319,3 +319,31 @@ fn no_delays_clock_errors_and_restarts_end_in_a_second_block_or_vote() {
         assert!(lives(seed) >= 25, "seed {seed}: it is safe only by silence");
     }
 }
+
+#[test]
+fn an_unusable_beacon_node_bars_slots_and_opens_none() {
+    let world = World::new(12_000, 1);
+    let (feed, now) = (world.feed(), MS(world.now()));
+    world.answer(&feed, 0, RIGHT, 0, 0);
+    feed.bound_latest(1, now + MS(5000)..now + MS(6000), now);
+    assert_eq!(feed.time_bounds(Duration::ZERO), Some(now..now + MS(6000)));
+}
+
+#[test]
+#[should_panic(expected = "it still sits out the epoch")]
+fn known_issue_282_a_spares_slow_first_answer_bars_nothing_once_it_has_answered_promptly() {
+    let world = World::new(12_000, 2);
+    world.go_to(21_000);
+    let (feed, mut signer) = (world.feed(), world.signer());
+    world.answer(&feed, 0, RIGHT, 0, 0);
+    world.tell(&mut signer, world.word(&feed).unwrap());
+    world.go_to(25_000);
+    world.answer(&feed, 0, RIGHT, 0, 0);
+    assert_eq!(world.signs_by(&feed, &mut signer, 2), [true; 2]);
+    for (at, delay) in [(33_000, 7000), (34_000, 0)] {
+        world.go_to(at);
+        world.answer(&feed, 1, RIGHT, delay, 0);
+        world.tell(&mut signer, world.word(&feed).unwrap());
+    }
+    assert_eq!(signer.first_slot(), Slot(FIRST + 2), "it still sits out the epoch");
+}

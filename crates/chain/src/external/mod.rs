@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use sha2::{Digest, Sha256};
 use tracing::warn;
 use tree_hash::Hash256;
-use types::{AttestationData, Epoch, Slot, Spec};
+use types::{AttestationData, Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
 pub use self::error::FeedError;
 use self::files::{Files, Recent};
@@ -55,6 +55,8 @@ struct State {
     changes: Vec<(Epoch, Hash256)>,
     /// Registry and roster before each change whose epoch is still held, for earlier epochs that are given after it.
     before_change: BTreeMap<Epoch, EpochInfo>,
+    /// The operators on both sides of every move.
+    moved_among: BTreeMap<ValidatorIndex, BTreeSet<Option<NodeId>>>,
     epochs: BTreeMap<Epoch, (EpochUpdate, EpochInfo)>,
     values: BTreeMap<Slot, Vec<AttestationData>>,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
@@ -87,6 +89,7 @@ impl ExternalFeed {
             latest,
             changes: Vec::new(),
             before_change: BTreeMap::new(),
+            moved_among: BTreeMap::new(),
             epochs: BTreeMap::new(),
             values: BTreeMap::new(),
             slot: None,
@@ -153,6 +156,15 @@ impl ExternalFeed {
         }
         let mut state = self.write();
         if update.has_changes() {
+            for validator in update.moves.iter().map(|it| it.validator) {
+                let sides = [&before, &info].map(|it| it.registry.validators());
+                let known = sides.into_iter().filter(|it| validator.0 < it.count());
+                state
+                    .moved_among
+                    .entry(validator)
+                    .or_default()
+                    .extend(known.map(|it| it.operator(validator)));
+            }
             state.changes.push((epoch, digest));
             state.before_change.insert(epoch, before);
             state.latest = info.clone();
@@ -287,6 +299,10 @@ impl Feed for ExternalFeed {
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {
         self.read().epochs.get(&epoch).map(|(_, info)| info.clone())
+    }
+
+    fn moved_among(&self, validator: ValidatorIndex) -> Vec<Option<NodeId>> {
+        self.read().moved_among.get(&validator).into_iter().flatten().copied().collect()
     }
 
     fn values(&self, slot: Slot) -> Vec<AttestationData> {

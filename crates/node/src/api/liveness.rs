@@ -102,7 +102,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
                 ));
             }
             let Some(duty) = committees.assignment(validator) else { return Ok(false) };
-            let operators = api.node.schedule().operators_of(validator, &registry);
+            let operators = api.node.schedule().operators_of(validator, api.node.chain().feed().as_ref(), &registry);
             let is_doubted = api.node.0.history.lock().doubts.contains(validator, duty.slot);
             match held.get(&duty.slot).filter(|held| !is_doubted && !operators.iter().any(|it| held.may_lack(duty, *it))) {
                 Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),

@@ -90,7 +90,14 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
         let committees = LazyCell::new(|| {
             draw(api, api.spec().epoch_of(slot)).ok().map(|it| api.node.committees_in(slot, &it))
         });
-        let operators_of = |validator| api.node.schedule().operators_of(validator, &registry);
+        let operators_of = |validator| {
+            api.node.schedule().operators_of(validator, api.node.chain().feed().as_ref(), &registry)
+        };
+        // One that has been given to this node may still be running where it was.
+        let may_run_beyond_reach = |validator| {
+            held.as_ref()
+                .is_some_and(|held| operators_of(validator).into_iter().any(|it| held.is_beyond_reach(it)))
+        };
         let of_anothers = |validator, record: &SlotRecord| {
             let (held, committees) = held.as_ref().zip(committees.as_ref())?;
             Some(match committees.assignment(validator).filter(|duty| duty.slot == slot) {
@@ -116,7 +123,12 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
             let validator = validator.ok_or_else(|| ApiError::not_found(unknown()))?;
             let own = record.as_ref().and_then(|record| record.votes.get(&validator));
             let fate = record.as_ref().and_then(|record| match own {
-                Some(vote) => Some(record.fate(vote)),
+                Some(vote) => Some(match record.fate(vote) {
+                    fate if fate.outcome() == Outcome::Missed && may_run_beyond_reach(validator) => {
+                        Fate::NotWitnessed
+                    }
+                    fate => fate,
+                }),
                 None => of_anothers(validator, record),
             });
             let OwnVote { in_batch, submitted_ms, confirmation, .. } = own.cloned().unwrap_or_default();

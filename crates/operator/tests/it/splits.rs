@@ -79,7 +79,8 @@ fn the_larger_side_of_a_split_says_nothing_of_the_validators_of_a_row_that_it_ha
 
 #[test]
 fn the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved_to_a_row_that_it_has_lost() {
-    // Nodes 0 and 7 are one row of four. Validator 9 was node 3's, and validator 0 is now node 3's.
+    // Nodes 0 and 7 are one row of four. Validator 9 was node 3's, and of node 0's, validator 0 is now node 3's
+    // and validator 1 is node 1's, which is asked.
     let mut net = network(8);
     net.network.protocol = "row_size = 2\nmergers = 1".parse().unwrap();
     for (node, region) in ["a", "b", "b", "c", "c", "d", "d", "a"].into_iter().enumerate() {
@@ -91,13 +92,13 @@ fn the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved_to_a_row_t
         count: 1,
         node: NodeId(node),
     };
-    let operators = [(0, 3), (9, 0)].map(moved).into();
+    let operators = [(0, 3), (1, 1), (9, 0)].map(moved).into();
     net.network.changes.push(chain::RosterChange { epoch: 1, operators, nodes: Vec::new() });
     start_apart(&mut net, &[0, 7]);
     let slot = wait_for("a plain answer", || {
         Some(net.slot().max(1)).filter(|slot| has_voted(&net, *slot, 3) == [Some(false); 3])
     });
-    assert_eq!([0, 9].map(|validator| has_voted(&net, slot, validator)), [[None; 3]; 2]);
+    assert_eq!([0, 1, 9].map(|validator| has_voted(&net, slot, validator)), [[None; 3]; 3]);
 }
 
 /// Starts four nodes, of which node 0 has another network file.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::TryStreamExt;
-use futures::future::join;
+use futures::future::{OptionFuture, join3};
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::Serialize;
 use serde_utils::quoted_u32::Quoted;
@@ -23,8 +23,9 @@ use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, SINGLES};
 use super::gateway::{Gateways, Way};
 use super::host::{Duties, Knowledge, Parcel};
 use super::metrics::Metrics;
+use super::witness::Witness;
 use crate::service::Mailbox;
-use crate::{Aggregator, Clock, Latest, Progress};
+use crate::{Aggregator, Clock, Progress};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 /// How soon to ask again for what a node does not have yet, or to offer again what it could not take yet.
@@ -35,6 +36,8 @@ const FETCH_DUTIES_AT: f64 = 0.6;
 const LAST_CALL_DIVISOR: u32 = 32;
 /// The part of a slot after they are due for which a node may wait for its beacon node, as a validator client does.
 const LAST_ANSWER_DIVISOR: u32 = 8;
+/// The part of a slot after which each of several nodes is asked the time again.
+const ASK_TIME_DIVISOR: u32 = 8;
 const POSTS_AT_ONCE: usize = 8;
 const PARCELS_AT_ONCE: usize = 64;
 /// Singles in one request, well within the node's limit on a body.
@@ -68,7 +71,11 @@ pub(super) struct Follower {
 impl Follower {
     /// Never returns. Each time that the node comes back, it gets the current slot's votes again.
     pub(super) async fn run(self, outbox: Receiver<Arc<Parcel>>) {
-        join(self.keep_connected(outbox), self.repeat_look_ups()).await;
+        // A lone node tells the time with each head.
+        let is_one_of_several = self.spec.feed != FeedKind::Development && self.gateways.len() > 1;
+        let (witness, every) = (self.witness(), self.spec.slot_duration() / ASK_TIME_DIVISOR);
+        let time = OptionFuture::from(is_one_of_several.then(|| witness.keep_asking(every)));
+        join3(self.keep_connected(outbox), self.repeat_look_ups(), time).await;
     }
 
     async fn keep_connected(&self, mut outbox: Receiver<Arc<Parcel>>) -> Infallible {
@@ -127,6 +134,10 @@ impl Follower {
         }
     }
 
+    fn witness(&self) -> Witness<'_> {
+        Witness { node: &self.node, rank: self.rank, knowledge: &self.knowledge, monotonic: &self.monotonic }
+    }
+
     fn gateway(&self) -> Gateways<'_> {
         Gateways { ways: &self.gateways, connected: &self.connected, rank: self.rank, spec: &self.spec }
     }
@@ -173,8 +184,7 @@ impl Follower {
             };
             if let Some(((guess, unsure_by), bounds)) = self.node.chain_slot().await?.filter(is_credible) {
                 if let Some(bounds) = &bounds {
-                    let latest = Latest { time: bounds.end, asked_at, heard_at: (self.monotonic)() };
-                    self.knowledge.bound(self.rank, latest, key_changes);
+                    self.witness().note(bounds, key_changes, asked_at);
                 }
                 let progress = Progress { slot: Some(guess), unsure_by, source: None };
                 let progress = progress.within(&self.spec, bounds.as_ref());

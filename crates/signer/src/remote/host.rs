@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::Sender;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tracing::{info, warn};
 use types::{AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation};
 
@@ -43,7 +43,10 @@ pub(super) struct Duties {
 }
 
 /// Shared by all followers. Of the nodes that have a say, whichever answers a question first is believed.
-pub(super) struct Knowledge(Mutex<Known>);
+pub(super) struct Knowledge {
+    known: Mutex<Known>,
+    pub keys_changed: Notify,
+}
 
 struct Known {
     progress: Option<Progress>,
@@ -66,7 +69,7 @@ struct Known {
 impl Knowledge {
     pub(super) fn new(keys: &[Key]) -> Self {
         let indices = keys.iter().map(|key| (key.public().into(), None)).collect();
-        Knowledge(Mutex::new(Known {
+        let known = Mutex::new(Known {
             progress: None,
             asked_at: None,
             latest: BTreeMap::new(),
@@ -76,11 +79,12 @@ impl Knowledge {
             key_changes: 0,
             duties: BTreeMap::new(),
             under_way: Vec::new(),
-        }))
+        });
+        Knowledge { known, keys_changed: Notify::new() }
     }
 
     fn lock(&self) -> MutexGuard<'_, Known> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// `key_changes` is that count as it was when the node was asked, and `asked_at` the monotonic time.
@@ -117,6 +121,10 @@ impl Knowledge {
         }
     }
 
+    pub(super) fn latest(&self) -> Vec<Latest> {
+        self.lock().latest.values().copied().collect()
+    }
+
     /// Whether something is on its way to the nodes, and none has taken it yet.
     pub(super) fn is_sending(&self) -> bool {
         self.lock().under_way.iter().filter_map(Weak::upgrade).any(|parcel| !parcel.taken.load(Relaxed))
@@ -143,7 +151,7 @@ impl Knowledge {
         self.lock().key_changes
     }
 
-    fn set_keys(&self, keys: Vec<PublicKeyBytes>) {
+    pub(super) fn set_keys(&self, keys: Vec<PublicKeyBytes>) {
         let mut known = self.lock();
         known.indices =
             keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
@@ -152,6 +160,7 @@ impl Knowledge {
         // A new key takes its first report for the present. Ours is as old as our clock is slow.
         known.progress = None;
         known.latest.clear();
+        self.keys_changed.notify_waiters();
     }
 
     pub(super) fn unregistered(&self) -> Vec<PublicKeyBytes> {
@@ -223,7 +232,7 @@ impl Host for RemoteHost {
     }
 
     fn latest(&mut self, _: &Clock) -> Vec<Latest> {
-        self.knowledge.lock().latest.values().copied().collect()
+        self.knowledge.latest()
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

@@ -14,6 +14,7 @@ mod gateway;
 mod host;
 mod lookout;
 mod metrics;
+mod witness;
 
 use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;

@@ -201,7 +201,7 @@ impl FakeBeaconNode {
 
 async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
     if !node.behaviour.lock().is_up {
-        return StatusCode::SERVICE_UNAVAILABLE.into_response();
+        return (StatusCode::SERVICE_UNAVAILABLE, [(DATE, "none")]).into_response();
     }
     if uri.path() == "/eth/v1/events" {
         return node.events();

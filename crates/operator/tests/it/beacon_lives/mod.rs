@@ -4,6 +4,7 @@ mod beacon_node;
 mod orders;
 mod real_time;
 mod reorgs;
+mod spares;
 mod steps;
 
 use std::collections::HashMap;

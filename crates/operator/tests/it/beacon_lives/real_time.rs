@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use node::{Clock, Hooks};
@@ -136,6 +138,42 @@ fn a_beacon_node_with_a_slow_clock_that_answers_first_does_not_reopen_the_slot_o
         for validator in [0, 8] {
             assert!(wait_for("a vote", || votes.last_target(validator)) > started_in.0, "by {validator}");
         }
+    });
+}
+
+/// The spare tells nothing but the time, by which all other clocks are two slots slow.
+#[test]
+fn a_signer_apart_takes_the_time_from_a_spare_node_that_gives_it_no_head() {
+    let ((mut net, _beacon_node, runtime), votes) = (beside_a_beacon_node(3000, 100), Votes::default());
+    let (answers, port) = (Arc::new(AtomicU64::new(0)), tokio::net::TcpListener::bind("127.0.0.1:0"));
+    let (port, count) = (runtime.block_on(port).unwrap(), answers.clone());
+    let answer = async move || {
+        let now = (unix_time() + Duration::from_secs(6)).as_millis();
+        count.fetch_add(1, Relaxed);
+        let status = axum::Json(serde_json::json!({ "data": { "head_slot": "0" } }));
+        ([(signer::remote::TIME_BOUNDS, format!("{now}-{now}"))], status)
+    };
+    let apart = signer::remote::Config {
+        network: net.configs[0].network.clone(),
+        data_dir: net.path("apart"),
+        nodes: vec![net.url(0, ""), format!("http://{}", port.local_addr().unwrap())],
+        signer: signer::Settings { interop_keys: "8-15".parse().unwrap(), ..Default::default() },
+        ..Default::default()
+    };
+    let routes = axum::Router::new().route("/eth/v1/node/syncing", axum::routing::get(answer));
+    runtime.spawn(axum::serve(port, routes).into_future());
+    net.configs[0].signer.interop_keys = "0-7".parse().unwrap();
+    let hooks = signer::remote::Hooks { observer: Some(votes.observer()), ..Default::default() };
+    let (started_in, (stop, stopped)) = (net.slot(), oneshot::channel::<()>());
+    std::thread::scope(|scope| {
+        let _stop_when_dropped = stop;
+        scope.spawn(|| {
+            let running = signer::remote::run(&apart, hooks, async { drop(stopped.await) });
+            Runtime::new().unwrap().block_on(running).unwrap();
+        });
+        wait_for("the spare to be asked twice", || (answers.load(Relaxed) > 1).then_some(()));
+        net.start(0);
+        assert!(wait_for("a vote", || votes.last_target(8)) > started_in + 2);
     });
 }
 

@@ -1,0 +1,97 @@
+//! A node as a witness of the time. Its clock may be the only right one, even if it is of no other use, or another node
+//! gives every head first.
+
+use std::convert::Infallible;
+use std::ops::Range;
+use std::time::Duration;
+
+use tokio::time::timeout;
+
+use super::client::Client;
+use super::host::Knowledge;
+use crate::{Clock, Latest};
+
+/// How soon a node that has given no bounds is asked again.
+const RETRY_EVERY: Duration = Duration::from_millis(100);
+
+pub(super) struct Witness<'a> {
+    pub node: &'a Client,
+    pub rank: usize,
+    pub knowledge: &'a Knowledge,
+    pub monotonic: &'a Clock,
+}
+
+impl Witness<'_> {
+    /// Asks at once, whenever the keys change, and at this interval.
+    pub(super) async fn keep_asking(&self, every: Duration) -> Infallible {
+        loop {
+            // It runs from the question on, so that a slow answer's loose bound is soon replaced.
+            let pause = timeout(every, self.knowledge.keys_changed.notified());
+            let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
+            if let Ok(Some((_, Some(bounds)))) = self.node.chain_slot().await {
+                self.note(&bounds, key_changes, asked_at);
+                _ = pause.await;
+            } else {
+                _ = timeout(RETRY_EVERY, pause).await;
+            }
+        }
+    }
+
+    /// Takes an answer that has just come. `key_changes` and `asked_at` are as of its question.
+    pub(super) fn note(&self, bounds: &Range<Duration>, key_changes: u64, asked_at: Duration) {
+        let latest = Latest { time: bounds.end, asked_at, heard_at: (self.monotonic)() };
+        self.knowledge.bound(self.rank, latest, key_changes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use axum::{Json, Router};
+    use serde_json::json;
+    use tokio::net::TcpListener;
+    use tokio::time::sleep;
+
+    use super::super::client::TIME_BOUNDS;
+    use super::*;
+
+    /// The node's later bound goes from one figure to the other, and the signer must learn both.
+    async fn hears_both(latest_ms: [u64; 2], every: Duration, in_between: fn(&Knowledge)) {
+        let (port, told) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicU64::new(0)));
+        let (url, bound) = (format!("http://{}", port.local_addr().unwrap()), told.clone());
+        let answer = async move || {
+            let status = Json(json!({ "data": { "head_slot": "1" } }));
+            ([(TIME_BOUNDS, format!("0-{}", bound.load(Relaxed)))], status)
+        };
+        tokio::spawn(axum::serve(port, Router::new().fallback(answer)).into_future());
+        let node = &Client::new(&url, None, None, Duration::from_secs(600)).unwrap();
+        let (knowledge, monotonic): (_, &Clock) = (&Knowledge::new(&[]), &(Arc::new(Duration::default) as _));
+        let heard = async {
+            for ms in latest_ms {
+                told.store(ms, Relaxed);
+                in_between(knowledge);
+                while knowledge.latest().first().map(|it| it.time) != Some(Duration::from_millis(ms)) {
+                    sleep(Duration::from_millis(5)).await;
+                }
+            }
+        };
+        let witness = Witness { node, rank: 1, knowledge, monotonic };
+        tokio::select! {
+            never = witness.keep_asking(every) => match never {},
+            heard = timeout(Duration::from_secs(30), heard) => heard.expect("the node was not asked"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_spare_is_asked_the_time_as_soon_as_a_key_is_added() {
+        hears_both([1000, 2000], Duration::from_secs(600), |knowledge| knowledge.set_keys(Vec::new())).await;
+    }
+
+    #[tokio::test]
+    async fn a_spares_loose_word_is_replaced_though_no_head_is_wanted() {
+        hears_both([9000, 2000], Duration::from_millis(10), |_| ()).await;
+    }
+}
