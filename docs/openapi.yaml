@@ -332,7 +332,7 @@ paths:
     post:
       tags: [Signer]
       summary: Which of these keys voted in an epoch that has ended, for a signer that watches for its own elsewhere
-      description: A list that is not empty may lack some. It is empty only if the node witnessed all the epoch's slots, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain reads its blocks and asks each beacon node's `liveness` too, and gives no empty list until three blocks have followed the keys' duties and each synced beacon node that serves `liveness` has answered.
+      description: A list that is not empty may lack some. It is empty only if the node witnessed all the epoch's slots, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain reads its blocks and asks each beacon node's `liveness` too, and gives no empty list until three blocks have followed the keys' duties and each beacon node that could know has answered. A 503 has the header `Sealcast-Blind` if the node has no sign of the keys and only has not seen enough. Any other is a doubt, which another node's empty list does not lift.
       security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}

@@ -7,6 +7,7 @@ Votes are judged from slot 4 on, since a signer that starts after genesis sits o
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
@@ -816,6 +817,10 @@ def verdict_of_a_watch(rig, beacon_nodes, key):
     node = rig.node(*beacon_nodes, keys=None)
     rig.until(0.2)
     rig.signer(node, keys=str(key), flags=["--watch-epochs", 1])
+    return verdict(rig)
+
+
+def verdict(rig):
     return wait_for("a verdict", lambda: [it for it in ("RISK OF SLASHING", "begin to sign") if it in rig.log("signer")], seconds=24 * SECONDS)
 
 
@@ -895,6 +900,63 @@ def test_273_a_stuck_spare_is_left_for_a_beacon_node_without_its_execution_clien
     rig.until(5)
     wait_for("the first", lambda: usable(node) == [True, False], seconds=8 * SECONDS)
     assert int(node.data("/eth/v1/beacon/headers/head")["header"]["message"]["slot"]) > 4
+
+
+def verdict_of_a_watch_through_two_nodes(rig, fault):
+    """Each has a beacon node of its own. The second's has heard nothing, and `fault` is the first's."""
+    ours, other = rig.beacon_nodes("main", "main")
+    ours.fault, other.fault = fault, calling_live(lambda *_: False)
+    rig.network(ours, "ab")
+    nodes = rig.node(ours, keys=None), rig.node(other, name="b", keys=None)
+    rig.until(0.2)
+    rig.signer(*nodes, keys="0", flags=["--watch-epochs", 1])
+    return verdict(rig)
+
+
+@story
+def test_290_one_nodes_none_does_not_pass_a_key_while_another_is_in_doubt(rig):
+    heard = calling_live(lambda *_: True)
+    fault = lambda path, *rest: refuse(500) if "/liveness/" in path and rig.now() < 11 else heard(path, *rest)
+    assert verdict_of_a_watch_through_two_nodes(rig, fault) == ["RISK OF SLASHING"]
+
+
+@story
+def test_290_a_node_that_cannot_know_holds_up_no_key(rig):
+    assert verdict_of_a_watch_through_two_nodes(rig, lambda path, *_: "/liveness/" in path and refuse(404)) == ["begin to sign"]
+
+
+@story
+def test_291_a_watch_waits_for_a_spare_that_fails_over_everything(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, heard = calling_live(lambda *_: False), calling_live(lambda *_: True)
+    spare.fault = lambda *request: refuse(429) if 6 < rig.now() < 11 else heard(*request)
+    assert verdict_of_a_watch(rig, [first, spare], 0) == ["RISK OF SLASHING"]
+
+
+@story
+def test_291_a_watch_believes_a_spare_that_lacks_blocks(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, spare.fault, spare.empty = calling_live(lambda *_: False), calling_live(lambda *_: True), set(range(5, 99))
+    assert verdict_of_a_watch(rig, [first, spare], 0) == ["RISK OF SLASHING"]
+
+
+@story
+def test_291_spares_that_are_syncing_or_not_running_hold_up_no_key(rig):
+    first, syncing = rig.beacon_nodes("main", "main")
+    first.fault, syncing.is_syncing = calling_live(lambda *_: False), True
+    syncing.fault = lambda path, *_: "/liveness/" in path and refuse(503)
+    assert verdict_of_a_watch(rig, [first, syncing, SimpleNamespace(url="http://127.0.0.1:1")], 0) == ["begin to sign"]
+
+
+@story
+def test_292_a_stuck_beacon_node_is_left_for_one_that_is_slow_to_say_how_far_it_has_come(rig):
+    stuck, spare = rig.beacon_nodes("main", "main")
+    stuck.empty = set(range(3, 99))
+    spare.fault = lambda path, *_: time.sleep(0.28 * SECONDS * (path == SYNCING and rig.now() > 4))
+    rig.node(stuck, spare)
+    rig.until(8)
+    is_for_the_head = lambda vote: int(vote["data"]["slot"]) >= 8 and vote["data"] == spare.value(int(vote["data"]["slot"]))
+    wait_for("votes for the head", lambda: any(map(is_for_the_head, spare.singles)), seconds=8 * SECONDS)
 
 
 @story

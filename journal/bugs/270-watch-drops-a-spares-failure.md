@@ -12,4 +12,6 @@ A key that another has seen is still named. A plain refusal (any other 4xx, or 5
 **Tests.** The two `test_270_` stories in `interop/`. In the tester's case the key is now seen (measured).
 
 **Cost.** No watched key passes while a beacon node that was synced hangs or fails over `liveness`. That includes a spare whose machine has gone silent, until it is back or the node is restarted. Keys that already sign are not affected.
-A spare that refuses connections or is syncing is not asked, as before. Nobody has attacked this fix yet.
+A spare that refuses connections or is syncing is passed over.
+
+**Attacked** by a tester, on real processes (measured, mostly one run of each case). A twin that only the spare had heard was seen though the spare was slow over `liveness`, hung on all routes for three slots, or said `el_offline`; so was one in a block, beside a hanging spare. Two holes were left: a spare that was unusable just then, which is now asked too ([291](291-unusable-spare-not-asked.md)), and a signer with a second node ([290](290-one-nodes-none.md)).

@@ -11,4 +11,6 @@ The key was withheld for good, under a false `RISK OF SLASHING` (4 of 4 cases, m
 
 **Test.** The `test_271_` story in `interop/`. The tester's four cases sign again (measured).
 
-**Cost.** Beside a beacon node that never serves blocks, a key that votes in another client is no longer named. It does not pass either. Nobody has attacked this fix yet.
+**Cost.** Beside a beacon node that never serves blocks, a key that votes in another client is no longer named. It does not pass either.
+
+**Attacked** by a tester, on real processes (measured, mostly one run of each case). While 15% of the requests for blocks failed, a key with a carried-over vote of its own passed, as did one with no vote. Through one node a real twin was still seen after a failed request. Through two, that failure let the key pass, which this fix had caused: [290](290-one-nodes-none.md).

@@ -11,4 +11,6 @@ A signer apart now also logs the node's own reason for a 503. It used to say tha
 
 **Test.** The `test_272_` story in `interop/`. In the tester's case the key now passes two slots after the epoch's end, with 34 blocks read where there were over 600 (measured).
 
-**Cost.** The votes of about two epochs' blocks stay in memory after a watch, until the next. A later look needs fewer requests. Nobody has attacked this fix yet.
+**Cost.** The votes of about two epochs' blocks stay in memory after a watch, until the next. A later look needs fewer requests.
+
+**Attacked** by a tester, on real processes (measured, mostly one run of each case). A reorg replaced blocks that the node had kept, and a twin in the new branch was seen. Requests that failed midway through a read did not keep a key from passing. Epochs of 32 slots were not tried again.

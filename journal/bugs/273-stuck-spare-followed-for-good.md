@@ -10,4 +10,6 @@
 
 **Test.** The `test_273_` story in `interop/`. In the tester's case 120 of 120 votes are for the chain's head, inside the node and apart (measured).
 
-**Cost.** Clients' requests for blocks then go to a node that cannot build one, where the spare would have built on an old head. Nobody has attacked this fix yet.
+**Cost.** Clients' requests for blocks then go to a node that cannot build one, where the spare would have built on an old head.
+
+**Attacked** by a tester, on real processes (measured, mostly one run of each case). With one beacon node stuck and the other saying `el_offline`, in either order, 120 of 120 votes were for the chain's head. That held too when the spare caught up or died, or the one without its execution client was the stuck one, and no key voted twice. Beside a slow node a stuck one was still followed: [292](292-stuck-beside-a-slow-one.md).

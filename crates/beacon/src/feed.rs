@@ -324,6 +324,11 @@ impl BeaconFeed {
         latest.into_values().map(|(slot, block)| (slot, builds_on_it(block))).collect()
     }
 
+    /// Whether beacon node `rank` has given a value for `since` or a later slot.
+    pub(crate) fn has_reported(&self, rank: usize, since: Slot) -> bool {
+        self.state.read().slots.range(since..).any(|(_, reports)| reports.latest.contains_key(&rank))
+    }
+
     /// Whether the head of `slot` is a block of that slot.
     pub fn has_block(&self, slot: Slot) -> bool {
         self.head_of(&self.state.read(), slot).is_some_and(|report| report.has_block)

@@ -113,6 +113,7 @@ impl Heads<'_> {
                 true => Standing::Unusable,
                 false => Standing::Unknown,
             };
+            self.pool.note_foreign(self.rank, error.is::<OtherChain>());
             self.complain(&mut memory, standing, &error);
             on_failure(error);
             // Its slots may be another chain's, but its `Date` is as good as any.
@@ -427,7 +428,7 @@ impl Heads<'_> {
         let lacks = |(of, builds_on_it): (Slot, bool)| {
             of.since(head_slot).is_some_and(|lead| lead >= if builds_on_it { 1 } else { FAR_BEHIND })
         };
-        self.pool.has_stand_in_for(self.rank)
+        self.pool.has_stand_in_for(self.rank, |other| self.feed.has_reported(other, slot.saturating_sub(1)))
             && self.feed.latest_blocks(self.rank, slot.saturating_sub(2)).into_iter().any(lacks)
     }
 

@@ -67,6 +67,15 @@ pub struct Live {
     pub seen: BTreeSet<ValidatorIndex>,
     /// Why there may be more.
     pub doubt: Option<anyhow::Error>,
+    /// Why "none" would mean nothing: no synced node has answered.
+    pub unheard: Option<anyhow::Error>,
+}
+
+impl Live {
+    /// Whether none of them knows anything, or could.
+    pub fn is_blank(&self) -> bool {
+        self.seen.is_empty() && self.doubt.is_none() && self.unheard.is_some()
+    }
 }
 
 /// A beacon node is *usable* while it answers, is synced, and is on our chain and fork.
@@ -78,6 +87,8 @@ pub struct Pool {
     progress: Mutex<Vec<Option<Syncing>>>,
     backlogs: Vec<Arc<Mutex<Backlog>>>,
     problems: Mutex<Vec<String>>,
+    /// Whether each one's last failure was that it is on another chain.
+    foreign: Mutex<Vec<bool>>,
     slot: Duration,
 }
 
@@ -91,6 +102,7 @@ impl Pool {
             standings: watch::Sender::new(vec![Unknown; nodes.len()]),
             heads: nodes.iter().map(|_| watch::Sender::default()).collect(),
             progress: Mutex::new(vec![None; nodes.len()]),
+            foreign: Mutex::new(vec![false; nodes.len()]),
             nodes,
             backlogs,
             problems,
@@ -110,6 +122,10 @@ impl Pool {
 
     pub(crate) fn note_problem(&self, rank: usize, error: &anyhow::Error) {
         self.problems.lock()[rank] = format!("{error:#}");
+    }
+
+    pub(crate) fn note_foreign(&self, rank: usize, is_foreign: bool) {
+        self.foreign.lock()[rank] = is_foreign;
     }
 
     pub(crate) fn nodes(&self) -> &[BeaconNode] {
@@ -162,9 +178,11 @@ impl Pool {
         self.standings.borrow().iter().enumerate().any(|(other, it)| *it == Usable && other != rank)
     }
 
-    /// Whether another is usable, or would be without this one.
-    pub(crate) fn has_stand_in_for(&self, rank: usize) -> bool {
-        self.standings.borrow().iter().enumerate().any(|(other, it)| *it >= Crippled && other != rank)
+    /// Whether another is usable, or would be without this one, as a slow one would that still gives values.
+    pub(crate) fn has_stand_in_for(&self, rank: usize, gives_values: impl Fn(usize) -> bool) -> bool {
+        let standings = self.standings.borrow().clone();
+        let will_do = |other| standings[other] >= if gives_values(other) { Slow } else { Crippled };
+        (0..standings.len()).any(|other| other != rank && will_do(other))
     }
 
     /// Whether another is usable, and has its execution client.
@@ -246,25 +264,30 @@ impl Pool {
         asking.await
     }
 
-    /// Those of the validators that any synced node has seen in the epoch. Each knows only what it has heard since it
-    /// started, so "none" needs the word of all that serve the question.
+    /// Those of the validators that any node has seen in the epoch, usable or not. Each knows only what it has heard
+    /// itself, so every failure is a doubt, unless the node plainly cannot know: it is on another chain, is not running,
+    /// is syncing, or does not serve the question.
     pub async fn live(&self, epoch: Epoch, validators: &[ValidatorIndex]) -> Live {
-        let synced =
-            (0..self.nodes.len()).filter(|rank| self.standing(*rank) >= Slow).map(|rank| &self.nodes[rank]);
-        let answers =
-            join_all(synced.map(|node| async move { (node, node.live(epoch, validators).await) })).await;
-        let is_any_heard = answers.iter().any(|(_, answer)| answer.is_ok());
-        let mut live =
-            Live { seen: BTreeSet::new(), doubt: answers.is_empty().then(|| anyhow!(NONE_USABLE)) };
-        for (node, answer) in answers {
+        let is_ours = |rank: &usize| self.standing(*rank) > Unknown || !self.foreign.lock()[*rank];
+        let asking = (0..self.nodes.len()).filter(is_ours).map(|rank| async move {
+            (rank, self.standing(rank) >= Slow, self.nodes[rank].live(epoch, validators).await)
+        });
+        let answers = join_all(asking).await;
+        let is_any_heard = answers.iter().any(|(_, is_synced, answer)| *is_synced && answer.is_ok());
+        let unheard = (!is_any_heard).then(|| anyhow!(NONE_USABLE));
+        let mut live = Live { seen: BTreeSet::new(), doubt: None, unheard };
+        for (rank, _, answer) in answers {
+            let (node, is_syncing) =
+                (&self.nodes[rank], self.progress.lock()[rank].is_some_and(|it| it.is_syncing));
+            let unanswered = || format!("{node} has not answered about liveness");
             match answer {
                 Ok(seen) => live.seen.extend(seen),
-                Err(error) if is_any_heard && is_unserved(&error) => {
+                Err(error) if is_syncing || https::is_not_listening(&error) => {}
+                Err(error) if !is_unserved(&error) => live.doubt = Some(error.context(unanswered())),
+                Err(error) if !is_any_heard => live.unheard = Some(error.context(unanswered())),
+                Err(error) => {
                     let error = format!("{error:#}");
                     warn!(beacon_node = %node, error, "this beacon node does not serve liveness; the watch goes without it");
-                }
-                Err(error) => {
-                    live.doubt = Some(error.context(format!("{node} has not answered about liveness")))
                 }
             }
         }

@@ -80,3 +80,9 @@ fn provider() -> Arc<CryptoProvider> {
     let _ = rustls::crypto::ring::default_provider().install_default();
     CryptoProvider::get_default().expect("one is installed by now").clone()
 }
+
+/// Whether a request failed because nothing listens at its address. A machine that is out of reach may still be running.
+pub fn is_not_listening(error: &anyhow::Error) -> bool {
+    let mut causes = error.chain().filter_map(|it| it.downcast_ref::<std::io::Error>());
+    causes.any(|it| it.kind() == std::io::ErrorKind::ConnectionRefused)
+}

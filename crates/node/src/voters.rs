@@ -3,6 +3,9 @@
 //! "None of them" is said only by a node that could have seen them. One that follows a beacon chain asks that too,
 //! since other clients send their votes there. A beacon node hears only some votes by gossip, and forgets them when it
 //! restarts, so the blocks are read as well, and until they can hold the votes there is no answer.
+//!
+//! A signer may ask several nodes. A failure is [`Blind`], and so lets another node's "none" count, only once all that
+//! this one could have heard is known to hold no sign of the keys.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use beacon::attesters;
 use chain::{Committees, Registry};
 use rustc_hash::FxHashMap;
-use signer::manager::Lookout;
+use signer::manager::{Blind, Lookout};
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
@@ -25,11 +28,14 @@ impl Lookout for Handle {
     async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
         let has_ended = self.current_slot().is_some_and(|slot| epoch < self.chain().spec().epoch_of(slot));
         ensure!(has_ended, "epoch {epoch} has not ended by this node's clock");
-        let info = self
-            .chain()
-            .feed()
-            .epoch(epoch)
-            .with_context(|| format!("the chain has not given epoch {epoch}"))?;
+        let Some(info) = self.chain().feed().epoch(epoch) else {
+            let why = format!("the chain has not given epoch {epoch}");
+            // Its beacon nodes cannot be asked about the keys, so any that answers at all may have heard them.
+            if let Some(chain) = self.beacon_chain() {
+                ensure!(chain.pool.live(epoch, &[ValidatorIndex(0)]).await.is_blank(), why);
+            }
+            bail!(Blind(why));
+        };
 
         let (node, keys, registry) = (self.clone(), keys.to_vec(), info.registry.clone());
         let (validators, mut voters) = tokio::task::spawn_blocking(move || {
@@ -39,15 +45,19 @@ impl Lookout for Handle {
             (validators, voters)
         })
         .await?;
+        let mut blind = None;
         if let Some((chain, committees)) = self.beacon_chain().zip(info.committees.as_ref())
             && voters.is_empty()
             && !validators.is_empty()
         {
-            voters = on_the_chain(chain, epoch, committees, &validators).await?;
+            match on_the_chain(chain, epoch, committees, &validators).await {
+                Ok(seen) => voters = seen,
+                Err(error) => blind = Some(error.downcast::<Blind>()?),
+            }
         }
         if voters.is_empty() {
             let node = self.clone();
-            tokio::task::spawn_blocking(move || could_see(&node, epoch, &validators, &info.registry))
+            tokio::task::spawn_blocking(move || could_see(&node, epoch, &validators, &info.registry, blind))
                 .await??;
             return Ok(Vec::new());
         }
@@ -80,7 +90,10 @@ async fn on_the_chain(
     let (live, in_blocks) =
         tokio::join!(chain.pool.live(epoch, &asked), in_blocks(chain, epoch, committees, validators));
     // Without the blocks, a key's own last vote cannot be told from another signer's.
-    let InBlocks { mut voters, carried_over, is_complete } = in_blocks?;
+    let InBlocks { mut voters, carried_over, is_complete } = match in_blocks {
+        Err(error) if live.is_blank() => bail!(Blind(format!("{error:#}"))),
+        in_blocks => in_blocks?,
+    };
     voters.extend(live.seen.difference(&carried_over));
     if voters.is_empty() {
         ensure!(
@@ -88,7 +101,11 @@ async fn on_the_chain(
             "a beacon node calls a key live, but may mean its vote of the epoch before"
         );
         live.doubt.map_or(Ok(()), Err)?;
-        ensure!(is_complete, "too few blocks have followed epoch {epoch} to hold its last votes");
+        live.unheard.map_or(Ok(()), |why| Err(Blind(format!("{why:#}"))))?;
+        ensure!(
+            is_complete,
+            Blind(format!("too few blocks have followed epoch {epoch} to hold its last votes"))
+        );
     }
     Ok(voters.into_iter().collect())
 }
@@ -143,18 +160,28 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
     voters.into_iter().collect()
 }
 
-/// It may shuffle too.
-fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Registry) -> Result<()> {
+/// It may shuffle too. A doubt in any slot goes before what the node is blind to.
+fn could_see(
+    node: &Handle,
+    epoch: Epoch,
+    validators: &Validators,
+    registry: &Registry,
+    mut blind: Option<Blind>,
+) -> Result<()> {
     let committees =
         node.chain().committees(epoch).with_context(|| format!("the chain has not given epoch {epoch}"))?;
     for slot in slots(node.chain().spec(), epoch) {
         let held = node.0.history.lock().get(slot);
-        let held = held.with_context(|| format!("this node did not run slot {slot}, or has forgotten it"))?;
-        ensure!(
-            held.standing == Standing::Witnessed,
-            "this node did not see all of slot {slot}: it started in it, stood still, had no head or not the voters', was left \
-             behind by its peers, or could not reach over two thirds of the roster"
-        );
+        let Some(held) = held else {
+            blind.get_or_insert(Blind(format!("this node did not run slot {slot}, or has forgotten it")));
+            continue;
+        };
+        if held.standing != Standing::Witnessed {
+            blind.get_or_insert(Blind(format!(
+                "this node did not see all of slot {slot}: it started in it, stood still, had no head or not the voters', was left \
+                 behind by its peers, or could not reach over two thirds of the roster"
+            )));
+        }
         if let Some(node) = held.estranged {
             bail!(
                 "in slot {slot} node {node} ran with another network file, release or committees, and the keys may be \
@@ -162,14 +189,12 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
             );
         }
         for &validator in validators.keys() {
-            ensure!(
-                !node
-                    .schedule()
-                    .operators_of(validator, node.chain().feed().as_ref(), registry)
-                    .into_iter()
-                    .any(|it| held.is_beyond_reach(it)),
-                "in slot {slot} this node could not reach the part of the network where the keys may be running"
-            );
+            let operators = node.schedule().operators_of(validator, node.chain().feed().as_ref(), registry);
+            if blind.is_none() && operators.into_iter().any(|it| held.is_beyond_reach(it)) {
+                blind = Some(Blind(format!(
+                    "in slot {slot} this node could not reach the part of the network where the keys may be running"
+                )));
+            }
             let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);
             ensure!(
                 !duty.is_some_and(|duty| held.unchecked.contains(duty)),
@@ -189,5 +214,5 @@ fn could_see(node: &Handle, epoch: Epoch, validators: &Validators, registry: &Re
             "this node ran slot {slot} with committees that a reorg has replaced"
         );
     }
-    Ok(())
+    blind.map_or(Ok(()), |it| Err(it.into()))
 }

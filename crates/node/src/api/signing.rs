@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
-use signer::manager::Lookout;
+use signer::manager::{Blind, Lookout};
+use signer::remote::BLIND;
 use types::{AttestationData, PublicKeyBytes, SignatureBytes, Slot, ValidatorIndex};
 
 use super::duties::committee_index;
@@ -74,8 +75,13 @@ pub(super) async fn voted(State(api): State<Api>, Number(epoch): Number, body: B
     if keys.len() > MAX_WATCHED {
         return Err(ApiError::bad_request(format!("name at most {MAX_WATCHED} keys at once")));
     }
-    let voters = api.node.voters(epoch, &keys).await;
-    Ok(data(voters.map_err(|error| ApiError::unavailable(format!("{error:#}")))?))
+    match api.node.voters(epoch, &keys).await {
+        Ok(voters) => Ok(data(voters)),
+        Err(error) => {
+            let mark = error.is::<Blind>().then_some([(BLIND, "true")]);
+            Ok((mark, ApiError::unavailable(format!("{error:#}"))).into_response())
+        }
+    }
 }
 
 fn signer(api: &Api) -> ApiResult<SignerHandle> {

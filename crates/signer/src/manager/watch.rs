@@ -17,6 +17,12 @@ use super::held::HeldKeys;
 use crate::service::Mailbox;
 use crate::{CLOCK_MARGIN, Clock};
 
+/// Why a node cannot tell, if it has no sign of the keys and only has not seen enough. Then another's "none" will do.
+/// Any other failure is a doubt, which no other node can lift.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Blind(pub String);
+
 /// The node, as the watch sees it.
 pub trait Lookout: Send + Sync {
     /// Those of `keys` that voted in an epoch that has just ended, or why the node cannot tell.

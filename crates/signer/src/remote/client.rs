@@ -19,6 +19,7 @@ use types::{
     ValidatorIndex,
 };
 
+use crate::manager::Blind;
 use crate::{CommitteeAggregate, Duty, Membership};
 
 pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
@@ -34,6 +35,8 @@ pub const OLD_BLOCK: &str = "sealcast-old-block";
 pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
 /// The header in which a node gives its feed's bounds on the time, in milliseconds since the Unix epoch: `9950-10120`.
 pub const TIME_BOUNDS: &str = "sealcast-time-bounds";
+/// The header by which a node says that it cannot tell who voted only because it is [`Blind`].
+pub const BLIND: &str = "sealcast-blind";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
@@ -221,7 +224,7 @@ impl Client {
         ensure!(
             (theirs.genesis_time, theirs.genesis_validators_root)
                 == (spec.genesis_time, spec.genesis_validators_root),
-            "it is on another network: check both network files"
+            Blind("it is on another network: check both network files".into())
         );
         self.submit::<()>(MEMBERSHIPS, &[]).await.map(drop)
     }
@@ -431,18 +434,28 @@ impl Client {
 
     /// Those of the keys that voted in an epoch that has just ended. "Not yet" fails too, with the node's reason.
     pub(super) async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
-        let mut all = Vec::new();
+        let (mut all, mut blind) = (Vec::new(), None);
         for some in keys.chunks(ASKED_AT_ONCE) {
-            let request = self.http.post(self.at(&format!("/sealcast/v1/voted/{epoch}"))).json(some);
-            let response = self.call(request).await?;
-            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
-                let reply: ErrorReply =
-                    serde_json::from_slice(&whole_body(response).await?).unwrap_or_default();
-                return Err(anyhow!(reply.message).context("the node cannot tell"));
+            match self.voters_among(epoch, some).await {
+                Ok(seen) => all.extend(seen),
+                Err(error) if error.is::<Blind>() => blind = Some(error),
+                Err(error) if all.is_empty() => return Err(error),
+                Err(_) => break,
             }
-            all.extend(Self::data_in::<Vec<PublicKeyBytes>>(response).await?.context("it is not ready")?);
         }
-        Ok(all)
+        blind.filter(|_| all.is_empty()).map_or(Ok(all), Err)
+    }
+
+    async fn voters_among(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        let request = self.http.post(self.at(&format!("/sealcast/v1/voted/{epoch}"))).json(keys);
+        let response = self.call(request).await?;
+        if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+            let is_blind = response.headers().contains_key(BLIND);
+            let reply: ErrorReply = serde_json::from_slice(&whole_body(response).await?).unwrap_or_default();
+            let error = if is_blind { Blind(reply.message).into() } else { anyhow!(reply.message) };
+            return Err(error.context("the node cannot tell"));
+        }
+        Self::data_in(response).await?.context("it is not ready")
     }
 
     /// Posts a list, and returns the items that were refused.

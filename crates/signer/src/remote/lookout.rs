@@ -5,7 +5,7 @@ use futures::future::join_all;
 use types::{Epoch, PublicKeyBytes, Spec};
 
 use super::client::Client;
-use crate::manager::Lookout;
+use crate::manager::{Blind, Lookout};
 
 pub(super) struct Nodes {
     pub nodes: Vec<Client>,
@@ -13,16 +13,25 @@ pub(super) struct Nodes {
 }
 
 impl Lookout for Nodes {
-    /// All are asked, and the one that saw most is believed.
+    /// All are asked, and whoever saw a key is believed. "None" needs the word of each, but for those that plainly
+    /// cannot know.
     async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
         let mut asking = Vec::new();
         for node in &self.nodes {
             asking.push(async {
-                node.greet(&self.spec).await?;
-                node.voters(epoch, keys).await
+                let answer = async {
+                    node.greet(&self.spec).await?;
+                    node.voters(epoch, keys).await
+                };
+                answer.await.with_context(|| node.url.to_string())
             });
         }
-        let answers = join_all(asking).await.into_iter();
-        answers.max_by_key(|answer| answer.as_ref().map(Vec::len).ok()).context("there is no node")?
+        let weight = |answer: &Result<Vec<_>>| match answer {
+            Err(error) if error.is::<Blind>() || https::is_not_listening(error) => 0,
+            Ok(seen) if seen.is_empty() => 1,
+            Err(_) => 2,
+            Ok(seen) => 2 + seen.len(),
+        };
+        join_all(asking).await.into_iter().max_by_key(weight).context("there is no node")?
     }
 }

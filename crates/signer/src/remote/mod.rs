@@ -32,7 +32,7 @@ use tokio::task::JoinSet;
 use tracing::info;
 
 use self::client::Client;
-pub use self::client::{DEPENDENT_ROOT, OLD_BLOCK, ROUGH_SLOT, TIME_BOUNDS};
+pub use self::client::{BLIND, DEPENDENT_ROOT, OLD_BLOCK, ROUGH_SLOT, TIME_BOUNDS};
 use self::follower::Follower;
 use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};
