@@ -8,7 +8,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 
 - **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, more with two bridges in a row, and most in a large network whose batches overlap.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52) of equivocators, beyond a one-way cut.
-- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together, and now and then one that is the only bridge.
+- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, and now and then one that is the only bridge.
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
 - **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).

@@ -1,6 +1,6 @@
 # 54. Builders that are cut off together, or are the only bridge, carry nothing
 
-**Mostly mended for a builder that is the only bridge, and open for builders that are cut off together.** The review of `2a7fa1c` found it.
+**Mostly mended, both for a builder that is the only bridge and for builders that are cut off together.** The review of `2a7fa1c` found it.
 
 **How it shows.** A client posts a vote to a builder, which is then cut off from the roster together with a second builder. The two reach each other, so the vote is owed to the second, and it never comes.
 And where builders are the only link between two sides of the roster, no vote crosses. On real nodes that was 7 and 9 misses in two runs of the first kind, and 144 and 96 in two of the second, all for good (measured).
@@ -15,10 +15,20 @@ votes as originals, with their proofs, checks them, and answers with them. It se
 **What failed.** At first a builder gathered every original as soon as it was asked. In saved seed 142700, where a third of the nodes are slow and none is cut off, that kept it from its own totals, and it missed 16 times.
 Now it is asked only from the first total on, gathers only what an asker lacks, and checks that last.
 
+**Fix, for builders that are cut off together.** Roster nodes make their guests [known to each other](../../docs/datagrams.md#fellows), and these call each other as they call a node. A builder that hardly any node answers
+pushes the originals that it carries along those return paths (rule 19). A fellow is a guest like any other, so no merge is taken from it, it has a stranger's share, and each push passes the ledger of promise 2.
+The audit's `builders` run with seed 150488207 had 7 misses of this kind, and now has none of any kind (measured). The tests are `builders_that_are_cut_off_together_share_their_votes`, and those in `net`'s `tests/fellows.rs`.
+
+*Cost.* A new kind of packet, which older nodes drop. Each builder asks each node that it calls every 4 s, and is sent up to 832 bytes; and it sends each fellow a hello a second. **A builder's address is no longer known only to the roster:**
+any stranger can learn it, unless the builder sets `meet_others = false` or every node names it. [SECURITY.md](../../SECURITY.md#known-weak-spots) has that, and what a hostile node can do with a false address. Nobody has yet tried to break this fix.
+
 **What is left.**
 - Where two batches overlap, a merger holds the rest of one only as a merge, which a builder may not pass on. `known_issue_54_batches_that_overlap_cross_a_builder`. Votes that exist only inside a merge have [no fix](no-fix.md).
 - With long round trips, or hundreds of originals, the way through a builder can take past the deadline. In a large network it is not tried: a builder would have to check every seal of both sides.
-- Builders that are cut off together. Roster nodes could tell each builder a few others' keys and addresses. `known_issue_54_builders_that_are_cut_off_together_share_their_votes`.
+- Builders that no node has made known to each other: [no fix](no-fix.md) if one has never reached the roster. `known_issue_54_a_builder_that_never_reached_the_roster_meets_another`.
+  The same befalls one that restarts behind the cut, one that every node names beside one that none does, and any whose places 17 strangers took first.
+- Only originals that a builder was given pass, and only while it is cut off itself. One that reaches nobody but a builder which still reaches the roster gets nothing from it.
+- Four builders that are cut off with 320 singles and batches share them in time, and with 3,200 about a second late (simulated, 800 nodes). Each passes on all that it gets, so each gets most of them three times.
 
 **Attacked.** A tester ran 32 split slots on 4 and 6 real nodes, with 1 or 6 builders as the only link, and none missed. But only four strangers were heard as go-betweens, and those that had been one a slot before took the places: with 8 builders,
 7 of 8 such slots lost votes (measured). Now as many are heard as a node has places for, and the last to speak is asked first. The test is `builders_that_were_go_betweens_a_slot_before_do_not_keep_out_the_one_that_still_is`. No hostile stranger was run.

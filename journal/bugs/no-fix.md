@@ -15,6 +15,11 @@ that the builder may send holds those votes. We keep counting, and lose delivery
 off the roster, and so a weaker first promise. Where the singles and batches still exist, a builder carries them, within the limits of bug 54.
 The test is `known_issue_54_a_merge_crosses_a_builder`.
 
+**A builder that has never reached the roster.** It starts behind a cut, with the network file and nothing else, and another builder is on its side. The file has no builder's address, and
+nobody who knows of either builder has heard of the other. Each gets the same packets as if the other were at any other address, or were not there, so only a search of all addresses could find it.
+An address in its settings would do, but that is the operator's knowledge and not the protocol's. A builder that restarts behind the cut is in the same state today, though a file of its fellows could mend that.
+The test is `known_issue_54_a_builder_that_never_reached_the_roster_meets_another`.
+
 **A censoring fifth.** A censor answers as an honest node does, and only leaves votes out. A node cannot tell whom to ask, and has time and bandwidth for only some of 2,500 peers,
 so there is always a chance that all whom it asks lack the vote or keep it back. That excuses a small rate of misses. It does not excuse the 1 in 5 of [bug 60](60-censoring-fifth.md), which is only partly mended.
 The test is `known_issue_60_a_censoring_fifth_causes_no_miss`.

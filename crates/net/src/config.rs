@@ -16,6 +16,8 @@ pub struct Config {
     pub inbound_port: bool,
     /// Guests, such as the operator's builders, that need no place among the strangers and share no quota with them.
     pub named_guests: Vec<PublicKey>,
+    /// Whether, while off the roster, we have nodes give our address to other guests, and call those whose we get.
+    pub meets_fellows: bool,
     /// Bounds on what peers can cost.
     pub limits: Limits,
 }
@@ -24,7 +26,15 @@ impl Config {
     /// A node with an inbound port, an uplink of 100 Mbit/s, no named guest and the default limits.
     pub fn new(identity: Identity, constants: Constants) -> Self {
         let (uplink, limits) = (Uplink::megabits(100), Limits::default());
-        Self { identity, constants, uplink, inbound_port: true, named_guests: Vec::new(), limits }
+        Self {
+            identity,
+            constants,
+            uplink,
+            inbound_port: true,
+            named_guests: Vec::new(),
+            meets_fellows: false,
+            limits,
+        }
     }
 }
 

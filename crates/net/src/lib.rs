@@ -17,6 +17,7 @@ mod constants;
 mod cookie;
 mod counters;
 mod endpoint;
+mod fellows;
 mod keys;
 mod pacer;
 mod packet;

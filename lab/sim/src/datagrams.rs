@@ -44,6 +44,22 @@ impl Node {
         }
     }
 
+    /// A builder meets each other builder that reaches a roster node which it reaches too. The real transport asks every
+    /// 4 s, and this is done once a slot. Its packets are not simulated.
+    pub(super) fn meet_fellows(&mut self, world: &World) {
+        let (own, now, roster) = (self.address, self.now, world.plan.scenario.operators.nodes);
+        let builders = roster..world.plan.nodes.len() as Address;
+        let reaches = |from, to| !world.condition(to, now).down && world.open_from(from, to, now) == now;
+        let is_heard = |guest, node| reaches(guest, node) && reaches(node, guest);
+        for other in builders.clone().filter(|other| builders.contains(&own) && *other != own) {
+            if !self.process.contacts.has(other)
+                && (0..roster).any(|node| is_heard(own, node) && is_heard(other, node))
+            {
+                self.meet(world, other);
+            }
+        }
+    }
+
     pub(super) fn close(&mut self, peer: Address, until: Time) {
         if self.process.contacts.bar(peer, self.clock(), until) {
             self.note_link(peer, false);

@@ -116,9 +116,16 @@ fn known_issue_52_an_equivocators_batch_keeps_out_no_sum_beyond_a_one_way_cut() 
 }
 
 #[test]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_54_builders_that_are_cut_off_together_share_their_votes() {
+fn builders_that_are_cut_off_together_share_their_votes() {
     assert_keeps(Delivered, [case!("54-builders-cut-off")]);
+    assert_keeps(Delivered, (1..=4).map(|seed| Scenario { seed, ..case!("54-many-builders-cut-off") }));
+}
+
+/// No protocol can pass this while a builder needs no setting.
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_54_a_builder_that_never_reached_the_roster_meets_another() {
+    assert_keeps(Delivered, [case!("54-builder-starts-cut-off")]);
 }
 
 #[test]

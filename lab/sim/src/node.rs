@@ -272,7 +272,10 @@ impl Node {
                 self.prepare(world, Slot(0));
                 self.plan_temptations(world);
             }
-            Timer::Prepare(slot) => self.prepare(world, slot),
+            Timer::Prepare(slot) => {
+                self.meet_fellows(world);
+                self.prepare(world, slot)
+            }
             Timer::Slot(slot) => self.begin_slot(world, slot),
             Timer::Signer(number) => self.ring_signer(world, number),
             Timer::Tempt(last) => self.ask_signers(world, &Request::Tempt(last)),

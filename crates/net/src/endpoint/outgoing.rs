@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 
 use types::NodeId;
 
+use crate::fellows::Introduction;
 use crate::packet::{CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, Tag};
 use crate::{MAX_PAYLOAD, Peer, Size};
 
 pub(super) enum Outgoing {
     Sealed { to: Peer, kind: Kind, body: Vec<u8> },
     Hello { to: NodeId },
+    HelloToFellow { to: Introduction },
     Challenge { to: SocketAddr, cookie: Cookie, echo: Tag },
     Raw { to: SocketAddr, bytes: Vec<u8> },
 }
@@ -23,7 +25,7 @@ impl Outgoing {
         match self {
             Self::Sealed { kind: Kind::Part | Kind::Constants, body, .. } => Size::in_parts(body.len()),
             Self::Sealed { body, .. } => Size::of(body.len()),
-            Self::Hello { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
+            Self::Hello { .. } | Self::HelloToFellow { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
             Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },
             Self::Raw { bytes, .. } => Size { datagrams: 1, bytes: bytes.len() },
         }

@@ -12,7 +12,7 @@ use crate::packet::{Header, Kind, Packet};
 use crate::peers::{Entry, Standing};
 use crate::quota::{Quota, Rate};
 use crate::replay::check_fresh;
-use crate::{Batch, Constants, Dropped, Now, Peer, Priority, PublicKey};
+use crate::{Batch, Constants, Dropped, Now, Peer, Priority, PublicKey, fellows};
 
 /// Challenges to all whom we do not know: 2% of the slowest uplink.
 const CHALLENGES: Rate = Rate::per_second(256);
@@ -62,7 +62,8 @@ impl Endpoint {
         }
         match (kind, differs) {
             (Kind::Payload, false) => payloads.push(Origin { peer, stamp }, &self.plain),
-            (Kind::Welcome, false) => self.on_welcome(peer)?,
+            (Kind::Welcome, false) => self.on_welcome(now, peer, &key)?,
+            (Kind::Fellows, false) => self.on_fellows(now, peer, key)?,
             (Kind::Part, false) | (Kind::Constants, true) => {
                 match self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
                     Some(constants) if differs => {
@@ -198,6 +199,9 @@ impl Endpoint {
 
     fn on_challenge(&mut self, now: Now, challenge: &Packet<'_>) -> Result<(), Dropped> {
         let cookie = challenge.cookie().ok_or(Dropped::Malformed)?;
+        if self.fellows.challenged(now.steady, challenge.tag, cookie) {
+            return Ok(());
+        }
         let called = |peer: &Peer| matches!(*peer, Peer::Node(node) if self.calls.challenged(now.steady, node, challenge.tag, cookie));
         let peer =
             self.peers.hinted(challenge.header.sender).into_iter().find(called).ok_or(Dropped::Unasked)?;
@@ -208,12 +212,29 @@ impl Endpoint {
         Ok(())
     }
 
-    fn on_welcome(&mut self, peer: Peer) -> Result<(), Dropped> {
+    fn on_welcome(&mut self, now: Now, peer: Peer, key: &PublicKey) -> Result<(), Dropped> {
         let (Peer::Node(node), Some(&path)) = (peer, self.plain.first_chunk()) else {
-            return Err(Dropped::Unasked);
+            return self.fellows.has(key).then_some(()).ok_or(Dropped::Unasked);
         };
         if self.calls.welcomed(node, u64::from_be_bytes(path)).ok_or(Dropped::Unasked)? {
             self.report(Event::Welcomed(node));
+        }
+        if self.config.meets_fellows && !self.is_on_roster() && self.fellows.should_ask(now.steady, node) {
+            let ask = Outgoing::Sealed { to: peer, kind: Kind::Fellows, body: Vec::new() };
+            self.queue_own(now, ask, Priority::Low);
+        }
+        Ok(())
+    }
+
+    fn on_fellows(&mut self, now: Now, peer: Peer, key: PublicKey) -> Result<(), Dropped> {
+        if let Peer::Node(node) = peer {
+            let told = fellows::decode(&self.plain).ok_or(Dropped::Malformed)?;
+            return self.fellows.take(now.steady, node, told).then_some(()).ok_or(Dropped::Unasked);
+        }
+        // A guest has no address but the one that it has proved.
+        let address = self.address_of(peer).filter(|_| self.is_on_roster()).ok_or(Dropped::Unasked)?;
+        if let Some(body) = self.askers[usize::from(peer.is_stranger())].ask(now.steady, (key, address)) {
+            self.queue_own(now, Outgoing::Sealed { to: peer, kind: Kind::Fellows, body }, Priority::Low);
         }
         Ok(())
     }

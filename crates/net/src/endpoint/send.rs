@@ -6,8 +6,9 @@ use std::time::Duration;
 use super::outgoing::Outgoing;
 use super::state::Endpoint;
 use crate::calls::{Held, RETRY};
-use crate::packet::{HELLO_BYTES, Header, Kind};
-use crate::{Batch, Dropped, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
+use crate::keys::PairKeys;
+use crate::packet::{Cookie, HELLO_BYTES, Header, Kind, Tag};
+use crate::{Batch, Dropped, Identity, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
 
 impl Endpoint {
     /// Queues a payload, which is dropped if it has not left within `lifetime`. One over
@@ -61,6 +62,9 @@ impl Endpoint {
             for Held { payload, priority, lifetime } in self.calls.release(to) {
                 let _ = self.queue(now, Outgoing::payload(Peer::Node(to), payload), priority, lifetime);
             }
+        }
+        for to in self.fellows.take_due(now.steady) {
+            self.queue_own(now, Outgoing::HelloToFellow { to }, Priority::Low);
         }
         let before = datagrams.len();
         while let Some(outgoing) = self.pacer.pop(now.steady) {
@@ -120,10 +124,6 @@ impl Endpoint {
         self.config.inbound_port && self.is_on_roster()
     }
 
-    fn is_on_roster(&self) -> bool {
-        matches!(self.peers.find(&self.config.identity.public()), Some(Peer::Node(_)))
-    }
-
     /// `None` if the peer cannot be reached.
     fn write(&mut self, now: Now, outgoing: Outgoing, datagrams: &mut Batch<SocketAddr>) -> Option<()> {
         let own = &self.config.identity;
@@ -158,15 +158,15 @@ impl Endpoint {
             Outgoing::Hello { to } => {
                 let (address, keys) = way_to(Peer::Node(to))?;
                 self.calls.say_hello(to, |cookie| {
-                    let mut hello = Vec::with_capacity(HELLO_BYTES);
-                    let tag = keys.seal(
-                        &[&header(Kind::Hello)[..], &own.public().0, cookie].concat(),
-                        &[],
-                        &mut hello,
-                    );
-                    datagrams.push(address, &hello);
-                    tag
+                    hello(&header(Kind::Hello), own, keys, cookie, address, datagrams)
                 });
+            }
+            Outgoing::HelloToFellow { to } => {
+                // Behind a NAT, it may have proved another address to us than to the node.
+                let proved = self.peers.find(&to.0).and_then(|peer| self.peers.get(peer)?.route());
+                self.fellows.say_hello(&to, own, |keys, cookie| {
+                    hello(&header(Kind::Hello), own, keys, cookie, proved.unwrap_or(to.1), datagrams)
+                })?;
             }
             Outgoing::Challenge { to, cookie, echo } => {
                 datagrams.push(to, [header(Kind::Challenge), cookie, echo].as_flattened());
@@ -175,4 +175,18 @@ impl Endpoint {
         }
         Some(())
     }
+}
+
+fn hello(
+    header: &[u8],
+    own: &Identity,
+    keys: &PairKeys,
+    cookie: &Cookie,
+    to: SocketAddr,
+    datagrams: &mut Batch<SocketAddr>,
+) -> Tag {
+    let mut hello = Vec::with_capacity(HELLO_BYTES);
+    let tag = keys.seal(&[header, &own.public().0, cookie].concat(), &[], &mut hello);
+    datagrams.push(to, &hello);
+    tag
 }

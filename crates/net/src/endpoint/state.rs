@@ -10,6 +10,7 @@ use super::outgoing::Outgoing;
 use crate::calls::Calls;
 use crate::constants::InForce;
 use crate::cookie::Cookies;
+use crate::fellows::{Askers, Fellows};
 use crate::parts::Reassembly;
 use crate::peers::Peers;
 use crate::quota::Quota;
@@ -72,6 +73,9 @@ pub struct Endpoint {
     pub(super) started: Duration,
     pub(super) peers: Peers,
     pub(super) calls: Calls,
+    pub(super) fellows: Fellows,
+    /// Named guests, and strangers. Neither are told of the others.
+    pub(super) askers: [Askers; 2],
     pub(super) cookies: Cookies,
     pub(super) stamper: Stamper,
     pub(super) pacer: Pacer<Outgoing>,
@@ -96,6 +100,8 @@ impl Endpoint {
             started: now.steady,
             peers: Peers::new(config.named_guests.clone()),
             calls: Calls::default(),
+            fellows: Fellows::default(),
+            askers: Default::default(),
             cookies: Cookies::new(cookie_secret),
             stamper: Stamper::default(),
             pacer: Pacer::new(config.uplink),
@@ -120,6 +126,13 @@ impl Endpoint {
         for peer in self.peers.set_roster(now.steady, members) {
             self.report(Event::Left(peer));
         }
+        if self.is_on_roster() {
+            self.fellows = Fellows::default();
+        }
+    }
+
+    pub(super) fn is_on_roster(&self) -> bool {
+        matches!(self.peers.find(&self.config.identity.public()), Some(Peer::Node(_)))
     }
 
     /// Replaces the constants for packets that are stamped from this moment on, as at a fork. Call it ahead of that.
@@ -186,7 +199,10 @@ impl Endpoint {
     /// When, by the steady clock, to call [`transmit`](Self::transmit) if nothing else happens.
     pub fn next_due(&self, now: Now) -> Option<Duration> {
         let sweep = self.peers.needs_sweeping().then_some(self.next_sweep);
-        [self.pacer.next_due(now.steady), self.calls.next_due(), sweep].into_iter().flatten().min()
+        [self.pacer.next_due(now.steady), self.calls.next_due(), self.fellows.next_due(), sweep]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// How long a payload of this priority would wait for the uplink.

@@ -72,6 +72,7 @@ impl Setup {
             uplink: Uplink::bits((config.uplink_mbit_s * 1e6) as u64),
             inbound_port: config.inbound_port && listen.is_some(),
             named_guests: guests.named.iter().filter_map(identity::public_key).map(PublicKey).collect(),
+            meets_fellows: guests.meet_others,
             limits: Limits {
                 max_strangers: guests.max_guests,
                 guest_bytes_per_second: guests.guest_bytes_per_second,

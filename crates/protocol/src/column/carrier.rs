@@ -118,6 +118,11 @@ impl Carrier {
         }
     }
 
+    /// All but the first so many, and for each whether it is late.
+    pub(super) fn originals_from(&self, nth: usize) -> impl Iterator<Item = (&Arc<Message>, bool)> {
+        self.parcels.iter().skip(nth).map(|it| (&it.message, it.is_late))
+    }
+
     pub(super) fn loose(&self) -> &Seats {
         &self.loose
     }

@@ -68,6 +68,7 @@ impl<P: Point> SlotState<P> {
             Item::Digest(salt, marks) => self.take_digest(peer, salt, marks, io),
             Item::Got(committee, seat) => {
                 let duty = self.duties.get_mut(usize::from(committee)).ok_or(Refusal::Malformed)?;
+                self.fellows.acknowledged(peer, committee, seat);
                 if let Peer::Node(by) = peer
                     && let Some(seats) = duty.carrier.acknowledged(by, seat)
                 {

@@ -23,6 +23,7 @@ mod digests;
 mod duty;
 mod evidence;
 mod favours;
+mod fellows;
 mod fetch;
 mod forwards;
 mod holding;
@@ -315,7 +316,9 @@ impl<P: Point> Strategy<P> for Column<P> {
                     state.unchecked.note_estranged();
                 }
             }
-            Input::LinkUp(_) | Input::LinkDown(_) => {}
+            Input::LinkUp(guest @ Peer::Guest(_)) => drop(self.io.linked_guests.insert(guest)),
+            Input::LinkUp(_) => {}
+            Input::LinkDown(peer) => drop(self.io.linked_guests.remove(&peer)),
             Input::Frame(peer, bytes) => self.take_frame(peer, &bytes),
             Input::Submit(ticket, message, origin) => match self.slots.get_mut(&message.slot()) {
                 Some(state) => state.submit(now, ticket, message, origin, &mut self.io),

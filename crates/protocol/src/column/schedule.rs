@@ -52,6 +52,7 @@ impl<P: Point> SlotState<P> {
             // The steps before may have given these more to do.
             self.carry(io),
             self.serve(io),
+            self.fellows.tend(&mut self.duties, &self.scene, io),
             self.unchecked.tend(self.duties.iter().map(|it| it.pool.seen()), &self.server, &self.scene, io),
             self.timers.parked.unwrap_or(NEVER),
         ];
@@ -62,7 +63,8 @@ impl<P: Point> SlotState<P> {
     fn rewind(&mut self) {
         (self.phase, self.scene.is_joined_late, self.scene.minds_late) = (Phase::Measured, false, false);
         self.timers = Timers { parked: self.timers.parked, ..Timers::default() };
-        (self.cells, self.totals, self.digests, self.roll_call, self.bridge) = Default::default();
+        (self.cells, self.totals, self.digests, self.roll_call, self.bridge, self.fellows) =
+            Default::default();
         for duty in &mut self.duties {
             duty.begin_again(self.scene.view.start);
             if duty.cells.is_fresh() {

@@ -7,6 +7,7 @@ use super::digests::Digests;
 use super::duty::Duty;
 use super::evidence::Witness;
 use super::favours::Favours;
+use super::fellows::Fellows;
 use super::io::Scene;
 use super::queue::Queue;
 use super::richest::Richest;
@@ -59,6 +60,7 @@ pub(super) struct SlotState<P> {
     pub(super) richest: Richest,
     pub(super) roll_call: RollCall,
     pub(super) bridge: Bridge,
+    pub(super) fellows: Fellows,
     pub(super) witness: Witness,
     pub(super) arrivals: Arrivals,
     pub(super) cells: Waves,
@@ -129,6 +131,7 @@ impl<P: Point> SlotState<P> {
             richest: Richest::default(),
             roll_call: RollCall::default(),
             bridge: Bridge::default(),
+            fellows: Fellows::default(),
             witness: Witness::default(),
             arrivals: Arrivals::default(),
             cells: Waves::default(),

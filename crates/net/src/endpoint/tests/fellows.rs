@@ -1,0 +1,68 @@
+//! Guests that a node makes known to each other.
+
+use super::*;
+
+fn start_fellow(network: &mut Network) -> usize {
+    let host = network.hosts.len();
+    network.start(host, Config { meets_fellows: true, ..config(host) });
+    network.call(host, 0);
+    host
+}
+
+/// What one guest calls another, if that has called it.
+fn name_of(network: &Network, other: usize, at: usize) -> Option<Peer> {
+    network.hosts[at].endpoint.peers.find(&identity(other).public())
+}
+
+fn assert_fellows(network: &mut Network, one: usize, other: usize) {
+    for (from, to) in [(one, other), (other, one)] {
+        let (sender, receiver) = (name_of(network, from, to).unwrap(), name_of(network, to, from).unwrap());
+        assert_eq!(network.carries(from, receiver, to), Some(sender));
+    }
+}
+
+#[test]
+fn guests_reach_each_other_long_after_the_roster_is_lost() {
+    let mut network = Network::new(1);
+    let [one, other] = [(); 2].map(|()| start_fellow(&mut network));
+    network.run(6 * SECOND);
+    network.hosts[0].address = address(99);
+    network.run(700 * SECOND);
+    assert_fellows(&mut network, one, other);
+    assert_eq!(network.dropped(one, Dropped::Unasked), 0);
+}
+
+#[test]
+fn nobody_is_told_of_a_guest_that_has_not_asked_and_no_stranger_of_a_named_one() {
+    let mut network = Network::new(1);
+    let named_guests = vec![identity(1).public(), identity(2).public()];
+    network.start(0, Config { named_guests, ..config(0) });
+    let [named, also_named, stranger, other] = [(); 4].map(|()| start_fellow(&mut network));
+    let shy = network.start_guest();
+    network.run(10 * SECOND);
+    assert_fellows(&mut network, named, also_named);
+    assert_fellows(&mut network, stranger, other);
+    for (from, to) in [(stranger, named), (named, stranger), (stranger, shy), (shy, stranger)] {
+        assert!(!network.log.iter().any(|it| (it.from, it.to) == (address(from), address(to))));
+    }
+}
+
+#[test]
+fn a_false_introduction_draws_a_hello_a_second_and_turns_out_no_true_one() {
+    let mut network = Network::new(2);
+    let [one, other] = [(); 2].map(|()| start_fellow(&mut network));
+    for victim in 100..120 {
+        // The first has a true key.
+        let key = identity(if victim == 100 { other } else { victim }).public();
+        network.hosts[1].endpoint.askers[1].ask(network.steady, (key, address(victim)));
+        if victim == 115 {
+            network.call(one, 1);
+            network.run(SECOND);
+        }
+    }
+    network.run(9 * SECOND);
+    assert_fellows(&mut network, one, other);
+    let drawn = Vec::from_iter(network.log.iter().filter(|it| it.to.port() >= address(100).port()));
+    assert!(drawn.iter().all(|it| it.bytes[0] == Kind::Hello as u8));
+    assert!((100..=11 * crate::fellows::FELLOWS).contains(&drawn.len()), "{}", drawn.len());
+}

@@ -1,0 +1,173 @@
+//! How guests come to know each other, so that they can still exchange votes when they are cut off from the roster.
+//!
+//! A guest that asks a roster node for its *fellows* is told the others that have asked, and they are told of it. It
+//! says hello to each. Nothing else is done on a node's word: payloads take the return paths that those hellos open.
+
+use std::cell::OnceCell;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::{Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use types::NodeId;
+
+use crate::keys::PairKeys;
+use crate::packet::{Cookie, Tag};
+use crate::{Identity, LEASE, PublicKey};
+
+/// How many others a guest is told of by one node, and how many it calls in all.
+pub(crate) const FELLOWS: usize = 16;
+/// A key, an IPv6 address and a port.
+const ENTRY_BYTES: usize = 32 + 16 + 2;
+const ASK_EVERY: Duration = Duration::from_secs(4);
+/// A guest that is cut off first is still made known to one that follows within this time.
+const REMEMBER_FOR: Duration = Duration::from_secs(600);
+const HELLO_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) type Introduction = (PublicKey, SocketAddr);
+
+fn encode((key, address): Introduction) -> Vec<u8> {
+    let ip = match address {
+        SocketAddr::V4(it) => it.ip().to_ipv6_mapped(),
+        SocketAddr::V6(it) => *it.ip(),
+    };
+    [&key.0[..], &ip.octets(), &address.port().to_be_bytes()].concat()
+}
+
+/// Sorted, and with each key once.
+pub(crate) fn decode(bytes: &[u8]) -> Option<Vec<Introduction>> {
+    let entry = |bytes: &[u8]| {
+        let (&key, bytes) = bytes.split_first_chunk()?;
+        let (&ip, port) = bytes.split_first_chunk::<16>()?;
+        let port = u16::from_be_bytes(port.try_into().ok()?);
+        Some((PublicKey(key), SocketAddr::new(Ipv6Addr::from(ip).to_canonical(), port)))
+    };
+    let all: BTreeMap<_, _> = bytes.chunks(ENTRY_BYTES).map(entry).collect::<Option<_>>()?;
+    (all.len() <= FELLOWS).then(|| all.into_iter().collect())
+}
+
+/// A roster node's side: the guests of one class that have asked, with their proved addresses and when they last did.
+#[derive(Default)]
+pub(crate) struct Askers(BTreeMap<PublicKey, (SocketAddr, Duration)>);
+
+impl Askers {
+    /// The reply, if one is due. No newcomer turns out one who still asks.
+    pub(crate) fn ask(&mut self, now: Duration, (key, address): Introduction) -> Option<Vec<u8>> {
+        self.0.retain(|_, (_, at)| now < *at + REMEMBER_FOR);
+        if self.0.len() > FELLOWS
+            && !self.0.contains_key(&key)
+            && let Some((&stalest, &(_, at))) = self.0.iter().min_by_key(|(_, (_, at))| *at)
+            && at + LEASE + ASK_EVERY <= now
+        {
+            self.0.remove(&stalest);
+        }
+        if self.0.get(&key).map_or(self.0.len() > FELLOWS, |(_, at)| now < *at + ASK_EVERY / 2) {
+            return None;
+        }
+        self.0.insert(key, (address, now));
+        let others = self.0.iter().filter(|(other, _)| **other != key);
+        (self.0.len() > 1).then(|| others.flat_map(|(key, (address, _))| encode((*key, *address))).collect())
+    }
+}
+
+#[derive(Default)]
+struct Informant {
+    next_ask: Duration,
+    is_asked: bool,
+    told_at: Duration,
+    told: Vec<Introduction>,
+}
+
+#[derive(Default)]
+struct Call {
+    keys: OnceCell<Option<PairKeys>>,
+    cookie: Cookie,
+    hello: Option<Tag>,
+    due: Duration,
+    /// A challenge brings one hello forward, and the next only after a second.
+    may_hurry_from: Duration,
+}
+
+/// A guest's side: what each node has told it, and whom it calls.
+#[derive(Default)]
+pub(crate) struct Fellows {
+    informants: BTreeMap<NodeId, Informant>,
+    calls: BTreeMap<Introduction, Call>,
+}
+
+impl Fellows {
+    /// Whether to ask a node that has just welcomed us.
+    pub(crate) fn should_ask(&mut self, now: Duration, node: NodeId) -> bool {
+        let informant = self.informants.entry(node).or_default();
+        let is_due = informant.next_ask <= now;
+        if is_due {
+            (informant.next_ask, informant.is_asked) = (now + ASK_EVERY, true);
+        }
+        is_due
+    }
+
+    /// Takes a node's reply, if it was asked. What nodes have said is forgotten only here, so never during a cut.
+    pub(crate) fn take(&mut self, now: Duration, node: NodeId, told: Vec<Introduction>) -> bool {
+        let Some(informant) = self.informants.get_mut(&node).filter(|it| it.is_asked) else { return false };
+        let mut has_changed = informant.told != told;
+        (informant.is_asked, informant.told_at, informant.told) = (false, now, told);
+        for old in self.informants.values_mut().filter(|it| it.told_at + REMEMBER_FOR <= now) {
+            has_changed |= !std::mem::take(&mut old.told).is_empty();
+        }
+        if has_changed {
+            self.choose();
+        }
+        true
+    }
+
+    /// Calls those whom most nodes name. A false address for a key is called beside the true one, and not in its place.
+    fn choose(&mut self) {
+        let mut named = BTreeMap::<Introduction, usize>::new();
+        for fellow in self.informants.values().flat_map(|it| &it.told) {
+            *named.entry(*fellow).or_default() += 1;
+        }
+        let mut ranked = Vec::from_iter(named);
+        ranked.sort_by_key(|(fellow, count)| (Reverse(*count), !self.calls.contains_key(fellow)));
+        let call = |(fellow, _)| (fellow, self.calls.remove(&fellow).unwrap_or_default());
+        self.calls = ranked.into_iter().take(FELLOWS).map(call).collect();
+    }
+
+    pub(crate) fn has(&self, key: &PublicKey) -> bool {
+        self.calls.keys().any(|(fellow, _)| fellow == key)
+    }
+
+    pub(crate) fn next_due(&self) -> Option<Duration> {
+        self.calls.values().map(|call| call.due).min()
+    }
+
+    /// Those to say hello to now.
+    pub(crate) fn take_due(&mut self, now: Duration) -> Vec<Introduction> {
+        let due = self.calls.iter_mut().filter(|(_, call)| call.due <= now).map(|(fellow, call)| {
+            call.due = now + HELLO_EVERY;
+            *fellow
+        });
+        due.collect()
+    }
+
+    /// Has `seal` make a hello with the fellow's last cookie, and remembers its tag.
+    pub(crate) fn say_hello(
+        &mut self,
+        to: &Introduction,
+        own: &Identity,
+        seal: impl FnOnce(&PairKeys, &Cookie) -> Tag,
+    ) -> Option<()> {
+        let call = self.calls.get_mut(to)?;
+        call.hello = Some(seal(call.keys.get_or_init(|| own.agree(&to.0)).as_ref()?, &call.cookie));
+        Some(())
+    }
+
+    /// Takes the cookie if the challenge echoes our last hello to a fellow.
+    pub(crate) fn challenged(&mut self, now: Duration, echo: Tag, cookie: Cookie) -> bool {
+        let Some(call) = self.calls.values_mut().find(|call| call.hello == Some(echo)) else { return false };
+        (call.cookie, call.hello) = (cookie, None);
+        if call.may_hurry_from <= now {
+            (call.due, call.may_hurry_from) = (now, now + HELLO_EVERY);
+        }
+        true
+    }
+}
