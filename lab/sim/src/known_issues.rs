@@ -71,7 +71,7 @@ fn votes_cross_a_bridge_in_a_large_network() {
 #[test]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_49_votes_cross_two_bridges_in_a_row() {
-    assert_keeps(Delivered, [case!("49-two-bridges")]);
+    assert_keeps(Delivered, (1..=7).chain([1026]).map(|seed| Scenario { seed, ..case!("49-two-bridges") }));
 }
 
 /// No protocol can pass this.
