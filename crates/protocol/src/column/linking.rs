@@ -228,6 +228,13 @@ impl<P: Point> Duty<P> {
                     across = self.across(wanted);
                     self.sums(wanted, scene, now)
                 }
+                // It may reach none of those whom we gather from.
+                _ if self.links.is_followed() && self.links.followed.contains(node) => {
+                    let mut sums = self.first_hand(wanted, &mut across, scene);
+                    let rest = sums.iter().fold(wanted.clone(), |rest, sum| rest.difference(&sum.seats));
+                    sums.extend(self.sums(&rest, scene, now));
+                    sums
+                }
                 _ => self.first_hand(wanted, &mut across, scene),
             };
             answers.extend(self.as_sent(sums, wanted, scene).into_iter().map(|sum| (*node, sum, true)));
