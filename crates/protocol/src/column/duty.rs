@@ -575,6 +575,8 @@ impl<P: Point> Duty<P> {
             .collect::<Vec<_>>()
             .iter()
             .for_each(|seats| sought.add(seats));
+        // What nobody has asked for would not be checked, and a client's original is shelved only once.
+        sought.remove(&self.shelf.clients_seats().difference(&self.asked_of_us));
         let mut useful = self.walk.end_step(io.now, &scene.times);
         useful.extend(self.shelf.take_useful(&self.pool, &sought));
         self.repair_at = self

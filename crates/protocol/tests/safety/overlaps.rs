@@ -1,5 +1,10 @@
 //! Batches that overlap, from clients that do not listen for requests to split them.
 
+use std::ops::Range;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use sealcast_protocol::Shape;
 use types::Seats;
 
@@ -13,7 +18,7 @@ fn lacking(second: usize, third: usize, [first_at, second_at, millis, due]: [u64
     world.nodes.iter_mut().for_each(|node| node.is_split_ignored = true);
     let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
     let seats = Vec::from_iter(world.own_seats(3, &view, 0)[0].iter());
-    let of = |places: std::ops::Range<usize>| Seats::from_iter(seats[places].iter().copied());
+    let of = |places: Range<usize>| Seats::from_iter(seats[places].iter().copied());
     for (millis, at, places) in
         [(first_at, 3, 0..3), (second_at, second, 2..5), (millis, third, 3..4), (millis, third, 4..5)]
     {
@@ -45,7 +50,7 @@ fn hundreds_of_singles_inside_such_a_batch_reach_everyone_though_each_is_sent_tw
         world.nodes.iter_mut().for_each(|node| node.is_split_ignored = true);
         let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
         let seats = Vec::from_iter(world.own_seats(3, &view, 0)[0].iter());
-        let of = |places: std::ops::Range<usize>| Seats::from_iter(seats[places].iter().copied());
+        let of = |places: Range<usize>| Seats::from_iter(seats[places].iter().copied());
         let singles = (3..600).flat_map(|place| [(); 2].map(|()| (1240, second, place..place + 1)));
         for (millis, at, places) in [(400, 3, 0..3), (1120, second, 2..600)].into_iter().chain(singles) {
             world.run_until(world.at(1, millis));
@@ -56,4 +61,54 @@ fn hundreds_of_singles_inside_such_a_batch_reach_everyone_though_each_is_sent_tw
             Vec::from_iter((0..9).map(|at| world.held(at, view.slot, 0).intersection(&of(3..600)).len()));
         assert_eq!(held, [597; 9], "if they are sent to node {second}");
     }
+}
+
+/// Clients send overlapping batches to drawn nodes, and singles of some after them. If the network `is_split`, one node
+/// is left between two sides from a quarter of the slot on. Returns whether any node lacks a single at the deadline.
+fn misses(seed: u64, nodes: usize, row_size: usize, is_split: bool) -> bool {
+    let shape = Shape { row_size, mergers: 2 };
+    let plan = Plan { seed, nodes: nodes as u32, validators: 20 * nodes as u32, shape, ..Plan::default() };
+    let (mut world, mut rng) = (World::new(plan), ChaCha8Rng::seed_from_u64(seed));
+    world.nodes.iter_mut().for_each(|node| node.is_split_ignored = true);
+    let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let (mut posts, mut owed) = (Vec::new(), vec![Seats::new(); 4]);
+    for (operator, committee) in (0..nodes).flat_map(|at| (0..4).map(move |committee| (at, committee))) {
+        let own = world.own_seats(operator, &view, committee).pop().unwrap_or_default();
+        if own.len() < 4 || rng.random_bool(0.4) {
+            continue;
+        }
+        for batcher in own.iter().take(rng.random_range(2..=3)) {
+            let seats = Seats::from_iter(own.iter().filter(|it| *it == batcher || rng.random_bool(0.5)));
+            let (at, millis) = (rng.random_range(0..nodes), rng.random_range(400..1200));
+            if rng.random_bool(0.6) {
+                for single in seats.iter().filter(|_| rng.random_bool(0.7)).map(Seats::one) {
+                    owed[usize::from(committee)].add(&single);
+                    posts.push((millis + 40, at, committee, single));
+                }
+            }
+            posts.push((millis, at, committee, seats));
+        }
+    }
+    let mut order = Vec::from_iter(0..nodes);
+    order.shuffle(&mut rng);
+    let (one, other) = order[1..].split_at(rng.random_range(1..nodes - 1));
+    for millis in 0..=2666 {
+        world.run_until(world.at(1, millis));
+        if is_split && millis == 1000 {
+            world.part(one, other);
+        }
+        for (_, at, committee, seats) in posts.iter().filter(|it| it.0 == millis) {
+            world.submit(*at, world.keys.original(&view, *committee, &value, seats.clone()), false);
+        }
+    }
+    (0..nodes).any(|at| (0..).zip(&owed).any(|(nth, it)| !it.is_subset(&world.held(at, view.slot, nth))))
+}
+
+fn seeds_that_miss(seeds: Range<u64>, nodes: usize, row_size: usize, is_split: bool) -> Vec<u64> {
+    seeds.filter(|seed| misses(*seed, nodes, row_size, is_split)).collect()
+}
+
+#[test]
+fn a_clients_single_stays_on_the_shelf_until_it_is_asked_for() {
+    assert_eq!(seeds_that_miss(0..70, 12, 2, false), [0; 0]);
 }
