@@ -1,6 +1,6 @@
 # 49. Votes do not cross a bridge, or a one-way cut
 
-**Mended at every size, but for a few splits in 100, and open for two bridges in a row, and for overlapping batches in a large network.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
+**Mended at every size, but for a few splits in 100, and open for two bridges in a row, and in part for overlapping batches.** The review of `2a7fa1c` found it. Figures are simulated, unless they say otherwise.
 
 **How it showed.** Two sides of a split reach each other only through a few nodes. The promise calls them connected, but each side got the other's votes late or never.
 Of 400 small networks with one to three such nodes, 259 missed. On 14 real nodes, up to 309 timely votes came late (measured).
@@ -40,4 +40,10 @@ instead, since it had left in a cell, or was held only as a merge. So a committe
 **What is left.** Of 100 small networks with two bridges in a row, 7 miss. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).
 
 **Attacked again.** The script that showed the tiny committees now has every vote at every node in 8 of 8 slots. On 12 and 24 real nodes in twelve rows, 24 split slots lost no owed vote. With overlapping batches as well, 9 of 21 splits missed (all measured):
-only sums cross a large network's bridge, so a node that holds a rival batch never gets the singles that would cut it. We have not tried to mend that. A request for the pieces would have to pass through a head, the go-between and another head.
+only sums cross a large network's bridge, so a node that holds a rival batch never gets the singles that would cut it.
+
+**Overlapping batches.** A search over drawn batches, singles and splits among whole cores shows the same. Only the node that a client sent them to has the singles, and a request for pieces ended at whoever was asked. Some misses were [bug 71](71-singles-inside-a-batch.md)'s.
+Now, where a large network needs a go-between, such a request goes back the way that the sum came, or to the go-between if that way is cut. The go-between also asks the column, and the pieces are handed on.
+In twelve rows, 68 of 200 splits of 12 nodes missed and 5 do; 40 of 60 with 24 nodes, and 6 do; 9 of 10 with 48 nodes, and 4 do. Asking only the givers left twice as many or more on 12 and 24 nodes.
+The test is `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network`. In six splits of 120 nodes with no overlap, a node sent 26.7 kB for 26.1, and the go-between 57 for 52.
+What is left has not been traced, nor have the 24 of 200 such splits that miss in six rows, where this rule does not act: `known_issue_49_singles_inside_overlapping_batches_cross_every_bridge`.

@@ -1,5 +1,6 @@
 //! One committee in one slot: its parts, and what passes between them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -120,12 +121,18 @@ impl<P: Point> Duty<P> {
             owed: self.holding.owed(),
             serves: self.serves(scene, is_troubled),
             has_no_sums: self.has_no_sums(scene, is_troubled),
+            is_bridged: self.is_bridged(scene),
         }
     }
 
     /// In a split, whoever we answer may be another's only link.
     pub(super) fn has_no_sums(&self, scene: &Scene, is_troubled: bool) -> bool {
         scene.committee(self.committee).size() <= TINY_COMMITTEE && (is_troubled || self.links.is_any())
+    }
+
+    /// Whether we need a go-between in a large network, or are one that is needed.
+    fn is_bridged(&self, scene: &Scene) -> bool {
+        !scene.is_small() && (self.links.way_out.is_some() || self.links.is_followed())
     }
 
     pub(super) fn note_holding(&mut self) {
@@ -494,6 +501,26 @@ impl<P: Point> Duty<P> {
         }
     }
 
+    /// Rule 17: only sums cross a large network's bridge, so a request for part of one goes back the way that it came.
+    fn ask_across(&mut self, wanted: &Seats, scene: &Scene, io: &mut Io<P>) {
+        let (place, mut wants) = (&scene.place, BTreeMap::<Peer, Seats>::new());
+        for piece in self.pool.tallies().iter().flat_map(|it| it.straddling(wanted)) {
+            let Source::Peer(giver) = piece.from else { continue };
+            let is_silent = matches!(giver, Peer::Node(node) if io.peers.is_silent(node));
+            let giver = self.links.way_out.filter(|_| is_silent).unwrap_or(giver);
+            // A sum may have left its side before the split, and then a go-between's giver is on the wrong one.
+            let mergers =
+                place.column(self.committee).filter(|it| self.links.is_followed() && !place.is_me(*it));
+            for peer in mergers.map(Peer::Node).chain([giver]) {
+                wants.entry(peer).or_default().add(&piece.seats.intersection(wanted));
+            }
+        }
+        for (peer, seats) in wants {
+            self.fetch.seek_of_giver(&seats);
+            self.asks.ask_pieces(peer, self.committee, self.asks.unasked(peer, &seats), scene, io);
+        }
+    }
+
     /// A sum whose sender is lost cannot be made again to fit, and may hold owed votes. So what is in its way is cut.
     fn make_room(&mut self, scene: &Scene, io: &mut Io<P>) {
         let is_lost = |from| matches!(from, Source::Peer(Peer::Node(node)) if io.peers.is_lost(node));
@@ -539,6 +566,10 @@ impl<P: Point> Duty<P> {
             || !(scene.is_small() && stands_in()) && place.column(self.committee).any(|node| is_heard(&node));
         let is_owing = self.serves(scene, io.peers.is_troubled())
             && (self.i_merge || (stuck.is_empty() && pieces.is_empty()) || !has_mergers());
+        if self.is_bridged(scene) {
+            self.ask_across(&stuck, scene, io);
+            self.ask_across(&pieces, scene, io);
+        }
         let stuck = if is_owing { stuck } else { Seats::new() };
         if is_owing && scene.is_small() && (io.peers.has_been_troubled() || self.links.is_any()) {
             self.ask_givers(&stuck.union(&pieces), false, scene, io);

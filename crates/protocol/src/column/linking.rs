@@ -104,6 +104,7 @@ impl<P: Point> Duty<P> {
         };
         bridge.try_again(count.min(FOLLOWED), scene, io);
         let nodes = Vec::from_iter(ranking.into_iter().filter(|node| !place.is_me(*node)).map(Peer::Node));
+        self.links.way_out = nodes.first().copied().filter(|_| !is_small && (is_troubled || count > 0));
         // A builder has only originals, which are dear. So it is asked only for what our own side has not brought.
         let is_builders_turn = io.now >= scene.times.first_total;
         let builders = if is_builders_turn { bridge.builders(&io.peers) } else { Vec::new() };

@@ -30,6 +30,8 @@ pub(super) struct Links {
     pub(super) originals: Vec<Arc<Message>>,
     /// As a builder, which may send no merge: the originals that we have gathered, and the seats of them all.
     pub(super) carried: Option<(Seats, Vec<Arc<Message>>)>,
+    /// In a large network, the go-between that we prefer, if we are cut off.
+    pub(super) way_out: Option<Peer>,
     /// The earliest for asking all again.
     pub(super) renewed_until: Option<Time>,
 }

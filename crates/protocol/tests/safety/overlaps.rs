@@ -112,3 +112,16 @@ fn seeds_that_miss(seeds: Range<u64>, nodes: usize, row_size: usize, is_split: b
 fn a_clients_single_stays_on_the_shelf_until_it_is_asked_for() {
     assert_eq!(seeds_that_miss(0..70, 12, 2, false), [0; 0]);
 }
+
+#[test]
+fn singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network() {
+    let missed = seeds_that_miss(0..40, 12, 1, true);
+    assert!(missed.len() <= 1, "{missed:?}");
+}
+
+#[test]
+#[should_panic(expected = "singles did not cross")]
+fn known_issue_49_singles_inside_overlapping_batches_cross_every_bridge() {
+    let missed = [(12, 2), (24, 2)].map(|(nodes, row_size)| seeds_that_miss(0..20, nodes, row_size, true));
+    assert!(missed.iter().all(Vec::is_empty), "singles did not cross: {missed:?}");
+}
