@@ -46,4 +46,4 @@ only sums cross a large network's bridge, so a node that holds a rival batch nev
 Now, where a large network needs a go-between, such a request goes back the way that the sum came, or to the go-between if that way is cut. The go-between also asks the column, and the pieces are handed on.
 In twelve rows, 68 of 200 splits of 12 nodes missed and 5 do; 40 of 60 with 24 nodes, and 6 do; 9 of 10 with 48 nodes, and 4 do. Asking only the givers left twice as many or more on 12 and 24 nodes.
 The test is `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network`. In six splits of 120 nodes with no overlap, a node sent 26.7 kB for 26.1, and the go-between 57 for 52.
-What is left has not been traced, nor have the 24 of 200 such splits that miss in six rows, where this rule does not act: `known_issue_49_singles_inside_overlapping_batches_cross_every_bridge`.
+Since mergers also ask the sources of rival batches (bug 71), 1, 3 and 2 miss. Those have not been traced, nor have the 19 of 200 such splits that miss in six rows, where this rule does not act: `known_issue_49_singles_inside_overlapping_batches_cross_every_bridge`.

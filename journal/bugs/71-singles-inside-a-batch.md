@@ -20,3 +20,5 @@ It leaves as an answer, so no forward is added.
 **Drawn batches among whole cores.** A search for that case also found misses with no fault. Figures are simulated, and nobody has yet tried to break what follows.
 When one seat of a batch was asked for, all the client's singles in it came off the shelf. Those that nobody had asked for yet were not checked, and the shelf took them for repeats and did not have them back.
 Now they stay until they are asked for, which costs nothing. Of 200 slots on 12 nodes in six rows, 3 missed and none does: `a_clients_single_stays_on_the_shelf_until_it_is_asked_for`.
+And in a large network with no trouble, a merger that was asked for part of a batch did not ask its source, so the node that held the rival never got the singles. Now it asks the sources of batches that it knows to have rivals.
+In twelve rows, 8 of 60 slots missed on 24 nodes and 6 of 10 on 48, and none does: `singles_inside_overlapping_batches_reach_everyone_in_a_large_network`. It costs a request and its answer for each such batch, and only where keys are proven to be shared.

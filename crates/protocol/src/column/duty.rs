@@ -234,6 +234,21 @@ impl<P: Point> Duty<P> {
         }
     }
 
+    /// Rule 13: whoever sent a batch that has a rival may have shelved its client's singles, and no other node has those.
+    pub(super) fn ask_rivals_sources(&mut self, wanted: &Seats, scene: &Scene, io: &mut Io<P>) {
+        if !self.rivals.is_any {
+            return;
+        }
+        let coarse = self.across(wanted);
+        for batch in self.rivals.contested(&coarse) {
+            let part = batch.seats.intersection(&coarse);
+            self.fetch.seek_of_giver(&part);
+            for source in self.rivals.senders(batch) {
+                self.asks.ask_pieces(source, self.committee, self.asks.unasked(source, &part), scene, io);
+            }
+        }
+    }
+
     /// Whether all its votes are our own, and no peer has asked for one or said that it has one.
     pub(super) fn is_unheard(&self) -> bool {
         !self.carrier.has_receipt()

@@ -343,6 +343,9 @@ impl<P: Point> SlotState<P> {
                     duty.pass_request_on(peer, &want.wanted, scene, io);
                 }
             }
+            if duty.i_merge && io.now >= scene.times.third && self.server.may_have_cuts(peer) {
+                duty.ask_rivals_sources(&want.wanted, scene, io);
+            }
             duty.wake(io.now);
         } else if matches!(peer, Peer::Node(_))
             && (io.peers.is_troubled() || (duty.i_merge && io.now >= scene.times.first_round))

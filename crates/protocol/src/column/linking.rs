@@ -183,7 +183,7 @@ impl<P: Point> Duty<P> {
     }
 
     /// Those of the `wanted` seats that share a piece with others.
-    fn across(&self, wanted: &Seats) -> Seats {
+    pub(super) fn across(&self, wanted: &Seats) -> Seats {
         let coarse = self.pool.tallies().iter().flat_map(|it| it.straddling(wanted));
         coarse.fold(Seats::new(), |all, piece| all.union(&piece.seats)).intersection(wanted)
     }

@@ -29,6 +29,8 @@ pub(super) struct Rivals {
     held: Vec<Held>,
     /// The seats of them all.
     seats: Seats,
+    /// Whether any two of them are rivals.
+    pub(super) is_any: bool,
     sent: FxHashMap<Source, usize>,
     checked: FxHashMap<Source, usize>,
 }
@@ -57,6 +59,12 @@ impl Rivals {
     pub(super) fn senders(&self, membership: &Membership) -> impl Iterator<Item = Peer> + use<'_> {
         let sources = self.position(membership).into_iter().flat_map(|at| &self.held[at].came_from);
         sources.filter_map(|source| if let Source::Peer(peer) = source { Some(*peer) } else { None })
+    }
+
+    /// The verified memberships that hold any of these seats and have a rival.
+    pub(super) fn contested<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = &'a Membership> {
+        let all = self.held.iter().map(|held| &held.membership);
+        all.filter(|it| !it.seats.is_disjoint(seats) && self.has_rival_of(it))
     }
 
     /// Whether it would be proof about our own keys.
@@ -102,6 +110,7 @@ impl Rivals {
         if !has_rival {
             return;
         }
+        self.is_any = true;
         let (mut shared, mut others) = (Seats::new(), Vec::new());
         for rival in self.held.iter().filter(|held| are_rivals(&held.membership, membership)) {
             if is_own(&from) || (known.is_none() && rival.came_from.iter().any(is_own)) {

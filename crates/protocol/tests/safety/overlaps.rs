@@ -114,6 +114,11 @@ fn a_clients_single_stays_on_the_shelf_until_it_is_asked_for() {
 }
 
 #[test]
+fn singles_inside_overlapping_batches_reach_everyone_in_a_large_network() {
+    assert_eq!(seeds_that_miss(0..25, 24, 2, false), [0; 0]);
+}
+
+#[test]
 fn singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network() {
     let missed = seeds_that_miss(0..40, 12, 1, true);
     assert!(missed.len() <= 1, "{missed:?}");
