@@ -257,3 +257,9 @@ That reader made these changes, and the one to `test_37_the_relay...` above. Eac
 | The three plants of `delivered_by_two_thirds` take the first slot with no fault that has a timely vote of their kind. The first now takes a plain single | They always took slot 1. After a block at 0.26 to 0.28 of it, or under load, that slot had no batch or sampled vote by one-third slot. So nothing was planted, or a late vote was taken out, which the clause rightly passed. The clause is unchanged, the slot is chosen without asking it, and a run with no such slot still fails. Three records that had failed so now have all three caught | Not yet read |
 | `alone` and `restarts` have two more clauses, on `witnessed`, each with a plant. `unseen` is a new run. `Stage` can give a node a head of its own, and does so only there | P121 to P127. No clause, limit, timing or workload of an earlier run changed | Not yet read |
 | `known_issue_54_builders_that_are_cut_off_together_share_their_votes` now must pass, without its prefix and with the same case. `each_kind_has_its_lengths` lists the new kind | Not yet read |
+
+## Two bridges in a row
+
+| what changed | verdict |
+| --- | --- |
+| The case of `known_issue_49_votes_cross_two_bridges_in_a_row` passes now, and must, in `votes_cross_two_bridges_in_a_row`. The expected failure has two cases that still miss | Not yet read |

@@ -37,7 +37,10 @@ The tests are `votes_cross_a_bridge_in_a_large_network`, and two in `tests/bridg
 instead, since it had left in a cell, or was held only as a merge. So a committee of up to eight now has no cells, and in a split its answers are originals. Of 500 drawn splits with committees of 2 to 8 and half the votes late,
 26 failed before and 4 do now. The test is `votes_of_tiny_committees_cross_a_bridge`. It costs such a committee's mergers the check of each batch's seals, and a tenth more bytes in a split.
 
-**What is left.** Of 100 small networks with two bridges in a row, 7 miss. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).
+**Two bridges in a row.** One go-between followed the next, which then gathered only its first-hand votes, and not those that it had itself gathered. It now gets those too. The shape of `49-two-bridges.toml` missed on 16 of 32 seeds, and on 1 since.
+The test is `votes_cross_two_bridges_in_a_row`.
+
+**What is left.** Of 100 drawn small networks with two bridges in a row, 7 miss, as many as before that mend. In four the votes come late, and the others are not traced. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).
 
 **Attacked again.** The script that showed the tiny committees now has every vote at every node in 8 of 8 slots. On 12 and 24 real nodes in twelve rows, 24 split slots lost no owed vote. With overlapping batches as well, 9 of 21 splits missed (all measured):
 only sums cross a large network's bridge, so a node that holds a rival batch never gets the singles that would cut it.

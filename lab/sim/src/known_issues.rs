@@ -68,10 +68,16 @@ fn votes_cross_a_bridge_in_a_large_network() {
     assert_keeps(Delivered, [case]);
 }
 
+/// The seeds that missed while a go-between gave the next only its first-hand votes, but for one that still comes late.
+#[test]
+fn votes_cross_two_bridges_in_a_row() {
+    assert_keeps(Delivered, [1, 3, 5, 7, 1026].map(|seed| Scenario { seed, ..case!("49-two-bridges") }));
+}
+
 #[test]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_49_votes_cross_two_bridges_in_a_row() {
-    assert_keeps(Delivered, (1..=7).chain([1026]).map(|seed| Scenario { seed, ..case!("49-two-bridges") }));
+    assert_keeps(Delivered, [Scenario { seed: 6, ..case!("49-two-bridges") }, case!("49-two-far-bridges")]);
 }
 
 /// No protocol can pass this.
