@@ -256,7 +256,15 @@ That reader made these changes, and the one to `test_37_the_relay...` above. Eac
 | `digests_are_as_documented` never excuses a slot's last exchange, whichever that is | An earlier exchange during which the node was seen to gain votes. To judge that one, the audit would have to know what the node held at that instant. In four records, with about 1,090 slots' exchanges, the one that lost its excuse was of a node that was then killed, which is not judged (measured) |
 | The three plants of `delivered_by_two_thirds` take the first slot with no fault that has a timely vote of their kind. The first now takes a plain single | They always took slot 1. After a block at 0.26 to 0.28 of it, or under load, that slot had no batch or sampled vote by one-third slot. So nothing was planted, or a late vote was taken out, which the clause rightly passed. The clause is unchanged, the slot is chosen without asking it, and a run with no such slot still fails. Three records that had failed so now have all three caught | Not yet read |
 | `alone` and `restarts` have two more clauses, on `witnessed`, each with a plant. `unseen` is a new run. `Stage` can give a node a head of its own, and does so only there | P121 to P127. No clause, limit, timing or workload of an earlier run changed | Not yet read |
-| `known_issue_54_builders_that_are_cut_off_together_share_their_votes` now must pass, without its prefix and with the same case. `each_kind_has_its_lengths` lists the new kind | Not yet read |
+
+## Builders that are cut off together
+
+The same reader judged these, by reading.
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `known_issue_54_builders_that_are_cut_off_together_share_their_votes` must pass, without its prefix | Bug 54 | Stricter: the same case, and a larger one on four seeds. But the simulator lets builders meet without packets, so only `net`'s tests and the audit try the meeting itself |
+| `each_kind_has_its_lengths` lists the new kind of packet | Bug 54 | As strict. The list is still exact |
 
 ## Two bridges in a row
 

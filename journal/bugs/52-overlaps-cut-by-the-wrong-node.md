@@ -19,6 +19,7 @@ The tests are in `tests/orphans.rs` and `tests/abuse.rs`. Seed 3191 passes again
 
 **Joins.** Three cases were left, and all had one cause. A merger held a piece, and was sent two messages that each cut across it but held it whole between them: a batch and the rest of its rival, or in seed 6354 a cell and an equivocator's batch.
 Nobody that it could be heard by was able to cut the piece. Such a pair is now checked as one sum (rule 4, `shelf.rs`). The tests are `overlapping_batches_are_cut_by_whoever_can` and `seed_6354_is_delivered`.
+After a later change to the core, seed 6354 failed again: the batch now waited for its turn until its votes had been seen under another value. It is still checked as evidence, so whatever has been verified can now be joined.
 It costs a search of the shelf for each message that does not fit, and at most four more checks a duty.
 
 **What is left.** The shape of seed 6354 still fails on 7 of 24 fresh seeds, and did on 5 without joins. There validators equivocate in batches, and a few nodes hear the rest but are not heard. In the three that we traced, one of those had counted an equivocator's batch,

@@ -32,3 +32,5 @@ any stranger can learn it, unless the builder sets `meet_others = false` or ever
 
 **Attacked.** A tester ran 32 split slots on 4 and 6 real nodes, with 1 or 6 builders as the only link, and none missed. But only four strangers were heard as go-betweens, and those that had been one a slot before took the places: with 8 builders,
 7 of 8 such slots lost votes (measured). Now as many are heard as a node has places for, and the last to speak is asked first. The test is `builders_that_were_go_betweens_a_slot_before_do_not_keep_out_the_one_that_still_is`. No hostile stranger was run.
+
+A second tester reran that script, which is whole in 21 of 21 slots with 8 and 16 builders (measured).

@@ -17,4 +17,8 @@
 **Attacked.** A new tester reran the first script, which passed. But with several heads, or late votes in many waves, builders still starved (measured). All their totals left at once, and the transport dropped what was beyond the strangers' share,
 although the core had noted it as sent. Answers to strangers are now paced to that share, and the allowance is 32 totals, for eight. The test is `strangers_get_the_totals_of_many_heads_no_faster_than_the_transport_lets_them_out`.
 
-**What is left.** The promises give all strangers a fixed share, so enough of them can need more than there is: on the default uplink, a roster of one serves eight strangers five heads of 64 committees by the deadline (simulated), and eight heads would be over that share (calculated). Name the builders that matter.
+Another tester found that pacing had made one case worse: with 12 builders and a stream of late votes, one to three lacked owed votes at the deadline in every slot (measured). Late sums took the share, and each turn began at the first committee again.
+Now a stranger gets no late sum before the deadline while the pool is in use, and its answers go on where they stopped. The test is `late_votes_in_the_first_committees_keep_no_stranger_from_the_owed_votes_of_the_last`.
+That tester also saw the transport still drop 30 to 135 datagrams a run where the share was used up, which is not traced.
+
+**What is left.** The promises give all strangers a fixed share, so enough of them can need more than there is: on the default uplink, a roster of one serves eight strangers five heads of 64 committees by the deadline (simulated), and eight heads would be over that share (calculated). Name the builders that matter. `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads` shows it.

@@ -101,6 +101,11 @@ impl Fund {
         account.is_known || account.refilled_at < now + 2 * SECOND || self.refilled_at < now + SECOND
     }
 
+    /// Whether strangers have used a good part of their pool.
+    pub(super) fn is_tight(&self, now: Time) -> bool {
+        self.refilled_at > now + SECOND / 8
+    }
+
     /// An answer of so many bytes has left, on an uplink of so many a second.
     pub(super) fn send(&mut self, account: &mut Account, bytes: usize, uplink: f64, now: Time) {
         self.charge(account, bytes);

@@ -117,9 +117,17 @@ impl Shelf {
         self.proofs.iter().any(|(it, is_proven)| !is_proven && **it == *message)
     }
 
-    /// A message has been verified.
-    pub(super) fn prove(&mut self, message: &Message) {
-        self.proofs.iter_mut().filter(|it| *it.0 == *message).for_each(|it| it.1 = true);
+    /// A message has been verified, for whatever purpose, and cannot be counted.
+    pub(super) fn prove(&mut self, message: &Arc<Message>) {
+        let has_room = self.proofs.len() < 2 * JOINS_PER_DUTY;
+        match self.proofs.iter_mut().find(|it| it.0 == *message) {
+            Some(proof) => proof.1 = true,
+            None => self.proofs.extend(has_room.then(|| (message.clone(), true))),
+        }
+    }
+
+    pub(super) fn has_proof_of(&self, message: &Message) -> bool {
+        self.proofs.iter().any(|(it, is_proven)| *is_proven && **it == *message)
     }
 
     /// Keeps an original that would cut a piece.

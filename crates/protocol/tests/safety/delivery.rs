@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use sealcast_protocol::wire::{Delivery, Item};
 use sealcast_protocol::{Form, Message, Peer, Shape, Verdict};
-use types::{NodeId, Seats, ValidatorIndex};
+use types::{NodeId, Seat, Seats, ValidatorIndex};
 
 use crate::world::{MS, Plan, World, votes};
 
@@ -184,13 +184,42 @@ fn strangers_get_the_totals_of_many_heads_no_faster_than_the_transport_lets_them
         let (sent, share) = (world.nodes[0].bytes - before, 243_000 + 13_700 * builders as usize);
         assert!(sent < share, "{sent} bytes to {builders} builders");
         world.run_until(world.at(1, 2666));
-        eprintln!(
-            "{} {:?}",
-            world.nodes[0].bytes - before,
-            Vec::from_iter((1..=builders as usize).map(|at| world.count(at, view.slot)))
-        );
         assert!((1..=builders as usize).all(|at| world.count(at, view.slot) == 1024), "{builders} builders");
     }
+}
+
+/// How many builders that one node has not named lack a timely vote at the deadline. Each committee has these heads, and
+/// its other seats vote late, one by one.
+fn short_strangers(builders: u32, heads: u64, timely: usize) -> usize {
+    let plan =
+        Plan { nodes: 1, builders, validators: 1024, committees: 64, values: heads, ..Plan::default() };
+    let mut world = World::new(Plan { are_builders_named: false, mbit_s: 25.0, ..plan });
+    let view = world.view(world.slot(1));
+    for nth in 0..16_usize {
+        for committee in 0..64 {
+            let late =
+                nth.checked_sub(timely).map(|late| 1400 + late as u64 * 96 + u64::from(committee) * 3 / 2);
+            world.run_until(world.at(1, late.unwrap_or(600)));
+            let (value, seat) = (world.value(view.slot, nth as u64 % heads), Seats::one(Seat(nth as u16)));
+            world.submit(0, world.keys.original(&view, committee, &value, seat), false);
+        }
+    }
+    world.run_until(world.at(1, 2666));
+    let owed = Seats::from(Seat(0)..Seat(timely as u16));
+    let is_short =
+        |at: &usize| (0..64).any(|committee| !owed.is_subset(&world.held(*at, view.slot, committee)));
+    (1..=builders as usize).filter(is_short).count()
+}
+
+#[test]
+fn late_votes_in_the_first_committees_keep_no_stranger_from_the_owed_votes_of_the_last() {
+    assert_eq!(short_strangers(12, 3, 5), 0);
+}
+
+#[test]
+#[should_panic(expected = "the strangers' share ran out")]
+fn known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads() {
+    assert_eq!(short_strangers(32, 8, 16), 0, "the strangers' share ran out");
 }
 
 #[test]
