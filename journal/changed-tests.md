@@ -243,9 +243,6 @@ From here on, the verdicts are by a reader who wrote none of the changes, and we
 | `lacking` in `safety/overlaps.rs` takes the times of its batches | Bug 71 | Stricter: the six old cases have the same times, and there are two more |
 | The host in `late_reports.rs` can forget its report; readings in `chain_time.rs` have a grain; the made-up network can ignore a split, tell a node other values, and note two more outputs; the fuzzer's signer, the baselines and the simulator follow new types | New tests and signatures | As strict. Each is off, or has the old value, in the older tests |
 
-Two more changes came after that reading, and have had no second reader. The made-up beacon node in `beacon_lives` gives no `Date` while it is down. Its server used to add the machine's own, which is not the test's clock, and which counts since [bug 280](bugs/280-a-right-spare-is-not-counted.md). No demand changed.
-And `the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved...` also asks about a validator that has moved to the node that is asked ([bug 281](bugs/281-operators-that-a-chain-has-replaced.md)). That only adds a demand.
-
 ## Strictness that was put back
 
 That reader made these changes, and the one to `test_37_the_relay...` above. Each only adds a demand.
@@ -254,8 +251,6 @@ That reader made these changes, and the one to `test_37_the_relay...` above. Eac
 | --- | --- |
 | The two tests of the settle time again go by the slowest node with the builder too: shared machines cost it over 50 ms, it takes over 110 ms, and a slow CPU slows it | That a longer link costs it over 50 ms. The builder waits for its totals ([bug 48](bugs/48-builder-is-last-holder.md)), and settles at 734 ms with either link (simulated). Only undoing that fix, or another workload, would bring the clause back. The median and the slowest roster node still have it |
 | `digests_are_as_documented` never excuses a slot's last exchange, whichever that is | An earlier exchange during which the node was seen to gain votes. To judge that one, the audit would have to know what the node held at that instant. In four records, with about 1,090 slots' exchanges, the one that lost its excuse was of a node that was then killed, which is not judged (measured) |
-| The three plants of `delivered_by_two_thirds` take the first slot with no fault that has a timely vote of their kind. The first now takes a plain single | They always took slot 1. After a block at 0.26 to 0.28 of it, or under load, that slot had no batch or sampled vote by one-third slot. So nothing was planted, or a late vote was taken out, which the clause rightly passed. The clause is unchanged, the slot is chosen without asking it, and a run with no such slot still fails. Three records that had failed so now have all three caught | Not yet read |
-| `alone` and `restarts` have two more clauses, on `witnessed`, each with a plant. `unseen` is a new run. `Stage` can give a node a head of its own, and does so only there | P121 to P127. No clause, limit, timing or workload of an earlier run changed | Not yet read |
 
 ## Builders that are cut off together
 
@@ -266,8 +261,17 @@ The same reader judged these, by reading.
 | `known_issue_54_builders_that_are_cut_off_together_share_their_votes` must pass, without its prefix | Bug 54 | Stricter: the same case, and a larger one on four seeds. But the simulator lets builders meet without packets, so only `net`'s tests and the audit try the meeting itself |
 | `each_kind_has_its_lengths` lists the new kind of packet | Bug 54 | As strict. The list is still exact |
 
-## Two bridges in a row
+## The last fixes
 
-| what changed | verdict |
-| --- | --- |
-| The case of `known_issue_49_votes_cross_two_bridges_in_a_row` passes now, and must, in `votes_cross_two_bridges_in_a_row`. The expected failure has two cases that still miss | Not yet read |
+Another reader, who wrote none of them, judged these from the diff since `e1fffca`, and ran nothing. No test was removed, and none is looser.
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| Seed 1026 of `known_issue_49_votes_cross_two_bridges_in_a_row` must pass, with seeds 1, 3, 5 and 7, in `votes_cross_two_bridges_in_a_row`. The expected failure has seed 6 and a new case | [Bug 49](bugs/49-bridges.md) | **Seeds changed, but not to pass.** Stricter: the case's file is the same, five seeds must now pass, and the two others were picked because they miss. One miss is enough for the expected failure, so it will not tell when only one is mended |
+| The planted bug `slow-clock-beats-the-beacon-nodes` has a new anchor | [Bug 280](bugs/280-a-right-spare-is-not-counted.md) rewrote its line | As strict. `time_bounds` still gives nothing, and the other edit and the test that must catch it are the same |
+| The made-up beacon node in `beacon_lives` gives no `Date` while it is down | Bug 280: a refusal's `Date` now counts, and its server added the machine's own | Sound, and needed. That `Date` is not the test's clock. In `a_beacon_node_with_a_slow_clock_that_answers_first...` it would have told the true time before the right node is up, and so made the test easier. `spares.rs` tries refusals that have a `Date` |
+| `the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved...` moves one more validator, to the node that is asked | [Bug 281](bugs/281-operators-that-a-chain-has-replaced.md) | Stricter. The two older moves, and what is demanded of them, are the same |
+| Simulated builders meet each other, in every scenario | [Bug 54](bugs/54-builders-carry-nothing.md) | The checker is the same, and owes the same votes. But the model is kinder than the transport: meeting costs no packet, loses none, and has no limit of places. So a simulated pass does not show that real builders meet |
+| `verdict_of_a_watch` shares its last step, the server's test sets a new field, `overlaps.rs` imports `Range`, and `strangers_get_the_totals...` prints nothing | New tests and signatures | As strict. No step, figure or assertion changed, and the field is off |
+
+One new test is no proof of the promise: `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network` allows a miss in one of its 40 seeds. That is what is left of bug 49, whose expected failure allows none.

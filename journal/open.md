@@ -6,9 +6,10 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 Each of these loses votes, delays them or gives a wrong answer, and they come before any speed work. They are the README's [known issues](../README.md#known-issues), which name the tests that are expected to fail.
 
-- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, more with two bridges in a row, and most in a large network whose batches overlap.
+- **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, more with two bridges in a row, and most where batches overlap.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52) of equivocators, beyond a one-way cut.
-- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, and now and then one that is the only bridge.
+- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, or with thousands of votes. One that is the only bridge fails now and then in a small network, and always in a large one.
+- **[Many builders that no node has named](bugs/72-builders-starve-each-other.md)** (72), with many heads or late votes. Left to trace: why the transport still drops some of what is paced.
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
 - **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).
@@ -22,9 +23,9 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. Left to try: pass on each beacon node's bound apart.
 - **[Votes through a stranger on a fork of its own, or with another file](bugs/93-votes-that-cannot-be-checked.md)** (93), are denied, so that a watch passes their keys. Left to try: send the whole value with such a vote.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
-- **[A long line of nodes, a merge behind a builder, and more singles or totals than the strangers' share holds](bugs/no-fix.md),** which no protocol can mend.
+- **[A long line of nodes, a merge behind a builder, a builder that never reached the roster, and more singles or totals than the strangers' share holds](bugs/no-fix.md)** (49, 54, 240, 72), which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
-  [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) too.
+  [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
 
 ## Weak
@@ -34,6 +35,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
 - Signers that all restart together wait for a chain that waits for them, until they are vouched for ([bug 244](bugs/244-upgrading-together.md)).
 - A signer that starts with a slow clock and no record is safe only once a beacon node whose clock is right has answered ([bug 231](bugs/231-a-quick-answer-hides-a-late-one.md)).
+- A starved builder once called validators that had voted not live, after the fix of [bug 180](bugs/180-denied-while-behind.md). It has not recurred, and the cause was never found.
 - No test needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).

@@ -69,4 +69,4 @@ The misses were at half-speed nodes, which drowned in that.
 ## Not done
 
 Most of the smaller new rules were switched off once on 3,000 small networks, where none moved the 11 failures by more than 2; they are for large ones, where only those above were compared. The older rules have not been taken out.
-Bridges and builders that are cut off together have had no fix. The core's own work is a third of its CPU under attack, most of it passes over sets of seats that begin at seat 0 whatever they hold.
+Bridges and builders that are cut off together had no fix until bugs [49](bugs/49-bridges.md) and [54](bugs/54-builders-carry-nothing.md). The core's own work is a third of its CPU under attack, most of it passes over sets of seats that begin at seat 0 whatever they hold.

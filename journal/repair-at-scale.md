@@ -66,4 +66,4 @@ figures for faults and attacks were taken before that, and `censor` at full size
 ## What is left
 
 A node cannot tell a few honest votes that its merger left out from a few hostile ones that its merger could not fit, so under `censor` and `overlap` every node must try for both.
-That is why those attacks still cost several times the healthy bytes. Two sides that meet only through a few nodes still miss: the bridge is a leaf for most committees, and holds only coarse sums.
+That is why those attacks still cost several times the healthy bytes. Two sides that met only through a few nodes still missed, until [bug 49](bugs/49-bridges.md) was mended: the bridge is a leaf for most committees, and held only coarse sums.

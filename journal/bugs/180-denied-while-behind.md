@@ -8,7 +8,7 @@ So did a builder that had run out of answers with 16 heads in a slot, and one in
 **Cause.** The kind of [bug 1](01-did-not-vote.md). A slot was witnessed if peers answered probes. Whether they had sent their votes was never asked, although their digests said that they held more.
 
 **Fix.** A slot is witnessed only if a digest had a reply from one third on, and none by nine tenths showed more votes in a committee than the node ends with, or knows to be unchecked. Nor is a validator denied whose vote a roster peer
-sent in a sum that could not be counted, as when batches overlap. Why these builders were not sent the votes is a matter of delivery, and is not mended here.
+sent in a sum that could not be counted, as when batches overlap. Why these builders were not sent the votes is a matter of delivery: bugs [72](72-builders-starve-each-other.md), [73](73-builders-and-short-slots.md) and [74](74-builders-and-many-heads.md).
 
 **Tests.** `a_node_that_is_not_sent_the_votes_which_its_peers_show_knows_that_it_is_behind` and `a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind`. Both fail without the fix. In the tester's script nobody is now called not live, in 6 of 6 slots (measured).
 
@@ -18,3 +18,5 @@ sent in a sum that could not be counted, as when batches overlap. Why these buil
 
 **Attacked**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). A roster node, and then a builder, was cut off until the slot's end, from seven moments between 0.2 and 0.8 of it, just before a vote came. In all 14 cases it said `witnessed: false` and did not deny the vote.
 With no fault, idle rosters of 1, 2 and 6 with a builder gave every answer. So did the 6 with two heads, and with votes as late as 0.88 of the slot. At 0.97, 2 of 77 answers were a 503, and none was wrong.
+
+A tester of bug 72 once saw a starved builder call seven confirmed validators not live, in 1 of 10 slots at `379bd58`, which has this fix. None did in 37 slots at `0f11343` (measured). **That is not traced,** and no commit is known to have mended it.

@@ -10,7 +10,7 @@ And votes that its signer had released meanwhile never reached its peers.
 **Fix.** Rule 1. A slot that ended with no votes is run again, if the clock is back by more than 500 ms before its end. A slot that begins again sends all its originals and cells anew.
 
 **Tests.** `a_slot_whose_end_a_wrong_clock_has_shown_is_run_when_it_comes` and `votes_that_were_released_under_a_wrong_clock_are_sent_when_their_slot_comes`.
-The operator's `a_clock_that_leaps_ahead_and_comes_back` test asserted that such a slot stays empty, and now asks for all its votes.
+The operator's `a_clock_that_leaps_ahead_and_comes_back...` test asserted that such a slot stays empty, and now asks for all its votes.
 
 **Cost.** None in a slot with a right clock.
 

@@ -15,4 +15,4 @@ In a committee of one or two, a node that restarts in the slot may not get a vot
 
 **Builders.** A tester of the core then found, on real processes, that a builder never got the second vote of a committee of two whose heads differed. The originals were pushed only to roster nodes and named builders, and a builder held them until the deadline as strays.
 Now any asker gets them in a committee of up to 48, and what was asked for is not held. The test is `a_builder_gets_each_timely_vote_of_a_tiny_committee_whose_heads_differ`.
-That tester's script now passes 20 of 20 cases (measured). Another tester found that such a committee's late votes do not cross a bridge, which is listed with [bug 49](49-bridges.md).
+That tester's script now passes 20 of 20 cases (measured). Another tester found that such a committee's late votes did not cross a bridge, which was mended with [bug 49](49-bridges.md).

@@ -16,6 +16,8 @@ It costs validators whose operator is hostile, or has been broken into, their vo
 Of 13 random networks that break this clause, 11 still did, and so did all 8 seeds of the test's case, which took a tenth more CPU. We did not keep it. We infer that the batches which would free a vote lie at several nodes, each of which sees too few.
 Joining two sums that fit together ([bug 52](52-overlaps-cut-by-the-wrong-node.md)) is kept, and does not help here, since all of an attacker's batches hold their batcher.
 
+Under a censor, the audit of [bug 60](60-censoring-fifth.md) has since cut such misses from 880 to 46, at 250 nodes. It does not help against overlapping batches.
+
 **No fix is complete.** The checker owes a vote if any combination of all the sums that connected nodes were sent holds it once, and holds no counted vote. An attacker can make that an exact cover problem, which is NP-hard: the counted piece is the set to be covered,
 and each batch is a subset with one vote of its own. Bringing the batches together would also have honest mergers check an attacker's seals at length, while owed votes wait.
 

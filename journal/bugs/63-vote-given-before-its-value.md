@@ -1,5 +1,7 @@
 # 63. A vote that a caller got before the node had its value was never counted
 
+**Found by** the promise check.
+
 **How it showed.** The promise check asked a node's signer for three votes 25 ms into a slot, through `/signer/vote`, and got them. The chain told the node
 that slot's values 0.9 s later. The three votes were in no aggregate. That was 12 of 1,647 such votes in one run, and `2a7fa1c` does the same.
 

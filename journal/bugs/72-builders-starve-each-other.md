@@ -1,6 +1,6 @@
 # 72. Builders that follow many committees at one node starve each other
 
-**Partly open,** with [no fix](no-fix.md#more-singles-than-the-strangers-share-holds): totals that do not fit the strangers' share.
+**Partly open,** with [no fix](no-fix.md#more-singles-than-the-strangers-share-holds): totals that do not fit the strangers' share. Some small losses near that limit are not traced, and may have one.
 
 **Found by** a tester of the core, on real processes.
 
@@ -21,4 +21,5 @@ Another tester found that pacing had made one case worse: with 12 builders and a
 Now a stranger gets no late sum before the deadline while the pool is in use, and its answers go on where they stopped. The test is `late_votes_in_the_first_committees_keep_no_stranger_from_the_owed_votes_of_the_last`.
 That tester also saw the transport still drop 30 to 135 datagrams a run where the share was used up, which is not traced.
 
-**What is left.** The promises give all strangers a fixed share, so enough of them can need more than there is: on the default uplink, a roster of one serves eight strangers five heads of 64 committees by the deadline (simulated), and eight heads would be over that share (calculated). Name the builders that matter. `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads` shows it.
+**What is left.** The promises give all strangers a fixed share, so enough of them can need more than there is: on the default uplink, a roster of one serves eight strangers five heads of 64 committees by the deadline (simulated), and eight heads would be over that share (calculated). Late votes run out sooner: with three heads and a stream of them, two or three of eight builders ended each slot without some (measured at `0f11343`, before the last mend).
+Name the builders that matter. `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads` shows it.

@@ -6,7 +6,7 @@ The promise covers any two honest nodes that reach each other "directly or throu
 them misses, and each has a test that is expected to fail. We argue that no change to the protocol mends them.
 
 **A long line.** Nine nodes stand in a line, and each reaches only its neighbours, with round trips of 380 ms. All are above the minimum. A vote that is cast
-at one end just before one-third slot needs eight hops of 190 ms, which is 1,520 ms, and the promise allows 1,333. Today's core fails on much shorter
+at one end just before one-third slot needs eight hops of 190 ms, which is 1,520 ms, and the promise allows 1,333. Today's core now and then fails on much shorter
 lines too, and that is bug 49. The test is `known_issue_49_votes_cross_a_line_of_nine`.
 
 **A merge behind a builder.** Two sides meet only through a builder. One holds some owed votes only inside a merge, because the nodes that had the singles and batches
@@ -64,6 +64,7 @@ both demand a reading of every running node, and fail a run that lacks one. So t
 
 Bug [240](240-a-strangers-many-singles.md). All strangers together have a fixed share of each node, and nobody takes a merge from one. A single has a signature of 96 bytes of its own.
 So whatever the share is, some number of singles does not fit it by two-thirds slot. The same goes for the totals that strangers are sent ([bug 72](72-builders-starve-each-other.md)).
+The tests are `known_issue_240_a_stranger_delivers_more_singles_than_its_share_holds` and `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads`.
 
 ## Votes that the signing promise costs
 
