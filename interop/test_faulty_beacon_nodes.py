@@ -11,8 +11,10 @@ from types import SimpleNamespace
 
 import pytest
 
+import tap
 from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
-from network import doctor, free_ports, wait_for
+from made_up_chain import root
+from network import SEALCAST, Node, doctor, free_ports, sealcast, wait_for
 
 AT_ONCE, STORIES = 12, {}
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
@@ -957,6 +959,117 @@ def test_292_a_stuck_beacon_node_is_left_for_one_that_is_slow_to_say_how_far_it_
     rig.until(8)
     is_for_the_head = lambda vote: int(vote["data"]["slot"]) >= 8 and vote["data"] == spare.value(int(vote["data"]["slot"]))
     wait_for("votes for the head", lambda: any(map(is_for_the_head, spare.singles)), seconds=8 * SECONDS)
+
+
+@story
+def test_300_a_watch_waits_for_a_node_whose_optimistic_beacon_node_may_have_heard_the_key(rig):
+    """Node b is off the roster, so that a can vouch alone."""
+    ours, other = rig.beacon_nodes("main", "main")
+    ours.fault, heard = calling_live(lambda *_: False), calling_live(lambda _, validator: validator == 1)
+    optimistic = lambda *request: {"data": other.reply(*request)["data"] | {"is_optimistic": True}}
+    other.fault = lambda path, *rest: (optimistic if path == SYNCING and rig.now() < 10 else heard)(path, *rest)
+    rig.network(ours)
+    sealcast("identity", "new", rig.folder / "b.key")
+    nodes = rig.node(ours, keys=None), rig.node(other, name="b", keys=None)
+    rig.until(0.2)
+    rig.signer(*nodes, keys="1", flags=["--watch-epochs", 1])
+    assert verdict(rig) == ["RISK OF SLASHING"]
+
+
+@story
+def test_301_a_watch_waits_for_a_spare_that_refuses_every_question_for_a_while(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, heard = calling_live(lambda *_: False), calling_live(lambda *_: True)
+    spare.fault = lambda *request: refuse(401) if 6 < rig.now() < 11 else heard(*request)
+    assert verdict_of_a_watch(rig, [first, spare], 0) == ["RISK OF SLASHING"]
+
+
+@story
+def test_301_a_watch_waits_for_the_blocks_of_a_beacon_node_that_does_not_serve_liveness(rig):
+    """Only its blocks hold the twin's votes."""
+    ours, other = rig.beacon_nodes("main", "main")
+    ours.fault = calling_live(lambda *_: False)
+    other.fault = lambda path, *_: "/liveness/" in path and refuse(404) or "/blocks/" in path and rig.now() < 10 and refuse(500)
+    vote = {"aggregation_bits": "0x0101", "signature": "0xc0" + "00" * 95, "committee_bits": "0x01" + "00" * 7}
+    other.held_by = lambda block: [vote | {"data": other.value(block - 1)}] if block % 4 == 1 else []
+    rig.network(ours, "ab")
+    nodes = rig.node(ours, keys=None), rig.node(other, name="b", keys=None)
+    rig.until(0.2)
+    rig.signer(*nodes, keys="0", flags=["--watch-epochs", 1])
+    assert verdict(rig) == ["RISK OF SLASHING"]
+
+
+@story
+def test_302_a_spare_on_another_chain_is_not_believed_once_it_fails_over_its_constants(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, heard = calling_live(lambda *_: False), calling_live(lambda *_: True)
+
+    def fault(path, *rest):
+        if path.endswith("/genesis"):
+            return {"data": spare.reply(path, *rest)["data"] | {"genesis_validators_root": root("other")}}
+        return refuse(429) if path.endswith("/spec") and spare.asked.count(path) > 20 else heard(path, *rest)
+
+    spare.fault = fault
+    assert verdict_of_a_watch(rig, [first, spare], 0) == ["begin to sign"]
+
+
+class SlowToTell(tap.Server):
+    """A node that is in doubt when it is first asked about an epoch, and then blind. It sends all else on to `node`."""
+
+    def __init__(self, node):
+        super().__init__()
+        self.node, self.asked = node, set()
+
+    def answer(self, request):
+        if "/voted/" not in request.path:
+            return request.reply(307, {"Location": self.node.url + request.path}, b"{}")
+        headers = {"sealcast-blind": "true"} if request.path in self.asked else {}
+        self.asked.add(request.path)
+        request.reply(503, headers, b'{"code": 503, "message": "it cannot tell"}')
+
+
+@story
+def test_303_without_a_beacon_chain_a_watch_asks_again_after_a_doubt(rig):
+    sealcast("network", "new", file := rig.folder / "network.toml", "--interop", 32, "--slot-ms", 1000 * SECONDS, "--slots-per-epoch", 2)
+    entry = ["--peer-id", sealcast("identity", "new", rig.folder / "a.key"), "--address", f"/ip4/127.0.0.1/udp/{rig.ports.pop()}"]
+    sealcast("network", "add-node", file, "--before-start", *entry)
+    node = Node(port := rig.ports.pop())
+    rig.start("a", SEALCAST, "node", "--identity", "a.key", "--data-dir", "a", "--api", f"127.0.0.1:{port}")
+    wait_for("the node", lambda: node.get("/eth/v1/node/version").ok)
+    rig.signer(node, rig.enter_context(SlowToTell(node)), keys="0", flags=["--watch-epochs", 1])
+    assert verdict(rig) == ["begin to sign"]
+
+
+@story
+def test_304_a_slot_has_votes_though_the_spare_of_a_stuck_beacon_node_gives_no_value(rig):
+    stuck, spare = rig.beacon_nodes("main", "main")
+    stuck.empty = set(range(3, 99))
+    spare.fault = lambda path, query, _: path == VALUE and query["slot"] in ("7", "9", "11") and refuse(503)
+    rig.node(stuck, spare)
+    rig.until(12)
+    assert all(stuck.votes(slot) or spare.votes(slot) for slot in (7, 9, 11))
+    rig.assert_all_voted(spare, slots=(8, 10))
+
+
+@story
+def test_304_a_stuck_beacon_nodes_value_does_not_beat_one_that_is_on_its_way(rig):
+    """From slot 7 on, the spare gives each value only after half the slot."""
+    stuck, spare = rig.beacon_nodes("main", "main")
+    stuck.empty = set(range(3, 99))
+    spare.fault = lambda path, query, _: rig.until(int(query["slot"]) + 0.5) if path == VALUE and int(query["slot"]) >= 7 else None
+    rig.node(stuck, spare)
+    rig.until(10)
+    assert all(spare.votes(slot) and all(it["data"] == spare.value(slot) for it in spare.votes(slot)) for slot in (7, 8, 9))
+
+
+@story
+def test_304_a_beacon_node_that_is_stuck_on_another_fork_is_no_last_resort(rig):
+    first, stuck = rig.beacon_nodes("main", "other")
+    stuck.empty = set(range(2, 99))
+    first.fault = lambda path, query, _: path == VALUE and query["slot"] == "21" and refuse(503)
+    rig.node(first, stuck)
+    rig.assert_all_voted(first, slots=(20, 22))
+    assert not first.votes(21)
 
 
 @story

@@ -13,4 +13,7 @@ Among over 10,000 keys, one that was seen is no longer dropped when a later requ
 **Tests.** The two `test_290_` stories in `interop/`: the first fails without the fix, and the second guards against waiting too much. In the tester's six cases the key is seen (measured). The path for over 10,000 keys has no test.
 
 **Cost.** No watched key passes while one of the signer's nodes hangs, is out of reach, refuses its token, or has a clock so far behind that the epoch has not ended there. So a signer that starts with a watch while one node's machine is off waits until that is back, or it is restarted without it.
-The header is new: a node of an older release never sends it, so all its 503s are waited out. Nobody has attacked this fix yet.
+The header is new: a node of an older release never sends it, so all its 503s are waited out.
+
+**Attacked** by a tester, on real processes, who broke it. A node still called itself blind though its optimistic beacon node had heard the twin ([300](300-blind-beside-an-unusable-beacon-node.md)), or though blocks that it could not read held the votes ([301](301-a-refusal-is-not-ignorance.md)).
+Without a beacon chain, a moment's doubt now cost the whole epoch ([303](303-a-watch-asks-only-once.md)). The tester's notes were lost, so what held is not on record.

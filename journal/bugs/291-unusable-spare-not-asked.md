@@ -10,4 +10,6 @@
 
 **Tests.** The three `test_291_` stories in `interop/`: two fail without the fix, and the third guards against waiting too much. In the tester's cases the key is seen (measured).
 
-**Cost.** No watched key passes while a spare fails or is out of reach, now also if it has been so since the node started, or if its name does not resolve. Keys that already sign are not affected. Nobody has attacked this fix yet.
+**Cost.** No watched key passes while a spare fails or is out of reach, now also if it has been so since the node started, or if its name does not resolve. Keys that already sign are not affected.
+
+**Attacked** by a tester, on real processes, who broke it. A spare that refused every question for a while was taken not to serve `liveness` ([301](301-a-refusal-is-not-ignorance.md)), and one on another chain could raise a false alarm ([302](302-a-foreign-spare-is-believed.md)). The tester's notes were lost, so what held is not on record.

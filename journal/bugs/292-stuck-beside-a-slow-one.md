@@ -10,4 +10,6 @@
 
 **Test.** The `test_292_` story in `interop/`. In the tester's cases 120 of 120 votes are for the chain's head (measured).
 
-**Cost.** Votes may then be as late as the slow node's values, where they were prompt and for an old head. Nobody has attacked this fix yet.
+**Cost.** Votes may then be as late as the slow node's values, where they were prompt and for an old head.
+
+**Attacked** by a tester, on real processes. A slot for which the spare gave no value had no votes, though the stuck one had given one ([304](304-a-stuck-beacon-node-is-no-last-resort.md)). The tester's notes were lost, so what held is not on record.

@@ -7,6 +7,8 @@
 //!
 //! A feed [in step with clients](BeaconFeed::in_step_with_clients) waits longer, and then asks once more. Like a client, it waits
 //! for that answer from a beacon node that has stalled, unless another has given one.
+//!
+//! The value of a beacon node that was left for lacking blocks is neither known nor the head, until that wait has brought none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -139,10 +141,12 @@ impl BeaconFeed {
     }
 
     fn head_due_in(&self, state: &State, slot: Slot) -> Duration {
+        if self.is_in_step { self.last_answer_due(state, slot) } else { deadline(&self.spec, slot) }
+    }
+
+    fn last_answer_due(&self, state: &State, slot: Slot) -> Duration {
         let has_answer = self.best(state, slot).is_some_and(|report| report.is_last);
-        if !self.is_in_step {
-            deadline(&self.spec, slot)
-        } else if !state.open_questions.is_empty() && !has_answer {
+        if !state.open_questions.is_empty() && !has_answer {
             self.spec.slot_start(slot) + self.spec.slot_duration().mul_f64(WAIT_UNTIL)
         } else {
             self.spec.votes_due(slot) + self.spec.slot_duration() / LAST_ANSWER_DIVISOR
@@ -228,22 +232,43 @@ impl BeaconFeed {
         self.state.read().bounds.of(rank, self.monotonic())
     }
 
-    /// Takes the answer of beacon node `rank` about `slot`.
-    pub(crate) fn report(&self, rank: usize, slot: Slot, report: Report) -> Result<()> {
-        let (value, epoch) = (&report.value, self.spec.epoch_of(slot));
+    pub(crate) fn check(&self, slot: Slot, value: &AttestationData) -> Result<()> {
+        let epoch = self.spec.epoch_of(slot);
         ensure!(
             value.slot == slot && value.target.epoch == epoch && value.source.epoch <= epoch,
             "its attestation data does not fit the slot"
         );
-        self.spec.check_index(value).map_err(|rule| anyhow!("its data.index is {}; {rule}", value.index))?;
+        self.spec.check_index(value).map_err(|rule| anyhow!("its data.index is {}; {rule}", value.index))
+    }
+
+    /// Takes the answer of beacon node `rank` about `slot`.
+    pub(crate) fn report(&self, rank: usize, slot: Slot, report: Report) -> Result<()> {
+        self.check(slot, &report.value)?;
+        self.add_to(slot, |reports| reports.add(&self.spec, rank, report));
+        Ok(())
+    }
+
+    /// Takes the value of a beacon node that lacks blocks, if there is no other and the wait for one is about to end.
+    pub(crate) fn resort_to(&self, value: &AttestationData) -> bool {
+        let is_needed = {
+            let (state, lead) = (self.state.read(), self.spec.slot_duration() / LAST_LOOK_DIVISOR);
+            self.best(&state, value.slot).is_none()
+                && self.now() + lead >= self.last_answer_due(&state, value.slot)
+        };
+        if is_needed {
+            self.add_to(value.slot, |reports| reports.resort_to(value.clone()));
+        }
+        is_needed
+    }
+
+    fn add_to(&self, slot: Slot, add: impl FnOnce(&mut Reports)) {
         let mut state = self.state.write();
-        state.slots.entry(slot).or_default().add(&self.spec, rank, report);
+        add(state.slots.entry(slot).or_default());
         if state.slots.len() > SLOTS_KEPT {
             // Those that a wrong clock had it ask for must not push out the present.
             let is_ahead = state.slots.last_key_value().is_some_and(|(last, _)| *last > slot + 1);
             _ = if is_ahead { state.slots.pop_last() } else { state.slots.pop_first() };
         }
-        Ok(())
     }
 
     /// Beacon node `rank` has become unusable in `slot`, so nobody is to vote on its word.

@@ -84,6 +84,8 @@ struct Memory {
     refusals: u32,
     /// Why its last answer about a value would not do. Only a better one makes it usable again.
     fault: Option<String>,
+    /// The value of its last look, if it was left for lacking blocks.
+    last_resort: Option<AttestationData>,
     /// The last problem that was logged.
     logged: String,
 }
@@ -99,6 +101,7 @@ impl Heads<'_> {
             let is_unasked = theirs.as_ref().is_err_and(|error| !is_timeout(error));
             let (error, is_on_our_chain) = match theirs {
                 Ok(theirs) => {
+                    self.pool.note_foreign(self.rank, false);
                     let (stream, head) = Default::default();
                     let session = Session { theirs: Mutex::new(theirs), stream, head };
                     memory = Memory { latest_block: None, old_news: None, untold: None, ..memory };
@@ -113,7 +116,9 @@ impl Heads<'_> {
                 true => Standing::Unusable,
                 false => Standing::Unknown,
             };
-            self.pool.note_foreign(self.rank, error.is::<OtherChain>());
+            if error.is::<OtherChain>() {
+                self.pool.note_foreign(self.rank, true);
+            }
             self.complain(&mut memory, standing, &error);
             on_failure(error);
             // Its slots may be another chain's, but its `Date` is as good as any.
@@ -308,8 +313,24 @@ impl Heads<'_> {
                 _ = heads.changed() => {}
                 _ = questions.changed(), if self.pool.preferred() == Some(self.rank) => {}
                 () = self.feed.sleep_through(now..next_look) => {}
+                never = self.stand_by(memory.last_resort.as_ref()) => match never {},
             }
         }
+    }
+
+    /// A vote for an old head beats none, but only on the fork of the node that is asked first: another's may have a
+    /// source that bars the votes after it.
+    async fn stand_by(&self, value: Option<&AttestationData>) -> Infallible {
+        while let Some(value) = value.filter(|it| it.slot == self.slot() && self.feed.head(it.slot).is_none())
+        {
+            let is_on_our_fork =
+                self.pool.preferred().is_none_or(|it| self.feed.keeps_up_with(it, self.rank));
+            if is_on_our_fork && self.feed.resort_to(value) {
+                (self.on_news)();
+            }
+            sleep(self.feed.spec().slot_duration() / RETRY_DIVISOR).await;
+        }
+        std::future::pending().await
     }
 
     fn tell_of_forks(&self, session: &Session, now: Slot, head_slot: Slot) {
@@ -341,6 +362,7 @@ impl Heads<'_> {
         head: Option<Head>,
     ) -> Result<bool> {
         let _question = self.feed.open_question(self.rank);
+        memory.last_resort = None;
         let (now, (syncing, is_prompt), value) = loop {
             // A head of slot 0 is what a node has before any block.
             let shows_block = |head_slot: Slot| head_slot >= slot.max(Slot(1));
@@ -370,6 +392,8 @@ impl Heads<'_> {
         if self.is_behind(slot, syncing.head_slot) {
             let error = anyhow!("it lacks a block that another has had for a slot");
             self.complain(memory, Standing::Unusable, &error);
+            memory.last_resort =
+                value.and_then(|(it, _)| it.ok()).filter(|it| self.feed.check(slot, it).is_ok());
             return Ok(false);
         }
 

@@ -69,12 +69,14 @@ pub struct Live {
     pub doubt: Option<anyhow::Error>,
     /// Why "none" would mean nothing: no synced node has answered.
     pub unheard: Option<anyhow::Error>,
+    /// Whether one that is not syncing has replied, usable or not. It may have heard others, and its blocks may hold votes.
+    is_any_up: bool,
 }
 
 impl Live {
     /// Whether none of them knows anything, or could.
     pub fn is_blank(&self) -> bool {
-        self.seen.is_empty() && self.doubt.is_none() && self.unheard.is_some()
+        self.seen.is_empty() && self.doubt.is_none() && self.unheard.is_some() && !self.is_any_up
     }
 }
 
@@ -87,7 +89,7 @@ pub struct Pool {
     progress: Mutex<Vec<Option<Syncing>>>,
     backlogs: Vec<Arc<Mutex<Backlog>>>,
     problems: Mutex<Vec<String>>,
-    /// Whether each one's last failure was that it is on another chain.
+    /// Whether each one's constants, when last read, were another chain's.
     foreign: Mutex<Vec<bool>>,
     slot: Duration,
 }
@@ -270,16 +272,17 @@ impl Pool {
     pub async fn live(&self, epoch: Epoch, validators: &[ValidatorIndex]) -> Live {
         let is_ours = |rank: &usize| self.standing(*rank) > Unknown || !self.foreign.lock()[*rank];
         let asking = (0..self.nodes.len()).filter(is_ours).map(|rank| async move {
-            (rank, self.standing(rank) >= Slow, self.nodes[rank].live(epoch, validators).await)
+            (rank, self.standing(rank) >= Slow, live_at(&self.nodes[rank], epoch, validators).await)
         });
         let answers = join_all(asking).await;
         let is_any_heard = answers.iter().any(|(_, is_synced, answer)| *is_synced && answer.is_ok());
         let unheard = (!is_any_heard).then(|| anyhow!(NONE_USABLE));
-        let mut live = Live { seen: BTreeSet::new(), doubt: None, unheard };
+        let mut live = Live { seen: BTreeSet::new(), doubt: None, unheard, is_any_up: false };
         for (rank, _, answer) in answers {
             let (node, is_syncing) =
                 (&self.nodes[rank], self.progress.lock()[rank].is_some_and(|it| it.is_syncing));
             let unanswered = || format!("{node} has not answered about liveness");
+            live.is_any_up |= !is_syncing && answer.as_ref().err().is_none_or(is_unserved);
             match answer {
                 Ok(seen) => live.seen.extend(seen),
                 Err(error) if is_syncing || https::is_not_listening(&error) => {}
@@ -502,6 +505,21 @@ impl Pool {
 }
 
 const NONE_USABLE: &str = "no beacon node is usable; the node's log says why";
+
+/// A refusal means that the question is not served only if another is. A proxy may refuse all of them for a while.
+async fn live_at(
+    node: &BeaconNode,
+    epoch: Epoch,
+    validators: &[ValidatorIndex],
+) -> Result<Vec<ValidatorIndex>> {
+    let answer = node.live(epoch, validators).await;
+    if answer.as_ref().is_err_and(is_unserved)
+        && let Err(error) = node.syncing().await
+    {
+        bail!("it refuses other questions too: {error:#}");
+    }
+    answer
+}
 
 /// Whether it is a refusal that asking again will not change. Some give a 400 unless they were started with a flag.
 fn is_unserved(error: &anyhow::Error) -> bool {

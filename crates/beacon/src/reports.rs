@@ -31,6 +31,8 @@ pub(crate) struct Reports {
     pub values: Vec<AttestationData>,
     /// By the beacon node's place in the list.
     pub latest: BTreeMap<usize, Report>,
+    /// That of a beacon node that lacks blocks, once the others have failed to give any.
+    last_resort: Option<Report>,
     /// The heads that the slot has had, of which it may have heard too late to ask for their values.
     blocks: Vec<Hash256>,
 }
@@ -45,6 +47,11 @@ impl Reports {
         }
         self.hear_of(value.beacon_block_root);
         self.latest.insert(rank, report);
+    }
+
+    pub(crate) fn resort_to(&mut self, value: AttestationData) {
+        self.count(value.clone(), MAX_VALUES);
+        self.last_resort = Some(Report { value, has_block: false, is_last: true });
     }
 
     fn count(&mut self, value: AttestationData, room: usize) {
@@ -76,7 +83,8 @@ impl Reports {
             head.is_none_or(|head| lineage.builds_on(other.value.beacon_block_root, head))
                 && own.is_none_or(|own| own.value.source == other.value.source)
         };
-        own.into_iter().chain(self.latest.values().filter(agrees)).min_by_key(|report| !report.has_block)
+        let all = own.into_iter().chain(self.latest.values().filter(agrees)).chain(&self.last_resort);
+        all.min_by_key(|report| !report.has_block)
     }
 
     /// What those vote for who have the parent of one of this slot's blocks, and not the block.

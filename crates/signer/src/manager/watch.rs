@@ -11,7 +11,7 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{info, warn};
-use types::{Epoch, FeedKind, PublicKeyBytes, Slot, Spec};
+use types::{Epoch, PublicKeyBytes, Slot, Spec};
 
 use super::held::HeldKeys;
 use crate::service::Mailbox;
@@ -68,8 +68,8 @@ impl Watch {
                 continue;
             };
             let mut looked = self.look(epoch, keys, signer, &lookout).await;
-            // A beacon chain's next blocks may yet hold the epoch's votes, and the node waits for those.
-            while looked.is_err() && self.spec.feed == FeedKind::Beacon {
+            // A doubt may pass: a node's clock may be behind, or a beacon chain's next blocks may yet hold the votes.
+            while looked.is_err() {
                 sleep(self.spec.slot_duration() / 2).await;
                 if self.last_ended() != Some(epoch) {
                     break;
