@@ -107,9 +107,9 @@ components:
           properties: {type: {const: AGGREGATION_SLOT}, aggregation_slot: {type: object, required: [slot]}}
         - required: [aggregate_and_proof]
           properties:
-            type: {const: AGGREGATE_AND_PROOF_V2}
+            type: {enum: [AGGREGATE_AND_PROOF_V2, AGGREGATE_AND_PROOF]}
             aggregate_and_proof:
-              description: Wrapped with its fork's name, or bare as Vero 1.3 sends it.
+              description: Wrapped with its fork's name, or bare as Vero 1.3 and Lighthouse send it.
               oneOf:
                 - &aggregate {type: object, required: [aggregator_index, aggregate, selection_proof]}
                 - {type: object, required: [data], properties: {version: {type: string}, data: *aggregate}}

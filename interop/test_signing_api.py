@@ -222,6 +222,7 @@ def test_the_other_duties_are_signed_under_the_fork_of_their_slot(operator, slot
         "RANDAO_REVEAL": {"randao_reveal": {"epoch": str(slot // 2)}},
         "AGGREGATION_SLOT": {"aggregation_slot": at},
         "AGGREGATE_AND_PROOF_V2": {"aggregate_and_proof": proof | {"aggregate": aggregate}},
+        "AGGREGATE_AND_PROOF": {"aggregate_and_proof": proof | {"aggregate": aggregate}},
         "SYNC_COMMITTEE_MESSAGE": {"sync_committee_message": at | head},
         "SYNC_COMMITTEE_SELECTION_PROOF": {"sync_aggregator_selection_data": at | {"subcommittee_index": "2"}},
         "SYNC_COMMITTEE_CONTRIBUTION_AND_PROOF": {"contribution_and_proof": proof | {"contribution": at | head | sums | {"subcommittee_index": "2"}}},

@@ -51,7 +51,7 @@ def signable(request, AggregateAndProof, ContributionAndProof):
             return from_json(spec.AttestationData, request["attestation"]), spec.DOMAIN_BEACON_ATTESTER
         case "AGGREGATION_SLOT":
             return from_json(spec.Slot, request["aggregation_slot"]["slot"]), spec.DOMAIN_SELECTION_PROOF
-        case "AGGREGATE_AND_PROOF_V2":
+        case "AGGREGATE_AND_PROOF_V2" | "AGGREGATE_AND_PROOF":
             return from_json(AggregateAndProof, request["aggregate_and_proof"]), spec.DOMAIN_AGGREGATE_AND_PROOF
         case "RANDAO_REVEAL":
             return from_json(spec.Epoch, request["randao_reveal"]["epoch"]), spec.DOMAIN_RANDAO

@@ -38,6 +38,7 @@ One beacon node's readings are carried forward by the monotonic clock, widened b
 | a block's event | it is dated by the last question that did not show the block |
 | the time since the feed last heard anything | both are carried forward, and an external post has an age |
 | a signer apart's question or answer, or a pause of any signer | the signer dates `latest` by its own question. `earliest` is not carried forward |
+| a node holds the question for the head open | after 100 ms of that, the signer asks the time again before it votes |
 | one of a signer's nodes answers before another | each is asked eight times a slot, its last word is kept, and the highest counts |
 | a key is added | it is told only what was asked after it came, and every node is asked at once |
 | **an external chain's post** | **nothing**, if every post so far was late and the clocks are slow by as much. [No signer can tell](bugs/no-fix.md#posts-that-are-all-late) |

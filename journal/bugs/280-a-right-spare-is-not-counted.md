@@ -15,4 +15,6 @@ A node takes the later bound from a beacon node's status before it judges that, 
 
 **Cost.** Eight small requests a slot to each node, and ten a second to one that gives no bounds. An unusable spare whose clock is ahead, or its proxy's, now bars a signer as a usable one does ([bug 32](32-spare-whose-clock-is-ahead.md)). Its slow first answer counts too ([bug 282](282-a-spares-slow-answer.md)).
 
-**Not covered.** A vote that is due before the right one has answered `node/syncing` at all. The `Date` of other replies is not used, since a cache may have kept them. Nobody has attacked this fix.
+**Not covered.** A vote that is due before the right one has answered `node/syncing` at all. The `Date` of other replies is not used, since a cache may have kept them.
+
+**Attacked.** A tester found that a signer apart with only one node still voted twice, if the spare answered while the head was awaited. That is [bug 340](340-time-read-before-the-head.md).

@@ -1,6 +1,6 @@
 //! Why the feed refused an update.
 
-/// Why an update changed nothing.
+/// Why an update is not acknowledged.
 #[derive(Debug, thiserror::Error)]
 pub enum FeedError {
     /// No node would take it.
@@ -9,7 +9,7 @@ pub enum FeedError {
     /// It does not fit what this node has been told.
     #[error("{0}")]
     Conflict(String),
-    /// A change is acknowledged only once it is on the disk.
+    /// A change is acknowledged only once it is on the disk. It has taken effect all the same.
     #[error("cannot save the change: {0}; send it again")]
     Disk(#[from] std::io::Error),
 }

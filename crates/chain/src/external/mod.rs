@@ -2,7 +2,7 @@
 //!
 //! An epoch, once given, never changes, and changes are counted, so a node either has exactly the chain's registry
 //! and roster for an epoch or does not have the epoch at all. Every update may be sent again. Readers never wait
-//! for a signature check or the disk.
+//! for a signature check or the disk, and a change takes effect even while the disk fails.
 
 mod error;
 mod files;
@@ -10,7 +10,7 @@ mod files;
 mod tests;
 mod update;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -40,7 +40,7 @@ const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 /// How far a node has been told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FeedStatus {
-    /// How many epochs with changes it has.
+    /// How many epochs with changes it has on its disk.
     pub changes: u64,
     /// The latest epoch that it has.
     pub epoch: Option<Epoch>,
@@ -53,6 +53,8 @@ struct State {
     latest: EpochInfo,
     /// Each change's epoch and digest.
     changes: Vec<(Epoch, Hash256)>,
+    /// The last of those, which are not on the disk yet.
+    unsaved: VecDeque<Arc<EpochUpdate>>,
     /// Registry and roster before each change whose epoch is still held, for earlier epochs that are given after it.
     before_change: BTreeMap<Epoch, EpochInfo>,
     /// The operators on both sides of every move.
@@ -88,6 +90,7 @@ impl ExternalFeed {
         let state = State {
             latest,
             changes: Vec::new(),
+            unsaved: VecDeque::new(),
             before_change: BTreeMap::new(),
             moved_among: BTreeMap::new(),
             epochs: BTreeMap::new(),
@@ -110,6 +113,7 @@ impl ExternalFeed {
         updates.into_iter().for_each(|update| feed.take_up(update, now));
         recent.slots.into_iter().for_each(|update| drop(feed.give_slot(update, now)));
         feed.write().slot = None;
+        feed.write().unsaved.clear();
         Ok(feed)
     }
 
@@ -117,28 +121,40 @@ impl ExternalFeed {
     fn take_up(&self, update: EpochUpdate, now: Duration) {
         let (epoch, has_changes) = (update.epoch, update.has_changes());
         let current = self.epoch_at(now).max(epoch.saturating_sub(EPOCHS_AHEAD));
-        if let Err(error) = self.add_epoch(update, current, |_| Ok(()))
+        if let Err(error) = self.add_epoch(update, current)
             && has_changes
         {
             warn!(epoch, %error, "a saved change does not fit the network file; the chain must send it again");
         }
     }
 
-    /// Takes an epoch. `now` is the node's clock.
+    /// Takes an epoch, and saves it if it has changes. `now` is the node's clock.
     pub fn give_epoch(&self, update: EpochUpdate, now: Duration) -> Result<(), FeedError> {
-        self.add_epoch(update, self.epoch_at(now), |change| self.files.save_change(change))
+        if self.take_epoch(update, now)? { Ok(self.save_changes()?) } else { Ok(()) }
+    }
+
+    /// Takes an epoch without the disk. If this returns true, acknowledge it only after [`Self::save_changes`].
+    pub fn take_epoch(&self, update: EpochUpdate, now: Duration) -> Result<bool, FeedError> {
+        let (epoch, has_changes) = (update.epoch, update.has_changes());
+        self.add_epoch(update, self.epoch_at(now))?;
+        Ok(has_changes && self.read().unsaved.front().is_some_and(|first| first.epoch <= epoch))
+    }
+
+    /// Syncs the changes that are not on the disk yet, in order.
+    pub fn save_changes(&self) -> std::io::Result<()> {
+        let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
+        loop {
+            let Some(change) = self.read().unsaved.front().cloned() else { return Ok(()) };
+            self.files.save_change(&change)?;
+            self.write().unsaved.pop_front();
+        }
     }
 
     fn epoch_at(&self, now: Duration) -> Epoch {
         self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(Slot(0)))
     }
 
-    fn add_epoch(
-        &self,
-        update: EpochUpdate,
-        current: Epoch,
-        save: impl FnOnce(&EpochUpdate) -> std::io::Result<()>,
-    ) -> Result<(), FeedError> {
+    fn add_epoch(&self, update: EpochUpdate, current: Epoch) -> Result<(), FeedError> {
         let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
         let epoch = update.epoch;
         // Epochs up to the last one taken add no reach, and may be repeated whatever the clock says.
@@ -151,9 +167,6 @@ impl ExternalFeed {
         let digest = Hash256::new(Sha256::digest(serde_json::to_vec(&update).unwrap_or_default()).into());
         let Some(before) = self.read().basis_for(&update, digest)? else { return Ok(()) };
         let info = update.applied_to(&self.spec, &before)?;
-        if update.has_changes() {
-            save(&update)?;
-        }
         let mut state = self.write();
         if update.has_changes() {
             for validator in update.moves.iter().map(|it| it.validator) {
@@ -166,6 +179,7 @@ impl ExternalFeed {
                     .extend(known.map(|it| it.operator(validator)));
             }
             state.changes.push((epoch, digest));
+            state.unsaved.push_back(Arc::new(update.clone()));
             state.before_change.insert(epoch, before);
             state.latest = info.clone();
         }
@@ -241,7 +255,8 @@ impl ExternalFeed {
     /// How far it has been told.
     pub fn status(&self) -> FeedStatus {
         let state = self.read();
-        FeedStatus { changes: state.changes.len() as u64, epoch: state.last_epoch(), slot: state.slot }
+        let changes = (state.changes.len() - state.unsaved.len()) as u64;
+        FeedStatus { changes, epoch: state.last_epoch(), slot: state.slot }
     }
 
     fn read(&self) -> RwLockReadGuard<'_, State> {

@@ -1,7 +1,11 @@
 //! Where a chain of one's own tells the node of its epochs and heads. It has a token of its own, since whoever
 //! holds that decides what the node's validators sign.
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use axum::Router;
@@ -12,6 +16,9 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use chain::external::{EpochUpdate, ExternalFeed, FeedError};
 use serde_json::json;
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tracing::{info, warn};
 
 use super::error::{ApiError, ApiResult};
@@ -21,10 +28,17 @@ use super::quoted::quoted;
 use super::state::{Api, WRITE_LIMIT, blocking};
 use crate::{ApiConfig, Handle};
 
+/// How long a post waits for a change to be synced, and for what is only worth saving. The next post may be behind it.
+const CHANGE_PATIENCE: Duration = Duration::from_secs(5);
+const RECENT_PATIENCE: Duration = Duration::from_millis(250);
+
 #[derive(Clone)]
 struct Inlet {
     feed: Arc<ExternalFeed>,
     node: Handle,
+    /// Held while a thread writes, so that a disk which hangs takes no more than one from the votes.
+    disk: Arc<Mutex<()>>,
+    is_save_due: Arc<AtomicBool>,
 }
 
 /// No routes under the development feed.
@@ -43,32 +57,49 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
         .route("/sealcast/v1/chain/slots", post(slot))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .route_layer(from_fn_with_state(Writers::Token(token.into()), guard::writers_only))
-        .with_state(Inlet { feed, node: node.clone() }))
+        .with_state(Inlet { feed, node: node.clone(), disk: Arc::default(), is_save_due: Arc::default() }))
 }
 
 async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {
-    blocking(move || {
+    let Inlet { feed, node, .. } = inlet.clone();
+    let (epoch, is_unsaved) = blocking(move || {
         let update: EpochUpdate = body.json(r#"{"epoch", "seed", "changes_before", ..}"#)?;
-        let (epoch, before) = (update.epoch, inlet.feed.status().changes);
-        inlet.feed.give_epoch(update, inlet.node.clock().unix_time())?;
-        if inlet.feed.status().changes > before {
-            info!(epoch, "the registry or roster changes");
-        }
-        Ok(inlet.save())
+        Ok((update.epoch, feed.take_epoch(update, node.clock().unix_time())?))
     })
-    .await
+    .await?;
+    if is_unsaved {
+        let (feed, hung) = (inlet.feed.clone(), |_| FeedError::Disk(io::ErrorKind::TimedOut.into()));
+        let saving = async {
+            let turn = inlet.disk.clone().lock_owned().await;
+            blocking(move || Ok((feed.save_changes().map_err(FeedError::Disk)?, turn))).await
+        };
+        timeout(CHANGE_PATIENCE, saving).await.map_err(hung)??;
+        info!(epoch, "the registry or roster changes");
+    }
+    Ok(inlet.save().await)
 }
 
 async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
     inlet.feed.give_slot(body.json(r#"{"slot", "values"}"#)?, inlet.node.clock().unix_time())?;
     inlet.node.feed_changed()?;
-    blocking(move || Ok(inlet.save())).await
+    Ok(inlet.save().await)
 }
 
 impl Inlet {
-    fn save(&self) -> Response {
-        if let Err(error) = self.feed.save_recent() {
-            warn!(%error, "cannot save the latest seeds and heads; after a restart the chain must send them again");
+    /// One save at most waits behind the one that runs, and it writes what is then the latest.
+    async fn save(&self) -> Response {
+        if !self.is_save_due.swap(true, SeqCst) {
+            let Inlet { feed, disk, is_save_due, .. } = self.clone();
+            let saving = tokio::spawn(async move {
+                let _turn = disk.lock().await;
+                is_save_due.store(false, SeqCst);
+                if let Ok(Err(error)) =
+                    spawn_blocking(move || feed.save_changes().and(feed.save_recent())).await
+                {
+                    warn!(%error, "cannot save what the chain has said; after a restart it must send that again");
+                }
+            });
+            _ = timeout(RECENT_PATIENCE, saving).await;
         }
         self.status()
     }

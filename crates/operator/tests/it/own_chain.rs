@@ -174,3 +174,21 @@ fn only_the_chain_can_feed_a_node() {
     net.configs[0].api.chain_token_file = None;
     refuses(&mut net.command(0), &["external", "--chain-token-file"]);
 }
+
+/// To open a named pipe that nobody reads never ends, as a write to a disk that hangs does not.
+#[test]
+fn a_node_follows_its_chain_and_counts_votes_while_its_disk_hangs() {
+    let mut net = fed_from_outside(Shape { nodes: 2, slot_ms: 2000, ..Shape::default() });
+    (0..2).for_each(|node| net.start(node));
+    tell(&net, &[0, 1], None, &[]);
+    let mut folders = std::fs::read_dir(net.configs[0].data_dir.join("chain")).unwrap();
+    let draft = folders.next().unwrap().unwrap().path().join("recent.draft");
+    let make_pipe =
+        || std::process::Command::new("mkfifo").arg(&draft).status().unwrap().success().then_some(());
+    wait_for("the last save", make_pipe);
+    for slot in 0..=5 {
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1], Some(slot), &[]);
+    }
+    net.wait_for_votes(0, 3, 48);
+}

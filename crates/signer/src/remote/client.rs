@@ -472,7 +472,10 @@ impl Client {
     /// What the node has to tell its signers. The stream ends when the node does.
     pub(super) async fn notices(&self) -> Result<impl Stream<Item = Result<Notice>> + use<>> {
         let request = self.with_token(self.http.get(self.at(NOTICES))).send();
-        let response = tokio::time::timeout(self.timeout, request).await??.error_for_status()?;
+        let held_back =
+            |_| anyhow!("its event stream does not open; a proxy in front of it must not buffer replies");
+        let response =
+            tokio::time::timeout(self.timeout, request).await.map_err(held_back)??.error_for_status()?;
         let events = eventsource_stream::EventStream::new(response.bytes_stream());
         Ok(events.err_into().map(|event: Result<eventsource_stream::Event>| {
             let event = event?;

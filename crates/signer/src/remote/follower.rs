@@ -36,8 +36,10 @@ const FETCH_DUTIES_AT: f64 = 0.6;
 const LAST_CALL_DIVISOR: u32 = 32;
 /// The part of a slot after they are due for which a node may wait for its beacon node, as a validator client does.
 const LAST_ANSWER_DIVISOR: u32 = 8;
-/// The part of a slot after which each of several nodes is asked the time again.
+/// The part of a slot after which each node is asked the time again.
 const ASK_TIME_DIVISOR: u32 = 8;
+/// A head that has taken longer is not voted for before its node has told the time again.
+const TIME_KEEPS: Duration = Duration::from_millis(100);
 const POSTS_AT_ONCE: usize = 8;
 const PARCELS_AT_ONCE: usize = 64;
 /// Singles in one request, well within the node's limit on a body.
@@ -71,10 +73,9 @@ pub(super) struct Follower {
 impl Follower {
     /// Never returns. Each time that the node comes back, it gets the current slot's votes again.
     pub(super) async fn run(self, outbox: Receiver<Arc<Parcel>>) {
-        // A lone node tells the time with each head.
-        let is_one_of_several = self.spec.feed != FeedKind::Development && self.gateways.len() > 1;
+        let knows_time = self.spec.feed != FeedKind::Development;
         let (witness, every) = (self.witness(), self.spec.slot_duration() / ASK_TIME_DIVISOR);
-        let time = OptionFuture::from(is_one_of_several.then(|| witness.keep_asking(every)));
+        let time = OptionFuture::from(knows_time.then(|| witness.keep_asking(every)));
         join3(self.keep_connected(outbox), self.repeat_look_ups(), time).await;
     }
 
@@ -194,7 +195,12 @@ impl Follower {
                     self.knowledge.hear(progress, None, key_changes, asked_at);
                 }
                 let is_wanted = chain_slot >= slot && self.has_say_in(slot);
+                let told_at = (self.monotonic)();
                 let head = if is_wanted { self.fetch_head(slot).await? } else { None };
+                // A node holds that question open, and may meanwhile hear from the only clock that is right.
+                if head.is_some() && bounds.is_some() && (self.monotonic)() > told_at + TIME_KEEPS {
+                    self.witness().ask().await?;
+                }
                 // Its slot is a later one if one of its beacon nodes' clocks is ahead.
                 let source = head.as_ref().map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.

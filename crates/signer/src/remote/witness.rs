@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
+use anyhow::Result;
 use tokio::time::timeout;
 
 use super::client::Client;
@@ -27,14 +28,19 @@ impl Witness<'_> {
         loop {
             // It runs from the question on, so that a slow answer's loose bound is soon replaced.
             let pause = timeout(every, self.knowledge.keys_changed.notified());
-            let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
-            if let Ok(Some((_, Some(bounds)))) = self.node.chain_slot().await {
-                self.note(&bounds, key_changes, asked_at);
+            if let Ok(true) = self.ask().await {
                 _ = pause.await;
             } else {
                 _ = timeout(RETRY_EVERY, pause).await;
             }
         }
+    }
+
+    /// False if the node gives no bounds.
+    pub(super) async fn ask(&self) -> Result<bool> {
+        let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
+        let bounds = self.node.chain_slot().await?.and_then(|(_, bounds)| bounds);
+        Ok(bounds.map(|bounds| self.note(&bounds, key_changes, asked_at)).is_some())
     }
 
     /// Takes an answer that has just come. `key_changes` and `asked_at` are as of its question.

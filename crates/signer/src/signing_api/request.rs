@@ -17,6 +17,8 @@ use types::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::IntoStaticStr, strum::VariantNames)]
 #[strum(serialize_all = "SCREAMING_SNAKE_CASE")]
 pub(crate) enum Kind {
+    /// Lighthouse sends the older name under every fork.
+    #[strum(to_string = "AGGREGATE_AND_PROOF_V2", serialize = "AGGREGATE_AND_PROOF")]
     AggregateAndProofV2,
     AggregationSlot,
     Attestation,

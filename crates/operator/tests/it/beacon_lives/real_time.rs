@@ -2,11 +2,13 @@
 
 use std::cell::Cell;
 use std::fs;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::http::Uri;
+use axum::response::{IntoResponse, Redirect};
 use node::{Clock, Hooks};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
@@ -174,6 +176,53 @@ fn a_signer_apart_takes_the_time_from_a_spare_node_that_gives_it_no_head() {
         wait_for("the spare to be asked twice", || (answers.load(Relaxed) > 1).then_some(()));
         net.start(0);
         assert!(wait_for("a vote", || votes.last_target(8)) > started_in + 2);
+    });
+}
+
+/// The signer's one node is behind a front that sends all on, until it has held a question for the head. It then says
+/// that all other clocks may be an hour slow.
+#[test]
+fn a_signer_apart_asks_the_time_again_after_a_head_that_it_had_to_wait_for() {
+    let ((mut net, _beacon_node, runtime), votes) = (beside_a_beacon_node(3000, 100), Votes::default());
+    let port = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let (may_hold, held) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::<u64>::new()));
+    let (node, state) = (net.url(0, ""), (may_hold.clone(), held.clone()));
+    let front = async move |uri: Uri| {
+        let (may_hold, held) = &state;
+        if let Some(slot) = held.get().filter(|_| uri.path() == "/eth/v1/node/syncing") {
+            let (now, data) = (unix_time().as_millis(), serde_json::json!({ "head_slot": slot.to_string() }));
+            let bounds = [(signer::remote::TIME_BOUNDS, format!("{now}-{}", now + 3_600_000))];
+            return (bounds, axum::Json(serde_json::json!({ "data": data }))).into_response();
+        }
+        if uri.path().ends_with("/attestation_data") && may_hold.load(Relaxed) {
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            _ = held.set(uri.query().unwrap().trim_start_matches("slot=").parse().unwrap());
+        }
+        Redirect::temporary(&format!("{node}{uri}")).into_response()
+    };
+    let apart = signer::remote::Config {
+        network: net.configs[0].network.clone(),
+        data_dir: net.path("apart"),
+        nodes: vec![format!("http://{}", port.local_addr().unwrap())],
+        signer: signer::Settings { interop_keys: "8-15".parse().unwrap(), ..Default::default() },
+        ..Default::default()
+    };
+    runtime.spawn(axum::serve(port, axum::Router::new().fallback(front)).into_future());
+    net.configs[0].signer.interop_keys = "0-7".parse().unwrap();
+    net.start(0);
+    let hooks = signer::remote::Hooks { observer: Some(votes.observer()), ..Default::default() };
+    let (stop, stopped) = oneshot::channel::<()>();
+    std::thread::scope(|scope| {
+        let _stop_when_dropped = stop;
+        scope.spawn(|| {
+            let running = signer::remote::run(&apart, hooks, async { drop(stopped.await) });
+            Runtime::new().unwrap().block_on(running).unwrap();
+        });
+        wait_for("a vote", || votes.last_target(8));
+        may_hold.store(true, Relaxed);
+        let slot = *wait_for("a question for the head", || held.get());
+        into_the_next_slot(&net, 0);
+        assert!(votes.last_target(8) < Some(slot), "it voted by the time that it had read before the head");
     });
 }
 
