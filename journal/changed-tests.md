@@ -273,5 +273,6 @@ Another reader, who wrote none of them, judged these from the diff since `e1fffc
 | `the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved...` moves one more validator, to the node that is asked | [Bug 281](bugs/281-operators-that-a-chain-has-replaced.md) | Stricter. The two older moves, and what is demanded of them, are the same |
 | Simulated builders meet each other, in every scenario | [Bug 54](bugs/54-builders-carry-nothing.md) | The checker is the same, and owes the same votes. But the model is kinder than the transport: meeting costs no packet, loses none, and has no limit of places. So a simulated pass does not show that real builders meet |
 | `verdict_of_a_watch` shares its last step, the server's test sets a new field, `overlaps.rs` imports `Range`, and `strangers_get_the_totals...` prints nothing | New tests and signatures | As strict. No step, figure or assertion changed, and the field is off |
+| `a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence` takes its history from a helper | New tests of [bug 305](bugs/305-a-record-that-is-gone.md) share it | Not read yet. The history, steps and assertion are meant to be the same |
 
 One new test is no proof of the promise: `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network` allows a miss in one of its 40 seeds. That is what is left of bug 49, whose expected failure allows none.

@@ -1,7 +1,8 @@
 //! Rows in a redb file. One [`Store::write`] is one transaction and one sync.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -45,21 +46,44 @@ pub struct FileStore {
     mount: Option<Mount>,
     /// Closed after any failure, because redb then refuses all work until it is opened again.
     database: Option<Database>,
-    /// Declared last, so that it is released after the database has closed.
+    /// The file that was last opened. Only while it has the record's name will a start find what is written to it.
+    file: Option<File>,
+    /// Declared after the database, so that it is released after that has closed.
     folder: File,
+    /// Those that had the folder's name before. One that was only moved must not serve a second signer.
+    earlier_folders: Vec<File>,
+}
+
+fn lock_folder(dir: &Path) -> Result<File, TryLockError> {
+    let folder = chain::disk::make_unsynced(dir, 0o777).and_then(|()| File::open(dir));
+    let folder = folder.map_err(TryLockError::Error)?;
+    folder.try_lock().map(|()| folder)
+}
+
+/// Whether `path` names the open file. None if it names nothing.
+fn is_at(file: &File, path: &Path) -> io::Result<Option<bool>> {
+    let ours = file.metadata()?;
+    match path.metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        named => named.map(|it| Some((it.dev(), it.ino()) == (ours.dev(), ours.ino()))),
+    }
 }
 
 impl FileStore {
     /// Locks the folder. The lock is on the folder itself, so it needs no free space and outlives the file.
     pub fn lock(dir: &Path) -> Result<Self, RecordError> {
-        let unusable = |error: io::Error| RecordError::Disk(dir.into(), error.to_string());
-        chain::disk::make_unsynced(dir, 0o777).map_err(unusable)?;
-        let folder = File::open(dir).map_err(unusable)?;
-        match folder.try_lock() {
-            Ok(()) => Ok(FileStore { dir: dir.into(), mount: None, database: None, folder }),
-            Err(fs::TryLockError::WouldBlock) => Err(RecordError::Locked(dir.into())),
-            Err(fs::TryLockError::Error(error)) => Err(unusable(error)),
-        }
+        let folder = lock_folder(dir).map_err(|error| match error {
+            TryLockError::WouldBlock => RecordError::Locked(dir.into()),
+            TryLockError::Error(error) => RecordError::Disk(dir.into(), error.to_string()),
+        })?;
+        Ok(FileStore {
+            dir: dir.into(),
+            mount: None,
+            database: None,
+            file: None,
+            folder,
+            earlier_folders: Vec::new(),
+        })
     }
 
     /// Opens the database through `mount`, if there is one.
@@ -84,7 +108,31 @@ impl FileStore {
         })
     }
 
-    fn open(&self) -> Result<Database, redb::Error> {
+    fn check_place(&self) -> io::Result<()> {
+        let record = self.file.as_ref().map_or(Ok(None), |file| is_at(file, &self.path()))?;
+        match (is_at(&self.folder, &self.dir)?, record) {
+            (Some(true), Some(true)) => Ok(()),
+            _ => Err(io::Error::other("it was removed or replaced while the signer ran")),
+        }
+    }
+
+    /// A record that is gone is made anew, and the write after a failure is of every row. One that has taken its place may
+    /// hold what this life does not know of.
+    fn take_place(&mut self) -> io::Result<()> {
+        if let Some(file) = &self.file
+            && is_at(file, &self.path())? == Some(false)
+        {
+            return Err(io::Error::other("it was replaced while the signer ran, so restart the signer"));
+        }
+        if is_at(&self.folder, &self.dir)? != Some(true) {
+            let folder = lock_folder(&self.dir)?;
+            self.earlier_folders.push(std::mem::replace(&mut self.folder, folder));
+        }
+        Ok(())
+    }
+
+    fn open(&mut self) -> Result<Database, redb::Error> {
+        self.take_place()?;
         let file = File::options().read(true).write(true).create(true).truncate(false).open(self.path())?;
         // A synced file is still lost with the power if its name is not.
         self.folder.sync_all()?;
@@ -95,15 +143,19 @@ impl FileStore {
         let mut builder = Database::builder();
         // Without the check, redb verifies its checksums only after a crash.
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        builder.set_repair_callback(|repair| {
-            if repair.progress() == GOING_BACK {
+        // It is opened again only after a failure of our own, and then loses nothing by going back.
+        let (path, is_first) = (self.path(), self.file.is_none());
+        builder.set_repair_callback(move |repair| {
+            if is_first && repair.progress() == GOING_BACK {
                 tracing::warn!(
+                    record = %path.display(),
                     "the signing record's last write is not whole, so it goes back to the one before; unless power \
-                     was lost, the disk is damaging data, and do not vouch for it"
+                     was lost or that write failed, as on a full disk, the disk is damaging data, and do not vouch for it"
                 );
             }
         });
-        let handle = file.try_clone()?;
+        // Not a clone, which would share the database's lock and could keep it past a failure.
+        let handle = File::options().write(true).open(self.path())?;
         let opened = match &self.mount {
             Some(mount) => mount(&builder, file),
             None => builder.create_with_backend(redb::backends::FileBackend::new(file)).map_err(Into::into),
@@ -111,6 +163,9 @@ impl FileStore {
         if is_new && opened.is_err() {
             // Half a database would be taken for a damaged one at the next try.
             let _ = handle.set_len(0);
+        }
+        if is_new || opened.is_ok() {
+            self.file = Some(handle);
         }
         opened
     }
@@ -130,7 +185,9 @@ impl FileStore {
                 Some(database) => database,
                 None => self.open()?,
             };
-            work(self.database.insert(database))
+            let done = work(self.database.insert(database))?;
+            self.check_place()?;
+            Ok(done)
         }));
         let error = match outcome {
             Ok(Ok(done)) => return Ok(done),

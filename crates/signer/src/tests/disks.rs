@@ -1,8 +1,10 @@
 //! What the record's file holds, and what becomes of it when it is damaged, half made or of an older format.
 
 use std::fs;
+use std::path::Path;
 
 use serde_json::{Value, json};
+use tracing::span;
 
 use super::*;
 
@@ -76,10 +78,8 @@ fn set_aside(rig: &Rig) -> usize {
     fs::read_dir(rig.dir.path()).unwrap().filter(|entry| entry.as_ref().unwrap().path() != rig.file()).count()
 }
 
-/// Damage is to be set aside and logged, so that the operator imports history again. It must not pass for an old disk.
-#[test]
-fn a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence() {
-    let (rig, target) = (Rig::new(), 0x0765_4321u64);
+/// Key 0 has voted for this target.
+fn history(rig: &Rig, target: u64) -> interchange::Interchange {
     let history: Value = json!({
         "metadata": {"interchange_format_version": "5", "genesis_validators_root": rig.spec.genesis_validators_root},
         "data": [{
@@ -88,8 +88,15 @@ fn a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence() {
             "signed_attestations": [{"source_epoch": "1", "target_epoch": target.to_string()}],
         }],
     });
+    serde_json::from_value(history).unwrap()
+}
+
+/// Damage is to be set aside and logged, so that the operator imports history again. It must not pass for an old disk.
+#[test]
+fn a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence() {
+    let (rig, target) = (Rig::new(), 0x0765_4321u64);
     let mut signer = rig.start();
-    signer.import(&serde_json::from_value(history).unwrap()).unwrap();
+    signer.import(&history(&rig, target)).unwrap();
     let after_a_kill = fs::read(rig.file()).unwrap();
     drop(signer);
     let written = postcard::to_stdvec(&target).unwrap();
@@ -126,4 +133,97 @@ fn a_disk_that_damages_every_record_does_not_fill_up_with_them() {
     }
     assert_eq!(set_aside(&rig), 16);
     assert_eq!(fs::read(rig.file().with_extension("redb.damaged-1")).unwrap(), [0; 999]);
+}
+
+#[test]
+fn a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked() {
+    let removals: [fn(&Rig, &Path); 3] = [
+        |rig, _| fs::remove_file(rig.file()).unwrap(),
+        |rig, _| fs::remove_dir_all(rig.dir.path()).unwrap(),
+        |rig, elsewhere| fs::rename(rig.dir.path(), elsewhere).unwrap(),
+    ];
+    for (case, remove) in removals.into_iter().enumerate() {
+        let (rig, elsewhere) = (Rig::new(), TempDir::new().unwrap());
+        let mut signer = rig.start();
+        signer.import(&history(&rig, 1000)).unwrap();
+        remove(&rig, elsewhere.path());
+        assert!(signer.import(&history(&rig, 2000)).is_err(), "case {case}: no start would find it");
+        signer.import(&history(&rig, 500)).unwrap();
+        assert!(matches!(FileStore::lock(rig.dir.path()), Err(RecordError::Locked(_))));
+        assert_eq!(FileStore::lock(elsewhere.path()).is_err(), case == 2, "a moved folder stays locked");
+        let held = json!(signer.record.export());
+        drop(signer);
+        assert_eq!(json!(rig.start().record.export()), held, "case {case}");
+    }
+}
+
+/// The other one may hold what this signer does not know of.
+#[test]
+fn a_signer_whose_record_is_replaced_confirms_nothing_and_leaves_the_other_alone() {
+    let (rig, other) = (Rig::new(), Rig::new());
+    other.start().import(&history(&other, 3000)).unwrap();
+    let (mut signer, bytes) = (rig.start(), fs::read(other.file()).unwrap());
+    fs::rename(other.file(), rig.file()).unwrap();
+    for _ in 0..3 {
+        assert!(signer.import(&history(&rig, 1000)).is_err(), "no start would find it");
+    }
+    drop(signer);
+    assert_eq!(fs::read(rig.file()).unwrap(), bytes);
+    assert!(rig.start().record.has_votes());
+}
+
+/// Keeps the fields of each warning, from any thread.
+struct Warnings(Arc<Mutex<Vec<String>>>);
+
+impl tracing::Subscriber for Warnings {
+    fn enabled(&self, metadata: &tracing::Metadata<'_>) -> bool {
+        *metadata.level() == tracing::Level::WARN
+    }
+
+    fn event(&self, event: &tracing::Event<'_>) {
+        self.0.lock().unwrap().push(format!("{event:?}"));
+    }
+
+    fn new_span(&self, _: &span::Attributes<'_>) -> span::Id {
+        span::Id::from_u64(1)
+    }
+
+    fn record(&self, _: &span::Id, _: &span::Record<'_>) {}
+    fn record_follows_from(&self, _: &span::Id, _: &span::Id) {}
+    fn enter(&self, _: &span::Id) {}
+    fn exit(&self, _: &span::Id) {}
+}
+
+#[test]
+fn a_write_that_a_full_disk_cut_short_is_not_called_damage_by_the_signer_that_saw_it_fail() {
+    let warnings = Arc::<Mutex<Vec<String>>>::default();
+    tracing::subscriber::set_global_default(Warnings(warnings.clone())).unwrap();
+    let is_warned = |rig: &Rig| {
+        let folder = rig.dir.path().to_str().unwrap();
+        warnings.lock().unwrap().iter().any(|it| it.contains(folder) && it.contains("damaging data"))
+    };
+    let (target, mut is_any_torn) = (0x0765_4321u64, false);
+    let written = postcard::to_stdvec(&target).unwrap();
+    // An import is written twice, and one of the two is the last write.
+    for (copy, restarts) in [(0, false), (0, true), (1, false), (1, true)] {
+        let rig = Rig::new();
+        let mut signer = rig.start();
+        signer.import(&history(&rig, target)).unwrap();
+        let mut torn = fs::read(rig.file()).unwrap();
+        let at = (0..torn.len()).filter(|&at| torn[at..].starts_with(&written)).nth(copy).unwrap();
+        torn[at] ^= 1;
+        rig.disk_ops.store(0, Relaxed);
+        assert!(signer.import(&history(&rig, 1000)).is_err());
+        fs::write(rig.file(), torn).unwrap();
+        rig.disk_ops.store(u64::MAX, Relaxed);
+        if restarts {
+            drop(signer);
+            drop(rig.start());
+            is_any_torn |= is_warned(&rig);
+        } else {
+            signer.import(&history(&rig, 1000)).unwrap();
+            assert!(!is_warned(&rig), "the disk was only full");
+        }
+    }
+    assert!(is_any_torn, "a new life cannot tell that from damage, and must say so");
 }

@@ -1,0 +1,19 @@
+# 305. A signer whose data folder was removed went on confirming into a deleted file
+
+**Who found it.** A tester of the operator's tools, on real processes.
+
+**How it showed.** `data_dir` was removed under a running node, which voted on and logged nothing. A key was then imported with its history, and the answer was `imported`. After a restart the key was there, **the history was lost**, and the key signed below it (measured).
+A restore that replaces the files did the same. The folder's lock was gone too.
+
+**Cause.** The store kept its open file, and never looked whether that still had the record's name.
+
+**Fix.** After each write, and before anything is confirmed or released, it checks that folder and file are still the ones at their paths. If not, the write has failed, as on a full disk.
+
+- If there is no record at the path, the next write makes and locks the folder, and writes the whole record from memory. A folder that was only moved stays locked.
+- If another record is there, it may hold what this signer does not know of. That is left alone, and nothing new is signed until a restart. The error says so.
+
+**Tests.** `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked` and `a_signer_whose_record_is_replaced_confirms_nothing_and_leaves_the_other_alone` fail without the fix. In the tester's case the key now stays silent (measured).
+
+**Cost.** Four `stat` calls for each sync. A removal fails one write, and may cost that slot's votes. A replacement costs all votes until the restart, where they were cast with no record.
+
+**Not covered.** A record that is removed after the signer's last write, or whose bytes are overwritten in place, is an empty, old or damaged disk at the next start.
