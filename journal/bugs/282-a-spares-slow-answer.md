@@ -1,6 +1,6 @@
 # 282. A spare's slow answer silences a signer that is already voting
 
-**Open** for a spare beacon node. Mended for a signer apart's spare node that goes on answering.
+**Open** for a spare beacon node, with [no safe fix](no-fix.md#a-spares-slow-answer). Mended for a signer apart's spare node that goes on answering.
 
 **Found by** a tester of the fixes of [bugs 230 to 233](../chain-time.md), which brought it in.
 
@@ -14,6 +14,8 @@ So it was for a signer apart whose spare node was paused for 3 to 7 s, went on, 
 **What failed.** We built a signer in which no bound counts for good. It passes this bug's test, and signs for the slot of an earlier life in `a_quick_answer_from_a_slow_clock_does_not_hide_a_late_one_from_a_right_clock`: a bound also falls when the one right beacon node goes silent.
 Nor may a loose word be ignored because it fits the start that the signer has gone by. The late answer of the only right clock, in [bug 231](231-a-quick-answer-hides-a-late-one.md), can fit it too. The old bug was a double vote, so its fix stays.
 
-**Left to try.** Give the signer each beacon node's bound apart, over both hops, so that it can tell one that was narrowed from one that was forgotten. A spare that answers slowly and then never again would still cost the epoch.
+We then built what was left to try, in the feed and the horizon: the signer is given each beacon node's bound apart, and only the last of a run of readings that narrow each other counts for good. One that is forgotten or contradicted stays.
+That passes this bug's test, 231's and the 3,000 random lives. But it **votes twice** in `a_spares_slow_first_answer_may_have_been_its_only_true_one`, where the prompt answer comes from a clock that has been put back, or from another beacon node behind the same proxy.
+The signer reads exactly the same in both tests, so no rule passes both. It was not landed, and the hop to a signer apart was not built. Nothing is left to try.
 
 **Test.** `known_issue_282_a_spares_slow_first_answer_bars_nothing_once_it_has_answered_promptly`, expected to fail.

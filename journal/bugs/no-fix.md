@@ -85,6 +85,12 @@ the signer's machine and its beacon nodes share a slow clock, the beacon nodes t
 Each of the three was built and run. A majority of clocks is no help, since all but one agree in both pasts, and nor is asking peers, since those that can be reached may share the clock.
 A restart ends the bar, because a new life has not seen the reading. So the operator, who can find out the true time, decides which past it was.
 
+### A spare's slow answer
+
+Bug [282](282-a-spares-slow-answer.md). A spare takes 7 s over its first answer, whose `Date` fits our clock as it arrives. Its next is prompt, and fits too. In one past all clocks are right, and the question was slow on its way there.
+In the other the answer was slow on its way back, and was the only true one: all other clocks are 7 s slow, and the spare's has since been put back to theirs, or a proxy has turned to another beacon node. This life then began a slot later than it seems, and the last one may have voted in that slot.
+A signer that lets the prompt answer lift the bar was built, and votes twice in `a_spares_slow_first_answer_may_have_been_its_only_true_one`.
+
 ### A slot that came too early
 
 Bug [89](89-a-slot-posted-too-early.md). An external chain posts a slot before the node's clock has reached it, and again once it has. In one past the first post was early. In the other it was on time, and the clock is slow, so the

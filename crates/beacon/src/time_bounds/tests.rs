@@ -347,3 +347,51 @@ fn known_issue_282_a_spares_slow_first_answer_bars_nothing_once_it_has_answered_
     }
     assert_eq!(signer.first_slot(), Slot(FIRST + 2), "it still sits out the epoch");
 }
+
+/// The second life reads just what that of `known_issue_282` does. But here the spare's late answer is the only true one: then
+/// its clock is put back to the others', or a proxy in front of it turns to a beacon node that shares theirs.
+#[test]
+fn a_spares_slow_first_answer_may_have_been_its_only_true_one() {
+    let (world, slow) = (World::new(12_000, 2), Teller { slow_by: 7000, ..RIGHT });
+    vote_in_slot_2(&world);
+    world.set_errors(-7000);
+    world.go_to(28_000);
+    let (feed, mut signer) = (world.feed(), world.signer());
+    let answers =
+        [(28_000, 0, slow, 0), (32_000, 0, slow, 0), (40_000, 1, RIGHT, 7000), (41_000, 1, slow, 0)];
+    for (at, rank, teller, delay) in answers {
+        world.go_to(at);
+        world.answer(&feed, rank, teller, delay, delay);
+        world.tell(&mut signer, world.word(&feed).unwrap());
+    }
+    world.go_to(44_000);
+    assert!(!world.signs_by(&feed, &mut signer, 3)[1], "it votes twice in one epoch");
+    world.go_to(56_000);
+    assert_eq!(world.signs_by(&feed, &mut signer, 4), [true; 2]);
+}
+
+/// A whole life, with right clocks, that ends 25 s after the first slot began.
+fn vote_in_slot_2(world: &World) {
+    let (feed, mut signer) = (world.feed(), world.signer());
+    for at in [1000, 25_000] {
+        world.go_to(at);
+        world.answer(&feed, 0, RIGHT, 0, 0);
+        world.tell(&mut signer, world.word(&feed).unwrap());
+    }
+    assert_eq!(world.signs(&mut signer, Slot(FIRST + 2)), [true; 2]);
+}
+
+#[test]
+#[should_panic(expected = "it votes twice in one epoch")]
+fn known_issue_231_a_slow_clock_that_every_beacon_node_shares_reopens_no_slot() {
+    let (world, slow) = (World::new(12_000, 2), Teller { slow_by: 7000, ..RIGHT });
+    vote_in_slot_2(&world);
+    world.set_errors(-7000);
+    world.go_to(28_000);
+    let (feed, mut signer) = (world.feed(), world.signer());
+    for at in [28_000, 32_000] {
+        world.go_to(at);
+        (0..2).for_each(|rank| world.answer(&feed, rank, slow, 0, 0));
+        assert!(!world.signs_by(&feed, &mut signer, 2)[1], "it votes twice in one epoch");
+    }
+}
