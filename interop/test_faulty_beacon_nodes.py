@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 import tap
-from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
+from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
 from made_up_chain import root
 from network import SEALCAST, Node, doctor, free_ports, sealcast, wait_for
 
@@ -1070,6 +1070,57 @@ def test_304_a_beacon_node_that_is_stuck_on_another_fork_is_no_last_resort(rig):
     rig.node(first, stuck)
     rig.assert_all_voted(first, slots=(20, 22))
     assert not first.votes(21)
+
+
+def assert_aggregated(rig, beacon_node, slot):
+    of_slot = lambda: [it["aggregate"]["aggregation_bits"] for it in beacon_node.aggregates if it["aggregate"]["data"]["slot"] == str(slot)]
+    rig.until(slot + 2.5)
+    assert "0xff01" in of_slot(), f"slot {slot} has {of_slot()}"
+
+
+def assert_aggregated_after_a_stall(rig, is_apart):
+    """The only beacon node gives slot 6's value just after aggregates are due."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, query, _: path == VALUE and query["slot"] == "6" and rig.until(6.7)
+    node = rig.node(only, keys=None if is_apart else ALL)
+    if is_apart:
+        rig.signer(node)
+    assert_aggregated(rig, only, 6)
+
+
+@story
+def test_307_a_node_aggregates_votes_that_it_casts_after_aggregates_are_due(rig):
+    assert_aggregated_after_a_stall(rig, is_apart=False)
+
+
+@story
+def test_307_a_signer_apart_aggregates_votes_that_it_casts_after_aggregates_are_due(rig):
+    assert_aggregated_after_a_stall(rig, is_apart=True)
+
+
+@story
+def test_307_a_node_that_is_paused_until_after_a_slots_end_publishes_its_aggregates(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.node(only)
+    wait_for("the votes", lambda: len(only.votes(6)) >= 8, seconds=10 * SECONDS)
+    rig.started["a"].send_signal(signal.SIGSTOP)
+    rig.until(7.05)
+    rig.started["a"].send_signal(signal.SIGCONT)
+    assert_aggregated(rig, only, 6)
+
+
+@story
+def test_308_a_client_with_a_spare_of_its_own_has_its_votes_signed_while_our_beacon_node_is_down(rig):
+    """The chain justifies as slots 8 and 12 begin, and the node has no committees from slot 12 on."""
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    only.fault = lambda *_: rig.now() > 5.5 and refuse(503)
+    rig.signer(rig.node(only, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+    fork = {"genesis_validators_root": root(), "fork": {"epoch": "0", "previous_version": "0x05000009", "current_version": "0x05000009"}}
+    for slot in (8, 13):
+        rig.until(slot + 0.3)
+        vote = {"type": "ATTESTATION", "fork_info": fork, "attestation": only.value(slot)}
+        reply = api.post(f"/api/v1/eth2/sign/{KEYS[only.members(slot)[0]]}", vote)
+        assert reply.ok, reply.text
 
 
 @story

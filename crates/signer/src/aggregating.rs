@@ -114,6 +114,11 @@ impl Signer {
         committees.into_iter().filter_map(duty).collect()
     }
 
+    /// Whether it knows the slot's duties, and is not still waiting for a value to vote for.
+    pub(crate) fn has_had_its_turn(&mut self, slot: Slot) -> bool {
+        self.plans.contains_key(&slot) && (self.has_cast(slot) || !self.is_yet_to_vote(slot))
+    }
+
     /// Whether it knows the slot's duties, and these hold all the votes that it has cast in that slot.
     pub(crate) fn finds_own_votes(&mut self, slot: Slot, aggregates: &[CommitteeAggregate]) -> bool {
         let votes = self.recorded(slot).unwrap_or_default();

@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{join, join_all};
@@ -16,7 +16,9 @@ use crate::{Clock, CommitteeAggregate, Subscription};
 
 /// The share of a slot at which later slots are subscribed to: after the next one is sealed.
 const SUBSCRIBE_AT: f64 = 0.8;
-/// The share of their first slot until which aggregators wait for the signer's own votes.
+/// The part of a slot for which aggregators wait for the node to hold the signer's own votes. It may have refused one.
+const OWN_VOTES_DIVISOR: u32 = 8;
+/// The share of their first slot until which they wait for that, as a node that has just started must get them back.
 const WAIT_UNTIL: f64 = 0.95;
 /// Each slot is subscribed to an epoch ahead, so that the beacon node can look for peers, and again in each of this
 /// many slots before it, in case that node has restarted or the chain has reorganised.
@@ -76,10 +78,8 @@ impl<G: Gateway> Aggregator<'_, G> {
         loop {
             let is_first = done.is_none();
             let slot = self.next_due(&mut done, |slot| self.spec.aggregates_due(slot)).await;
-            if is_first {
-                self.wait_for_own_votes(slot).await;
-            }
-            if let Err(error) = self.aggregate(slot).await {
+            self.wait_for_own_turn(slot).await;
+            if let Err(error) = self.aggregate(slot, is_first).await {
                 warn!(
                     slot = slot.0,
                     error = format!("{error:#}"),
@@ -89,14 +89,28 @@ impl<G: Gateway> Aggregator<'_, G> {
         }
     }
 
-    /// Just after the signer or its node has started, the one may not know the slot's duties yet, and the other may not
-    /// have its votes back. The chain would take no second aggregate.
-    async fn wait_for_own_votes(&self, slot: Slot) {
+    /// As a client does, it aggregates after it has voted, however late that is. The chain would take no second aggregate.
+    async fn wait_for_own_turn(&self, slot: Slot) {
+        while self.spec.slot_at((self.clock)()) == Some(slot)
+            && !self.signer.ask(move |signer| signer.has_had_its_turn(slot)).await.unwrap_or(true)
+        {
+            tokio::time::sleep(self.spec.slot_duration() / 64).await;
+        }
+    }
+
+    /// The node's aggregates, once they hold the signer's own votes or the wait for that is over.
+    async fn gathered_with_own_votes(&self, slot: Slot, is_first: bool) -> Vec<CommitteeAggregate> {
         let (start, length) = (self.spec.slot_start(slot), self.spec.slot_duration());
-        while (start..start + length.mul_f64(WAIT_UNTIL)).contains(&(self.clock)()) {
+        let until = Instant::now() + length / OWN_VOTES_DIVISOR;
+        loop {
             let gathered = self.gateway.gathered(slot).await.unwrap_or_default();
-            if self.signer.ask(move |signer| signer.finds_own_votes(slot, &gathered)).await.unwrap_or(true) {
-                return;
+            let may_wait = Instant::now() < until
+                || is_first && (start..start + length.mul_f64(WAIT_UNTIL)).contains(&(self.clock)());
+            let shown = gathered.clone();
+            if !may_wait
+                || self.signer.ask(move |signer| signer.finds_own_votes(slot, &shown)).await.unwrap_or(true)
+            {
+                return gathered;
             }
             tokio::time::sleep(length / 64).await;
         }
@@ -113,17 +127,25 @@ impl<G: Gateway> Aggregator<'_, G> {
             let slot = self.next_due(&mut done, due).await;
             let epoch = self.spec.slots_per_epoch;
             let ahead = (1..=REMINDERS).filter(|ahead| *ahead < epoch).chain([epoch]);
-            self.subscribe(ahead.map(|ahead| slot + ahead)).await;
+            let now = self.spec.slot_at((self.clock)());
+            self.subscribe(ahead.map(|ahead| slot + ahead).filter(|it| Some(*it) >= now)).await;
         }
     }
 
     /// Waits until `due` has passed in a slot other than `done`. It sleeps in steps, so that a change of the clock is noticed.
+    /// The slot that it was waiting for still has its turn if a pause has ended it, for as long as the chain takes its votes.
     async fn next_due(&self, done: &mut Option<Slot>, due: impl Fn(Slot) -> Duration) -> Slot {
+        let mut awaited = None;
         loop {
             let now = (self.clock)();
-            let slot = self.spec.slot_at(now).unwrap_or(Slot(0));
-            let wait = due(if *done == Some(slot) { slot + 1 } else { slot }).saturating_sub(now);
+            let present = self.spec.slot_at(now).unwrap_or(Slot(0));
+            let is_recent =
+                |slot: &Slot| present.since(*slot).is_some_and(|ago| ago <= self.spec.slots_per_epoch);
+            let next = if *done == Some(present) { present + 1 } else { present };
+            let slot = awaited.take().filter(is_recent).unwrap_or(next);
+            let wait = due(slot).saturating_sub(now);
             if !wait.is_zero() {
+                awaited = Some(slot);
                 tokio::time::sleep(wait.min(self.spec.slot_duration() / 4)).await;
                 continue;
             }
@@ -155,12 +177,12 @@ impl<G: Gateway> Aggregator<'_, G> {
         }
     }
 
-    async fn aggregate(&self, slot: Slot) -> Result<()> {
+    async fn aggregate(&self, slot: Slot, is_first: bool) -> Result<()> {
         let duties = self.signer.ask(move |signer| signer.aggregating(slot)).await?;
         if duties.is_empty() {
             return Ok(());
         }
-        let mut gathered = self.gateway.gathered(slot).await.unwrap_or_default();
+        let mut gathered = self.gathered_with_own_votes(slot, is_first).await;
         gathered.sort_by_cached_key(|it| Reverse(it.aggregation_bits.count()));
         // Our own value goes first, as the consensus spec has it: every value that an aggregator voted for then has one.
         let mut first = Vec::new();

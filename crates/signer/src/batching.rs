@@ -6,6 +6,7 @@ use roaring::{MultiOps, RoaringBitmap};
 use ssz::Decode;
 use types::{AttestationData, Slot, ValidatorIndex};
 
+use crate::horizon::Basis;
 use crate::plan::{Batch, Group, Voter, keys_of};
 use crate::record::{KeySet, Members, Row, Sealed};
 use crate::signer::Witness;
@@ -138,6 +139,7 @@ impl<S: Scheme> Signer<S> {
     ) -> Refused {
         let loaded = self.load();
         let asked = self.present(data.slot, absent);
+        self.plans.entry(data.slot).and_modify(|plan| plan.is_cast = true);
         let statement = Statement::Vote(data);
         let refused = if let Err(error) = loaded {
             let mut asked = self.unplanned_validators(data.slot);
@@ -146,7 +148,7 @@ impl<S: Scheme> Signer<S> {
             vec![(error.into(), asked)]
         } else {
             self.witness.see(statement, self.on_duty(data.slot, &asked), Step::Asked);
-            let mut verdict = self.claim_vote(data, &asked);
+            let mut verdict = self.claim_vote(data, &asked, Basis::OwnFeed);
             let (allowed, is_noted) = (verdict.allowed(), self.note_voted(data.slot));
             match self.release_ballots(data, &allowed, out) {
                 Err(why) => verdict.refused.push((why, allowed)),

@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | vote, membership, block | the slot has come by clock and feed | slot `H + 1` |
 //! | seal | the slot before has come | slot `H + 2` |
-//! | a vote's source | the highest that the feed has shown | the highest that a vote in slot `H` can have had |
+//! | a vote's source | the highest that the feed has shown, or on a [client's word](Basis) the epoch before the target | the highest that a vote in slot `H` can have had |
 //!
 //! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
 //! the time that this life has run, says when it began, and the latest answer counts. One that the clock has since gone
@@ -82,6 +82,15 @@ pub struct Latest {
     pub asked_at: Duration,
     /// When it had come.
     pub heard_at: Duration,
+}
+
+/// Whose word it is that a vote is due, and that its source is the chain's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Basis {
+    OwnFeed,
+    /// Only on a beacon chain. There the floors bar whole epochs, and every source that a vote can have had, so they
+    /// rest on neither.
+    Client,
 }
 
 /// The first slot that has not begun.
@@ -248,8 +257,9 @@ impl Horizon {
         self.bars(slot, 1)
     }
 
-    pub(crate) fn bars_vote(&mut self, slot: Slot, source: Epoch) -> Option<Refusal> {
-        self.bars(slot, 0).or(match self.highest_source {
+    pub(crate) fn bars_vote(&mut self, slot: Slot, source: Epoch, basis: Basis) -> Option<Refusal> {
+        let shown = if basis == Basis::Client { Some(source) } else { self.highest_source };
+        self.bars(slot, 0).or(match shown {
             None => Some(Refusal::NotYet),
             Some(highest) if source > highest.min(Ceiling::at(&self.spec, slot).source) => {
                 Some(Refusal::BadValue("its source is ahead of the chain's"))

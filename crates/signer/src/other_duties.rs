@@ -5,9 +5,9 @@
 
 use std::iter::once_with;
 
-use types::{AttestationData, Hash256, PublicKeyBytes, Slot};
+use types::{AttestationData, FeedKind, Hash256, PublicKeyBytes, Slot};
 
-use crate::horizon::Horizon;
+use crate::horizon::{Basis, Horizon};
 use crate::record::{KeyId, Row};
 use crate::{Refusal, Scheme, Signer};
 
@@ -29,7 +29,8 @@ impl<S: Scheme> Signer<S> {
         released.ok_or(Refusal::UnknownValidator)
     }
 
-    /// One key's vote for `data`.
+    /// One key's vote for `data`. If the signer has had no value for this slot or the last, its beacon nodes may be down
+    /// and the client's not. What it knows of duties and sources is then out of date, and the client is believed.
     pub(crate) fn sign_vote(
         &mut self,
         key: &PublicKeyBytes,
@@ -37,7 +38,10 @@ impl<S: Scheme> Signer<S> {
     ) -> Result<S::Signature, Refusal> {
         let key = self.held(key)?;
         let validator = self.keyring.validator(key).ok_or(Refusal::NoDuty)?;
-        self.vote(&[validator], data).remove(0)
+        let is_unaided = self.spec.feed == FeedKind::Beacon
+            && Some(data.slot.saturating_add(1)) >= self.horizon.current()
+            && !self.has_cast(data.slot);
+        self.vote_on(if is_unaided { Basis::Client } else { Basis::OwnFeed }, &[validator], data).remove(0)
     }
 
     /// Signs with no record. The caller must have made `root` itself, in a domain that cannot be slashed.
@@ -53,6 +57,11 @@ impl<S: Scheme> Signer<S> {
     /// Whether this signer's own votes in `slot` are still to come.
     pub(crate) fn is_yet_to_vote(&mut self, slot: Slot) -> bool {
         slot >= self.first_slot() && self.record.votes(slot).next().is_none()
+    }
+
+    /// Whether it has had a value of its own for `slot`, whatever came of that.
+    pub(crate) fn has_cast(&self, slot: Slot) -> bool {
+        self.plans.get(&slot).is_some_and(|plan| plan.is_cast)
     }
 
     /// The keys that voted in a recent slot.

@@ -27,6 +27,8 @@ fn bits_of(voters: &[Voter]) -> Bitlist {
 
 pub(crate) struct Plan<S: Scheme> {
     pub on_duty: KeySet,
+    /// Whether the signer has had a value of its own, and has cast what it could.
+    pub is_cast: bool,
     /// By committee and home. Sealing parts those that hold both shared keys and others.
     pub groups: Vec<Group<S>>,
 }
@@ -66,7 +68,7 @@ impl<S: Scheme> Plan<S> {
         let group_of = |Voter { duty, .. }: &Voter| (duty.committee, duty.committee_size, duty.home);
         voters.sort_unstable_by_key(|voter| (group_of(voter), voter.duty.validator));
         let groups = voters.chunk_by(|a, b| group_of(a) == group_of(b));
-        Plan { on_duty, groups: groups.map(|voters| Group::of(voters.into())).collect() }
+        Plan { on_duty, is_cast: false, groups: groups.map(|voters| Group::of(voters.into())).collect() }
     }
 
     /// In the order of their validators.

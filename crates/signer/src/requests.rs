@@ -2,6 +2,7 @@
 
 use types::{AttestationData, Hash256, Slot, ValidatorIndex};
 
+use crate::horizon::Basis;
 use crate::record::{KeySet, Row, Sealed, Verdict};
 use crate::{Refusal, Scheme, Signer, Statement, Step};
 
@@ -12,8 +13,17 @@ impl<S: Scheme> Signer<S> {
         validators: &[ValidatorIndex],
         data: &AttestationData,
     ) -> Vec<Result<S::Signature, Refusal>> {
+        self.vote_on(Basis::OwnFeed, validators, data)
+    }
+
+    pub(crate) fn vote_on(
+        &mut self,
+        basis: Basis,
+        validators: &[ValidatorIndex],
+        data: &AttestationData,
+    ) -> Vec<Result<S::Signature, Refusal>> {
         let root = self.spec.vote_root(data);
-        let claim = |signer: &mut Self, keys: &KeySet| signer.claim_vote(data, keys);
+        let claim = |signer: &mut Self, keys: &KeySet| signer.claim_vote(data, keys, basis);
         self.sign_each(validators, Statement::Vote(data), root, Row::Votes(data.slot), claim)
     }
 

@@ -9,7 +9,7 @@ use ssz::Encode;
 use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
 use crate::arrivals::Arrivals;
-use crate::horizon::Horizon;
+use crate::horizon::{Basis, Horizon};
 use crate::keyring::Keyring;
 use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
@@ -285,21 +285,25 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// Claims a vote for those of `keys` that may cast it. Every new vote passes through here.
-    pub(crate) fn claim_vote(&mut self, data: &AttestationData, keys: &KeySet) -> Verdict {
+    pub(crate) fn claim_vote(&mut self, data: &AttestationData, keys: &KeySet, basis: Basis) -> Verdict {
         let barred = if self.spec.check_index(data).is_err() {
             Some(Refusal::BadValue("its index is not one that its fork allows"))
         } else if data.target.epoch != self.spec.epoch_of(data.slot) {
             Some(Refusal::BadValue("its target is not its slot's epoch"))
         } else {
-            self.horizon.bars_vote(data.slot, data.source.epoch)
+            self.horizon.bars_vote(data.slot, data.source.epoch, basis)
         };
         let span = Span { source: data.source.epoch, target: data.target.epoch };
-        let mut off_duty =
-            self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty);
+        let mut off_duty = match basis {
+            Basis::OwnFeed => {
+                self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty)
+            }
+            Basis::Client => KeySet::new(),
+        };
         if data.slot < self.noted.next_slot {
             off_duty |= &self.noted.keys;
         }
-        let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch));
+        let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch, basis));
         let mut unsure = self.arrivals.barred(|horizon| horizon.bars_source(span.source));
         unsure.extend(self.horizon.bars_source(span.source).map(|why| (why, keys.clone())));
         unsure.iter_mut().for_each(|(_, keys)| *keys -= &self.vouched);

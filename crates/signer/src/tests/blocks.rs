@@ -220,3 +220,73 @@ fn whichever_of_client_and_signer_votes_first_the_other_repeats_it_or_is_refused
     signer.sign_vote(&key(5), &rig.value(Slot(6), 1)).unwrap();
     assert_eq!(shape(&rig.cast(&mut signer, Slot(6), &[])), [vec![0, 1, 2, 3], vec![4, 6], vec![7]]);
 }
+
+/// The feed's last value was in epoch 1, and since then it has told only the time.
+#[test]
+fn beside_a_beacon_chain_a_clients_vote_is_signed_while_the_signer_has_no_value_of_its_own() {
+    let in_an_outage = |rig: &Rig| {
+        let mut signer = rig.start_in(Slot(1), 1000);
+        rig.reach(&mut signer, Slot(5), 1000);
+        rig.set_clock(Slot(17), 2500);
+        signer.follow(Progress { slot: Some(Slot(17)), unsure_by: 0, source: None });
+        signer
+    };
+    let rig = Rig::on(FeedKind::Beacon, 4);
+    let (mut signer, mut data) = (in_an_outage(&rig), rig.value(Slot(17), 0));
+    signer.sign_vote(&key(0), &data).unwrap();
+    signer.sign_vote(&key(1), &rig.value(Slot(16), 0)).unwrap();
+    assert_eq!(signer.sign_vote(&key(1), &data), Err(Refusal::DoubleVote));
+    assert_eq!(signer.sign_vote(&key(2), &rig.value(Slot(18), 0)), Err(Refusal::NotYet));
+    assert!(signer.sign_vote(&key(2), &rig.value(Slot(15), 0)).is_err(), "no client is that late");
+    data.source.epoch = data.target.epoch;
+    assert!(matches!(signer.sign_vote(&key(2), &data), Err(Refusal::BadValue(_))));
+    assert!(rig.refused(&mut signer, Slot(17), &ALL[3..4]).is_empty());
+    assert_eq!(signer.sign_vote(&key(2), &rig.value(Slot(17), 0)), Err(Refusal::NoDuty), "it knows again");
+
+    for feed in [FeedKind::Development, FeedKind::External] {
+        let rig = Rig::on(feed, 4);
+        assert!(in_an_outage(&rig).sign_vote(&key(0), &rig.value(Slot(17), 0)).is_err(), "{feed:?}");
+    }
+}
+
+/// A client asks for anything, and the signer seldom has a value. The ledger fails the test at the first conflict.
+#[test]
+fn no_vote_on_a_clients_word_conflicts_with_one_of_an_earlier_life() {
+    for seed in 0..8 {
+        let (rig, random) = (Rig::on(FeedKind::Beacon, 3), &mut rand::rngs::StdRng::seed_from_u64(seed));
+        let (mut signer, mut disks, mut signed) = (rig.start_in(Slot(9), 0), vec![Vec::new()], 0);
+        for _ in 0..400 {
+            let now = rig.now_ms.fetch_add(random.random_range(0..1500), Relaxed);
+            let slot = rig.spec.slot_at(Duration::from_millis(now)).unwrap();
+            let mut data = rig.value(slot + 1 - random.random_range(..4u64), random.random_range(..3));
+            data.source.epoch =
+                data.target.epoch.saturating_sub([0, 1, 1, 1, 2, 3][random.random_range(..6usize)]);
+            let slot = rig.spec.slot_at(Duration::from_millis(rig.now_ms.load(Relaxed)));
+            signer.follow(Progress { slot, unsure_by: 0, source: None });
+            match random.random_range(..12u32) {
+                0..9 => {
+                    signed += usize::from(signer.sign_vote(&key(random.random_range(..3)), &data).is_ok())
+                }
+                9..11 => {
+                    signer.follow(Progress { slot, unsure_by: 0, source: Some(data.source.epoch) });
+                    signer.reassign(data.slot, duties(&ALL[..random.random_range(..3usize)], 30));
+                    signer.cast(&data, &[], drop);
+                }
+                _ => {
+                    if random.random() {
+                        signer.stop()
+                    } else {
+                        rig.kill(signer)
+                    }
+                    if random.random() {
+                        fs::write(rig.file(), &disks[random.random_range(..disks.len())]).unwrap();
+                    }
+                    signer = rig.try_start().unwrap();
+                }
+            }
+            disks.push(fs::read(rig.file()).unwrap());
+            disks.drain(..disks.len().saturating_sub(12));
+        }
+        assert!(signed >= 10, "seed {seed}: it is safe only by silence");
+    }
+}
