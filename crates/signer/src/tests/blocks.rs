@@ -265,7 +265,10 @@ fn no_vote_on_a_clients_word_conflicts_with_one_of_an_earlier_life() {
             signer.follow(Progress { slot, unsure_by: 0, source: None });
             match random.random_range(..12u32) {
                 0..9 => {
-                    signed += usize::from(signer.sign_vote(&key(random.random_range(..3)), &data).is_ok())
+                    if signer.sign_vote(&key(random.random_range(..3)), &data).is_ok() {
+                        signed += 1;
+                        lives::tempt_a_next_life(&rig, &disks[random.random_range(..disks.len())]);
+                    }
                 }
                 9..11 => {
                     signer.follow(Progress { slot, unsure_by: 0, source: Some(data.source.epoch) });

@@ -22,7 +22,7 @@ fn start(rig: &Rig) -> Signer {
 
 /// Suppose that the signer died now, and came back on `disk`. The next life is asked for all that could conflict.
 /// Returns whether it voted in the epoch of its start, which takes a note.
-fn tempt_a_next_life(past: &Rig, disk: &[u8]) -> bool {
+pub(super) fn tempt_a_next_life(past: &Rig, disk: &[u8]) -> bool {
     let rig = Rig::on(past.spec.feed, past.spec.slots_per_epoch);
     let (ledger, now) = (past.ledger.lock().unwrap().clone(), past.now_ms.load(Relaxed));
     let (slot, mut has_resumed) = (rig.spec.slot_at(Duration::from_millis(now)).unwrap(), false);
