@@ -27,6 +27,7 @@ last section says what they found. The file of a bug that is still open says so 
 | 270 to 273 | found by attacking the fixes of 161 and 165; 270 is a risk of slashing |
 | 280 to 282 | found by attacking the fixes of 230 to 233 and of 203; 280 and 281 are risks of slashing |
 | 290 to 292 | found by attacking the fixes of 270 to 273; 290 and 291 are risks of slashing |
+| 340 to 359 | signers apart, external feeds and vouches; 340 and 344 are risks of slashing |
 | 300 to 304 | found by attacking the fixes of 290 to 292; 300 and 301 are risks of slashing |
 | 305 to 319 | the signer: a record that is removed or whose disk is full, late aggregates, and a client's votes in an outage |
 

@@ -67,8 +67,7 @@ pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
     let has_run_long = node.0.started.elapsed() > spec.slot_duration() * (SILENT_SLOTS + 1);
     let is_unfed =
         feed.epoch(spec.epoch_of(slot)).is_none() || recent.all(|slot| feed.values(slot).is_empty());
-    let has_begun = node.0.pulse.lock().is_some();
-    (has_begun && has_run_long && is_unfed).then(|| {
+    (has_run_long && is_unfed).then(|| {
         format!("the chain has given no head or no committees for slot {slot}, so no validator can vote here; check its feed")
     })
 }

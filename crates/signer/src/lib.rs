@@ -55,7 +55,9 @@ pub use batching::FEW_SINGLES;
 pub use horizon::{CLOCK_MARGIN, Clock, Latest, Progress};
 pub use key_changes::RemovalError;
 pub use keys::{InteropKeys, Key};
-pub use record::{Changes, FileStore, Mount, RECORD_FILE, Record, RecordError, Row, Store, interchange};
+pub use record::{
+    Changes, FileStore, Mount, RECORD_FILE, Record, RecordError, Row, Store, damaged_records, interchange,
+};
 #[cfg(any(test, feature = "faulty-disk"))]
 pub use record::{DiskState, FaultyDisk};
 pub use refusal::Refusal;

@@ -39,7 +39,7 @@ impl<S: Scheme> Signer<S> {
     pub fn vouch(&mut self) -> Result<Vouched, RecordError> {
         self.load()?;
         let held = self.keyring.ids();
-        self.vouched = &held & self.record.voters();
+        self.vouched = &held & self.record.vouchable();
         Ok(Vouched { covered: self.vouched.len(), without_votes: held.len() - self.vouched.len() })
     }
 }

@@ -310,6 +310,13 @@ fn vouch(data_dir: &Path) -> Result<()> {
 }
 
 fn nothing_to_vouch_for(data_dir: &Path) -> String {
+    if let Some(damaged) = signer::damaged_records(&record_dir(data_dir)).next() {
+        return format!(
+            "{} shows that the record may have lost votes, so it cannot be vouched for; wait for the chain to \
+             justify. Only if every key has voted here since that file was made, move the file away and try again",
+            damaged.display()
+        );
+    }
     format!(
         "the record in {} holds no vote of these keys, and an empty disk cannot be vouched for; \
          wait for the chain to justify, or bring their current history with `sealcast keys import-history`",
@@ -353,7 +360,7 @@ impl History {
             })?);
         }
         record.include(&held);
-        ensure!(!is_vouched || record.has_votes(), nothing_to_vouch_for(&self.data_dir));
+        ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(&self.data_dir));
         let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         write_new(&self.file, &history)?;

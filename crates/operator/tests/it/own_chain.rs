@@ -192,3 +192,10 @@ fn a_node_follows_its_chain_and_counts_votes_while_its_disk_hangs() {
     }
     net.wait_for_votes(0, 3, 48);
 }
+
+#[test]
+fn a_node_that_its_chain_has_never_fed_says_that_nobody_can_vote_there() {
+    let mut net = fed_from_outside(Shape { nodes: 2, slot_ms: 500, ..Shape::default() });
+    net.start(0);
+    wait_for("a 503", || net.get(0, "/eth/v1/node/health").filter(|(status, _)| *status == 503));
+}

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use redb::{Builder, Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
 use types::Slot;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::store::{Changes, RecordError, Row, Store};
 
@@ -19,6 +20,8 @@ pub const RECORD_FILE: &str = "signing-record.redb";
 const CACHE_BYTES: usize = 1 << 20;
 /// The progress that redb's repair reports only when the last commit fails its checksums.
 const GOING_BACK: f64 = 0.3;
+/// Left by a start that found the last write not whole. Its votes may have been released.
+const WENT_BACK_FILE: &str = "last-write-lost";
 /// So many damaged records are kept. On a disk that goes on damaging them, each new one replaces the last.
 const DAMAGED_KEPT: u32 = 16;
 
@@ -67,6 +70,27 @@ fn is_at(file: &File, path: &Path) -> io::Result<Option<bool>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         named => named.map(|it| Some((it.dev(), it.ino()) == (ours.dev(), ours.ino()))),
     }
+}
+
+/// redb's header describes the last two commits, in 128 bytes each, of which the last 16 are a checksum. If the later one's
+/// is wrong, redb goes back to the other without a word.
+fn has_damaged_header(file: &File) -> bool {
+    let mut header = [0; 320];
+    let is_damaged = |commit: &[u8]| xxh3_128(&commit[..112]).to_le_bytes() != commit[112..];
+    file.read_exact_at(&mut header, 0).is_ok()
+        && header.starts_with(b"redb")
+        && header[64..].chunks(128).any(is_damaged)
+}
+
+/// The repair leaves no other trace for a later life. An empty file needs no room, as a rule.
+fn note_going_back(dir: &Path) {
+    let is_noted = File::create(dir.join(WENT_BACK_FILE)).and_then(|_| File::open(dir)?.sync_all()).is_ok();
+    tracing::warn!(
+        record = %dir.join(RECORD_FILE).display(),
+        is_noted,
+        "the signing record's last write is not whole, so it goes back to the one before; unless power \
+         was lost or that write failed, as on a full disk, the disk is damaging data, and do not vouch for it"
+    );
 }
 
 impl FileStore {
@@ -144,16 +168,17 @@ impl FileStore {
         // Without the check, redb verifies its checksums only after a crash.
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         // It is opened again only after a failure of our own, and then loses nothing by going back.
-        let (path, is_first) = (self.path(), self.file.is_none());
-        builder.set_repair_callback(move |repair| {
-            if is_first && repair.progress() == GOING_BACK {
-                tracing::warn!(
-                    record = %path.display(),
-                    "the signing record's last write is not whole, so it goes back to the one before; unless power \
-                     was lost or that write failed, as on a full disk, the disk is damaging data, and do not vouch for it"
-                );
+        if self.file.is_none() {
+            let dir = self.dir.clone();
+            if has_damaged_header(&file) {
+                note_going_back(&dir);
             }
-        });
+            builder.set_repair_callback(move |repair| {
+                if repair.progress() == GOING_BACK {
+                    note_going_back(&dir);
+                }
+            });
+        }
         // Not a clone, which would share the database's lock and could keep it past a failure.
         let handle = File::options().write(true).open(self.path())?;
         let opened = match &self.mount {
@@ -207,6 +232,18 @@ impl FileStore {
     }
 }
 
+/// The damaged records that have been set aside in a record's folder, and the note that it has lost its last write.
+pub fn damaged_records(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    (1..=DAMAGED_KEPT)
+        .map(|n| damaged_name(dir, n))
+        .chain([dir.join(WENT_BACK_FILE)])
+        .filter(|path| path.try_exists().unwrap_or(true))
+}
+
+fn damaged_name(dir: &Path, n: impl std::fmt::Display) -> PathBuf {
+    dir.join(format!("{RECORD_FILE}.damaged-{n}"))
+}
+
 impl Store for FileStore {
     fn path(&self) -> PathBuf {
         self.dir.join(RECORD_FILE)
@@ -246,9 +283,13 @@ impl Store for FileStore {
 
     fn set_aside(&mut self) -> Result<PathBuf, RecordError> {
         self.close();
-        let name = |n| self.dir.join(format!("{RECORD_FILE}.damaged-{n}"));
+        let name = |n| damaged_name(&self.dir, n);
         let kept = (1..DAMAGED_KEPT).map(name).find(|path| !path.exists()).unwrap_or(name(DAMAGED_KEPT));
         fs::rename(self.path(), &kept).map_err(|error| RecordError::Disk(self.path(), error.to_string()))?;
         Ok(kept)
+    }
+
+    fn keeps_damaged(&self) -> bool {
+        damaged_records(&self.dir).next().is_some()
     }
 }

@@ -183,13 +183,18 @@ impl Record {
     /// With `is_current`, the operator [vouches](crate::vouch) for the record.
     pub fn export_at(&self, spec: &Spec, now: Duration, is_current: bool) -> Interchange {
         let ceiling = spec.slot_at(now + CLOCK_MARGIN).map(|slot| (Ceiling::at(spec, slot), self.all_keys()));
-        let vouched = if is_current { self.voters() } else { KeySet::new() };
+        let vouched = if is_current { self.vouchable() } else { KeySet::new() };
         self.export_of(&self.all_keys(), ceiling.as_slice(), &vouched)
     }
 
     /// Makes exports list these keys too, which an old record may not know.
     pub fn include(&mut self, keys: &[PublicKeyBytes]) {
         keys.iter().for_each(|key| _ = self.enrol(key));
+    }
+
+    /// Whether an operator can vouch for any of its keys.
+    pub fn can_be_vouched_for(&self) -> bool {
+        !self.vouchable().is_empty()
     }
 
     /// Whether it holds any vote.

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 #[cfg(any(test, feature = "faulty-disk"))]
 pub use faulty_disk::{DiskState, FaultyDisk};
-pub use file_store::{FileStore, Mount, RECORD_FILE};
+pub use file_store::{FileStore, Mount, RECORD_FILE, damaged_records};
 use history::{History, WINDOW};
 pub(crate) use history::{KeyId, KeySet, Members, Sealed, Span, Stop, Verdict};
 use rustc_hash::FxHashMap;
@@ -210,8 +210,13 @@ impl Record {
         self.history.votes.get(&slot).into_iter().flatten().map(|votes| (&votes.value[..], &votes.keys))
     }
 
+    /// The keys that can be vouched for. In the place of a damaged record, an import may be older than what was lost.
+    pub(crate) fn vouchable(&self) -> KeySet {
+        if self.store.keeps_damaged() { KeySet::new() } else { self.voters() }
+    }
+
     /// The keys of which it holds any vote, their own or an imported one.
-    pub(crate) fn voters(&self) -> KeySet {
+    fn voters(&self) -> KeySet {
         self.history.spans().fold(KeySet::new(), |all, (_, keys)| all | keys)
     }
 

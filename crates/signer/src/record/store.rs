@@ -78,4 +78,9 @@ pub trait Store: Send {
 
     /// Keeps a damaged record under the name returned, and makes way for an empty one.
     fn set_aside(&mut self) -> Result<PathBuf, RecordError>;
+
+    /// Whether one is kept, or other word of damage. This record may then lack votes that were released.
+    fn keeps_damaged(&self) -> bool {
+        false
+    }
 }

@@ -52,6 +52,49 @@ fn a_vouch_covers_one_life_and_only_keys_whose_votes_the_record_holds() {
 }
 
 #[test]
+fn an_old_history_in_the_place_of_a_damaged_record_cannot_be_vouched_for() {
+    let rig = stalled();
+    let open = || Record::open(rig.dir.path(), rig.spec.genesis_validators_root).unwrap();
+    let old = open().export_at(&rig.spec, rig.spec.slot_start(Slot(JUSTIFIED + 1)), true);
+    fs::write(rig.file(), [0; 4096]).unwrap();
+    drop(restart(&rig, Slot(8)));
+    open().import(&old, None).unwrap();
+    assert!(open().has_votes() && !open().can_be_vouched_for());
+    let mut signer = restart(&rig, Slot(9));
+    assert_eq!(signer.vouch().unwrap().covered, 0);
+    assert_eq!(vote(&rig, &mut signer, Slot(10)), [Some("needs_vouch"); 2]);
+
+    crate::damaged_records(rig.dir.path()).for_each(|file| fs::remove_file(file).unwrap());
+    assert_eq!(signer.vouch().unwrap().covered, 8);
+}
+
+#[test]
+fn a_record_that_has_lost_its_last_write_cannot_be_vouched_for_in_any_later_life() {
+    let rig = stalled();
+    let (mut signer, slot) = (rig.sealed_for(Slot(9)), Slot(9));
+    rig.cast(&mut signer, slot, &[]);
+    let after_a_kill = fs::read(rig.file()).unwrap();
+    drop(signer);
+    let open = || Record::open(rig.dir.path(), rig.spec.genesis_validators_root);
+    let vouched = |record: Record| json!(record.export_at(&rig.spec, rig.spec.slot_start(slot), true));
+    let whole = vouched(open().unwrap());
+    // The file's header holds the checksums of the last two writes.
+    let mut refusals = 0;
+    for at in (9..320).step_by(8) {
+        let mut bytes = after_a_kill.clone();
+        bytes[at] ^= 1;
+        fs::write(rig.file(), bytes).unwrap();
+        drop(open());
+        if let Ok(later) = open() {
+            refusals += usize::from(!later.can_be_vouched_for());
+            assert!(!later.can_be_vouched_for() || vouched(later) == whole, "byte {at}");
+        }
+        crate::damaged_records(rig.dir.path()).for_each(|file| fs::remove_file(file).unwrap());
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
 fn a_key_that_has_been_away_needs_a_new_vouch_and_takes_its_source_along() {
     let (rig, key) = (stalled(), Key::from(SecretKey::interop(0)));
     let mut signer = restart(&rig, Slot(9));
