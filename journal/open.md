@@ -21,7 +21,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[The head's parent](bugs/163-head-after-a-restart-or-reorg.md)** (163) on an external chain, which no node can know.
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
-- **[Votes through a stranger on a fork of its own, or with another file](bugs/93-votes-that-cannot-be-checked.md)** (93), are denied, so that a watch passes their keys. Left to try: send the whole value with such a vote.
+- **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
 - **[A long line of nodes, a merge behind a builder, a builder that never reached the roster, and more singles or totals than the strangers' share holds](bugs/no-fix.md)** (49, 54, 240, 72), which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise

@@ -39,8 +39,10 @@ The other run is `a_node_with_one_of_four_down_says_who_did_not_vote_though_nobo
 **The head's parent** ([bug 163](163-head-after-a-restart-or-reorg.md)). An external chain tells a node only values. If it names blocks 1, 2 and 3 in three slots, those are the same bytes whether 3 builds on 2 or has orphaned it,
 and whether 3 is of the third slot or came late in the second. Any parent or slot that the node gives is wrong in one of these, unless it never gives any, and `headers/head` must have a slot. Only the chain's own client can say.
 
-**Nodes that nobody on the roster knows of** (bug 1). A packet names only four bytes of its sender's key, so a node that lacks the file which added that sender cannot even open it. If it held up a watch, anybody's junk would, for good.
-The same goes for a roster node whose clock is over 2 s out, since its packets cannot be told from replays. The test is `known_issue_01_a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes`.
+**A stranger whose proofs do not arrive** ([bug 93](93-votes-that-cannot-be-checked.md)). A stranger's word is not taken, or anybody's junk would hold up every watch for good, so it must prove its votes. The promises give all strangers
+one fixed share, and others can take all of it. To a node at which it finds no place, a stranger is as one that is cut off. The test is `known_issue_93_a_vote_through_a_stranger_that_finds_no_place_is_not_denied`.
+So is any node whose clock is over 2 s out, since its packets cannot be told from replays. One with another genesis time or slot length votes in other slots than ours, and anybody can repeat such a vote.
+An older release sends no proof. A proof that comes after its slot has ended cannot undo an answer that was given, and holds from the validator's next duty on.
 
 **Peers that keep votes back, and a lucky sample** (bugs 1 and [10](10-readiness.md)). Peers that say that they hold nothing send the same bytes as honest ones on a network where nobody has voted, and there a node must become ready and a watch must pass.
 And a node of 2,500 can ask only some, so one that it did not ask may be cut off, or be the only honest one. The tests are `known_issue_01_peers_that_answer_and_keep_votes_back_are_found_out`, `known_issue_01_a_lucky_sample_gives_no_quorum`,

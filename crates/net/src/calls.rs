@@ -7,7 +7,7 @@ use std::time::Duration;
 use types::NodeId;
 
 use crate::Priority;
-use crate::packet::{Cookie, Tag};
+use crate::packet::{Cookie, Kind, Tag};
 
 /// Finds a restarted node well within the 2 s after which it owes votes, and keeps any NAT's mapping.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
@@ -22,7 +22,8 @@ const MAX_HELD_PER_NODE: usize = 64;
 
 /// A guest's payload for a node that would not know its sender yet.
 pub(crate) struct Held {
-    pub(crate) payload: Vec<u8>,
+    pub(crate) kind: Kind,
+    pub(crate) body: Vec<u8>,
     pub(crate) priority: Priority,
     pub(crate) lifetime: Duration,
 }

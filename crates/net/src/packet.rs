@@ -42,6 +42,8 @@ pub(crate) enum Kind {
     Welcome = 0x15,
     /// From a guest: "make me known to other guests". From a node: "these have said so".
     Fellows = 0x16,
+    /// One part of a proof, which is taken whatever its sender's constants are.
+    Proof = 0x17,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +93,9 @@ impl<'a> Packet<'a> {
         let header = Header::decode(datagram)?;
         let (rest, &tag) = datagram.split_last_chunk()?;
         let (lengths, clear_bytes) = match header.kind {
-            Kind::Payload | Kind::Part | Kind::Constants | Kind::Fellows => (OVERHEAD..=MAX_DATAGRAM, HEADER),
+            Kind::Payload | Kind::Part | Kind::Constants | Kind::Fellows | Kind::Proof => {
+                (OVERHEAD..=MAX_DATAGRAM, HEADER)
+            }
             Kind::Welcome => (WELCOME_BYTES..=WELCOME_BYTES, HEADER),
             Kind::Hello => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
             Kind::Challenge => (CHALLENGE_BYTES..=CHALLENGE_BYTES, rest.len()),
@@ -127,6 +131,9 @@ mod tests {
             all.first().copied().zip(all.last().copied())
         };
         let found: Vec<_> = (0..=255).filter_map(lengths).collect();
-        assert_eq!(found, [(32, 1232), (32, 1232), (32, 1232), (80, 80), (48, 48), (40, 40), (32, 1232)]);
+        assert_eq!(
+            found,
+            [(32, 1232), (32, 1232), (32, 1232), (80, 80), (48, 48), (40, 40), (32, 1232), (32, 1232)]
+        );
     }
 }

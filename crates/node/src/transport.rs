@@ -56,6 +56,14 @@ pub trait Transport: Send {
     /// Queues bytes without the transport's own framing, as only a test of the other end would.
     fn send_raw(&mut self, peer: Peer, bytes: &[u8]);
 
+    /// Queues a proof of votes, which reaches the node even if its network file is another.
+    fn send_proof(&mut self, _node: NodeId, _proof: &[u8]) {}
+
+    /// The next such proof that has come. They come while inputs are polled for.
+    fn take_proof(&mut self) -> Option<(Peer, Vec<u8>)> {
+        None
+    }
+
     /// Closes a peer's link, and takes none from it for as long as `ban`.
     fn close(&mut self, peer: Peer, ban: Duration);
 

@@ -54,6 +54,8 @@ pub enum Input<P> {
     Value(Arc<Value>),
     /// In this slot, a roster node runs that cannot be heard, since its network file, release or committees are others.
     Estranged(Slot),
+    /// The driver has proof that these seats have lately voted where this network does not count it.
+    VotedElsewhere(Slot, CommitteeIndex, Seats),
     /// A link is open. Given again, with no `LinkDown` between, if a new link replaces the peer's old one.
     LinkUp(Peer),
     /// A link has closed.
@@ -85,7 +87,7 @@ pub enum Output<P> {
     /// signer should batch them apart from its other keys.
     SharedKeys(Vec<ValidatorIndex>),
     /// A roster peer or a named guest has sent these votes, or word of them, for a value that the chain has not told us.
-    /// They are not checked, and are counted only if it does.
+    /// They are not checked, and are counted only if it does. Or they have [`Input::VotedElsewhere`].
     Unchecked(Slot, CommitteeIndex, Seats),
     /// The slot is ending with fewer votes than a roster peer has shown, or with none compared. Its `SlotOver` follows.
     Behind(Slot),

@@ -6,7 +6,7 @@ use types::NodeId;
 
 use crate::fellows::Introduction;
 use crate::packet::{CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, Tag};
-use crate::{MAX_PAYLOAD, Peer, Size};
+use crate::{Peer, Size};
 
 pub(super) enum Outgoing {
     Sealed { to: Peer, kind: Kind, body: Vec<u8> },
@@ -17,13 +17,11 @@ pub(super) enum Outgoing {
 }
 
 impl Outgoing {
-    pub(super) fn payload(to: Peer, body: Vec<u8>) -> Self {
-        Self::Sealed { to, kind: if body.len() <= MAX_PAYLOAD { Kind::Payload } else { Kind::Part }, body }
-    }
-
     pub(super) fn size(&self) -> Size {
         match self {
-            Self::Sealed { kind: Kind::Part | Kind::Constants, body, .. } => Size::in_parts(body.len()),
+            Self::Sealed { kind: Kind::Part | Kind::Constants | Kind::Proof, body, .. } => {
+                Size::in_parts(body.len())
+            }
             Self::Sealed { body, .. } => Size::of(body.len()),
             Self::Hello { .. } | Self::HelloToFellow { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
             Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },

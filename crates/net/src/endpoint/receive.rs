@@ -73,6 +73,11 @@ impl Endpoint {
                     None => {}
                 }
             }
+            (Kind::Proof, _) => {
+                if let Some(proof) = self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                    self.report(Event::Proof(peer, proof));
+                }
+            }
             (_, true) => return Err(Dropped::OtherNetwork),
             (_, false) => return Err(Dropped::Malformed),
         }

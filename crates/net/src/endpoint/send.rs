@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use types::NodeId;
+
 use super::outgoing::Outgoing;
 use super::state::Endpoint;
 use crate::calls::{Held, RETRY};
 use crate::keys::PairKeys;
 use crate::packet::{Cookie, HELLO_BYTES, Header, Kind, Tag};
-use crate::{Batch, Dropped, Identity, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
+use crate::{Batch, Dropped, Identity, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
 
 impl Endpoint {
     /// Queues a payload, which is dropped if it has not left within `lifetime`. One over
@@ -25,18 +27,36 @@ impl Endpoint {
         priority: Priority,
         lifetime: Duration,
     ) -> Result<(), Dropped> {
-        if payload.len() > MAX_SPLIT_PAYLOAD {
+        let kind = if payload.len() <= MAX_PAYLOAD { Kind::Payload } else { Kind::Part };
+        self.send_or_hold(now, to, Held { kind, body: payload.to_vec(), priority, lifetime })
+    }
+
+    /// Queues a proof, which is a payload that the node takes even if its constants are others. Its roster may be
+    /// another too, so it is called first, as by a guest.
+    pub fn send_proof(
+        &mut self,
+        now: Now,
+        to: NodeId,
+        proof: &[u8],
+        lifetime: Duration,
+    ) -> Result<(), Dropped> {
+        let held = Held { kind: Kind::Proof, body: proof.to_vec(), priority: Priority::Low, lifetime };
+        self.send_or_hold(now, Peer::Node(to), held)
+    }
+
+    fn send_or_hold(&mut self, now: Now, to: Peer, held: Held) -> Result<(), Dropped> {
+        if held.body.len() > MAX_SPLIT_PAYLOAD {
             return self.refuse(Dropped::TooLarge);
         }
         if self.address_of(to).is_none() {
             return self.refuse(Dropped::NoRoute);
         }
+        let may_be_unknown = !self.is_on_roster() || held.kind == Kind::Proof;
         if let Peer::Node(node) = to
-            && !self.is_reachable()
+            && (may_be_unknown || !self.is_reachable())
         {
             self.calls.sent_to(now.steady, node);
-            if !self.is_on_roster() && !self.calls.has_introduced(node) {
-                let held = Held { payload: payload.to_vec(), priority, lifetime };
+            if may_be_unknown && !self.calls.has_introduced(node) {
                 return if self.calls.hold(now.steady, node, held) {
                     Ok(())
                 } else {
@@ -44,7 +64,12 @@ impl Endpoint {
                 };
             }
         }
-        self.queue(now, Outgoing::payload(to, payload.to_vec()), priority, lifetime)
+        self.queue_held(now, to, held)
+    }
+
+    fn queue_held(&mut self, now: Now, to: Peer, held: Held) -> Result<(), Dropped> {
+        let Held { kind, body, priority, lifetime } = held;
+        self.queue(now, Outgoing::Sealed { to, kind, body }, priority, lifetime)
     }
 
     /// Queues one datagram as it is, neither sealed nor split, as only a test of the other end would.
@@ -59,8 +84,8 @@ impl Endpoint {
         self.sweep(now);
         for to in self.calls.take_due(now.steady) {
             self.queue_own(now, Outgoing::Hello { to }, Priority::High);
-            for Held { payload, priority, lifetime } in self.calls.release(to) {
-                let _ = self.queue(now, Outgoing::payload(Peer::Node(to), payload), priority, lifetime);
+            for held in self.calls.release(to) {
+                let _ = self.queue_held(now, Peer::Node(to), held);
             }
         }
         for to in self.fellows.take_due(now.steady) {
@@ -140,7 +165,7 @@ impl Endpoint {
             Some((entry.routes(now.steady), entry.keys(own)?))
         };
         match outgoing {
-            Outgoing::Sealed { to, kind: kind @ (Kind::Part | Kind::Constants), body } => {
+            Outgoing::Sealed { to, kind: kind @ (Kind::Part | Kind::Constants | Kind::Proof), body } => {
                 let (addresses, keys) = ways_to(to)?;
                 for (prefix, part) in parts::split(&body) {
                     let header = header(kind);

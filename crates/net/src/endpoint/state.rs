@@ -47,6 +47,8 @@ pub enum Event {
     Welcomed(NodeId),
     /// This peer's constants differ from ours, so neither takes the other's payloads. Nobody is banned.
     ConstantsDiffer(Peer, Vec<Difference>),
+    /// A [proof](Endpoint::send_proof) from this peer, whose constants may be others.
+    Proof(Peer, Vec<u8>),
     /// A packet's stamp was too far from our clock. One that is behind may be a replay or have waited out a pause,
     /// so this is no evidence against the peer. If many peers are off by the same, our own clock is wrong.
     ClocksDiffer {

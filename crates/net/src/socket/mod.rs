@@ -182,6 +182,12 @@ impl Socket {
         self.endpoint.send(self.now(), to, payload, priority, lifetime)
     }
 
+    /// See [`Endpoint::send_proof`].
+    pub fn send_proof(&mut self, to: NodeId, proof: &[u8], lifetime: Duration) -> Result<(), Dropped> {
+        self.take_resolved();
+        self.endpoint.send_proof(self.now(), to, proof, lifetime)
+    }
+
     /// See [`Endpoint::send_raw`].
     pub fn send_raw(&mut self, to: Peer, bytes: &[u8]) {
         self.endpoint.send_raw(self.now(), to, bytes);

@@ -42,6 +42,9 @@ const LIFETIME: Duration = Duration::from_millis(250);
 /// A core dials again in each slot. This allows for one that does so early in one slot and late in the next.
 const SLOTS_PER_DIAL: u32 = 2;
 
+/// For a caller that never takes them.
+const MOST_PROOFS: usize = 256;
+
 const _: () = assert!(net::FIRST_STRANGER == Peer::NAMED_GUESTS);
 
 /// A UDP socket, and what a core is told of it.
@@ -57,6 +60,7 @@ pub struct Datagrams {
     heard: Heard,
     payloads: Batch<Origin>,
     inputs: VecDeque<Input<Signature>>,
+    proofs: VecDeque<(Peer, Vec<u8>)>,
     metrics: DatagramMetrics,
 }
 
@@ -77,6 +81,7 @@ impl Datagrams {
             heard: Heard::new(slot, Instant::now()),
             payloads: Batch::default(),
             inputs: VecDeque::new(),
+            proofs: VecDeque::new(),
             metrics,
         })
     }
@@ -129,7 +134,10 @@ impl Datagrams {
             Event::ClocksDiffer { peer: net::Peer::Node(node), ahead_micros } => {
                 self.heard.untimely(node, ahead_micros)
             }
-            Event::Left(_) | Event::ClocksDiffer { .. } => {}
+            Event::Proof(peer, proof) if self.proofs.len() < MOST_PROOFS => {
+                self.proofs.push_back((from_net(peer), proof))
+            }
+            Event::Left(_) | Event::ClocksDiffer { .. } | Event::Proof(..) => {}
         }
     }
 
@@ -210,6 +218,14 @@ impl Transport for Datagrams {
 
     fn send_raw(&mut self, peer: Peer, bytes: &[u8]) {
         self.socket.send_raw(to_net(peer), bytes);
+    }
+
+    fn send_proof(&mut self, node: NodeId, proof: &[u8]) {
+        let _ = self.socket.send_proof(node, proof, LIFETIME);
+    }
+
+    fn take_proof(&mut self) -> Option<(Peer, Vec<u8>)> {
+        self.proofs.pop_front()
     }
 
     fn close(&mut self, peer: Peer, ban: Duration) {

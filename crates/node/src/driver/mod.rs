@@ -5,6 +5,7 @@
 
 mod attendance;
 mod own_votes;
+mod proofs;
 mod publisher;
 mod reach;
 mod slots;
@@ -25,6 +26,7 @@ use tracing::{debug, info};
 use types::{NodeId, Slot};
 
 use self::attendance::{Attendance, Moment};
+use self::proofs::Proofs;
 use self::publisher::Publisher;
 use self::reach::{OneWay, Unanswered};
 use self::slots::{Slots, other_nodes};
@@ -85,6 +87,7 @@ struct Driver {
     unanswered: Unanswered,
     tickets: Tickets,
     publisher: Publisher,
+    proofs: Proofs,
     alarm: Pin<Box<Sleep>>,
     /// The core's wakeup, as the alarm was last set for it.
     alarm_for: Option<Time>,
@@ -107,6 +110,7 @@ impl Driver {
             one_way: OneWay::default(),
             unanswered: Unanswered::default(),
             tickets: Tickets::default(),
+            proofs: Proofs::new(),
             alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
             alarm_for: None,
             fed: true,
@@ -156,6 +160,7 @@ impl Driver {
             let now = self.tick();
             self.on_input(now, input);
         }
+        self.check_proofs(cx);
     }
 
     /// A stranger pays for the time that the core spends on its frame, whatever the core makes of it.
@@ -211,6 +216,7 @@ impl Driver {
         self.drain(now);
         // What fell due just now may want checking too.
         self.fed = self.start_check(now);
+        self.prove_owed_votes(now);
         self.transport.flush();
 
         let is_alone = self.slots.is_alone(self.handle.node_id());
@@ -244,7 +250,7 @@ impl Driver {
     }
 
     fn set_alarm(&mut self) {
-        let wakeup = self.core.next_wakeup();
+        let wakeup = self.core.next_wakeup().into_iter().chain(self.proofs.next_due()).min();
         if wakeup != self.alarm_for || self.alarm.is_elapsed() {
             let wait = wakeup.map_or(LONGEST_SLEEP, |at| at.since(self.handle.now()).min(LONGEST_SLEEP));
             self.alarm.as_mut().reset(Instant::now() + wait);
@@ -393,6 +399,8 @@ impl Driver {
                 attended.is_final &= !self.slots.is_headless(view.slot, now);
                 let peers = self.core.peers(now);
                 self.one_way.slot_ended(self.attendance.has_heard_within(view.length * 2 / 3), &peers);
+                self.prove_votes(&view, now, now);
+                self.carry_proofs_over(&view, &aggregates, now);
                 self.publisher.slot_over(now, &view, aggregates, attended, &peers);
                 if self.publisher.estranged.first().is_some() {
                     self.core.handle(now, Input::Estranged(view.slot + 1));

@@ -22,6 +22,9 @@ struct Duty {
     shown: Seats,
     /// The core carries no repeat of these, and so gets no receipt for it.
     from_guests: Seats,
+    /// Our own that were counted, each of which has added a seat to `counted`.
+    originals: Vec<(Time, Arc<Message>)>,
+    counted: Seats,
     /// Each adds a seat to one of the two sets above, which bounds them. A signer that also sends to another node
     /// can have its vote confirmed before it is submitted here.
     confirmations: Vec<(Seats, Confirmation)>,
@@ -61,6 +64,10 @@ impl OwnVotes {
         }
         let duty = self.duties.entry((view.slot, message.committee)).or_default();
         duty.own.add(&message.seats);
+        if refused.is_none() && !message.seats.is_subset(&duty.counted) {
+            duty.counted.add(&message.seats);
+            duty.originals.push((*at, message.clone()));
+        }
         enter(&duty.from_guests.intersection(&message.seats), &|vote| vote.came_by_a_guest = true);
         for (seats, confirmation) in
             duty.confirmations.iter().filter(|(it, _)| !it.is_disjoint(&message.seats))
@@ -98,6 +105,17 @@ impl OwnVotes {
             enter(ledger, view, committee, &new.intersection(&duty.own), &|vote| vote.confirm(confirmation));
         }
         duty.confirmations.push((new, confirmation));
+    }
+
+    /// Those that were submitted by a time, and of which no roster node has said that it holds them.
+    pub(super) fn unconfirmed(&self, slot: Slot, by: Time) -> Vec<Arc<Message>> {
+        let mut all = Vec::new();
+        for (_, duty) in self.duties.range((slot, 0)..=(slot, CommitteeIndex::MAX)) {
+            let heard = duty.acknowledged.union(&duty.shown).union(&duty.from_guests);
+            let lacking = duty.originals.iter().filter(|(at, it)| *at <= by && !it.seats.is_subset(&heard));
+            all.extend(lacking.map(|(_, message)| message.clone()));
+        }
+        all
     }
 
     pub(super) fn forget_up_to(&mut self, ended: Slot) {

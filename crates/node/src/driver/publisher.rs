@@ -65,7 +65,7 @@ pub(super) struct Publisher {
     pub(super) gives_receipts: bool,
     /// Bounded by the core's queues, since every ticket gets a verdict.
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
-    own_votes: OwnVotes,
+    pub(super) own_votes: OwnVotes,
     pub(super) looks: Looks,
     pub(super) estranged: Estranged,
     /// Of the slot that ended last.

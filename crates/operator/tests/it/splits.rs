@@ -1,5 +1,9 @@
 //! What a node says of validators that it may not hear, and that it still answers when only a few nodes are gone.
 
+use std::time::Duration;
+
+use bls::SecretKey;
+use node::datagrams::Setup;
 use node::identity::{self, Identity};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -178,23 +182,88 @@ fn known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
     assert_node_1_denies_no_vote(&net, 30);
 }
 
-/// Only node 0 has the file that adds it to the roster. To the others its packets are junk, which anyone can send.
+/// Validator 0 votes through a node that the others cannot hear. `answers` are node 1's in a slot that it witnessed.
+/// A busy machine may let a slot end before the proof is checked, but from then on none may be denied.
+fn assert_a_proof_stops_the_denials(mut answers: impl FnMut() -> [Option<bool>; 3]) {
+    assert!((0..5).any(|_| answers() == [None; 3]), "it denied a vote through a stranger");
+    (0..3).for_each(|_| assert_eq!(answers(), [None; 3], "it denied a vote that had been proved"));
+}
+
+/// Of a slot in which validator 0 voted through `node`, and node 1 gave a plain "no" for the idle validator 3.
+fn answers_for_a_vote_through(net: &Testnet, node: usize) -> [Option<bool>; 3] {
+    wait_for("a witnessed slot with its vote", || {
+        let slot = net.slot();
+        let is_witnessed = has_voted(net, slot, 3) == [Some(false); 3];
+        (is_witnessed && held(net, node, slot) == Some(1)).then(|| has_voted(net, slot, 0))
+    })
+}
+
+/// Only node 0 has the file that adds it to the roster, or lacks the one that took it off.
 #[test]
-#[should_panic(expected = "it denied a vote at a node that it has not been told of")]
-fn known_issue_01_a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes() {
+fn a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes() {
     let mut net = network(4);
     let (mut older, file) = (net.network.clone(), net.path("older.toml"));
     let entry = older.roster.nodes()[0].clone();
     older.roster.upsert(chain::RosterNode { active: false, ..entry });
     older.save(&file).unwrap();
     net.configs[1..].iter_mut().for_each(|config| config.network = file.clone());
+    // With no other votes, that one would leave the whole slot unwitnessed.
+    net.configs[2].signer.interop_keys = (6..9).map(ValidatorIndex).collect();
     (0..4).for_each(|node| net.start(node));
-    let answers = wait_for("a witnessed slot with its vote", || {
-        let slot = net.slot();
-        let answers = has_voted(&net, slot, 0);
-        (is_witnessed(&net, slot) && held(&net, 0, slot) == Some(1)).then_some(answers)
+    assert_a_proof_stops_the_denials(|| answers_for_a_vote_through(&net, 0));
+}
+
+#[test]
+fn a_key_on_a_stranger_with_another_network_file_is_not_denied_nor_after_a_restart() {
+    let mut net =
+        without_keys(Shape { nodes: 2, builders: 1, validators: 6, committees: 1, ..Shape::default() });
+    net.configs[0].signer.interop_keys = (4..6).map(ValidatorIndex).collect();
+    net.configs[2].signer.interop_keys = [ValidatorIndex(0)].into_iter().collect();
+    let (mut stale, file) = (net.network.clone(), net.path("stale.toml"));
+    stale.protocol = "mergers = 1".parse().unwrap();
+    stale.save(&file).unwrap();
+    net.configs[2].network = file;
+    (0..3).for_each(|node| net.start(node));
+    for _ in 0..2 {
+        assert_a_proof_stops_the_denials(|| answers_for_a_vote_through(&net, 2));
+        net.stop(1, Signal::KILL);
+        net.start(1);
+    }
+}
+
+/// The stranger has no key. It has an old vote of validator 0, and validator 1's signatures under validator 0's name.
+#[test]
+fn a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch() {
+    let mut net = without_keys(Shape { nodes: 2, validators: 6, committees: 1, ..Shape::default() });
+    net.configs[0].signer.interop_keys = (4..6).map(ValidatorIndex).collect();
+    (0..2).for_each(|node| net.start(node));
+    let config = Setup::guest(&Identity::generate(), &net.network).unwrap().config;
+    let mut socket = net::Socket::bind(([127, 0, 0, 1], 0).into(), config, Default::default()).unwrap();
+    let key = net::PublicKey(identity::public_key(&net.network.roster.nodes()[1].peer_id).unwrap());
+    let address = net.configs[1].listen.map(|it| it.to_string());
+    socket.set_roster(&[net::Contact { node: NodeId(1), key, address }]).unwrap();
+    let mut prove = |slot: u64, signer: u32, named: u32| {
+        let data = AttestationData { slot: Slot(slot), ..Default::default() };
+        let signature =
+            SecretKey::interop(signer).sign(&bls::Message::hash(net.network.spec.vote_root(&data)));
+        let proof =
+            [&slot.to_le_bytes()[..], &[0; 120], &signature.to_bytes(), &[0, 1], &named.to_be_bytes()];
+        socket.send_proof(NodeId(1), &proof.concat(), Duration::from_secs(1)).unwrap();
+        socket.wait(Duration::from_millis(50), &mut Default::default()).unwrap();
+        while socket.poll_event().is_some() {}
+    };
+    wait_for_a_plain_no(&net, 0);
+    // A true one follows them, and shows that they were read.
+    wait_for("a slot with a doubt of validator 2", || {
+        let slot = net.slot().max(3);
+        net.wait_for_slot(slot);
+        for (slot, signer, named) in [(slot - 3, 0, 0), (slot + 3, 0, 0), (slot, 1, 0), (slot, 2, 2)] {
+            prove(slot, signer, named);
+        }
+        let is_witnessed = has_voted(&net, slot, 3) == [Some(false); 3];
+        assert!(!is_witnessed || has_voted(&net, slot, 0) == [Some(false); 3], "it took a stranger's word");
+        (is_witnessed && has_voted(&net, slot, 2) == [None; 3]).then_some(())
     });
-    assert!(!answers.contains(&Some(false)), "it denied a vote at a node that it has not been told of");
 }
 
 /// Node 1's chain has another head than node 0's, through which validator 0 votes. Validator 1 votes nowhere. Tells one
@@ -301,17 +370,29 @@ fn a_node_that_is_sent_no_vote_of_a_small_fork_is_told_of_it_and_again_after_a_r
     }
 }
 
-/// Two roster nodes and a builder, which is a stranger to them.
-#[test]
-#[should_panic(expected = "it denied a vote on a small fork")]
-fn known_issue_93_a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
+/// Two roster nodes with so many places for strangers, and a builder, which is a stranger to them.
+fn with_a_stranger(places: usize) -> Testnet {
     let shape = Shape { nodes: 2, builders: 1, validators: 8, committees: 1, ..Shape::default() };
     let mut net = fed_from_outside(shape);
     for (config, keys) in net.configs.iter_mut().zip([2..4, 4..8, 0..1]) {
         config.signer.interop_keys = keys.map(ValidatorIndex).collect();
+        config.guests.max_guests = places;
     }
     (0..3).for_each(|node| net.start(node));
     net.wait_for_slot(0);
-    let answers = answers_for_a_small_fork(&net, &[0, 1]);
+    net
+}
+
+#[test]
+fn a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
+    let net = with_a_stranger(32);
+    assert_a_proof_stops_the_denials(|| answers_for_a_small_fork(&net, &[0, 1]));
+}
+
+/// It is as if it were cut off.
+#[test]
+#[should_panic(expected = "it denied a vote on a small fork")]
+fn known_issue_93_a_vote_through_a_stranger_that_finds_no_place_is_not_denied() {
+    let answers = answers_for_a_small_fork(&with_a_stranger(0), &[0, 1]);
     assert!(!answers.contains(&Some(false)), "it denied a vote on a small fork");
 }

@@ -56,7 +56,12 @@ impl<P: Point> SlotState<P> {
                 let duty = &mut self.duties[usize::from(committee)];
                 quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
                 if self.values.iter().all(|known| known.name() != value) {
-                    self.unchecked.note(peer, subject, false, &self.scene, io);
+                    // One of our row that has proof tells us as their source would.
+                    let place = &self.scene.place;
+                    let is_from_source = value == NO_VALUE
+                        && place.row_of(peer) == Some(place.row)
+                        && place.merger_for(peer, committee).is_none();
+                    self.unchecked.note(peer, subject, is_from_source, &self.scene, io);
                 }
                 if value != NO_VALUE {
                     duty.offered(peer, seats, &self.scene, io);

@@ -316,6 +316,13 @@ impl<P: Point> Strategy<P> for Column<P> {
                     state.unchecked.note_estranged();
                 }
             }
+            Input::VotedElsewhere(slot, committee, seats) => {
+                if let Some(state) = self.slots.get_mut(&slot)
+                    && state.screen(committee, &seats, &Form::Merge).is_ok()
+                {
+                    state.unchecked.note_proven(committee, &seats, &state.scene, &mut self.io);
+                }
+            }
             Input::LinkUp(guest @ Peer::Guest(_)) => drop(self.io.linked_guests.insert(guest)),
             Input::LinkUp(_) => {}
             Input::LinkDown(peer) => drop(self.io.linked_guests.remove(&peer)),

@@ -23,6 +23,8 @@ const TELLINGS: u32 = 3;
 pub(super) struct Unchecked {
     /// For each committee, all such seats, and those that their source has sent us.
     seats: BTreeMap<CommitteeIndex, (Seats, Seats)>,
+    /// Those of which the driver has proof.
+    proven: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a roster node runs that we cannot hear, so that anyone may have voted there.
     has_estranged: bool,
     told_at: Time,
@@ -41,12 +43,39 @@ impl Unchecked {
         if scene.place.row_of(from).is_none() && !from.is_named_guest() {
             return;
         }
-        let (all, from_sources) = self.seats.entry(subject.committee).or_default();
-        all.add(&subject.seats);
-        if is_from_source {
-            from_sources.add(&subject.seats);
+        self.add(subject.committee, &subject.seats, is_from_source, scene, io);
+    }
+
+    /// The driver has checked these itself, so we stand in for their source.
+    pub(super) fn note_proven<P>(
+        &mut self,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        self.add(committee, seats, true, scene, io);
+        self.proven.entry(committee).or_default().add(seats);
+        // Two more hops must fit in the slot.
+        if io.now >= scene.times.deadline {
+            mergers_of_row(committee, scene).for_each(|to| offer(to, committee, seats, scene, io));
         }
-        io.emit(Output::Unchecked(scene.slot(), subject.committee, subject.seats.clone()));
+    }
+
+    fn add<P>(
+        &mut self,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        is_from_source: bool,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        let (all, from_sources) = self.seats.entry(committee).or_default();
+        all.add(seats);
+        if is_from_source {
+            from_sources.add(seats);
+        }
+        io.emit(Output::Unchecked(scene.slot(), committee, seats.clone()));
     }
 
     /// Such a node calls the whole roster, so only guests need to be told of it.
@@ -93,13 +122,10 @@ impl Unchecked {
         io: &mut Io<P>,
     ) {
         let (all, from_sources) = self.seats.get(&committee).cloned().unwrap_or_default();
-        let mut offer = |to, seats: &Seats| {
-            let seats = seats.difference(seen);
-            if !seats.is_empty() && !io.peers.is_banned(to) {
-                let offer = Item::Offer(Subject { committee, value: NO_VALUE, seats });
-                io.outbox.put(to, scene.slot(), &offer, Turn::Repair);
-            }
-        };
+        let mut offer = |to, seats: &Seats| offer(to, committee, &seats.difference(seen), scene, io);
+        if let Some(proven) = self.proven.get(&committee) {
+            mergers_of_row(committee, scene).for_each(|to| offer(to, proven));
+        }
         if scene.place.i_merge(committee) {
             scene.place.column(committee).for_each(|node| offer(Peer::Node(node), &from_sources));
         }
@@ -109,5 +135,19 @@ impl Unchecked {
                 false => offer(to, &all),
             }
         }
+    }
+}
+
+/// Those that a roster node which is no merger tells.
+fn mergers_of_row(committee: CommitteeIndex, scene: &Scene) -> impl Iterator<Item = Peer> {
+    let place = &scene.place;
+    let is_ours_to_tell = place.me.is_some() && !place.i_merge(committee);
+    place.topology.mergers(place.row, committee).filter(move |_| is_ours_to_tell).map(Peer::Node)
+}
+
+fn offer<P>(to: Peer, committee: CommitteeIndex, seats: &Seats, scene: &Scene, io: &mut Io<P>) {
+    if !seats.is_empty() && !io.peers.is_banned(to) {
+        let offer = Item::Offer(Subject { committee, value: NO_VALUE, seats: seats.clone() });
+        io.outbox.put(to, scene.slot(), &offer, Turn::Repair);
     }
 }

@@ -95,3 +95,30 @@ fn builders_are_told_that_any_key_may_be_voting_on_a_node_that_cannot_be_heard()
     assert!((NODES..ALL).all(|at| unchecked(&world, at) == all));
     assert!((0..NODES).all(|at| world.nodes[at].unchecked.is_empty()));
 }
+
+#[test]
+fn every_node_is_told_in_the_same_slot_of_votes_of_which_one_node_has_proof() {
+    // Mergers and others, before the deadline and a round trip after a stranger sends its proofs.
+    for (at, millis) in (0..8).flat_map(|at| [(at, 0), (at, 3150)]) {
+        let mut world = network(at as u64, false, &[]);
+        world.run_until(world.at(1, millis.min(500)));
+        let (slot, view) = (world.slot(1), world.view(world.slot(1)));
+        let seats = |committee| world.own_seats(20, &view, committee).pop().unwrap_or_default();
+        let seats = Vec::from_iter((0..world.plan.committees).map(seats));
+        let prove = |world: &mut World| {
+            for (committee, seats) in (0..).zip(&seats) {
+                world.turn(at, Some(Input::VotedElsewhere(slot, committee, seats.clone())));
+            }
+        };
+        (millis == 0).then(|| prove(&mut world));
+        world.run_until(world.at(1, 500));
+        (0..NODES).filter(|at| *at != 20).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, millis.max(500)));
+        (millis > 0).then(|| prove(&mut world));
+        world.run_until(world.at(2, 0));
+        assert!(seats.iter().any(|it| !it.is_empty()));
+        for told in 0..ALL {
+            assert_eq!(unchecked(&world, told), seats, "node {told}, by node {at} at {millis} ms");
+        }
+    }
+}

@@ -1,0 +1,377 @@
+//! Proofs that keys are voting where the network cannot count it: through a stranger on a fork of its own, or with
+//! another network file. Nobody takes a stranger's word, and a frame names only seats and a value's root, which hides
+//! the slot. So a proof has the whole value and the validators' indices, and means the same to every node.
+//!
+//! Nothing in a proof is ever counted or served. It only keeps those keys from being called idle.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bls::{KeySum, Signature};
+use chain::Registry;
+use futures::FutureExt;
+use net::{MAX_SPLIT_PAYLOAD, Quota, Rate};
+use protocol::{
+    Aggregate, CommitteeIndex, FairQueue, Input, Message, Peer, PeerState, SignatureBytes, SlotView, Source,
+    Time,
+};
+use rand::seq::SliceRandom;
+use rustc_hash::{FxHashMap, FxHashSet};
+use ssz::{Decode, Encode};
+use tokio::task::JoinHandle;
+use tokio::time::{Sleep, sleep};
+use types::{AttestationData, Seat, Seats, Slot, Spec, ValidatorIndex};
+
+use super::Driver;
+use crate::stopwatch::Stopwatch;
+
+/// How many roster nodes are sent each proof. One that checks it tells all others.
+const RECIPIENTS: usize = 3;
+/// A proof costs one pairing, and is lost if one of its datagrams is. Only a single batch makes one longer than this.
+const USUAL_BYTES: usize = 4 * 1198;
+/// No more are begun at one time once so much is made. A doubt lasts long, so what is left out has other turns.
+const BYTES_AT_ONCE: usize = 32 << 10;
+/// Microseconds of CPU for all senders' proofs together: 2% of a core.
+const CHECKS: Rate = Rate { per_second: 20_000, burst: 40_000 };
+const QUEUED_PER_SENDER: usize = 16;
+const QUEUED: usize = 1024;
+/// On other committees than ours, a validator may have its next seat here only in the next epoch.
+const EPOCHS_KEPT: u64 = 2;
+
+/// A slot, and what was counted in it.
+type Counted = (Arc<SlotView>, Vec<Aggregate<Signature>>);
+
+struct Outcome {
+    /// None if the proof is false.
+    proven: Option<Vec<ValidatorIndex>>,
+    work: Duration,
+}
+
+pub(super) struct Proofs {
+    /// When the running slot's owed votes should all have been confirmed, until then.
+    due: Option<Time>,
+    waiting: FairQueue<Vec<u8>>,
+    checking: Option<(Peer, Slot, JoinHandle<Outcome>)>,
+    spent: Quota,
+    began: Instant,
+    rest: Option<Pin<Box<Sleep>>>,
+    last_ended: Option<Counted>,
+    /// Who has a proven vote and no counted one since, and that vote's slot.
+    proven: FxHashMap<ValidatorIndex, Slot>,
+}
+
+impl Proofs {
+    pub(super) fn new() -> Self {
+        let (due, waiting, checking, spent, rest, last_ended, proven) = Default::default();
+        Self { due, waiting, checking, spent, began: Instant::now(), rest, last_ended, proven }
+    }
+
+    pub(super) fn next_due(&self) -> Option<Time> {
+        self.due
+    }
+
+    fn spend(&mut self, work: Duration) {
+        self.spent.charge(CHECKS, work.as_micros() as u64, self.began.elapsed());
+    }
+
+    /// Ready once the share of CPU allows another check.
+    fn poll_rested(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let wait = self.spent.wait(CHECKS, 0, self.began.elapsed());
+        if !wait.is_zero() {
+            std::task::ready!(self.rest.get_or_insert_with(|| Box::pin(sleep(wait))).poll_unpin(cx));
+            self.rest = None;
+            return self.poll_rested(cx);
+        }
+        self.rest = None;
+        Poll::Ready(())
+    }
+}
+
+impl Driver {
+    /// Waits until just after the deadline, which leaves word of them time to reach every node in the same slot.
+    pub(super) fn prove_owed_votes(&mut self, now: Time) {
+        let view = self.attendance.running().cloned();
+        let due = view.as_ref().map(|view| view.two_thirds() + view.length / 14);
+        if let Some(view) = view.filter(|_| self.proofs.due == due && due <= Some(now)) {
+            self.prove_votes(&view, view.two_thirds(), now);
+        }
+        self.proofs.due = due.filter(|due| now < *due);
+    }
+
+    /// Sends our own votes that were submitted `by` then and that nobody has confirmed, if we may be a stranger.
+    pub(super) fn prove_votes(&mut self, view: &SlotView, by: Time, now: Time) {
+        let mut originals = self.publisher.own_votes.unconfirmed(view.slot, by);
+        if originals.is_empty() || !self.publisher.gives_receipts {
+            return;
+        }
+        let (us, mut answering) = (self.handle.node_id(), self.core.peers(now));
+        answering.retain(|it| it.state == PeerState::Answering);
+        // The word of a roster node is taken as it is. One that nobody answers may be off the others' roster.
+        if us.is_some_and(|us| view.topology().row_of(us).is_some()) && !answering.is_empty() {
+            return;
+        }
+        let mut nodes = view.topology().rows().concat();
+        nodes.retain(|node| Some(*node) != us);
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_cached_key(|node| answering.iter().all(|it| it.peer != Peer::Node(*node)));
+        originals.shuffle(&mut rand::rng());
+        for proof in encode(view, &originals) {
+            nodes.iter().take(RECIPIENTS).for_each(|node| self.transport.send_proof(*node, &proof));
+        }
+    }
+
+    /// One is checked at a time, off this thread and the checker's, and senders take turns.
+    pub(super) fn check_proofs(&mut self, cx: &mut Context<'_>) {
+        while let Some((from, proof)) = self.transport.take_proof() {
+            // A node of our roster is either heard, or known to run with another file.
+            if matches!(from, Peer::Guest(_)) && self.proofs.waiting.len() < QUEUED {
+                let _ = self.proofs.waiting.push(Source::Peer(from), proof, QUEUED_PER_SENDER);
+            }
+        }
+        loop {
+            if let Some((from, slot, check)) = &mut self.proofs.checking {
+                let Poll::Ready(outcome) = check.poll_unpin(cx) else { return };
+                let (from, slot) = (*from, *slot);
+                self.proofs.checking = None;
+                outcome.into_iter().for_each(|outcome| self.on_proof_checked(from, slot, outcome));
+            }
+            if self.proofs.waiting.is_empty() || self.proofs.poll_rested(cx).is_pending() {
+                return;
+            }
+            let stopwatch = Stopwatch::start();
+            if let Some((Source::Peer(from), proof)) = self.proofs.waiting.pop() {
+                self.proofs.checking = self.begin_check(from, &proof);
+            }
+            self.proofs.spend(stopwatch.cpu_time());
+        }
+    }
+
+    /// Anyone can repeat an old vote, so only those of the running slot and the last are looked at.
+    fn begin_check(&self, from: Peer, proof: &[u8]) -> Option<(Peer, Slot, JoinHandle<Outcome>)> {
+        let mut proof = Proof::decode(proof)?;
+        let (slot, chain) = (proof.data.slot, self.handle.chain().clone());
+        let counted = match self.attendance.running().filter(|view| view.slot == slot) {
+            Some(view) => (view.clone(), self.counted_in(view)),
+            None => self.proofs.last_ended.clone().filter(|(view, _)| view.slot == slot)?,
+        };
+        let registry = chain.feed().epoch(chain.spec().epoch_of(slot))?.registry;
+        proof.new.retain(|validator| self.proofs.proven.get(validator).is_none_or(|it| *it < slot));
+        let check = move || {
+            let stopwatch = Stopwatch::start();
+            Outcome { proven: proof.check(&counted, chain.spec(), &registry), work: stopwatch.cpu_time() }
+        };
+        Some((from, slot, tokio::task::spawn_blocking(check)))
+    }
+
+    fn on_proof_checked(&mut self, from: Peer, slot: Slot, Outcome { proven, work }: Outcome) {
+        let stopwatch = Stopwatch::start();
+        if proven.is_none() && from.is_stranger() {
+            self.transport.charge(from, work);
+        }
+        let mut proven =
+            FxHashMap::from_iter(proven.into_iter().flatten().map(|validator| (validator, slot)));
+        // Its slot may have ended meanwhile, with these votes counted after all.
+        if let Some((view, counted)) =
+            self.proofs.last_ended.as_ref().filter(|it| it.0.slot >= slot && !proven.is_empty())
+        {
+            voters(view, counted).for_each(|validator| _ = proven.remove(&validator));
+        }
+        let now = self.tick();
+        if let Some(view) = self.attendance.running().cloned().filter(|_| !proven.is_empty()) {
+            for (committee, seats) in seats_in(&view, &proven) {
+                self.core.handle(now, Input::VotedElsewhere(view.slot, committee, seats));
+            }
+        }
+        self.proofs.proven.extend(proven);
+        self.proofs.spend(work + stopwatch.cpu_time());
+    }
+
+    /// A proof may have come too late for its own slot, or of a validator that had no seat in it here.
+    pub(super) fn carry_proofs_over(
+        &mut self,
+        ended: &Arc<SlotView>,
+        counted: &[Aggregate<Signature>],
+        now: Time,
+    ) {
+        let (proven, span) =
+            (&mut self.proofs.proven, EPOCHS_KEPT * self.handle.chain().spec().slots_per_epoch);
+        proven.retain(|_, slot| slot.0.abs_diff(ended.slot.0) < span);
+        if !proven.is_empty() {
+            voters(ended, counted).for_each(|validator| _ = proven.remove(&validator));
+        }
+        if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !proven.is_empty()) {
+            for (committee, seats) in seats_in(&next, proven) {
+                self.core.handle(now, Input::VotedElsewhere(next.slot, committee, seats));
+            }
+        }
+        self.proofs.last_ended = Some((ended.clone(), counted.to_vec()));
+    }
+}
+
+fn seats_in<'a>(
+    view: &'a SlotView,
+    validators: &'a FxHashMap<ValidatorIndex, Slot>,
+) -> impl Iterator<Item = (CommitteeIndex, Seats)> + 'a {
+    let of = |members: &[ValidatorIndex]| {
+        let seated = members.iter().enumerate().filter(|(_, member)| validators.contains_key(member));
+        seated.map(|(seat, _)| Seat::from_index(seat)).collect::<Seats>()
+    };
+    (0..).zip(view.committees.iter().map(move |it| of(it.validators()))).filter(|it| !it.1.is_empty())
+}
+
+fn voters<'a>(
+    view: &'a SlotView,
+    counted: &'a [Aggregate<Signature>],
+) -> impl Iterator<Item = ValidatorIndex> + 'a {
+    let known = counted.iter().filter_map(|it| Some((view.committee(it.committee)?, &it.seats)));
+    known.flat_map(|(members, seats)| {
+        seats.iter().filter_map(|seat| members.validators().get(seat.index()).copied())
+    })
+}
+
+/// Each original stays as it is, since a sum of them would be another forward with no new vote (promise 2).
+fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
+    let mut proofs: Vec<Vec<u8>> = Vec::new();
+    for original in originals {
+        let Some(members) = view.committee(original.committee) else { continue };
+        let validators = original.seats.iter().filter_map(|seat| members.validators().get(seat.index()));
+        let indices = Vec::from_iter(validators.flat_map(|it| it.0.to_be_bytes()));
+        let entry = [&original.signature[..], &((indices.len() / 4) as u16).to_be_bytes(), &indices].concat();
+        let value = original.value.data.as_ssz_bytes();
+        let is_full = proofs.iter().map(Vec::len).sum::<usize>() >= BYTES_AT_ONCE;
+        match proofs.iter_mut().find(|it| it.starts_with(&value) && it.len() + entry.len() <= USUAL_BYTES) {
+            Some(proof) => proof.extend(entry),
+            None if is_full => break,
+            None if value.len() + entry.len() > MAX_SPLIT_PAYLOAD => {}
+            None => proofs.push([value, entry].concat()),
+        }
+    }
+    proofs
+}
+
+struct Proof {
+    data: AttestationData,
+    signatures: Vec<SignatureBytes>,
+    validators: Vec<ValidatorIndex>,
+    /// Those of whom it may tell us something.
+    new: Vec<ValidatorIndex>,
+}
+
+impl Proof {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (data, mut rest) = bytes.split_at_checked(<AttestationData as Decode>::ssz_fixed_len())?;
+        let (mut signatures, mut validators) = (Vec::new(), Vec::new());
+        while !rest.is_empty() {
+            let (signature, after) = rest.split_first_chunk()?;
+            let (count, after) = after.split_first_chunk()?;
+            let (indices, after) = after.split_at_checked(4 * usize::from(u16::from_be_bytes(*count)))?;
+            signatures.push(*signature);
+            validators.extend(indices.as_chunks().0.iter().map(|it| ValidatorIndex(u32::from_be_bytes(*it))));
+            rest = after;
+        }
+        Some(Self {
+            data: AttestationData::from_ssz_bytes(data).ok()?,
+            signatures,
+            new: validators.clone(),
+            validators,
+        })
+    }
+
+    /// Those who are new and not counted, if all have signed. With none, it costs no signature check.
+    fn check(
+        self,
+        (view, counted): &Counted,
+        spec: &Spec,
+        registry: &Registry,
+    ) -> Option<Vec<ValidatorIndex>> {
+        let mut new = FxHashSet::from_iter(self.new);
+        if !new.is_empty() {
+            voters(view, counted).for_each(|validator| _ = new.remove(&validator));
+        }
+        if new.is_empty() {
+            return Some(Vec::new());
+        }
+        let keys: Vec<_> = self.validators.iter().map(|it| registry.key(*it)).collect::<Option<_>>()?;
+        let mut sum = Signature::identity();
+        for signature in Signature::from_bytes_each(&Vec::from_iter(&self.signatures)) {
+            sum = sum.plus(&signature.ok()?);
+        }
+        let message = bls::Message::hash(spec.vote_root(&self.data));
+        sum.verify(&message, KeySum::of(keys)).then(|| new.into_iter().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bls::SecretKey;
+    use chain::{KeyTable, Validators};
+    use protocol::{Form, Homes, Shape, Topology, Value};
+    use types::NodeId;
+
+    use super::*;
+
+    const MEMBERS: u32 = 1500;
+
+    /// One committee, in which each validator has the seat of its index.
+    fn view() -> Arc<SlotView> {
+        let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
+        let homes = Arc::new(Homes::new(topology.into(), vec![None; MEMBERS as usize]));
+        let members = Vec::from_iter(ValidatorIndex::all(MEMBERS));
+        Arc::new(SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [members]))
+    }
+
+    fn original(index: u64, seats: std::ops::Range<u16>, signature: Signature) -> Arc<Message> {
+        let value = Value::new(AttestationData { index, ..Default::default() });
+        let seats = Seats::from(Seat(seats.start)..Seat(seats.end));
+        Arc::new(Message { committee: 0, value, seats, signature: signature.to_bytes(), form: Form::Single })
+    }
+
+    #[test]
+    fn a_proof_holds_only_if_all_whom_it_names_have_signed_and_is_not_checked_if_all_are_counted() {
+        let (view, spec) = (view(), Spec::larchmont());
+        let table = KeyTable::build(&bls::interop_keys(0..4)).unwrap();
+        let registry = Registry::new(Arc::new(table), Validators::new(vec![None; 4]));
+        let message = bls::Message::hash(spec.vote_root(&AttestationData::default()));
+        let [a, b, c] = [0, 1, 2].map(|key| SecretKey::interop(key).sign(&message));
+        let check = |originals: &[Arc<Message>], counted: u16| {
+            let Message { value, seats, .. } = (*original(0, 0..counted, a)).clone();
+            let counted = (view.clone(), vec![Aggregate { committee: 0, value, seats, point: a }]);
+            let proof = Proof::decode(&encode(&view, originals)[0]).unwrap();
+            proof.check(&counted, &spec, &registry).map(|proven| proven.len())
+        };
+        let honest = [original(0, 0..1, a), original(0, 1..3, b.plus(&c))];
+        assert_eq!([0, 1].map(|counted| check(&honest, counted)), [Some(3), Some(2)]);
+        for false_one in [
+            original(0, 0..2, a),
+            original(1, 0..1, a),
+            original(0, 4..5, a),
+            original(0, 0..1, Signature::identity()),
+        ] {
+            let false_one = [false_one];
+            assert_eq!((check(&false_one, 0), check(&false_one, 5)), (None, Some(0)));
+        }
+    }
+
+    #[test]
+    fn proofs_are_short_and_few_and_each_has_one_value_and_none_that_is_cut_short_panics() {
+        let singles =
+            |count| (0..count).map(|seat| original((seat % 2).into(), seat..seat + 1, Signature::identity()));
+        let proofs = encode(
+            &view(),
+            &Vec::from_iter(singles(200).chain([original(0, 200..1500, Signature::identity())])),
+        );
+        let decoded = Vec::from_iter(proofs.iter().map(|it| Proof::decode(it).unwrap()));
+        assert_eq!(decoded.iter().map(|it| it.validators.len()).sum::<usize>(), MEMBERS as usize);
+        let (batch, others) = decoded.split_last().unwrap();
+        assert_eq!(batch.validators.len(), 1300);
+        assert!(
+            others.iter().all(|it| it.validators.iter().all(|one| u64::from(one.0) % 2 == it.data.index))
+        );
+        (0..proofs[0].len()).for_each(|len| drop(Proof::decode(&proofs[0][..len])));
+
+        let many = encode(&view(), &Vec::from_iter(singles(1500)));
+        assert!(many.iter().all(|it| it.len() <= USUAL_BYTES) && many.len() <= QUEUED_PER_SENDER);
+    }
+}
