@@ -19,4 +19,12 @@ sent in a sum that could not be counted, as when batches overlap. Why these buil
 **Attacked**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). A roster node, and then a builder, was cut off until the slot's end, from seven moments between 0.2 and 0.8 of it, just before a vote came. In all 14 cases it said `witnessed: false` and did not deny the vote.
 With no fault, idle rosters of 1, 2 and 6 with a builder gave every answer. So did the 6 with two heads, and with votes as late as 0.88 of the slot. At 0.97, 2 of 77 answers were a 503, and none was wrong.
 
-A tester of bug 72 once saw a starved builder call seven confirmed validators not live, in 1 of 10 slots at `379bd58`, which has this fix. None did in 37 slots at `0f11343` (measured). **That is not traced,** and no commit is known to have mended it.
+A tester of bug 72 once saw a starved builder call seven confirmed validators not live, in 1 of 10 slots at `379bd58`, which has this fix. None did in 37 slots at `0f11343` (measured).
+
+**Traced, most likely.** Twelve builders followed a roster of one on 10 Mbit/s, with three heads and late votes until 0.95 of the slot. In 24 of 144 builders and slots, confirmed votes were denied, from as early as 0.79 (measured).
+The rule ignored replies after nine tenths, and took one reply as enough, however old. Pauses of up to 480 ms caused no denial.
+
+**Fix.** A builder has not witnessed a slot if any reply showed more than it ends with, or if none came in the last eighth, or the last 500 ms. The node judges that, in `driver/shown.rs`, so the core and its seeds are the same.
+The same run now has no denial, and eight builders that are not starved still give 96 of 96 answers (measured, one run each). The test is `a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown_nothing`.
+
+**Cost.** A builder decodes each roster node's frame twice. Where votes keep coming to the very end, fewer of its slots count for a watch. A vote that comes after the last reply, or at a roster node after nine tenths, can still be denied where it did not arrive.

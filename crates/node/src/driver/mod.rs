@@ -8,6 +8,7 @@ mod own_votes;
 mod proofs;
 mod publisher;
 mod reach;
+mod shown;
 mod slots;
 mod tickets;
 
@@ -165,8 +166,11 @@ impl Driver {
 
     /// A stranger pays for the time that the core spends on its frame, whatever the core makes of it.
     fn on_input(&mut self, now: Time, input: Input<Signature>) {
-        if matches!(input, Input::Frame(Peer::Node(_), _)) {
+        if let Input::Frame(Peer::Node(_), frame) = &input {
             self.attendance.heard();
+            if self.attendance.running().is_some_and(|view| self.publisher.is_builder_in(view)) {
+                self.publisher.builder_was_sent(now, frame);
+            }
         }
         match input {
             Input::Frame(peer, _) if peer.is_stranger() => {

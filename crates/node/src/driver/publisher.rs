@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bls::Signature;
+use protocol::wire::Frame;
 use protocol::{
     Aggregate, Committee, CommitteeIndex, Event, Evidence, Form, Message, Origin, Peer, PeerHealth,
     PeerState, Receipt, ReceiptKind, Refusal, SignatureBytes, SlotView, Source, Ticket, Time, Value, Verdict,
@@ -15,6 +16,7 @@ use types::{NodeId, Seats, Slot, ValidatorIndex};
 use super::attendance::Attended;
 use super::own_votes::{OwnVotes, Submitted, millis_into};
 use super::reach::{Estranged, Looks, Reach};
+use super::shown::Shown;
 use super::slots::other_nodes;
 use crate::history::{Ended, Held, Standing, Unchecked};
 use crate::ledger::{Fate, Outcome, SlotEnd};
@@ -33,6 +35,7 @@ struct Running {
     sent: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
+    shown: Shown,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
     unseated: FxHashSet<ValidatorIndex>,
 }
@@ -163,6 +166,19 @@ impl Publisher {
         if let Some(running) = self.running.get_mut(&slot) {
             running.unchecked.entry(committee).or_default().add(seats);
             running.sent.entry(committee).or_default().add(seats);
+        }
+    }
+
+    /// Only the grid, whose core gives receipts, has digests.
+    pub(super) fn is_builder_in(&self, view: &SlotView) -> bool {
+        self.gives_receipts && self.handle.node_id().is_none_or(|us| view.topology().row_of(us).is_none())
+    }
+
+    pub(super) fn builder_was_sent(&mut self, now: Time, frame: &[u8]) {
+        if let Ok(frame) = Frame::decode(frame)
+            && let Some(running) = self.running.get_mut(&frame.slot)
+        {
+            running.shown.note(&frame, now);
         }
     }
 
@@ -310,7 +326,10 @@ impl Publisher {
         self.estranged.ended(view, std::mem::take(&mut *metrics.traffic.estranged.lock()), peers);
         let votes = voted.values().map(Seats::len).sum();
         let had_the_head = head.is_some() && !for_other_values.are_many(votes);
-        let was_served = was_answered && has_quorum && !running.is_behind;
+        let is_starved = expects_receipts
+            && self.is_builder_in(view)
+            && !running.shown.is_within(view, [&voted, &running.sent]);
+        let was_served = was_answered && has_quorum && !running.is_behind && !is_starved;
         let is_witnessed = attended.is_witnessed && had_the_head && is_in_step && was_served;
         self.was_witnessed = is_witnessed;
         let standing = match attended.is_final {

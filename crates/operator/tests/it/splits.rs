@@ -5,6 +5,7 @@ use std::time::Duration;
 use bls::SecretKey;
 use node::datagrams::Setup;
 use node::identity::{self, Identity};
+use protocol::wire::{Frame, Item, Mark};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::{AttestationData, Hash256, NodeId, Slot, ValidatorIndex};
@@ -12,7 +13,7 @@ use types::{AttestationData, Hash256, NodeId, Slot, ValidatorIndex};
 use crate::answers::{has_voted, liveness};
 use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, tell, tell_epochs};
 use crate::signer::{held, without_keys};
-use crate::support::wait_for;
+use crate::support::{unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 /// Each node is the operator of three validators. Only validator 0 votes, through node 0.
@@ -395,4 +396,49 @@ fn a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
 fn known_issue_93_a_vote_through_a_stranger_that_finds_no_place_is_not_denied() {
     let answers = answers_for_a_small_fork(&with_a_stranger(0), &[0, 1]);
     assert!(!answers.contains(&Some(false)), "it denied a vote on a small fork");
+}
+
+/// The test plays the roster's one node, which always answers probes and sends no total. Until 0.7 of a slot it agrees that
+/// nobody has voted. Then it goes on so, or its replies are lost, or they are until 0.92 and then show a vote.
+#[test]
+fn a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown_nothing() {
+    let mut net = without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, slot_ms: 4000 });
+    let key = identity::load(net.configs[0].identity.as_ref().unwrap()).unwrap();
+    let config = Setup::guest(&key, &net.network).unwrap().config;
+    let mut socket = net::Socket::bind(net.configs[0].listen.unwrap(), config, Default::default()).unwrap();
+    net.start(1);
+    let (spec, mut payloads) = (net.network.spec.clone(), net::Batch::default());
+    let mut serve = move || {
+        socket.wait(Duration::from_millis(20), &mut payloads).unwrap();
+        while socket.poll_event().is_some() {}
+        for (from, frame) in payloads.iter() {
+            let Frame { slot, items } = Frame::decode(frame).unwrap();
+            let millis = unix_time().saturating_sub(spec.slot_start(slot)).as_millis();
+            let reply = |item| match (item, slot.0 % 3, millis) {
+                (Item::Probe(number), ..) => Some(Item::Ack(number)),
+                (Item::Digest(salt, _), 0, _) | (Item::Digest(salt, _), _, ..2800) => {
+                    Some(Item::Digest(salt | 1 << 15, Vec::new()))
+                }
+                (Item::Digest(salt, _), 2, 3680..) => {
+                    Some(Item::Digest(salt | 1 << 15, vec![Mark { count: 1, hash: 0 }]))
+                }
+                _ => None,
+            };
+            let frame = Frame { slot, items: items.into_iter().filter_map(reply).collect() }.encode();
+            let _ = socket.send(from.peer, &frame, net::Priority::Normal, Duration::from_millis(50));
+        }
+    };
+    std::thread::scope(|scope| {
+        let asker = scope.spawn(|| {
+            let slot = wait_for("a plain answer", || {
+                Some(net.slot().next_multiple_of(3))
+                    .filter(|slot| has_voted(&net, *slot, 0) == [Some(false); 3])
+            });
+            [1, 2].map(|later| has_voted(&net, slot + later, 0))
+        });
+        while !asker.is_finished() {
+            serve();
+        }
+        assert_eq!(asker.join().unwrap(), [[None; 3]; 2]);
+    });
 }
