@@ -26,7 +26,7 @@ A tester of the later mends lost no vote in 16 stops after a builder had brought
 After `kill -9` such a vote was safe on the disk, but spread only if the node was back within the slot.
 
 **Fix.** The 200 for a vote that comes after one-third slot now waits until a roster peer has it. So that this is quick, a client's late vote no longer waits for a wave: it goes to its mergers at once, still marked as late.
-Only a network of twelve rows or more holds it until its wave, before the deadline, since there late traffic can cost owed votes. A timely vote always left at once, and its reply is as it was.
+Only a network of twelve rows or more holds it until its wave, before the deadline, since there late traffic can cost owed votes. A timely vote leaves at once, unless the node is its only merger ([bug 324](324-a-stop-drops-early-votes.md)), and its reply is as it was.
 
 **Tests.** `a_late_vote_that_was_confirmed_outlives_a_kill` on real nodes, and `late_votes_that_were_confirmed_outlive_a_kill_of_their_source` on whole cores, small and large. The second replaces the expected failure.
 

@@ -10,9 +10,10 @@ use crate::Handle;
 use crate::ledger::OwnVote;
 
 /// Longer than from one wave of late votes to the next in a slot of 12 s, and shorter than supervisors wait.
-/// In a longer slot the wait is up to a third of it, which is more than lies between two waves.
+/// In a longer slot the wait is up to a third of it and a second, which is more than lies between two waves.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// A timely vote leaves at once. If no peer has it by then, none is in reach.
+/// A timely vote leaves by one-third slot, even if this node is its only merger. If no peer has it so long after that,
+/// none is in reach.
 const TIMELY_WAIT: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
@@ -24,13 +25,13 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
         return;
     }
     let is_only_here = |vote: &&OwnVote| is_only_here(vote, node.beacon_chain().is_some());
-    let longest_wait = LONGEST_WAIT.max(node.chain().spec().slot_duration() / 3);
+    let longest_wait = LONGEST_WAIT.max(node.chain().spec().slot_duration() / 3 + TIMELY_WAIT);
     let began = Instant::now();
     loop {
         let (now, record) = (node.now(), node.0.ledger.slot(view.slot).unwrap_or_default());
         let may_yet_leave = |vote: &OwnVote| {
             let at = view.start + Duration::from_millis(vote.submitted_ms.unwrap_or(0).into());
-            at >= view.third() || now < at + TIMELY_WAIT
+            at >= view.third() || now < view.third() + TIMELY_WAIT
         };
         let left = Vec::from_iter(record.votes.values().filter(is_only_here));
         let is_in_touch = node.pulse().is_none_or(|pulse| pulse.is_in_touch);

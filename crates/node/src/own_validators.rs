@@ -1,6 +1,6 @@
 //! The validators whose votes this node waits for, so that a duty with no vote does not pass unnoticed.
 //!
-//! They are those that the roster gives it, and those that API clients have voted with here.
+//! They are those that the roster gives it, those in its signer, and those that API clients have voted with here.
 
 use std::sync::{Arc, Weak};
 
@@ -39,5 +39,6 @@ impl OwnValidators {
         };
         let duties: Vec<_> = self.listed.iter().copied().chain(ledger.clients()).filter_map(duty).collect();
         ledger.update(view.slot, duties, |vote| vote.is_expected = true);
+        ledger.expect_signers(view.slot, duty);
     }
 }

@@ -16,7 +16,7 @@ const TRY_EVERY: Duration = Duration::from_millis(20);
 /// A small part of the core's queue for the API, so that clients' new votes still fit.
 const AT_ONCE: usize = 4096;
 
-/// Serves their ended slots again, and submits their clients' votes of the running slot. The node has not caught up
+/// Serves their ended slots again, and submits the votes that they kept of the running slot. The node has not caught up
 /// before it has done so, unless the disk or the chain keeps it waiting.
 pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     let left = match timeout(PATIENCE, &mut left).await {
@@ -28,8 +28,8 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     };
     let Left { mut votes, slots } = left.unwrap_or_default();
     node.0.history.lock().restore(slots);
-    // A single that came after its batch must not now keep that batch out.
-    votes.sort_by_key(KeptVote::is_single);
+    // A single keeps no batch out, and two batches that share a key fit only if its single is there before them.
+    votes.sort_by_key(|vote| !vote.is_single());
     // By then the slot of the last life's end is over, whatever the clock says meanwhile.
     let until = Instant::now() + 2 * node.chain().spec().slot_duration();
     while !votes.is_empty() && Instant::now() < until {
@@ -71,11 +71,7 @@ async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<Kep
         }
     }
     if counted > 0 {
-        info!(
-            slot = view.slot.0,
-            messages = counted,
-            "counted again what clients had sent before the restart"
-        );
+        info!(slot = view.slot.0, messages = counted, "counted again what was sent before the restart");
     }
     later
 }

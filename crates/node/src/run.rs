@@ -152,14 +152,15 @@ async fn serve(
     handle.spawn("report", report::run(handle.clone(), summarised));
     handle.spawn("reload", reload::run(handle.clone(), config.network.clone(), config.listen));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
-    if let Some(started) = started {
-        started(handle.clone());
-    }
 
     let signer_failed = async {
         if let Some(opening) = opening {
             let started = opening.await.map_err(|_| Failure::Crashed("signer"))??;
             handle.0.signer.get_or_init(|| signing.insert(started).handle());
+        }
+        // Only now, since the thread that opens the keys holds the folder's lock, and cannot be stopped.
+        if let Some(started) = started {
+            started(handle.clone());
         }
         let Some(signing) = &mut signing else { return Ok(()) };
         Err(signing.failed().await.map_or(Failure::Crashed("signer"), |why| Failure::Start(why.into())))

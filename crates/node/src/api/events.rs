@@ -37,6 +37,9 @@ const HEAD_DELAY_DIVISOR: u32 = 20;
 /// Well within the idle timeouts of proxies, and how a client that has gone is noticed.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
+/// Without this, nginx holds a stream back until its buffer is full.
+pub(super) const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
+
 /// Topics that validator clients ask for beside `head`. They are about blocks, of which this node sees none.
 const SILENT_TOPICS: [&str; 5] =
     ["attester_slashing", "block", "chain_reorg", "finalized_checkpoint", "proposer_slashing"];
@@ -102,7 +105,7 @@ fn respond(places: &Arc<Room>, trust: &Trust, topics: Vec<Events>) -> ApiResult 
         let _held_until_the_stream_ends = &place;
         Ok::<_, Infallible>(event)
     });
-    Ok(Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE)).into_response())
+    Ok((UNBUFFERED, Sse::new(events).keep_alive(KeepAlive::new().interval(KEEP_ALIVE))).into_response())
 }
 
 fn event(name: &str, body: impl Serialize) -> Event {

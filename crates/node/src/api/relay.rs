@@ -22,6 +22,7 @@ use tower_service::Service;
 use types::Epoch;
 
 use super::error::{ApiError, ApiResult};
+use super::events::UNBUFFERED;
 use super::format::{self, Number, data};
 use super::guard::{self, Intake, Writers};
 use super::state::{Api, WRITE_LIMIT};
@@ -163,7 +164,7 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     } else {
         Body::from_stream(reply.bytes_stream())
     };
-    Ok((status, headers, body).into_response())
+    Ok((status, headers, is_stream.then_some(UNBUFFERED), body).into_response())
 }
 
 /// Whether the feed has the epoch's committees, and a usable beacon node that would have told of a reorg.

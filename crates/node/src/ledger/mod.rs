@@ -34,6 +34,8 @@ pub(crate) struct Ledger {
     slots: Mutex<BTreeMap<Slot, Arc<SlotRecord>>>,
     /// The validators whose last known vote came from an API client of this node.
     clients: Mutex<FxHashSet<ValidatorIndex>>,
+    /// Those that the embedded signer last said it had. Locked before `slots`.
+    signers: Mutex<Vec<ValidatorIndex>>,
 }
 
 impl Ledger {
@@ -80,8 +82,21 @@ impl Ledger {
         self.update(slot, duties.iter().map(voter), |vote| vote.is_signers = true);
     }
 
+    /// Enters the duties of its last known validators, since a signer that is stuck tells of none.
+    pub(crate) fn expect_signers(
+        &self,
+        slot: Slot,
+        duty: impl Fn(ValidatorIndex) -> Option<(ValidatorIndex, Place)>,
+    ) {
+        let signers = self.signers.lock();
+        self.update(slot, Vec::from_iter(signers.iter().copied().filter_map(duty)), |vote| {
+            vote.is_signers = true
+        });
+    }
+
     /// The embedded signer now has only these validators, in order, and owes nothing more for others.
     pub(crate) fn signer_has(&self, validators: &[ValidatorIndex]) {
+        *self.signers.lock() = validators.to_vec();
         for record in self.slots.lock().values_mut().filter(|record| record.end.is_none()) {
             Arc::make_mut(record).votes.retain(|validator, vote| {
                 let has_left = vote.is_signers

@@ -173,6 +173,11 @@ impl Recent {
         }
     }
 
+    /// Never waits, and so promises nothing.
+    pub(crate) fn note_votes(&self, votes: Vec<Counted>) {
+        self.send(votes.len(), Job::Votes(votes, oneshot::channel().0));
+    }
+
     /// Never waits.
     pub(crate) fn keep_slot(&self, slot: Slot, ended: Ended) {
         self.send(MESSAGES_PER_SLOT, Job::Slot(slot, ended));

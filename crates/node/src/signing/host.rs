@@ -83,6 +83,7 @@ impl NodeHost {
             if waiting > 0 || (found.len() > self.validators.len() && !self.validators.is_empty()) {
                 info!(validators = found.len(), not_registered = waiting, "looked up the signer's keys");
             }
+            self.node.0.ledger.signer_has(&found);
             (self.registry, self.validators) = (Arc::downgrade(registry), found);
         }
     }
@@ -155,6 +156,12 @@ impl Host for NodeHost {
             Some((Arc::new(message_of(&view, &value, ballot)?), origin))
         };
         let submissions: Vec<_> = ballots.iter().filter_map(submission).collect();
+        // After a restart no peer could give them back, and the signer can only once its keystores are open.
+        if view.topology().rows().iter().flatten().all(|node| Some(*node) == self.node.node_id()) {
+            self.node
+                .recent()
+                .note_votes(submissions.iter().map(|it| (view.clone(), it.0.clone())).collect());
+        }
         // Before the core is asked, so that no value can come unheard after its refusal.
         let values = self.node.values();
         let verdicts = self.node.submit(submissions.clone());

@@ -224,6 +224,28 @@ fn an_orderly_stop_waits_for_the_next_wave_of_a_long_slot() {
     stop_between_two_waves(24_000, 9000..15_000, Signal::TERM);
 }
 
+#[test]
+fn an_early_vote_that_was_confirmed_outlives_an_orderly_stop_of_its_only_merger() {
+    let mut net =
+        without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms: 9000, ..Shape::default() });
+    net.network.protocol = "mergers = 1".parse().unwrap();
+    net.begin_in(3);
+    net.start(1);
+    net.wait_for_slot(0);
+    let slot = wait_for("an early vote", || {
+        net.start(0);
+        (0..2).for_each(|node| net.wait_until_ready(node));
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        vote(&net, 0, 2);
+        let is_early = unix_time() < net.network.spec.slot_start(Slot(slot)) + Duration::from_millis(1500);
+        assert!(net.stop(0, Signal::TERM).success());
+        is_early.then_some(slot)
+    });
+    net.wait_for_slot(slot + 1);
+    assert_eq!(held(&net, 1, slot), Some(1));
+}
+
 /// Node 1 takes a vote and is stopped within these milliseconds of a slot.
 fn stop_between_two_waves(slot_ms: u64, between: std::ops::Range<u64>, signal: Signal) {
     let mut net = without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms, ..Shape::default() });
@@ -447,4 +469,37 @@ fn a_message_that_is_pushed_again_counts_as_one_forward() {
     wait_for("repeats for the silent peer", || (count("pushes")? > count("own_votes")? + 1.0).then_some(()));
     assert!(count("forwards") >= Some(1.0));
     assert!(count("forwards") <= count("own_votes"));
+}
+
+/// The second life has no keys, as while its keystores are being opened.
+#[test]
+fn a_lone_node_that_restarts_serves_its_signers_votes_without_that_signer_and_denies_none() {
+    let mut net =
+        Testnet::new(Shape { nodes: 1, validators: 8, committees: 1, slot_ms: 600_000, ..Shape::default() });
+    wait_for("votes of the first slot", || {
+        let _ = std::fs::remove_dir_all(&net.configs[0].data_dir);
+        net.begin_in(4);
+        net.start(0);
+        wait_for("the API", || net.get(0, "/metrics"));
+        // A start that a busy machine has delayed bars the slot.
+        let is_in_time = unix_time() + Duration::from_secs(1) < net.network.spec.slot_start(Slot(0));
+        is_in_time.then_some(()).or_else(|| {
+            net.stop(0, Signal::KILL);
+            None
+        })
+    });
+    wait_for("the votes", || held(&net, 0, 0).filter(|votes| *votes == 8));
+    wait_until_it_writes(&net, 0);
+    // One thread writes both, in order, and a client's vote is written before its reply.
+    vote(&net, 0, 0);
+    net.stop(0, Signal::KILL);
+    net.configs[0].signer = Default::default();
+    net.start(0);
+    wait_for("the votes of the last life", || held(&net, 0, 0).filter(|votes| *votes == 8));
+
+    net.stop(0, Signal::KILL);
+    std::fs::remove_dir_all(&net.configs[0].data_dir).unwrap();
+    net.start(0);
+    net.wait_until_ready(0);
+    assert_eq!(net.post(0, "/eth/v1/validator/liveness/0", None, &json!(["1"])).unwrap().0, 503);
 }

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use reqwest::blocking::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use ssz::{Decode, Encode};
-use types::{AttestationData, BatchAttestation, Bitlist, SingleAttestation, Slot};
+use types::{AttestationData, BatchAttestation, Bitlist, SingleAttestation, Slot, ValidatorIndex};
 
 use crate::support::{http, wait_for};
 use crate::testnet::{Shape, Testnet};
@@ -245,6 +245,49 @@ fn off_loopback_anyone_reads_and_only_the_token_writes() {
     assert_eq!(api.counted(), 0);
     assert_eq!(send(submit().bearer_auth("sesame")).0, 200);
     assert_eq!(api.counted(), 1);
+}
+
+#[test]
+fn batches_that_share_a_key_and_were_confirmed_outlive_a_kill() {
+    let mut api = Api::start(|_| {});
+    let (spec, slot) = (api.net.network.spec.clone(), Slot(api.slot));
+    let committees = chain::Chain::development(&api.net.network).unwrap().committees(api.slot).unwrap();
+    let batch = |members: [u32; 3]| {
+        let sign = |keys: &[u32], root| {
+            let keys = Vec::from_iter(keys.iter().map(|key| SecretKey::interop(*key)));
+            SecretKey::sum(&keys).unwrap().sign(&Message::hash(root)).into()
+        };
+        let position = |member| committees.assignment(ValidatorIndex(member)).unwrap().position as usize;
+        let bits = Bitlist::from_positions(VALIDATORS as usize, members.map(position));
+        let data = api.single(api.slot, 0).data;
+        json!([BatchAttestation {
+            committee_index: 0,
+            signature: sign(&members, spec.vote_root(&data)),
+            batcher: members[0].into(),
+            batch_seal: sign(&members, spec.seal_root(slot, 0, ValidatorIndex(members[0]))),
+            batcher_signature: sign(&members[..1], spec.membership_root(slot, 0, &bits)),
+            aggregation_bits: bits,
+            data,
+        }])
+    };
+    for (path, body) in
+        [(SINGLES, json!([api.vote(2)])), (BATCHES, batch([0, 1, 2])), (BATCHES, batch([3, 2, 4]))]
+    {
+        wait_for("a confirmation", || (send(api.post_json(path, &body)).0 == 200).then_some(()));
+    }
+    api.net.stop(0, rustix::process::Signal::KILL);
+    api.net.start(0);
+    wait_for("the confirmed votes", || {
+        crate::signer::held(&api.net, 0, api.slot).filter(|votes| *votes == 5)
+    });
+}
+
+#[test]
+fn every_stream_tells_a_proxy_not_to_hold_it_back() {
+    let api = Api::start(|_| {});
+    for path in ["/eth/v1/events?topics=head", "/sealcast/v1/events", "/sealcast/v1/events?topics=split"] {
+        assert_eq!(api.get(path).send().unwrap().headers()["x-accel-buffering"], "no", "{path}");
+    }
 }
 
 #[test]

@@ -86,3 +86,15 @@ fn committees_that_cannot_be_seated_end_no_node() {
     wait_for("several tries", || (node.has_crashed() || feed.2.load(Ordering::Relaxed) > 5).then_some(()));
     node.stop().unwrap();
 }
+
+#[test]
+fn a_start_waits_for_the_keystores_and_fails_if_they_do_not_open() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    net.network.spec.feed = FeedKind::External;
+    net.network.save(&net.configs[0].network).unwrap();
+    crate::keymanager::with_keystores(&mut net, 0..2);
+    let start = || Node::start(net.configs[0].clone(), Arc::new(Silent));
+    (0..2).for_each(|_| start().unwrap().stop().unwrap());
+    std::fs::write(net.path("password"), "another").unwrap();
+    assert!(matches!(start(), Err(node::Failure::Start(_))));
+}

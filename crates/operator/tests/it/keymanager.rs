@@ -344,7 +344,7 @@ fn a_key_that_is_watched_for_signs_only_after_a_node_with_peers_has_not_seen_it(
 }
 
 /// Gives node 0 these keys in keystores, and no others.
-fn with_keystores(net: &mut Testnet, keys: std::ops::Range<u32>) {
+pub(crate) fn with_keystores(net: &mut Testnet, keys: std::ops::Range<u32>) {
     let (keystores, password) = (net.path("keystores"), net.path("password"));
     fs::create_dir(&keystores).unwrap();
     keys.for_each(|key| fs::write(keystores.join(format!("{key}.json")), keystore(key)).unwrap());

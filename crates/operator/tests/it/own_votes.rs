@@ -212,3 +212,20 @@ fn over_datagrams_the_doctor_says_how_a_peers_network_file_differs() {
         &["WARN agreement node 1 has another network file: ", "fix: get network.toml"],
     );
 }
+
+#[test]
+fn a_signer_that_is_stuck_misses_duties_though_the_roster_names_no_operators() {
+    let mut net = Testnet::new(Shape { nodes: 1, validators: 8, slot_ms: 500, ..Shape::default() });
+    net.network.registry.operators.clear();
+    net.network.save(&net.configs[0].network).unwrap();
+    let ((stop, stopped), (thaw, frozen)) = (oneshot::channel::<()>(), std::sync::mpsc::channel::<()>());
+    let mut hooks = Hooks { shutdown: Some(Box::pin(async { drop(stopped.await) })), ..Hooks::default() };
+    let frozen = std::sync::Mutex::new(frozen);
+    hooks.signer.observer = Some(std::sync::Arc::new(move |_, _, _| _ = frozen.lock().unwrap().recv()));
+    let config = &net.configs[0];
+    std::thread::scope(|scope| {
+        let _ended_when_dropped = (stop, thaw);
+        scope.spawn(|| node::run(config, hooks).unwrap());
+        wait_for("five slots of missed duties", || net.metric(0, MISSED).filter(|missed| *missed >= 40.0));
+    });
+}

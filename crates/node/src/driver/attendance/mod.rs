@@ -239,7 +239,8 @@ impl Attendance {
         // Peers may have nothing to say from one slot's end until the next one's third.
         let silence = self.slot_length / 3 + longest_silence(self.slot_length);
         let is_in_touch = is_alone || (self.has_heard_within(silence) && !sight.is_silent_until(now));
-        is_in_touch && (sight.value_at.is_some() || now < sight.view.third())
+        let was_there = !sight.began_in_it && !sight.has_gap;
+        was_there && is_in_touch && (sight.value_at.is_some() || now < sight.view.third())
     }
 
     /// Takes the core's word on whether it has caught up, and returns the node's.

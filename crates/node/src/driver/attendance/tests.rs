@@ -236,3 +236,11 @@ fn a_slot_that_was_begun_under_a_clock_that_was_ahead_counts_in_full_when_it_tru
         assert_eq!(story.end(), WITNESSED);
     }
 }
+
+#[test]
+fn a_lone_node_does_not_witness_the_running_slot_if_it_began_in_it() {
+    assert_eq!(
+        [-5000, 200].map(|ms| Story::begun(ms).runs_until(1500).attendance.is_witnessing(true)),
+        [true, false]
+    );
+}
