@@ -57,6 +57,11 @@ pub fn acceptor(certificate_file: &Path, key_file: &Path) -> Result<TlsAcceptor>
     Ok(Arc::new(config.with_context(mismatch)?).into())
 }
 
+/// The certificate that a server with this PEM file presents, in DER.
+pub fn first_certificate(file: &Path) -> Result<Vec<u8>> {
+    Ok(certificates(file)?[0].to_vec())
+}
+
 fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let pem = std::fs::read(file).with_context(|| format!("certificate file {}", file.display()))?;
     let all: Vec<_> = CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>().unwrap_or_default();

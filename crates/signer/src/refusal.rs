@@ -1,6 +1,9 @@
 //! Why the signer did not sign.
 
-use types::{Epoch, Slot};
+use types::{Epoch, Slot, Spec};
+
+/// A start bars slots until the end of the next epoch at most. A clock that was a little out adds up to so many.
+const SLOTS_OF_GRACE: u64 = 8;
 
 /// The reason why one validator's signature is withheld. Variant names serve as API reasons and metric labels.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
@@ -21,6 +24,15 @@ pub enum Refusal {
     )]
     Barred {
         /// The first slot for which this kind of thing can be signed.
+        first: Slot,
+    },
+    /// The same for longer than a start explains. Only [`as_reported`](Self::as_reported) gives it.
+    #[error(
+        "a clock was far ahead, this machine's or a beacon node's, so the signer signs nothing until slot {first}; \
+         correct that clock, and then restart the signer"
+    )]
+    BarredForLong {
+        /// The first slot for which it can sign.
         first: Slot,
     },
     /// The slot has been pruned from the record.
@@ -65,6 +77,15 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// What the operator is told of a vote that was refused in this slot. An ordinary bar raises no alarm.
+    pub fn as_reported(&self, spec: &Spec, slot: Slot) -> Self {
+        let usual = spec.first_slot(spec.epoch_of(slot) + 2).saturating_add(SLOTS_OF_GRACE);
+        match *self {
+            Refusal::Barred { first } if first > usual => Refusal::BarredForLong { first },
+            _ => self.clone(),
+        }
+    }
+
     /// A short name, such as `double_vote`.
     pub fn label(&self) -> &'static str {
         self.into()

@@ -350,9 +350,10 @@ impl<H: Host<S>, S: Scheme> Worker<H, S> {
         // The head may be newer than the last look at the chain, and its source with it.
         self.follow();
         let mut outbox = Outbox::new(&mut self.host, &self.signer, asked_at);
-        let refused = self.signer.cast(&data, &absent, |ballots| outbox.add(&data, ballots));
+        let mut refused = self.signer.cast(&data, &absent, |ballots| outbox.add(&data, ballots));
         outbox.hand_over();
-        for (why, validators) in &refused {
+        for (why, validators) in &mut refused {
+            *why = why.as_reported(&self.signer.spec, slot);
             tracing::warn!(slot = slot.0, validators = validators.len(), %why, "did not vote");
             if matches!(why, Refusal::Disk(_)) {
                 self.slots.get_mut(&slot)?.resend_at = Some(now + length / 16);

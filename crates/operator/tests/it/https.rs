@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use crate::signer::{Apart, signer_command, without_keys};
-use crate::support::{refuses, wait_for};
+use crate::support::{refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 /// A new certificate for `localhost`, and its key.
@@ -54,4 +54,27 @@ fn a_signer_votes_over_https_and_only_through_the_node_that_it_trusts() {
     }
     net.wait_for_votes(0, net.slot(), 28);
     assert_eq!(net.get(0, "/metrics"), None);
+}
+
+#[test]
+fn the_doctor_finds_a_certificate_that_was_renewed_under_the_node() {
+    let mut net = without_keys(Shape { nodes: 1, ..Shape::default() });
+    let ((certificate, key), (renewed, its_key)) = (certify(&net, "node"), certify(&net, "renewed"));
+    let (trusted, settings) = (net.path("trusted.crt"), net.path("0.toml"));
+    fs::copy(&certificate, &trusted).unwrap();
+    (net.configs[0].api.certificate_file, net.configs[0].api.key_file) =
+        (Some(certificate.clone()), Some(key.clone()));
+    net.start(0);
+    let doctor_says = |words: &str| {
+        let mut command = sealcast();
+        command.args(["doctor", "--api", &format!("https://localhost:{}", net.configs[0].api.listen.port())]);
+        let output = command.arg("--config").arg(&settings).arg("--ca-file").arg(&trusted).output().unwrap();
+        String::from_utf8(output.stdout).unwrap().contains(words).then_some(output.status.code())
+    };
+    wait_for("the node", || doctor_says("it presents the certificate"));
+    fs::rename(renewed, certificate).and_then(|()| fs::rename(its_key, key)).unwrap();
+    assert_eq!(
+        wait_for("the finding", || doctor_says("node.crt is not the one that the node is running on")),
+        Some(1)
+    );
 }

@@ -118,6 +118,46 @@ fn a_plan_that_has_outlived_its_agenda_gives_way_to_a_reorgs_duties_but_nobody_v
     }
 }
 
+/// A host in slot 5, which passes on why votes are refused.
+struct Refused(AttestationData, Vec<Duty>, Sender<&'static str>);
+
+impl Host for Refused {
+    fn progress(&mut self) -> Option<Progress> {
+        None
+    }
+
+    fn duties(&mut self, slot: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        (slot == Slot(5)).then(|| self.1.clone())
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        Some(self.0.clone())
+    }
+
+    fn voted(&mut self, _: Slot, _: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
+        refused.iter().for_each(|(why, _)| self.2.send(why.label()).unwrap());
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {}
+    fn submit(&mut self, _: &AttestationData, _: Vec<Ballot>, _: Duration) {}
+    fn missed(&mut self, _: Slot, _: u64) {}
+    fn synced(&mut self, _: Duration) {}
+}
+
+#[test]
+fn a_bar_that_no_start_explains_is_reported_as_a_failure() {
+    for (slots_ahead, reason) in [(0, "barred"), (5, "barred"), (1000, "barred_for_long")] {
+        let (rig, (told, heard)) = (Rig::new(), channel());
+        let signer = rig.start_in(Slot(5 + slots_ahead), 100);
+        rig.clock_error_ms.store(-4000 * slots_ahead as i64, Relaxed);
+        let duty = Duty { validator: ALL[0], committee: 0, position: 0, committee_size: 30, home: 0 };
+        let host = Refused(rig.value(Slot(5), 0), vec![duty], told);
+        let mut worker = Worker::new(signer, Routine { batches: true, script: None }, host);
+        while worker.step().is_none() {}
+        assert_eq!(Vec::from_iter(heard.try_iter()), [reason], "{slots_ahead} slots ahead");
+    }
+}
+
 /// A record that is not read until the test says so.
 struct Stalled(FileStore, Receiver<()>);
 

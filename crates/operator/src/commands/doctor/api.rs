@@ -6,6 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use chain::{Multiaddr, PeerId};
+use reqwest::tls::TlsInfo;
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -129,7 +130,7 @@ impl Survey {
 
 impl Node {
     pub(super) fn new(url: &Url, ca_file: Option<&Path>) -> Result<Self> {
-        let client = https::client_for(url, ca_file)?.timeout(TIMEOUT).build()?;
+        let client = https::client_for(url, ca_file)?.timeout(TIMEOUT).tls_info(true).build()?;
         let whole_url = url.as_str().trim_end_matches('/').to_owned();
         let url = match whole_url.rsplit_once('@') {
             Some((_, rest)) => format!("{}://{rest}", url.scheme()),
@@ -179,6 +180,14 @@ impl Node {
         let request =
             token.iter().fold(self.client.get(format!("{}{path}", self.url)), RequestBuilder::bearer_auth);
         Ok([StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&request.send().await?.status()))
+    }
+
+    /// The certificate that it presents, in DER. None over plain HTTP.
+    pub(super) async fn certificate(&self) -> Result<Option<Vec<u8>>> {
+        let leaf = async |reply: Response| {
+            Ok(reply.extensions().get::<TlsInfo>().and_then(TlsInfo::peer_certificate).map(Vec::from))
+        };
+        self.read("/sealcast/v1/status", leaf).await
     }
 
     /// The committee and position of every vote that it holds for a slot.

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use super::finding::Finding;
@@ -12,6 +13,8 @@ const SYNCS: usize = 9;
 const SLOW_SYNC: (Duration, Duration) = (Duration::from_millis(30), Duration::from_millis(130));
 /// Room for the record of many thousands of keys to grow.
 const LEAST_FREE_MB: u64 = 100;
+/// For all the syncs together.
+const PATIENCE: Duration = Duration::from_secs(10);
 const TMPFS_MAGIC: u64 = 0x0102_1994;
 
 struct Measured {
@@ -22,6 +25,24 @@ struct Measured {
 }
 
 pub(super) fn check(data_dir: &Path) -> Vec<Finding> {
+    let folder = data_dir.to_owned();
+    within(PATIENCE, move || examine(&folder))
+}
+
+/// A disk that hangs must not keep back the other findings.
+fn within(limit: Duration, examine: impl FnOnce() -> Vec<Finding> + Send + 'static) -> Vec<Finding> {
+    let (done, findings) = mpsc::channel();
+    std::thread::spawn(move || done.send(examine()));
+    findings.recv_timeout(limit).unwrap_or_else(|_| {
+        let what = format!("the disk of data_dir has not answered in {} s", limit.as_secs());
+        vec![Finding::fail(
+            what,
+            "nothing is signed while it hangs; mend it, or move data_dir to a local SSD",
+        )]
+    })
+}
+
+fn examine(data_dir: &Path) -> Vec<Finding> {
     // The node makes the folder at its first start, on the disk of the nearest one that exists.
     let folder = data_dir.ancestors().find(|folder| folder.exists()).unwrap_or(Path::new("."));
     match measure(folder) {
@@ -78,6 +99,12 @@ fn judge(&Measured { sync, free_mb, is_in_memory }: &Measured, folder: &str) -> 
 mod tests {
     use super::super::finding::Level::{Fail, Ok, Warn};
     use super::*;
+
+    #[test]
+    fn a_disk_that_hangs_is_found() {
+        let (_thaw, frozen) = mpsc::channel();
+        assert_eq!(within(Duration::ZERO, move || frozen.recv().unwrap_or_default())[0].level, Fail);
+    }
 
     #[test]
     fn a_slow_or_full_or_volatile_disk_is_found() {

@@ -1,4 +1,4 @@
-//! Whether the tokens in the files are those that the running node asks for. It reads them only at its start.
+//! Whether the tokens and the certificate in the files are those that the running node has. It reads them only at its start.
 
 use std::path::Path;
 
@@ -22,6 +22,21 @@ pub(super) async fn check(config: &Config, own: &Node, keymanager: Option<&Node>
         {
             findings.push(judge(file, needs(server, path, &token).await));
         }
+    }
+    if let Some(file) = &config.api.certificate_file
+        && let Ok(stored) = https::first_certificate(file)
+    {
+        let file = file.display();
+        findings.push(match own.certificate().await {
+            Ok(served) if served == Some(stored) => {
+                Finding::ok(format!("it presents the certificate in {file}"))
+            }
+            Ok(_) => Finding::fail(
+                format!("the certificate in {file} is not the one that the node is running on"),
+                "restart the node before its own expires; or if --api is a proxy's address, give the node's",
+            ),
+            Err(_) => Finding::skipped(format!("{file} was not compared, since the node does not answer")),
+        });
     }
     findings
 }
