@@ -53,14 +53,14 @@ To check the signature is no help, since a frame has only the value's root, whic
 
 **Attacked once more**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). One node of nine got a single vote for a head that no other knew, at seven moments from 0.2 to 0.8 of the slot. The other eight and a builder said that they did not know, in all 63 answers. With two heads that all knew, an idle validator still got a plain "no".
 
-**Strangers now prove their votes.** A node that may be a stranger sends those of its own votes that nobody has confirmed to three roster nodes, with the whole value and the validators' indices, in [a packet of its own](../../docs/datagrams.md#proofs).
+**Strangers now prove their votes.** A node that may be a stranger sends those of its own votes that no peer has shown to three roster nodes, with the whole value and the validators' indices, in [a packet of its own](../../docs/datagrams.md#proofs).
 That is read whatever its sender's file or committees are, which a new item in a frame would not be, and older releases drop it in silence. A node that finds it true, and of this slot or the last, tells its row's mergers, and rule 18 does the rest.
 A roster node that nobody answers sends proofs too, since the others' file may not have it. That mends a part of [bug 1](01-did-not-vote.md).
 
 The tests are `a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied` and `a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes`, which were expected failures, `a_key_on_a_stranger_with_another_network_file_is_not_denied_nor_after_a_restart`,
 `a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch` and `every_node_is_told_in_the_same_slot_of_votes_of_which_one_node_has_proof`.
 
-**What that costs.** A new kind of packet. Frames and their version are the same, and nothing is sent while votes are confirmed. Checks of proofs take up to 2% of a core, beside the strangers' 2%, and none of the checker's turns.
+**What that costs.** A new kind of packet. Frames and their version are the same, and nothing is sent while votes are shown. Checks of proofs take up to 2% of a core, beside the strangers' 2%, and none of the checker's turns.
 A key whose last vote through a stranger was lost is watched for up to 10 epochs more, or 66 slots. Proven votes count as unchecked ones, so where they are over a third of a slot's, as when nobody else votes, all watches wait.
 
 **What is left** has [no fix](no-fix.md#where-no-node-can-know): a stranger whose proofs do not arrive. Our own limits add two cases. Of over about 330 unconfirmed singles in a slot, a random part is proved each time, so such a node's keys

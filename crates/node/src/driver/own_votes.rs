@@ -107,15 +107,26 @@ impl OwnVotes {
         duty.confirmations.push((new, confirmation));
     }
 
-    /// Those that were submitted by a time, and of which no roster node has said that it holds them.
+    /// Those that were submitted by a time, and that no roster node has shown. One that acknowledged them may have died.
     pub(super) fn unconfirmed(&self, slot: Slot, by: Time) -> Vec<Arc<Message>> {
         let mut all = Vec::new();
         for (_, duty) in self.duties.range((slot, 0)..=(slot, CommitteeIndex::MAX)) {
-            let heard = duty.acknowledged.union(&duty.shown).union(&duty.from_guests);
+            let heard = duty.shown.union(&duty.from_guests);
             let lacking = duty.originals.iter().filter(|(at, it)| *at <= by && !it.seats.is_subset(&heard));
             all.extend(lacking.map(|(_, message)| message.clone()));
         }
         all
+    }
+
+    /// Notes the batches of which peers have shown only a part.
+    pub(super) fn slot_over(&self, ledger: &Ledger, view: &SlotView) {
+        for (&(_, committee), duty) in self.duties.range((view.slot, 0)..=(view.slot, CommitteeIndex::MAX)) {
+            for seats in duty.originals.iter().map(|(_, it)| &it.seats) {
+                if !seats.is_disjoint(&duty.shown) && !seats.is_subset(&duty.shown) {
+                    enter(ledger, view, committee, seats, &|vote| vote.is_cut_across = true);
+                }
+            }
+        }
     }
 
     pub(super) fn forget_up_to(&mut self, ended: Slot) {
@@ -191,5 +202,42 @@ mod tests {
         };
         let fate = |index| Fate::of(&ledger.slot(Slot(0)).unwrap().votes[&ValidatorIndex(index)], Some(&end));
         assert_eq!([6, 7].map(fate), [Fate::FromElsewhere, Fate::Unconfirmed]);
+    }
+
+    #[test]
+    fn an_acknowledged_batch_is_proved_until_it_is_shown_and_is_not_called_left_out_if_a_sum_cut_across_it() {
+        let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
+        let homes = Arc::new(Homes::new(topology.into(), vec![None; 8]));
+        let view = SlotView::new(
+            Slot(0),
+            Time(0),
+            Duration::from_secs(4),
+            homes,
+            [Vec::from_iter(ValidatorIndex::all(8))],
+        );
+        let (ledger, mut own, seats) =
+            (Ledger::default(), OwnVotes::default(), |a, b| Seats::from(Seat(a)..Seat(b)));
+        ledger.open(Slot(0));
+        for seats in [seats(0, 2), seats(2, 4), seats(4, 6)] {
+            let value = Value::new(Default::default());
+            let message =
+                Message { committee: 0, value, seats, signature: [0; 96], form: Form::Merge }.into();
+            own.judged(&ledger, &view, &Submitted { message, by_signer: true, at: Time(0) }, None);
+        }
+        own.confirmed(&ledger, &view, (0, &seats(0, 6)), (NodeId(7), ReceiptKind::Acknowledged, Time(1)));
+        own.confirmed(&ledger, &view, (0, &seats(0, 3)), (NodeId(7), ReceiptKind::Shown, Time(2)));
+        assert_eq!(own.unconfirmed(Slot(0), Time(0)).len(), 2);
+
+        own.slot_over(&ledger, &view);
+        let end = SlotEnd {
+            expects_receipts: true,
+            is_whole: true,
+            is_witnessed: true,
+            peers: 1,
+            ..SlotEnd::default()
+        };
+        let fate = |index| Fate::of(&ledger.slot(Slot(0)).unwrap().votes[&ValidatorIndex(index)], Some(&end));
+        assert_eq!([2, 3, 4].map(fate), [Fate::ShownByPeer, Fate::CutAcross, Fate::NotMerged]);
+        assert!(!Fate::CutAcross.is_failure());
     }
 }

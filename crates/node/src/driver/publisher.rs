@@ -361,6 +361,7 @@ impl Publisher {
             is_unjustified: head.is_some_and(|head| head.source.epoch < head.target.epoch.saturating_sub(1)),
             expects_receipts,
         };
+        self.own_votes.slot_over(&self.handle.0.ledger, view);
         self.own_votes.forget_up_to(view.slot);
         let record = self.handle.0.ledger.close(view.slot, end, aggregates);
         let left_out = record.commonest(Fate::may_be_left_out);

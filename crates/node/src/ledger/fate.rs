@@ -44,6 +44,7 @@ pub(crate) enum Fate {
     /// No peer showed it, in a slot in which those that hold it may have been out of reach.
     #[strum(serialize = "not_witnessed")]
     OutOfReach,
+    CutAcross,
     NotMerged,
     Unconfirmed,
     SignerLate,
@@ -98,6 +99,7 @@ impl Fate {
             // Stock clients vote a moment after one third, and that is not why a vote is lost.
             (Stage::Counted, Some(end)) if vote.submitted_ms > Some(end.third_ms * 3 / 2) => Self::Late,
             (Stage::Counted, Some(end)) if !end.is_witnessed => Self::OutOfReach,
+            (Stage::Counted, Some(_)) if receipt.is_some() && vote.is_cut_across => Self::CutAcross,
             (Stage::Counted, Some(_)) if receipt.is_some() => Self::NotMerged,
             (Stage::Counted, Some(_)) => Self::Unconfirmed,
         }
@@ -129,7 +131,7 @@ impl Fate {
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
             Self::NotSeen => Outcome::NotSeen,
             Self::NoDuty => Outcome::NoDuty,
-            Self::JustStarted | Self::NotWitnessed | Self::NotKept => Outcome::Unknown,
+            Self::CutAcross | Self::JustStarted | Self::NotWitnessed | Self::NotKept => Outcome::Unknown,
         }
     }
 
@@ -216,6 +218,10 @@ impl fmt::Display for Fate {
             Self::OutOfReach => {
                 "no peer confirmed the vote, and this node could not see all of the network in that slot; ask another \
                  node, and run `sealcast doctor`"
+            }
+            Self::CutAcross => {
+                "a peer acknowledged the vote, but another of its batch also came by another way, so no sum could \
+                 show it here; ask another node"
             }
             Self::NotMerged => {
                 "a peer acknowledged the vote, but no peer's sum showed it; if this repeats, tell that peer's operator"

@@ -103,6 +103,8 @@ pub(crate) struct OwnVote {
     pub(crate) in_batch: bool,
     /// Whether a node off the roster had brought it before it was submitted here.
     pub(crate) came_by_a_guest: bool,
+    /// Whether a peer's sum held only others of its batch. The core then asks for no sum that would show it.
+    pub(crate) is_cut_across: bool,
     /// Beside a beacon chain, whether one of its nodes took the vote, if it was offered.
     pub(crate) handed_over: Option<bool>,
     /// The slot of the first block that holds the vote.
