@@ -192,7 +192,22 @@ def test_liveness_is_not_guessed_for_an_epoch_that_the_node_did_not_see(tmp_path
     with Programs(tmp_path) as programs:
         programs.start("node", SEALCAST, "node", "--api", f"127.0.0.1:{port}")
         status = lambda epoch: Node(port).post(f"/eth/v1/validator/liveness/{epoch}", ["3"]).status_code
-        assert wait_for("the node", lambda: [status(0), status(1)]) == [503, 200]
+        # It began in epoch 1, and an earlier life may have had votes of that.
+        assert wait_for("the node", lambda: [status(0), status(1), status(2)]) == [503, 503, 200]
+
+
+def test_liveness_is_given_for_a_running_epoch_that_the_node_saw_begin(tmp_path):
+    file, [port], genesis = tmp_path / "network.toml", free_ports(1), int(time.time())
+    sealcast("network", "new", file, "--interop", 8, "--slot-ms", 2000, "--genesis-time", genesis)
+    with Programs(tmp_path) as programs:
+        programs.start("node", SEALCAST, "node", "--api", f"127.0.0.1:{port}")
+
+        def answers_while_it_runs():
+            epoch = int(time.time() - genesis) // 2
+            status = Node(port).post(f"/eth/v1/validator/liveness/{epoch}", ["3"]).status_code
+            return status == 200 and int(time.time() - genesis) // 2 == epoch
+
+        wait_for("an answer", answers_while_it_runs)
 
 
 def test_the_chains_operations_are_as_described(tmp_path):
