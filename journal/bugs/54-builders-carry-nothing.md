@@ -20,7 +20,7 @@ pushes the originals that it carries along those return paths (rule 19). A fello
 The audit's `builders` run with seed 150488207 had 7 misses of this kind, and now has none of any kind (measured). The tests are `builders_that_are_cut_off_together_share_their_votes`, and those in `net`'s `tests/fellows.rs`.
 
 *Cost.* A new kind of packet, which older nodes drop. Each builder asks each node that it calls every 4 s, and is sent up to 832 bytes; and it sends each fellow a hello a second. **A builder's address is no longer known only to the roster:**
-any stranger can learn it, unless the builder sets `meet_others = false` or every node names it. [SECURITY.md](../../SECURITY.md#known-weak-spots) has that, and what a hostile node can do with a false address. Nobody has yet tried to break this fix.
+any stranger can learn it, unless the builder sets `meet_others = false` or every node names it. [SECURITY.md](../../SECURITY.md#known-weak-spots) has that, and what a hostile node can do with a false address. A tester of this fix found [bug 76](76-pushes-to-fellows-flood.md).
 
 **What is left.**
 - Where two batches overlap, a merger holds the rest of one only as a merge, which a builder may not pass on. `known_issue_54_batches_that_overlap_cross_a_builder`. Votes that exist only inside a merge have [no fix](no-fix.md).
@@ -28,7 +28,7 @@ any stranger can learn it, unless the builder sets `meet_others = false` or ever
 - Builders that no node has made known to each other: [no fix](no-fix.md) if one has never reached the roster. `known_issue_54_a_builder_that_never_reached_the_roster_meets_another`.
   The same befalls one that restarts behind the cut, one that every node names beside one that none does, and any whose places 17 strangers took first.
 - Only originals that a builder was given pass, and only while it is cut off itself. One that reaches nobody but a builder which still reaches the roster gets nothing from it.
-- Four builders that are cut off with 320 singles and batches share them in time, and with 3,200 about a second late (simulated, 800 nodes). Each passes on all that it gets, so each gets most of them three times.
+- Unnamed builders share only what the strangers' share holds: four share 1,000 singles in time, but eight lose over a third of 2,000 (measured).
 
 **Attacked.** A tester ran 32 split slots on 4 and 6 real nodes, with 1 or 6 builders as the only link, and none missed. But only four strangers were heard as go-betweens, and those that had been one a slot before took the places: with 8 builders,
 7 of 8 such slots lost votes (measured). Now as many are heard as a node has places for, and the last to speak is asked first. The test is `builders_that_were_go_betweens_a_slot_before_do_not_keep_out_the_one_that_still_is`. No hostile stranger was run.

@@ -18,7 +18,12 @@ In three slots of `box-128-thin` that takes the breaks from 146 to none on one s
 
 The promise check found that a client's repeated batch could then cost a check, to serve a stuck answer. After the deadline it is no longer kept (`a_clients_repeat_costs_no_check_although_an_answer_is_stuck_on_it`).
 
-**Left to try.** What remains is mostly votes that a censor or an attacker's overlapping batches hold up, as in bugs 60 and 61. The whole of `box-128-thin` still has a few breaks, which are not traced.
+Tracing the rest of `box-128-thin` gave two more wrong rules. A cell that came just too late for the wave at 0.76 was taken for an early one of the wave at 0.9, and waited half a second for that, until nothing could be checked any more.
+Now nothing waits for the last wave (`a_late_cell_that_has_missed_its_wave_does_not_wait_for_the_last`). On six fresh seeds of ten slots that took the breaks from 42 to 6, with as many frames. Keeping that wave only from its own time on left 9.
+And a sum waited for a far merger's turn even past the slot's end. What is hurried before the deadline is now hurried before the end too (`a_sum_waits_for_another_mergers_answer_only_while_it_can_still_be_counted`).
+
+**What is left.** Before these two mends, 38 of 2,471 fresh small networks broke the clause, and 37 of them had an attacker. With them, 33 of the 38 still do. Mostly a censor or an attacker's overlapping batches hold the votes up, as in bugs 60 and 61, whose attempts failed.
+The one without has half its nodes lose their disks as a one-way cut begins, with round trips of 359 ms. `box-128-thin` still breaks it at the three nodes of its smallest row, each of which merges 16 committees on a fifth of a core.
 
 **Tests,** which are expected to fail: `known_issue_55_a_late_vote_is_at_every_node_by_the_end` and `known_issue_55_a_late_vote_is_at_every_node_of_a_random_network`, in `lab/sim/src/known_issues.rs`.
 Seed 1700035 of `fuzz_fair` passes now, as `a_late_single_reaches_a_builder_among_hostile_nodes`.

@@ -81,8 +81,29 @@ impl Account {
 #[derive(Debug, Default)]
 pub(super) struct Fund {
     spent: [usize; 2],
-    /// When the transport's pool for strangers will be full again.
+    pool: StrangersPool,
+}
+
+/// The transport's pool for all that strangers are sent.
+#[derive(Debug, Default)]
+pub(super) struct StrangersPool {
+    /// When it will be full again.
     refilled_at: Time,
+}
+
+impl StrangersPool {
+    pub(super) fn has_room(&self, now: Time) -> bool {
+        self.refilled_at < now + SECOND
+    }
+
+    /// So many bytes have left, on an uplink of so many a second.
+    pub(super) fn spend(&mut self, bytes: usize, uplink: f64, now: Time) {
+        self.refilled_at = self.refilled_at.max(now) + time_in_pool(bytes, uplink);
+    }
+}
+
+fn time_in_pool(bytes: usize, uplink: f64) -> Duration {
+    SECOND.mul_f64(bytes as f64 / (uplink * POOL_OF_UPLINK).clamp(1.0, MOST_POOLED))
 }
 
 impl Fund {
@@ -98,12 +119,12 @@ impl Fund {
 
     /// Whether an answer to this asker would leave now.
     pub(super) fn has_room(&self, account: &Account, now: Time) -> bool {
-        account.is_known || account.refilled_at < now + 2 * SECOND || self.refilled_at < now + SECOND
+        account.is_known || account.refilled_at < now + 2 * SECOND || self.pool.has_room(now)
     }
 
     /// Whether strangers have used a good part of their pool.
     pub(super) fn is_tight(&self, now: Time) -> bool {
-        self.refilled_at > now + SECOND / 8
+        self.pool.refilled_at > now + SECOND / 8
     }
 
     /// An answer of so many bytes has left, on an uplink of so many a second.
@@ -112,12 +133,11 @@ impl Fund {
         if account.is_known {
             return;
         }
-        let time = SECOND.mul_f64(bytes as f64 / (uplink * POOL_OF_UPLINK).clamp(1.0, MOST_POOLED));
-        let own = account.refilled_at.max(now) + time * GUESTS as u32;
+        let own = account.refilled_at.max(now) + time_in_pool(bytes, uplink) * GUESTS as u32;
         if account.refilled_at < now + 2 * SECOND {
             account.refilled_at = own;
         } else {
-            self.refilled_at = self.refilled_at.max(now) + time;
+            self.pool.spend(bytes, uplink, now);
         }
     }
 

@@ -77,6 +77,9 @@ pub(super) struct Carrier {
     unconfirmed: Seats,
     /// The seats of our own late ones that wait for their wave. Nobody is told of them, since that would start repair.
     held_back: Seats,
+    /// The seats of others' originals that no sum has shown, and when one last showed any.
+    others: Seats,
+    others_shown_at: Time,
     /// Whether gatherers must be chosen anew.
     is_stale: bool,
 }
@@ -84,9 +87,7 @@ pub(super) struct Carrier {
 impl Carrier {
     /// A late one has the time of its `wave`.
     pub(super) fn carry(&mut self, message: Arc<Message>, home: Row, wave: Option<Time>, is_own: bool) {
-        if is_own {
-            self.held_back.add(&message.seats);
-        }
+        if is_own { &mut self.held_back } else { &mut self.others }.add(&message.seats);
         self.places.extend(message.seats.first().map(|first| (first, self.parcels.len())));
         self.parcels.push(Parcel {
             message,
@@ -147,6 +148,14 @@ impl Carrier {
     /// A peer has sent a sum of these seats.
     pub(super) fn shown(&mut self, seats: &Seats) {
         self.unshown.remove(seats);
+    }
+
+    /// The same, for the originals that others gave us.
+    pub(super) fn shown_of_others(&mut self, seats: &Seats, now: Time) {
+        if !self.others.is_disjoint(seats) {
+            self.others.remove(seats);
+            self.others_shown_at = now;
+        }
     }
 
     pub(super) fn has_receipt(&self) -> bool {
@@ -225,6 +234,9 @@ impl Carrier {
     ) -> Vec<(Arc<Message>, bool)> {
         let (mut ours, now, is_stale) = (Vec::new(), io.now, std::mem::take(&mut self.is_stale));
         let are_many = self.parcels.len() > MANY;
+        // Until then their own sources are taken to be bringing them.
+        let others_until = (scene.times.first_round + scene.times.round())
+            .max(self.others_shown_at + 3 * scene.times.round());
         // Many originals take their gatherers a while, and copies of them are what a slow network needs least.
         let patience = (PER_ORIGINAL * self.parcels.len().saturating_sub(FEW) as u32)
             .min(scene.times.last_call.since(scene.times.third) * 3 / 4);
@@ -232,6 +244,14 @@ impl Carrier {
             self.parcels.iter_mut().enumerate().filter(|(_, parcel)| parcel.waits_until <= now)
         {
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
+            // Rule 19: all strangers have one share, so a builder's copies would keep out the source's own.
+            if is_new && !parcel.is_own && scene.place.me.is_none() {
+                let is_shown = seats.is_disjoint(&self.others);
+                if is_shown || now < others_until {
+                    parcel.waits_until = if is_shown { NEVER } else { others_until };
+                    continue;
+                }
+            }
             if is_new && parcel.is_late && parcel.is_for_wave && now < scene.times.first_late_wave() {
                 parcel.waits_until = scene.times.first_late_wave();
                 continue;

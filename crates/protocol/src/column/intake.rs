@@ -139,12 +139,12 @@ impl<P: Point> SlotState<P> {
         {
             self.timers.hurried.get_or_insert(io.now + 2 * TICK);
         }
-        // So near the deadline, a reply that shows more votes cannot wait for the next round.
+        // So near the deadline or the slot's end, a reply that shows more votes cannot wait for the next round.
         let times = &self.scene.times;
         let is_richer = |(duty, mark): (&Duty<P>, &Mark)| {
             usize::from(mark.count) > duty.holding.history_for(salt).now().len()
         };
-        if (times.deadline - 6 * SLACK..times.deadline).contains(&io.now)
+        if io.now + 6 * SLACK >= times.due_after(io.now)
             && self.digests.awaits(peer, salt)
             && self.duties.iter().zip(&marks).any(is_richer)
         {
@@ -226,7 +226,9 @@ impl<P: Point> SlotState<P> {
         }
         let carried = message.seats.first().filter(|_| matches!(route, Route::Carried(_)));
         if carried.is_none() {
-            self.duties[usize::from(committee)].carrier.shown(&message.seats);
+            let carrier = &mut self.duties[usize::from(committee)].carrier;
+            carrier.shown(&message.seats);
+            carrier.shown_of_others(&message.seats, io.now);
             self.confirm(peer, committee, &message.seats, io);
         }
         if route != Route::Answer && matches!(peer, Peer::Node(_)) {
@@ -237,6 +239,7 @@ impl<P: Point> SlotState<P> {
             duty.shown.note(node, &message.seats, route == Route::Column);
         }
         duty.links.peer_holds(peer, &message.seats);
+        self.fellows.heard(peer, &message);
         // What a peer has at first hand need not take turns. With one row, its total looks the same.
         let is_gathered = duty.links.gathers_from(peer)
             && self.scene.place.rows().len() > 1

@@ -44,6 +44,7 @@ pub(super) struct Times {
     pub(super) last_call: Time,
     /// Two-thirds slot, by our clock or by most peers', whichever is later.
     pub(super) deadline: Time,
+    end: Time,
     /// A vote that is asked for later cannot be owed, whoever's clock is right.
     pub(super) owed_until: Time,
     /// Until then a guest is sent no total, unless the slot is so short that it would get none in time.
@@ -81,6 +82,7 @@ impl Times {
             first_round: close + to_total + trips.near / 2 + SLACK,
             last_call: third + view.two_thirds().since(view.third()) / 2,
             deadline: agreed(view.two_thirds()).max(view.two_thirds()),
+            end: view.end(),
             owed_until: latest_third + owed_for,
             guests: latest_third + guests_wait,
             late_waves: [third + window * 2 / 5, late(0.667), late(0.76), late(0.9)],
@@ -102,6 +104,11 @@ impl Times {
     /// Whether it is between the last call and the deadline.
     pub(super) fn is_after_last_call(&self, now: Time) -> bool {
         (self.last_call..self.deadline).contains(&now)
+    }
+
+    /// By when what comes now must be counted: the deadline, and after that the slot's end.
+    pub(super) fn due_after(&self, now: Time) -> Time {
+        if now < self.deadline { self.deadline } else { self.end }
     }
 
     /// While a fault is mended, the first late wave waits for the deadline.
@@ -137,9 +144,10 @@ impl Times {
         leave_at - self.trips.near - TICK..leave_at + self.trips.near / 2 + 2 * SLACK
     }
 
+    /// Nothing waits for the end of the last wave. What came too late for the one before must still be spread.
     fn end_of_wave(&self, came_at: Time, length: Duration) -> Time {
-        let wave = self.late_waves.into_iter().find(|at| (*at - SKEW..*at + length).contains(&came_at));
-        wave.map_or(came_at + TICK, |at| at + length)
+        let wave = self.late_waves[..3].iter().find(|at| (**at - SKEW..**at + length).contains(&came_at));
+        wave.map_or(came_at + TICK, |at| *at + length)
     }
 
     /// The least time from one wave to the next. It grows, so that a trickle of votes costs few waves.
@@ -159,7 +167,7 @@ impl Times {
     /// How long a sum waits for others to be checked with, since each check costs a pairing.
     pub(super) fn linger(&self, now: Time) -> Duration {
         match () {
-            () if now < self.deadline && now + 3 * SLACK >= self.deadline => Duration::ZERO,
+            () if now + 3 * SLACK >= self.due_after(now) => Duration::ZERO,
             () if now >= self.first_round => TICK * 2,
             () => TICK / 3,
         }

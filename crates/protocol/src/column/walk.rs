@@ -419,9 +419,7 @@ impl Walk {
         if self.has_total && (!scene.times.is_mending || self.crossings >= 2) {
             let until = io.now + io.outbox.backlog() + scene.patience(Peer::Node(node), &io.peers);
             // What waits must still be counted in time.
-            let last_moment =
-                Some(scene.times.deadline - 2 * SLACK).filter(|_| io.now < scene.times.deadline);
-            self.step = Some((node, until.min(last_moment.unwrap_or(NEVER))));
+            self.step = Some((node, until.min(scene.times.due_after(io.now) - 2 * SLACK)));
         }
         asks.ask(Peer::Node(node), want, scene, io);
     }

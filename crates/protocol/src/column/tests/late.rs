@@ -159,3 +159,24 @@ fn the_singles_of_a_timely_batch_that_overlapped_are_owed_however_late_they_come
         assert_eq!(node.given(5).is_empty(), !is_refused);
     }
 }
+
+#[test]
+fn a_late_cell_that_has_missed_its_wave_does_not_wait_for_the_last() {
+    let mut node = merger(0..32);
+    node.run_until(3400);
+    node.hear(0, [sum(0..40, LateWave)]);
+    node.run_for(50);
+    assert_eq!(node.counted(), seats(0..40));
+}
+
+#[test]
+fn a_sum_waits_for_another_mergers_answer_only_while_it_can_still_be_counted() {
+    let mut node = Node::without(Large, FOLLOWER, (0..24).filter(|node| *node != MERGER)).with_total();
+    node.run_until(3600);
+    node.peers_hold = Some(Large.seats());
+    node.run_until_it_asks(WantKind::Fine);
+    node.run_until(3900);
+    node.hear(MERGER, [sum(0..64, LateAnswer)]);
+    node.run_for(20);
+    assert_eq!(node.counted(), seats(0..Large.seats()));
+}

@@ -12,6 +12,7 @@ mod cells;
 mod clock;
 mod digests;
 mod doubt;
+mod fellows;
 mod fetch;
 mod forwards;
 mod holding;

@@ -66,6 +66,8 @@ pub(super) struct Node {
     now: Time,
     agenda: BTreeMap<(Time, usize), Input<Sum>>,
     made: usize,
+    /// The guests that have called it. They follow the same script, under their numbers.
+    fellows: BTreeSet<u32>,
     /// Who hears nothing.
     pub(super) lost: BTreeSet<u32>,
     /// How many votes the peers' digests show, in a set that this node never held. With none, they agree with it.
@@ -102,8 +104,8 @@ impl Node {
         let mut core = Column::new(Role::Member(NodeId(me)), 1000.0, 1);
         core.handle(at(0), Input::Slot(Arc::new(view)));
         core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
-        let (now, agenda, made, lost, peers_hold, check_takes, sent, events) = Default::default();
-        Node { core, size, now, agenda, made, lost, peers_hold, check_takes, sent, events }
+        let (now, agenda, made, fellows, lost, peers_hold, check_takes, sent, events) = Default::default();
+        Node { core, size, now, agenda, made, fellows, lost, peers_hold, check_takes, sent, events }
     }
 
     /// The same 600 ms later, when it has called everyone, and knows that these are lost.
@@ -163,6 +165,11 @@ impl Node {
             self.now,
             Input::Frame(from, Frame { slot: Slot(0), items: Vec::from_iter(items) }.encode()),
         );
+    }
+
+    pub(super) fn meet(&mut self, guest: u32) {
+        self.fellows.insert(guest);
+        self.put(self.now, Input::LinkUp(Peer::Guest(guest)));
     }
 
     pub(super) fn probe(&mut self, node: u32) {
@@ -239,6 +246,9 @@ impl Node {
             while let Some(output) = self.core.poll(self.now) {
                 match output {
                     Output::Send(Peer::Node(to), frame) => self.reply(to.0, Frame::decode(&frame).unwrap()),
+                    Output::Send(Peer::Guest(to), frame) if self.fellows.contains(&to) => {
+                        self.reply(to, Frame::decode(&frame).unwrap())
+                    }
                     Output::Event(event) => self.events.push(event),
                     _ => {}
                 }
@@ -268,7 +278,8 @@ impl Node {
         self.sent.extend(items.into_iter().map(|item| (self.now, to, item)));
         if !replies.is_empty() && !self.lost.contains(&to) {
             let frame = Frame { slot, items: replies }.encode();
-            self.put(self.now + if to < NEAR { TRIP } else { FAR_TRIP }, Input::Frame(peer(to), frame));
+            let from = if self.fellows.contains(&to) { Peer::Guest(to) } else { peer(to) };
+            self.put(self.now + if to < NEAR { TRIP } else { FAR_TRIP }, Input::Frame(from, frame));
         }
     }
 

@@ -1,0 +1,18 @@
+# 76. Builders that were cut off together flooded each other, and then the roster
+
+**Found by** a tester of the fix of [bug 54](54-builders-carry-nothing.md), which brought it in. All figures are measured, on 3 roster nodes with 4 s slots, two slots each.
+
+**How it showed.** A cut-off builder was given singles early in the slot. Of 1,000, three other builders lacked 307 to 418 for good, though they fitted the strangers' share, and a heavier slot also lost 3 of 10 votes of the next.
+If the cut healed just before one-third slot, **the roster missed** up to 156 of 1,500 beside ten builders, and about 1,300 of 4,000 beside 15 strangers that had only said hello.
+
+**Cause.** Every original went into the outbox at once, for each of 16 fellows, five times in quick succession. The transport dropped what was over the share, and nothing was sent again later. The copies for the roster waited behind all that.
+
+**Fix.** Rule 19. What cannot leave waits outside the outbox. Fellows take turns, strangers within their share, and each has only so many unacknowledged. What is lost is sent again until the slot ends, and nothing goes back to its sender.
+
+**What failed.** With only that, the roster missed about 500 of 1,500 after a heal: the nine fellows now had more of the votes, and their copies used up the share that they have with the source. So a builder now leaves another's original to its source while sums go on showing such votes.
+
+**Tests.** The five in `crates/protocol/src/column/tests/fellows.rs`. In the tester's cases the roster now misses nothing, four builders share 1,000 in time, and no later slot suffers. Once two of ten builders got up to 7 of the 1,500 late.
+
+**Cost.** If a builder dies before it has brought its votes to the roster, its fellows bring them about half a second after one-third slot, and not at once.
+
+**What is left** does not fit the share ([bug 240](240-a-strangers-many-singles.md)): of 2,000 singles, seven unnamed builders each end the slot without 700 to 900, for 1,670 before.
