@@ -40,6 +40,10 @@ instead, since it had left in a cell, or was held only as a merge. So a committe
 **Two bridges in a row.** One go-between followed the next, which then gathered only its first-hand votes, and not those that it had itself gathered. It now gets those too. The shape of `49-two-bridges.toml` missed on 16 of 32 seeds, and on 1 since.
 The test is `votes_cross_two_bridges_in_a_row`.
 
+That figure was lucky: on 120 seeds it missed on 15, and on 8 of those for good. Where a piece of one go-between lay across what the next wanted, it sent nothing, since its totals go only to those that follow it. It now sends them there too.
+That leaves no vote lost for good in those 120, and 12 late, all in the split's first slot, which has round trips of 334 ms. The test is `no_vote_is_lost_for_good_behind_two_bridges_in_a_row`.
+A tester of the mends before that found no miss in 49 drawn splits on 9 to 24 real nodes, with overlapping batches and late votes, 12 of them with two bridges (measured, links with no delay).
+
 **What is left.** Of 100 drawn small networks with two bridges in a row, 7 miss, as many as before that mend. In four the votes come late, and the others are not traced. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).
 
 **Attacked again.** The script that showed the tiny committees now has every vote at every node in 8 of 8 slots. On 12 and 24 real nodes in twelve rows, 24 split slots lost no owed vote. With overlapping batches as well, 9 of 21 splits missed (all measured):

@@ -34,3 +34,5 @@ validator can cause it, a restart gives the same membership again, and a single 
 A tester of the later rules posted overlapping batches and singles to 8 real nodes under faults, with no miss in 197 readings (measured), but did not try one key in two signers across a split.
 
 A tester of the joins posted drawn overlapping batches to 6 to 12 real nodes for 120 slots. Over 900 aggregates all verified, none lost a vote, and nobody was banned (measured). It could send no false merge, and found by reading that a join cannot blame an honest peer.
+
+**Attacked after the last mend.** A tester posted drawn overlapping batches, and batches of some of the same validators for a second head, to 9 real nodes, and to 12 across a bridge. In 28 slots every aggregate verified, and no honest vote was late or lost (measured). It tried neither a one-way cut nor a false merge.

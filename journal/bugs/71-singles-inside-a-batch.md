@@ -22,3 +22,5 @@ When one seat of a batch was asked for, all the client's singles in it came off 
 Now they stay until they are asked for, which costs nothing. Of 200 slots on 12 nodes in six rows, 3 missed and none does: `a_clients_single_stays_on_the_shelf_until_it_is_asked_for`.
 And in a large network with no trouble, a merger that was asked for part of a batch did not ask its source, so the node that held the rival never got the singles. Now it asks the sources of batches that it knows to have rivals.
 In twelve rows, 8 of 60 slots missed on 24 nodes and 6 of 10 on 48, and none does: `singles_inside_overlapping_batches_reach_everyone_in_a_large_network`. It costs a request and its answer for each such batch, and only where keys are proven to be shared.
+
+**Attacked after the last mend.** A tester posted two or three drawn overlapping batches in each of four subtrees, each followed by its singles. On 24 real nodes in twelve rows, every single was everywhere in time in 12 of 12 slots, and so it was in 49 bridged splits (measured). Between builders that are cut off it was not, which is [bug 77](77-two-cut-off-builders.md).

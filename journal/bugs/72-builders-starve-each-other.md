@@ -21,5 +21,8 @@ Another tester found that pacing had made one case worse: with 12 builders and a
 Now a stranger gets no late sum before the deadline while the pool is in use, and its answers go on where they stopped. The test is `late_votes_in_the_first_committees_keep_no_stranger_from_the_owed_votes_of_the_last`.
 That tester also saw the transport still drop 30 to 135 datagrams a run where the share was used up, which is not traced.
 
+A third tester found owed votes in time in all 65 slots. But with one head and twelve waves of late votes, some builder ended without late ones in 7 of 36 slots with 12 builders, and in 8 of 9 with 16, though the share was not used up (measured).
+A builder that was behind asked again for all 64 committees in each round, and those requests used up what its answers needed. Its requests are now free, within their own quota. The test is `a_builders_requests_do_not_use_up_what_its_answers_need`, and in the tester's case all 16 are whole in 9 of 9 slots (measured).
+
 **What is left.** The promises give all strangers a fixed share, so enough of them can need more than there is: on the default uplink, a roster of one serves eight strangers five heads of 64 committees by the deadline (simulated), and eight heads would be over that share (calculated). Late votes run out sooner: with three heads and a stream of them, two or three of eight builders ended each slot without some (measured at `0f11343`, before the last mend).
 Name the builders that matter. `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads` shows it.

@@ -86,6 +86,8 @@ struct Call {
     due: Duration,
     /// A challenge brings one hello forward, and the next only after a second.
     may_hurry_from: Duration,
+    /// If no node has named it, it is called only for as long as it calls us.
+    until: Option<Duration>,
 }
 
 /// A guest's side: what each node has told it, and whom it calls.
@@ -128,8 +130,18 @@ impl Fellows {
         }
         let mut ranked = Vec::from_iter(named);
         ranked.sort_by_key(|(fellow, count)| (Reverse(*count), !self.calls.contains_key(fellow)));
-        let call = |(fellow, _)| (fellow, self.calls.remove(&fellow).unwrap_or_default());
+        let call =
+            |(fellow, _)| (fellow, Call { until: None, ..self.calls.remove(&fellow).unwrap_or_default() });
         self.calls = ranked.into_iter().take(FELLOWS).map(call).collect();
+    }
+
+    /// A guest has called from an address that it has proved. A cut may come before any node has told us of it.
+    pub(crate) fn call_back(&mut self, now: Duration, caller: Introduction) {
+        if let Some(call) = self.calls.get_mut(&caller) {
+            call.until = call.until.map(|_| now + LEASE);
+        } else if self.calls.len() < FELLOWS {
+            self.calls.insert(caller, Call { due: now, until: Some(now + LEASE), ..Call::default() });
+        }
     }
 
     pub(crate) fn has(&self, key: &PublicKey) -> bool {
@@ -142,6 +154,7 @@ impl Fellows {
 
     /// Those to say hello to now.
     pub(crate) fn take_due(&mut self, now: Duration) -> Vec<Introduction> {
+        self.calls.retain(|_, call| call.until.is_none_or(|until| now < until));
         let due = self.calls.iter_mut().filter(|(_, call)| call.due <= now).map(|(fellow, call)| {
             call.due = now + HELLO_EVERY;
             *fellow

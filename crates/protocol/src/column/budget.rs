@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use super::io::Scene;
-use super::quotas::GUESTS;
+use super::quotas::{GUESTS, WANTS_PER_DUTY};
 use crate::{Peer, Time};
 
 /// What it costs to take a request, in bytes of answers.
-pub(super) const REQUEST: usize = 256;
+const REQUEST: usize = 256;
 /// What an answer costs, but for its seats.
 pub(super) const SUM: usize = 104;
 /// An asker's own allowance: a few totals. In a small network each asks for more, and there is more for each.
@@ -34,6 +34,8 @@ const FUND: usize = 1 << 20;
 pub(super) struct Account {
     spent: usize,
     allowance: usize,
+    /// A builder that is behind asks for all that it follows in each round, which must not use up what its answers need.
+    free_requests: usize,
     /// If it is a stranger, when its own part of the transport's share will be full again.
     refilled_at: Time,
     is_known: bool,
@@ -51,6 +53,7 @@ impl Account {
         let is_known = place.row_of(peer).is_some() || peer.is_named_guest();
         Account {
             spent: 0,
+            free_requests: 0,
             refilled_at: Time(0),
             is_known,
             allowance: if is_mate { own.max(MATE) } else { own },
@@ -62,6 +65,7 @@ impl Account {
         for (committee, members) in (0..).zip(scene.view.committees.iter()) {
             if scene.place.i_merge(committee) {
                 self.allowance += FOLLOWING.0 * REQUEST + FOLLOWING.1 * (SUM + members.size() / 8);
+                self.free_requests += scene.for_all_rounds(WANTS_PER_DUTY);
             }
         }
     }
@@ -138,6 +142,13 @@ impl Fund {
             account.refilled_at = own;
         } else {
             self.pool.spend(bytes, uplink, now);
+        }
+    }
+
+    pub(super) fn charge_request(&mut self, account: &mut Account) {
+        match account.free_requests.checked_sub(1) {
+            Some(left) => account.free_requests = left,
+            None => self.charge(account, REQUEST),
         }
     }
 

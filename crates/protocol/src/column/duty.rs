@@ -438,7 +438,9 @@ impl<P: Point> Duty<P> {
             }
             return;
         }
-        if !self.serves(scene, io.peers.is_troubled()) {
+        // Rule 19: builders that are cut off together have no merger to do this for them.
+        let is_fellows = scene.place.me.is_none() && matches!(from, Source::Peer(Peer::Guest(_)));
+        if !self.serves(scene, io.peers.is_troubled()) && !is_fellows {
             return;
         }
         // Rule 13: if it is a batch that is in the way, its source may be able to split that.

@@ -234,6 +234,11 @@ impl<P: Point> Duty<P> {
                     let mut sums = self.first_hand(wanted, &mut across, scene);
                     let rest = sums.iter().fold(wanted.clone(), |rest, sum| rest.difference(&sum.seats));
                     sums.extend(self.sums(&rest, scene, now));
+                    // It does not follow us, so only here can it get the totals that fit where pieces do not.
+                    across.add(&self.across(wanted));
+                    if !across.is_empty() {
+                        sums.extend(self.sums(self.pool.seen(), scene, now));
+                    }
                     sums
                 }
                 _ => self.first_hand(wanted, &mut across, scene),

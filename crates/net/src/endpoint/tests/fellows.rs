@@ -66,3 +66,21 @@ fn a_false_introduction_draws_a_hello_a_second_and_turns_out_no_true_one() {
     assert!(drawn.iter().all(|it| it.bytes[0] == Kind::Hello as u8));
     assert!((100..=11 * crate::fellows::FELLOWS).contains(&drawn.len()), "{}", drawn.len());
 }
+
+#[test]
+fn a_guest_calls_back_one_that_it_has_not_been_told_of_for_as_long_as_that_calls() {
+    let mut network = Network::new(1);
+    let one = start_fellow(&mut network);
+    network.run(SECOND);
+    let newcomer = start_fellow(&mut network);
+    network.run(SECOND);
+    network.hosts[0].address = address(99);
+    network.run(60 * SECOND);
+    assert_fellows(&mut network, one, newcomer);
+
+    network.start(newcomer, config(newcomer));
+    network.run(2 * crate::LEASE);
+    network.log.clear();
+    network.run(10 * SECOND);
+    assert!(!network.log.iter().any(|it| it.to == address(newcomer)));
+}

@@ -1,4 +1,5 @@
 use super::super::budget::{Account, Fund};
+use super::super::quotas::WANTS_PER_DUTY;
 use super::*;
 
 /// How many answers of 1,000 bytes are paid for.
@@ -34,4 +35,17 @@ fn no_cut_is_made_for_a_stranger_or_for_one_who_has_had_its_share() {
     assert!(node.may_have_cuts() && builder.may_have_cuts() && !stranger.may_have_cuts());
     drain(&mut Fund::default(), &mut node, &scene, at(100));
     assert!(!node.may_have_cuts());
+}
+
+#[test]
+fn a_builders_requests_do_not_use_up_what_its_answers_need() {
+    let scene = scene(3).0;
+    let [asked_once, asked_often] = [1, WANTS_PER_DUTY].map(|requests| {
+        let (mut fund, mut builder) =
+            (Fund::default(), Account::new(Peer::Guest(Peer::NAMED_GUESTS), &scene));
+        builder.allow_to_follow(&scene);
+        (0..requests).for_each(|_| fund.charge_request(&mut builder));
+        drain(&mut fund, &mut builder, &scene, at(2000))
+    });
+    assert_eq!(asked_often, asked_once);
 }

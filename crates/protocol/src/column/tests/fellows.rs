@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::scripted::Node;
 use super::scripted::Size::Large;
-use super::scripted::sum;
+use super::scripted::{batch, sum};
 use super::*;
 use crate::wire::Delivery;
 
@@ -80,4 +80,18 @@ fn a_fellows_original_goes_on_to_the_roster_only_if_no_sum_shows_it() {
     node.hear(node.supplier(), [sum(0..800, Delivery::Answer)]);
     node.run_until(2300);
     assert!(node.given(1).is_empty() && !node.given(900).is_empty());
+}
+
+#[test]
+fn a_fellow_whose_batch_cuts_across_ours_is_asked_for_its_pieces() {
+    let mut node = Node::without(Large, BUILDER, 0..128);
+    node.meet(NAMED);
+    node.submit_batch(1..4);
+    node.run_for(100);
+    node.hear_from(Peer::Guest(NAMED), [batch(3..5, Delivery::Urgent)]);
+    node.run_for(10);
+    assert_eq!(node.asked(WantKind::Only), [NAMED]);
+    node.hear_from(Peer::Guest(NAMED), [3, 4].map(|seat| sum(seat..seat + 1, Delivery::Answer)));
+    node.run_for(100);
+    assert_eq!(node.counted(), seats(1..5));
 }
