@@ -11,7 +11,7 @@ The tester's script then showed that the new operator's own `votes` still said `
 
 **Tests.** `a_moved_validator_may_be_running_at_any_operator_that_it_has_had_or_is_to_have` fails without the first part, and `the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved_to_a_row_that_it_has_lost` without the second. The tester's case now holds (measured).
 
-**Cost.** As for bug 203, a moved key's watch waits while a former operator's row is out of reach. The feed holds one small set for each validator that has moved. Nobody has attacked this fix.
+**Cost.** As for bug 203, a moved key's watch waits while a former operator's row is out of reach. The feed holds one small set for each validator that has moved.
 
 **Attacked.** A tester had an external chain move four validators twice while they went on running at their first node, and then cut that node's row off. Three nodes, the later operators among them, said that they did not know in all four slots of the cut,
 and still denied a validator that was truly absent. So it was when the last move was to no operator, and when the new operator had been killed, with its disk or without (measured, one run each). No watch was run.

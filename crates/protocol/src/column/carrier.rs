@@ -59,6 +59,8 @@ struct Parcel {
     copies: usize,
     /// When a sum should have shown it. None until it has left.
     overdue_at: Option<Time>,
+    /// How often that time has passed.
+    times_overdue: u8,
     /// When a guest's last copy should have been acknowledged.
     answered_by: Time,
 }
@@ -100,6 +102,7 @@ impl Carrier {
             gatherers: Vec::new(),
             copies: 1,
             overdue_at: None,
+            times_overdue: 0,
             answered_by: Time(0),
         });
     }
@@ -116,6 +119,7 @@ impl Carrier {
         for parcel in &mut self.parcels {
             (parcel.waits_until, parcel.is_late, parcel.has_waited) = (start, false, false);
             (parcel.gatherers, parcel.copies, parcel.overdue_at) = (Vec::new(), 1, None);
+            parcel.times_overdue = 0;
         }
     }
 
@@ -316,20 +320,36 @@ impl Parcel {
     fn wait_to_be_shown<P>(&mut self, is_shown: bool, is_one_of_many: bool, scene: &Scene, io: &Io<P>) {
         let (times, sent) = (&scene.times, io.now + io.outbox.backlog());
         let most = if self.is_own && !is_one_of_many { 2 * WITNESSES } else { WITNESSES / 2 };
+        let last_repeat = if self.is_own { 2 } else { 0 };
         // To a merger, across the column and back, with a wave to wait for on the way.
         let path = times.first_round.since(times.third);
         self.overdue_at = Some(match self.overdue_at {
             None if sent <= times.third => times.first_round,
             None => sent + path + times.rest(sent) + SLACK,
-            Some(_) if is_shown || self.copies >= most => NEVER,
+            Some(_) if is_shown || (self.copies >= most && self.times_overdue > last_repeat) => NEVER,
             Some(_) => {
-                self.copies = self.more_copies();
-                // Its gatherers may have restarted since they acknowledged it.
-                let first = if self.copies <= WITNESSES / 2 { 2 } else { 0 };
-                self.gatherers.iter_mut().take(first).for_each(|it| (it.tries, it.due) = (TRIES - 1, io.now));
+                if self.copies < most {
+                    self.copies = self.more_copies();
+                }
+                if [0, last_repeat].contains(&self.times_overdue) {
+                    self.repeat(self.is_own && scene.place.me.is_none(), &io.peers, io.now);
+                }
+                self.times_overdue = self.times_overdue.saturating_add(1);
                 sent + 2 * times.round()
             }
         });
+    }
+
+    /// Its gatherers may have restarted since they acknowledged it. They may have little room for a guest then, so that
+    /// begins anew with them.
+    fn repeat(&mut self, is_guest: bool, peers: &Peers, now: Time) {
+        for it in self.gatherers.iter_mut().take(2) {
+            if is_guest && it.has_acked {
+                (it.tries, it.due, it.has_acked) = (0, now, false);
+            } else if self.times_overdue == 0 || !peers.is_silent(it.node) {
+                (it.tries, it.due) = (TRIES - 1, now);
+            }
+        }
     }
 
     fn choose<P>(&mut self, scene: &Scene, io: &mut Io<P>) {

@@ -139,6 +139,16 @@ impl<P: Point> Duty<P> {
         self.holding.note(self.pool.seen(), &self.carrier);
     }
 
+    /// A peer has sent a sum of these seats. Digests now show ours among them, even if it adds nothing.
+    pub(super) fn shown(&mut self, seats: &Seats, now: Time) {
+        let is_news = !self.carrier.unshown().is_disjoint(seats);
+        self.carrier.shown(seats);
+        self.carrier.shown_of_others(seats, now);
+        if is_news && !self.i_merge && seats.is_subset(self.pool.seen()) {
+            self.note_holding();
+        }
+    }
+
     /// Whether a digest with this salt covers all the votes that we could give a peer.
     pub(super) fn is_all_in_digest(&self, salt: u16) -> bool {
         let others = self

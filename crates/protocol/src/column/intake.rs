@@ -226,9 +226,7 @@ impl<P: Point> SlotState<P> {
         }
         let carried = message.seats.first().filter(|_| matches!(route, Route::Carried(_)));
         if carried.is_none() {
-            let carrier = &mut self.duties[usize::from(committee)].carrier;
-            carrier.shown(&message.seats);
-            carrier.shown_of_others(&message.seats, io.now);
+            self.duties[usize::from(committee)].shown(&message.seats, io.now);
             self.confirm(peer, committee, &message.seats, io);
         }
         if route != Route::Answer && matches!(peer, Peer::Node(_)) {

@@ -1,9 +1,10 @@
 //! Rules 10 and 11: a censor's padding keeps every node in doubt, and that must not make each deal with everyone.
 
 use super::super::duty::Duty;
-use super::scripted::Size::Short;
-use super::scripted::{Node, request};
+use super::scripted::Size::{Short, Small};
+use super::scripted::{FOLLOWER, MERGER, Node, request, sum};
 use super::*;
+use crate::wire::{Delivery, Mark};
 
 /// The nth gatherer of a short column. The first six are its mergers.
 fn gatherer(nth: usize) -> u32 {
@@ -46,4 +47,30 @@ fn doubt_sends_an_original_to_no_spare_before_the_deadline_if_the_column_has_six
     node.peers_hold = Some(Short.seats());
     node.run_until(2660);
     assert!(node.given(64).into_iter().eq([0, 2, 3, 5]));
+}
+
+#[test]
+fn a_digest_shows_our_own_votes_once_a_sum_has_even_if_that_added_nothing() {
+    let mut node = Node::without(Small, FOLLOWER, []);
+    node.submit(200);
+    node.run_until(1400);
+    node.hear(node.supplier(), [sum(200..201, Delivery::Answer)]);
+    node.hear(11, [Item::Digest(0, vec![Mark::default()])]);
+    node.run_for(1);
+    let counts = |item: &Item| matches!(item, Item::Digest(_, marks) if marks.iter().any(|it| it.count == 1));
+    assert_eq!(node.who_got(counts), [11]);
+}
+
+#[test]
+fn a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_it() {
+    for me in [FOLLOWER, 1000] {
+        let mut node = Node::without(Small, me, []);
+        node.scene().is_alarmed = true;
+        node.submit(200);
+        node.run_until(1500);
+        assert!(node.given(200).contains(&MERGER));
+        node.run_until(2600);
+        let is_it = |item: &Item| matches!(item, Item::Votes(it, ..) if it.seats.contains(Seat(200)));
+        assert_eq!(node.who_got(is_it).iter().filter(|to| **to == MERGER).count(), 2, "from {me}");
+    }
 }

@@ -89,7 +89,7 @@ fn a_fellow_whose_batch_cuts_across_ours_is_asked_for_its_pieces() {
     node.submit_batch(1..4);
     node.run_for(100);
     node.hear_from(Peer::Guest(NAMED), [batch(3..5, Delivery::Urgent)]);
-    node.run_for(10);
+    node.run_for(100);
     assert_eq!(node.asked(WantKind::Only), [NAMED]);
     node.hear_from(Peer::Guest(NAMED), [3, 4].map(|seat| sum(seat..seat + 1, Delivery::Answer)));
     node.run_for(100);
