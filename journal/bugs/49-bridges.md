@@ -41,7 +41,7 @@ instead, since it had left in a cell, or was held only as a merge. So a committe
 The test is `votes_cross_two_bridges_in_a_row`.
 
 That figure was lucky: on 120 seeds it missed on 15, and on 8 of those for good. Where a piece of one go-between lay across what the next wanted, it sent nothing, since its totals go only to those that follow it. It now sends them there too.
-That leaves no vote lost for good in those 120, and 12 late, all in the split's first slot, which has round trips of 334 ms. The test is `no_vote_is_lost_for_good_behind_two_bridges_in_a_row`.
+That leaves no vote lost for good in those 120, and 7 late, all in the split's first slot, which has round trips of 334 ms. The test is `no_vote_is_lost_for_good_behind_two_bridges_in_a_row`.
 A tester of the mends before that found no miss in 49 drawn splits on 9 to 24 real nodes, with overlapping batches and late votes, 12 of them with two bridges (measured, links with no delay).
 
 **What is left.** Of 100 drawn small networks with two bridges in a row, 7 miss, as many as before that mend. In four the votes come late, and the others are not traced. `known_issue_49_votes_cross_two_bridges_in_a_row`. A long line has [no fix](no-fix.md).

@@ -74,6 +74,23 @@ fn votes_cross_two_bridges_in_a_row() {
     assert_keeps(Delivered, [1, 3, 5, 7, 1026].map(|seed| Scenario { seed, ..case!("49-two-bridges") }));
 }
 
+/// In the split's first slot some of these still get a vote late.
+#[test]
+#[ignore = "long"]
+fn no_vote_is_lost_for_good_behind_two_bridges_in_a_row() {
+    let cases = (1..=60).map(|seed| Scenario { seed, ..case!("49-two-bridges") });
+    run_all(
+        cases,
+        |case| Trial::run(case, &Options::default()),
+        |trial| {
+            let report = trial.result.as_ref().unwrap().to_json();
+            let slots = report["by_slot"].as_array().unwrap();
+            let lost: u64 = slots.iter().filter_map(|slot| slot["misses"]["lost"].as_u64()).sum();
+            assert_eq!(lost, 0, "seed {}: {trial}", trial.scenario.seed);
+        },
+    );
+}
+
 #[test]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_49_votes_cross_two_bridges_in_a_row() {
