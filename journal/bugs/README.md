@@ -31,6 +31,7 @@ last section says what they found. The file of a bug that is still open says so 
 | 300 to 304 | found by attacking the fixes of 290 to 292; 300 and 301 are risks of slashing |
 | 305 to 319 | the signer: a record that is removed or whose disk is full, late aggregates, and a client's votes in an outage |
 | 320 to 339 | what a node answers and keeps across a stop or a restart, streams behind a proxy, and `doctor` |
+| 360 to 379 | the operator's commands, and how a signer apart posts its votes and stops |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.

@@ -58,7 +58,10 @@ pub fn give(data_dir: &Path) -> Result<Vouched> {
         std::thread::sleep(LOOK_EVERY / 10);
     }
     remove(&request)?;
-    bail!("no signer answers on {}; start it first, and check that its disk works", data_dir.display())
+    bail!(
+        "no signer answers on {}; start it first, let it open its keystores, and check that its disk works",
+        data_dir.display()
+    )
 }
 
 /// Where a running signer looks for a vouch.

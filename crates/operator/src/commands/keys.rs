@@ -171,9 +171,9 @@ struct History {
     /// The network file
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
     network: PathBuf,
-    /// The data folder of the node or signer
-    #[arg(long, value_name = "DIR", default_value = "data")]
-    data_dir: PathBuf,
+    /// The data folder of the node or signer [default: data]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
@@ -268,7 +268,9 @@ fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&Path>) -> Re
         }
         imported.push(public);
     }
-    eprintln!("If these keys have signed before, stop that signer and run `sealcast keys import-history`.");
+    eprintln!(
+        "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."
+    );
     Ok(())
 }
 
@@ -325,18 +327,26 @@ fn nothing_to_vouch_for(data_dir: &Path) -> String {
 }
 
 impl History {
+    fn data_dir(&self) -> &Path {
+        self.data_dir.as_deref().unwrap_or(Path::new("data"))
+    }
+
+    fn has_record(&self) -> bool {
+        record_dir(self.data_dir()).join(RECORD_FILE).exists()
+    }
+
     fn seals_file(&self) -> PathBuf {
         self.file.with_extension("seals.json")
     }
 
     fn record(&self) -> Result<(Record, Spec)> {
         let spec = Network::load(&self.network)?.spec;
-        Ok((Record::open(&record_dir(&self.data_dir), spec.genesis_validators_root)?, spec))
+        Ok((Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?, spec))
     }
 
     fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
-        if !record_dir(&self.data_dir).join(RECORD_FILE).exists() {
-            bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir.display());
+        if !self.has_record() {
+            bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir().display());
         }
         let (mut record, spec) = self.record()?;
         ensure!(
@@ -346,8 +356,11 @@ impl History {
             keystores.display()
         );
         // The record's lock does not show that the keys have stopped: it may be an old copy.
-        let _lock = KeystoresLock::take(keystores, &self.data_dir).with_context(|| {
-            format!("these keys still sign, and {} is not their signer's --data-dir", self.data_dir.display())
+        let _lock = KeystoresLock::take(keystores, self.data_dir()).with_context(|| {
+            format!(
+                "these keys still sign, and {} is not their signer's --data-dir",
+                self.data_dir().display()
+            )
         })?;
         let mut held = Vec::new();
         for (path, keystore) in keystores_in(keystores)? {
@@ -360,7 +373,7 @@ impl History {
             })?);
         }
         record.include(&held);
-        ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(&self.data_dir));
+        ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
         let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         write_new(&self.file, &history)?;
@@ -383,12 +396,20 @@ impl History {
         let history: Interchange = read(&self.file, "an EIP-3076 interchange file")?;
         let read_seals = || read::<SealInterchange>(&self.seals_file(), "a file of seals");
         let seals = self.seals_file().exists().then(read_seals).transpose()?;
+        // A record that no signer reads protects nothing.
+        let is_new = !self.has_record();
+        ensure!(
+            !is_new || self.data_dir.is_some() || Path::new("keystores").is_dir(),
+            "there is no signing record in ./data, and no ./keystores for a new one; give the signer's --data-dir"
+        );
         let imported = self.record()?.0.import(&history, seals.as_ref());
         imported.with_context(|| format!("cannot import {}", self.file.display()))?;
         println!(
-            "imported the history of {} keys, {} seals",
+            "imported the history of {} keys, {} seals, into {} record in {}; it protects only a signer with that --data-dir",
             history.data.len(),
-            if seals.is_some() { "with" } else { "without" }
+            if seals.is_some() { "with" } else { "without" },
+            if is_new { "a new" } else { "the" },
+            std::path::absolute(self.data_dir())?.display()
         );
         Ok(())
     }

@@ -5,11 +5,12 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use chain::disk::{folder_of, write_atomically};
+use chain::disk::write_atomically;
 use chain::{
     Deposit, Multiaddr, Network, NumberedNode, PeerId, Roster, RosterChange, RosterNode, Validators,
 };
@@ -162,14 +163,24 @@ struct Edit<'a> {
     roster: Roster,
     validators: Validators,
     moves: BTreeMap<ValidatorIndex, NodeId>,
-    /// Of two commands at once, one would undo the other's edit. The file itself is replaced, so this locks its folder.
+    /// Of two commands at once, one would undo the other's edit.
     _lock: Option<File>,
+}
+
+/// Locks the file and not its folder, which a signer may hold. An edit replaces it, so one that had to wait locks anew.
+fn lock(path: &Path) -> std::io::Result<File> {
+    loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return Ok(file);
+        }
+    }
 }
 
 impl<'a> Edit<'a> {
     fn open(target: &'a Target) -> Result<Self> {
-        let folder = target.file.canonicalize().and_then(|real| File::open(folder_of(&real)));
-        let _lock = folder.ok().filter(|folder| folder.lock().is_ok());
+        let _lock = lock(&target.file).ok();
         let network = node::load_network(&target.file)?;
         let epoch = target.from_epoch.as_deref().map(|text| first_epoch(text, &network)).transpose()?;
         ensure!(

@@ -449,6 +449,31 @@ fn the_doctor_fails_a_node_until_its_keystores_are_open() {
 }
 
 #[test]
+fn the_doctor_does_not_pass_the_disk_of_a_folder_that_the_node_does_not_use() {
+    let mut net = Testnet::running(Shape { nodes: 1, ..Shape::default() });
+    net.configs[0].data_dir = net.path("unused");
+    let (code, report) = doctor(&net, 0, None);
+    assert!(code == 1 && report.contains("FAIL disk") && !report.contains("ok disk"), "{report}");
+    assert_says(&report, &["unused does not exist"]);
+}
+
+#[test]
+fn a_vouch_that_is_given_while_keystores_are_opened_is_taken() {
+    let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
+    with_keystores(&mut net, 0..1);
+    let password = net.path("password");
+    fs::remove_file(&password).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&password).status().unwrap().success());
+    net.start(0);
+    // This waits until the signer reads it.
+    let mut pipe = fs::File::create(&password).unwrap();
+    fs::write(::signer::record_dir(&net.configs[0].data_dir).join("vouch"), "").unwrap();
+    std::io::Write::write_all(&mut pipe, PASSWORD.as_bytes()).unwrap();
+    drop(pipe);
+    wait_for("the vouch", || net.logged(0, "the operator vouches").pop());
+}
+
+#[test]
 fn the_doctor_tells_of_a_keystore_that_was_replaced_by_a_new_keys() {
     let mut net = Testnet::new(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });
     with_keystores(&mut net, 0..3);

@@ -8,7 +8,7 @@ use std::sync::MutexGuard;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{exclusive, refuses, sealcast, unix_time};
+use crate::support::{exclusive, refuses, sealcast, unix_time, wait_for};
 
 /// Holds the tests' lock, since deriving a key from a password would take a core from a running network.
 struct Desk {
@@ -175,4 +175,45 @@ fn an_export_fails_without_the_usual_folder_although_the_record_knows_some_keys(
     fs::rename(path("keystores"), path("elsewhere")).unwrap();
     refuses(&mut desk.command("keys export-history out.json"), &["no folder keystores", "--keystores"]);
     assert!(desk.run("keys export-history out.json --keystores elsewhere").contains("of 2 keys"));
+}
+
+#[test]
+fn an_import_names_its_record_and_begins_none_where_no_signer_is_set_up() {
+    let (desk, _) = Desk::new();
+    let path = |name: &str| desk.dir.path().canonicalize().unwrap().join(name);
+    let root = chain::Network::load(&path("network.toml")).unwrap().spec.genesis_validators_root;
+    let metadata = json!({"interchange_format_version": "5", "genesis_validators_root": root});
+    desk.write("in.json", &json!({"metadata": metadata, "data": []}).to_string());
+    fs::rename(path("keystores"), path("moved")).unwrap();
+    refuses(&mut desk.command("keys import-history in.json"), &["no signing record", "--data-dir"]);
+    assert!(!path("data").exists());
+    let said = desk.run("keys import-history in.json --data-dir data");
+    assert!(said.contains(&format!("into a new record in {}", path("data").display())), "{said}");
+    assert!(desk.run("keys import-history in.json").contains("into the record in"));
+}
+
+#[test]
+fn a_network_file_can_be_edited_while_a_signer_uses_the_keystores_beside_it() {
+    let (desk, _) = Desk::new();
+    let _signers = signer::keys::KeystoresLock::take(desk.dir.path(), "data".as_ref()).unwrap();
+    let peer = desk.run("identity new node.key");
+    let line = format!("network add-node network.toml --address /ip4/127.0.0.1/udp/9 --peer-id {peer}");
+    let mut edit = desk.command(line.trim()).spawn().unwrap();
+    assert!(wait_for("the edit", || edit.try_wait().unwrap()).success());
+}
+
+#[test]
+fn edits_of_a_network_file_that_come_at_once_are_all_kept() {
+    let (desk, _) = Desk::new();
+    let line = |at: u16| {
+        let peer = desk.run(&format!("identity new {at}.key"));
+        format!(
+            "network add-node network.toml --before-start --address /ip4/127.0.0.1/udp/{at} --peer-id {peer}"
+        )
+    };
+    let lines = Vec::from_iter((9000..9016).map(line));
+    let edits = Vec::from_iter(lines.iter().map(|line| desk.command(line.trim()).spawn().unwrap()));
+    edits.into_iter().for_each(|mut edit| assert!(edit.wait().unwrap().success()));
+    let network = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap();
+    assert_eq!(network.roster.active().count(), lines.len());
 }

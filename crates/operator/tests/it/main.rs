@@ -20,6 +20,7 @@ mod old_files;
 mod own_chain;
 mod own_votes;
 mod pools;
+mod posts;
 mod process;
 mod roster;
 mod signer;

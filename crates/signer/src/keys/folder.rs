@@ -34,7 +34,8 @@ impl KeystoresLock {
         match folder.try_lock() {
             Ok(()) => Ok(Some(KeystoresLock { _folder: folder })),
             Err(TryLockError::WouldBlock) => Err(blame(dir)(
-                "another signer is using these keystores, and two could get them slashed: stop it first",
+                "another signer is using these keystores, and two could get them slashed: stop it first. \
+                 If `sealcast keys export-history` has them, start no signer on keys that are leaving",
             )),
             Err(TryLockError::Error(error)) => {
                 warn!(folder = %dir.display(), %error, "cannot lock the keystores; make sure that no other signer uses them");

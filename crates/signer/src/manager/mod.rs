@@ -46,7 +46,8 @@ impl KeyManager {
         clock: Clock,
         registry: Option<&Registry>,
     ) -> Result<(Self, Option<KeystoresLock>)> {
-        let server = Server::bind(settings)?;
+        // Before the keystores, so that a vouch that is given while they open is kept.
+        let (vouches, server) = (Inbox::open(data_dir)?, Server::bind(settings)?);
         let (folder, lock) = settings
             .keystores
             .as_deref()
@@ -55,7 +56,7 @@ impl KeyManager {
             .unzip();
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
         let (keys, ready) = HeldKeys::new(settings.interop_keys.keys(registry), folder, watch.first_epoch());
-        Ok((KeyManager { keys, ready, server, watch, vouches: Inbox::open(data_dir)? }, lock.flatten()))
+        Ok((KeyManager { keys, ready, server, watch, vouches }, lock.flatten()))
     }
 
     /// The keys to start the signer with: all of them, unless they are to be watched for first.

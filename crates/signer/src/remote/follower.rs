@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_utils::quoted_u32::Quoted;
 use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
 use types::{AttestationData, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
 
@@ -41,6 +41,8 @@ const ASK_TIME_DIVISOR: u32 = 8;
 /// A head that has taken longer is not voted for before its node has told the time again.
 const TIME_KEEPS: Duration = Duration::from_millis(100);
 const POSTS_AT_ONCE: usize = 8;
+/// Beyond that many, the pause between two. A late vote's reply waits for its wave, and the next votes must not miss it.
+const POST_EVERY: Duration = Duration::from_millis(100);
 const PARCELS_AT_ONCE: usize = 64;
 /// Singles in one request, well within the node's limit on a body.
 const ITEMS_AT_ONCE: usize = 4096;
@@ -323,10 +325,17 @@ impl Follower {
     /// Posts whatever has gathered, without waiting for the node to have checked the last lot.
     async fn deliver(&self, outbox: &mut Receiver<Arc<Parcel>>) -> Result<Infallible> {
         let (mut posts, mut parcels) = (FuturesUnordered::new(), Vec::new());
+        let mut posted_at = Instant::now();
         loop {
+            let pause = (posts.len() >= POSTS_AT_ONCE).then(|| sleep_until(posted_at + POST_EVERY));
+            let gathered = async {
+                OptionFuture::from(pause).await;
+                outbox.recv_many(&mut parcels, PARCELS_AT_ONCE).await
+            };
             tokio::select! {
-                1.. = outbox.recv_many(&mut parcels, PARCELS_AT_ONCE), if posts.len() < POSTS_AT_ONCE => {
+                1.. = gathered => {
                     posts.push(self.post_parcels(std::mem::take(&mut parcels)));
+                    posted_at = Instant::now();
                 }
                 Some(posted) = posts.next() => posted?,
                 else => bail!("the signer has stopped"),

@@ -63,7 +63,7 @@ struct Known {
     /// Outdated ones serve until they are replaced.
     duties: BTreeMap<Epoch, Duties>,
     /// Parcels that some follower may still hold.
-    under_way: Vec<Weak<Parcel>>,
+    under_way: Vec<(Slot, Weak<Parcel>)>,
 }
 
 impl Knowledge {
@@ -125,9 +125,12 @@ impl Knowledge {
         self.lock().latest.values().copied().collect()
     }
 
-    /// Whether something is on its way to the nodes, and none has taken it yet.
-    pub(super) fn is_sending(&self) -> bool {
-        self.lock().under_way.iter().filter_map(Weak::upgrade).any(|parcel| !parcel.taken.load(Relaxed))
+    /// Whether something is on its way to the nodes, and none has taken it yet. What is of an earlier slot never will be,
+    /// though it stays in the outbox of a node that is away.
+    pub(super) fn is_sending(&self, current: Option<Slot>) -> bool {
+        let is_untaken = |parcel: Arc<Parcel>| !parcel.taken.load(Relaxed);
+        (self.lock().under_way.iter())
+            .any(|(slot, parcel)| Some(*slot) >= current && parcel.upgrade().is_some_and(is_untaken))
     }
 
     pub(super) fn has_head(&self, slot: Slot) -> bool {
@@ -213,11 +216,11 @@ pub(super) struct RemoteHost {
 
 impl RemoteHost {
     /// A node whose outbox is full is away, and is sent everything again when it returns.
-    fn send(&self, parcel: Parcel) {
+    fn send(&self, slot: Slot, parcel: Parcel) {
         let parcel = Arc::new(parcel);
         let mut known = self.knowledge.lock();
-        known.under_way.retain(|earlier| earlier.strong_count() > 0);
-        known.under_way.push(Arc::downgrade(&parcel));
+        known.under_way.retain(|(_, earlier)| earlier.strong_count() > 0);
+        known.under_way.push((slot, Arc::downgrade(&parcel)));
         self.outboxes.iter().for_each(|outbox| drop(outbox.try_send(parcel.clone())));
     }
 }
@@ -250,9 +253,9 @@ impl Host for RemoteHost {
         self.knowledge.lock().heads.get(&slot).cloned()
     }
 
-    fn announce(&mut self, _: Slot, memberships: Vec<Arc<Membership>>) {
+    fn announce(&mut self, slot: Slot, memberships: Vec<Arc<Membership>>) {
         let memberships = memberships.iter().map(|it| it.as_ref().into()).collect();
-        self.send(Parcel { memberships, ..Parcel::default() });
+        self.send(slot, Parcel { memberships, ..Parcel::default() });
     }
 
     fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
@@ -260,7 +263,7 @@ impl Host for RemoteHost {
         self.sent += sent;
         self.metrics.votes.inc_by(sent as u64);
         let votes = ballots.iter().map(|ballot| ballot.to_wire(data)).collect();
-        self.send(Parcel { votes, ..Parcel::default() });
+        self.send(data.slot, Parcel { votes, ..Parcel::default() });
     }
 
     fn voted(&mut self, slot: Slot, sync: Duration, refused: &[(Refusal, Vec<ValidatorIndex>)]) {
@@ -297,6 +300,13 @@ impl Host for RemoteHost {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_waits_for_a_node_that_is_away_holds_up_nothing_after_its_slot() {
+        let (knowledge, parcel) = (Knowledge::new(&[]), Arc::new(Parcel::default()));
+        knowledge.lock().under_way.push((Slot(5), Arc::downgrade(&parcel)));
+        assert_eq!([5, 6].map(|slot| knowledge.is_sending(Some(Slot(slot)))), [true, false]);
+    }
 
     #[test]
     fn a_new_key_is_told_nothing_that_was_asked_before_it_came() {

@@ -21,6 +21,8 @@ use std::panic::AssertUnwindSafe;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
@@ -28,8 +30,9 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
-use tracing::info;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+use tracing::{info, warn};
 
 use self::client::Client;
 pub use self::client::{BLIND, DEPENDENT_ROOT, OLD_BLOCK, ROUGH_SLOT, TIME_BOUNDS};
@@ -47,6 +50,9 @@ use crate::{Bls, Clock, FileStore, Mount, Observer, Options, Settings, Signer, r
 
 /// A slot takes a few parcels, and one more for each batch that is split.
 const OUTBOX: usize = 1024;
+/// A stop waits for a node to take the last votes for a quarter of a slot, but for less than supervisors do.
+const LONGEST_LEAVE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// A separate signer's settings. In a file, relative paths start at the file's folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,7 +169,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let host = RemoteHost {
         knowledge: knowledge.clone(),
         metrics: metrics.clone(),
-        outboxes,
+        outboxes: outboxes.clone(),
         slot_length,
         sent: 0,
         _running: running,
@@ -193,13 +199,24 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         };
         followers.spawn(follower.run(outbox));
     }
+    let is_sending = move || knowledge.is_sending(spec.slot_at(clock()));
     tokio::select! {
-        () = shutdown => info!("signer stopped"),
+        () = shutdown => {}
         never = manager.run(service.mailbox().clone(), lookout) => match never {},
-        never = signing_api.run(service.mailbox().clone(), move || knowledge.is_sending()) => match never {},
+        never = signing_api.run(service.mailbox().clone(), is_sending.clone()) => match never {},
         Some(()) = OptionFuture::from(metrics_port.map(|port| metrics.serve(port))) => bail!(Crashed("metrics")),
         _ = ended => return Err(service.why_it_ended().map_or(Crashed("thread").into(), Into::into)),
         _ = followers.join_next() => bail!(Crashed("link to a node")),
     }
+    // The links go on, since `outboxes` is still open. Votes that are signed, also by the step in hand, are nowhere else.
+    spawn_blocking(move || drop(service)).await?;
+    let until = Instant::now() + LONGEST_LEAVE.min(slot_length / 4);
+    while is_sending() && connected.iter().any(|it| it.load(Relaxed)) && Instant::now() < until {
+        sleep(LOOK_EVERY).await;
+    }
+    if is_sending() {
+        warn!("stopping with votes that no node has confirmed");
+    }
+    info!("signer stopped");
     Ok(())
 }

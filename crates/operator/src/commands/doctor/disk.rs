@@ -6,7 +6,9 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use super::finding::Finding;
+use node::Config;
+
+use super::finding::{Finding, Level};
 
 const SYNCS: usize = 9;
 /// The node itself warns from the second figure on.
@@ -52,6 +54,20 @@ fn examine(data_dir: &Path) -> Vec<Finding> {
             "run this as the node's user; then free some space, or set data_dir to a folder that it can write",
         )],
     }
+}
+
+/// A node makes its folder as it starts. So if that is missing, what was measured need not be the node's disk.
+pub(super) fn beside_a_running_node(config: &Config, measured: Vec<Finding>) -> Vec<Finding> {
+    // A disk that has failed may hang.
+    if measured.iter().any(|it| it.level == Level::Fail) || config.data_dir.exists() {
+        return measured;
+    }
+    let what = format!(
+        "the node runs, but {} does not exist, so its disk was not checked",
+        config.data_dir.display()
+    );
+    let fix = "run this on the node's machine, with the --data-dir that the node has";
+    vec![if config.signer.has_keys() { Finding::fail(what, fix) } else { Finding::warn(what, fix) }]
 }
 
 fn measure(folder: &Path) -> io::Result<Measured> {

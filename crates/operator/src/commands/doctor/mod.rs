@@ -80,8 +80,10 @@ async fn examine(
     peers: Vec<Node>,
 ) -> Vec<(&'static str, Vec<Finding>)> {
     let (files, on_files) = Files::read(config);
-    let mut checks = vec![("files", on_files), ("disk", disk::check(&config.data_dir))];
-    let own = match own.survey().await {
+    let (on_disk, own) = (disk::check(&config.data_dir), own.survey().await);
+    let on_disk = if own.is_ok() { disk::beside_a_running_node(config, on_disk) } else { on_disk };
+    let mut checks = vec![("files", on_files), ("disk", on_disk)];
+    let own = match own {
         Ok(own) => own,
         Err(error) => {
             let fix = "start it with `sealcast node`, or say where it is with --api or --config; over HTTPS, by a name in its certificate";
