@@ -90,7 +90,9 @@ class Chain:
                     next_is_built.set()
                     time.sleep(0.4)
 
-        tap.before = hold
+        # A node that has no answer from one beacon node gives the block to the other too.
+        for each in self.taps:
+            each.before = hold
 
     def votes_in_blocks(self, node):
         """For each slot, the validators whose votes for it are in the canonical chain. It notes each vote's first block too."""

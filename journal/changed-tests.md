@@ -278,3 +278,13 @@ Another reader, who wrote none of them, judged these from the diff since `e1fffc
 | `test_liveness_is_not_guessed_for_an_epoch_that_the_node_did_not_see` wanted a 200 for the slot in which the node began. It wants a 503, and a new test wants the 200 for a running slot that the node saw begin | [Bug 320](bugs/320-a-lone-node-forgets-its-signers-votes.md): that 200 was the wrong answer, and the guide already said 503 | Awaits a second reader |
 
 One new test is no proof of the promise: `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network` allows a miss in one of its 40 seeds. That is what is left of bug 49, whose expected failure allows none.
+
+## The check at `315fa60`
+
+The promise checker made these changes. [That check](promise-checks.md#the-whole-check-at-315fa60) has the runs that failed.
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| The audit's `export`, beside a beacon chain, reads a copy of the keystores, as it does of the disk. No clause, moment or seed changed | Since bug 243 it raced the restarting signer for their lock, so that one of the two was refused | Awaits a second reader |
+| The plant of `every_node_was_read` takes away all of node 0's readings from two-thirds to three-quarters of slot 1, and not only the first. The clause is the same | With a second reading there, it planted no violation | Awaits a second reader |
+| `reorganise` in `interop/real_chain.py` holds the block at both beacon nodes, and not only the first. No assertion changed | A node now gives a block that gets no answer to its spare too, so the block was in time and no reorg came | Awaits a second reader |

@@ -16,6 +16,80 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The whole check at `315fa60`
+
+The release build, five runs at a time on six cores, under a load of 11 to 81 on 32. Each of the 32 runs was played once, on a fresh seed, with that commit's audit.
+27 passed, 2 failed by known issues, 2 by the audit's own faults, and 1 by starts that were slower than its clause allows. No aggregate was false, and no signer signed a conflict. No process hung, and one refused to start.
+
+Of 129 promises, 120 hold, 3 are broken (P69, P97 and P100), one is only reported, and 4 were not played. P80 has [its own part](#stock-clients-at-315fa60).
+
+- **Builders that are cut off together now deliver** (P21, P22 and P35). Ten more runs of `builders` followed on fresh seeds, and all passed, with no timely or late miss in 12,880 cases
+  (938218600, 277442817, 396170507, 358979573, 7425694, 754896754, 223470991, 764975821, 1615721 and 727247137). They have two builders, which had met before the cut. [Bug 54](bugs/54-builders-carry-nothing.md) still breaks those promises in other cases.
+- **`digests_are_as_documented` held** in all 648 cases of `flood`, and in the 1,398 of the other two standard runs. That does not explain its one failure at `379bd58`.
+- **Not played** was `simulated`, so P31 and P32 keep their old results. The audit has no check of P128 and P129. Later commits were not in these binaries.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 170521859 | PASS |  |
+| beacon | 742130384 | PASS |  |
+| beacons | 452009416 | PASS |  |
+| bridges | 801516531 | PASS |  |
+| builders | 145519732 | PASS |  |
+| changes | 374543410 | PASS |  |
+| confirmed | 21957995 | PASS |  |
+| crashes | 209522006 | PASS |  |
+| doubled | 585080574 | PASS |  |
+| flood | 123325307 | PASS |  |
+| harsh | 856370457 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
+| honest | 943107702 | PASS |  |
+| hostile | 109255787 | PASS |  |
+| keys | 259507890 | PASS |  |
+| lab | 978481332 | PASS |  |
+| last-follower | 617059873 | PASS |  |
+| last-holder | 566327129 | PASS |  |
+| late | 459226320 | PASS |  |
+| leaps | 625532252 | PASS |  |
+| mergers | 594481235 | PASS |  |
+| one-way | 893581911 | PASS |  |
+| operators | 88694097 | PASS |  |
+| overlaps | 367685107 | PASS |  |
+| pauses | 992157862 | PASS |  |
+| plain | 604710216 | FAIL | `every_node_was_read` 0 and 0 of 1,073, plant not caught. The plant was wrong (below) |
+| restarts | 327550989 | PASS |  |
+| shared-keys | 307775474 | FAIL | `signers_vote` 3 and 0 of 976. Slow starts (below) |
+| skew | 189365080 | PASS |  |
+| small | 460194123 | PASS |  |
+| spares | 891872618 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
+| stops | 389140780 | FAIL | `votes_reach_the_chain` 17 and 0 of 2,651; `delivered_by_two_thirds` 0 and 4 of 418; `ends_only_when_told` 1 and 0 of 64. The audit's own export (below) |
+| unseen | 337886452 | PASS |  |
+
+**Slow starts (P69).** Three nodes began 0.74 to 0.78 s before a slot, and sat it out. Their signers started 0.29 to 0.43 s after their processes, where that run's median is 0.11 s, and so within the last 500 ms, which count as the next slot.
+The operator's guide says just that, but the clause allows a start only 200 ms. A clause that went by the signer's own word would be looser, so it stays, and the run has failed.
+
+**The export.** The audit exports from a copy of a disk while it restarts that disk's signer. Since [bug 243](bugs/243-export-while-the-keys-sign.md), an export also locks the keystores, which the two shared. Once the export came first, so the node ended with code 2, and lost 17 votes.
+In the other 23 cases the export was refused, so that `exports_cover_earlier_lives` saw hardly any. It [now has a copy of the keystores too](changed-tests.md#the-check-at-315fa60). With that, `stops` (591783411) and `beacon` (370264112) passed,
+and 38 exports by command were judged, where there had been one. The list counts those two runs. The node's message in such a case names "another signer", and not an export.
+
+**The plant.** It took away one reading at two-thirds of slot 1, and in this record there were two. It now takes all. Judged again, the same record passes.
+
+### Stock clients at `315fa60`
+
+All 55 tests of `interop/clients` were played, in two or three lanes on six shared cores. **P80 stays undecided:** by each test's last result, 51 passed, 2 were skipped as they only record, and 2 failed.
+
+At first 38 passed and 15 did not. Our build of Lodestar hashed slowly, and took up to a minute to make its genesis state.
+
+| tests | what happened |
+| --- | --- |
+| 11, of shares, restarts and the outage | Lodestar had not started in 60 s, so no node ran |
+| 2, of the share of 50% | It started in slot 6 and its clients in slot 8. That slot's votes were lost, also those that did not go through Sealcast |
+| `test_every_vote_is_gathered` | The signers started 1.1 and 0.8 s before genesis, and sat out epoch 0. By reading, a start within a slot of genesis does so, as on an external chain. The operator's guide now says it |
+| `test_the_chain_reorganised_and_finalised` | The test was wrong: the node gave the block that it held back to the spare, so no reorg came. It [now holds it at both](changed-tests.md#the-check-at-315fa60) |
+
+With that build and that test mended, those four files were played once more, on the same binary. Of their 27 tests 25 passed, among them all of `real_chain.py`. The two others were not played again:
+
+- **An orderly restart lost the rest of its epoch,** as the chain had not justified epoch 2, which [the guide](../docs/guides/operator.md#a-chain-that-is-not-justifying) allows. The stock client that holds most of the chain, and uses no Sealcast node, had skipped slot 22.
+- **`doctor` was not content** at the share of 100%, and rightly: Lodestar's client had skipped slot 43, as its last task had taken over a slot. Why it did was not traced. Every judged vote was in a block.
+
 ## The whole check at `379bd58`
 
 The release build, eight runs at a time on 16 cores, under a load of 35 to 101 on 32. Each of the 31 runs was played once, on a fresh seed, with that commit's audit. `unseen` is new, and followed on the same binary.

@@ -105,13 +105,14 @@ class Play:
             await self.call("vote", API_PORT, node, "/sealcast/v1/signer/vote", "POST", body)
 
     async def export(self, node, disk):
-        """From a copy of the stopped signer's disk, so that the signer itself learns nothing by it."""
+        """From copies of its disk and keystores, so that the stopped signer learns nothing by it and meets no lock."""
         process, sent = self.processes[signer_of(node)], self.record.now()
         copy = self.folder / f"export-{node}-{process.life}"
         shutil.copytree(process.disk, copy) if process.disk.exists() else copy.mkdir()
+        keystores = shutil.copytree(self.folder / f"keys-{node}", f"{copy}.keys")
 
         async def command():
-            line = ["keys", "export-history", f"{copy}.json", f"--data-dir={copy}", f"--keystores=keys-{node}"]
+            line = ["keys", "export-history", f"{copy}.json", f"--data-dir={copy}", f"--keystores={keystores}"]
             pipes = {"stdout": asyncio.subprocess.DEVNULL, "stderr": asyncio.subprocess.PIPE}
             child = await asyncio.create_subprocess_exec(self.binary, *line, cwd=self.folder, **pipes)
             _, said = await child.communicate()

@@ -229,7 +229,7 @@ def votes_given_to_callers_count(facts):
 
 
 def every_node_was_read(facts):
-    return [(readings(facts, 2 / 3)[0], None)]
+    return [(entry, None) for entry in readings(facts, 2 / 3) if entry["sent"] <= at(1, 0.75)]
 
 
 def one_value_a_slot(facts):
