@@ -237,7 +237,8 @@ impl<P: Point> Duty<P> {
                     // It does not follow us, so only here can it get the totals that fit where pieces do not.
                     across.add(&self.across(wanted));
                     if !across.is_empty() {
-                        sums.extend(self.sums(self.pool.seen(), scene, now));
+                        let totals = self.sums(self.pool.seen(), scene, now);
+                        sums.extend(totals.into_iter().filter(|it| !it.seats.is_disjoint(&across)));
                     }
                     sums
                 }
