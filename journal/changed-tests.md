@@ -276,6 +276,7 @@ Another reader, who wrote none of them, judged these from the diff since `e1fffc
 | `a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence` takes its history from a helper | New tests of [bug 305](bugs/305-a-record-that-is-gone.md) share it | Not read yet. The history, steps and assertion are meant to be the same |
 | `known_issue_93_a_vote_on_a_fork_...` and `known_issue_01_a_node_that_missed_the_file_...` must pass. They allow a denial in the first four witnessed slots, for a busy machine, and then demand four in a row with none. In the second three more validators vote, so that the slot is witnessed. A new `known_issue_93_...` has the old one's steps, with no place for strangers. `each_kind_has_its_lengths` lists the new kind | [Bug 93](bugs/93-votes-that-cannot-be-checked.md) | Awaits a second reader |
 | `test_liveness_is_not_guessed_for_an_epoch_that_the_node_did_not_see` wanted a 200 for the slot in which the node began. It wants a 503, and a new test wants the 200 for a running slot that the node saw begin | [Bug 320](bugs/320-a-lone-node-forgets-its-signers-votes.md): that 200 was the wrong answer, and the guide already said 503 | Awaits a second reader |
+| The keys guide's last step waits for five signing keys, and then for five votes in the latest slot. It took five votes in any slot as the sign that they sign | Bug 320: the restarted node now still holds the five votes of its last life | Awaits a second reader |
 
 One new test is no proof of the promise: `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network` allows a miss in one of its 40 seeds. That is what is left of bug 49, whose expected failure allows none.
 
