@@ -1,5 +1,7 @@
 # 180. A node said "did not vote" of votes that it knew it had not been sent
 
+**Open** for a vote that is cast in a slot's last moments: see the end.
+
 **Found by** a tester of the core, with no fault.
 
 **How it showed.** Six builders used up one roster node's fund for strangers, and some ended each slot with a quarter of the votes. They called the other validators not live, which lets a doppelganger check pass a running key.
@@ -28,3 +30,6 @@ The rule ignored replies after nine tenths, and took one reply as enough, howeve
 The same run now has no denial, and eight builders that are not starved still give 96 of 96 answers (measured, one run each). The test is `a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown_nothing`.
 
 **Cost.** A builder decodes each roster node's frame twice. Where votes keep coming to the very end, fewer of its slots count for a watch. A vote that comes after the last reply, or at a roster node after nine tenths, can still be denied where it did not arrive.
+
+**What is left** is that vote. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it. No promise has it reach the others, and nothing is counted after the slot's end.
+Left to try: have a roster node [prove](../../docs/datagrams.md#proofs) it then, as a stranger does, and have all nodes wait a slot before they deny anything.

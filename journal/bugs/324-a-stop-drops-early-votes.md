@@ -12,4 +12,6 @@
 
 **Cost.** A stop with such a vote, or with one whose peers have just been lost, takes up to a third of a slot longer.
 
-**Not covered.** After `kill -9` such a vote is on the disk, and spreads only if the node is back within the slot. To send it to a second node at once would be a new rule of the core.
+**After `kill -9`** such a vote was on the disk, and spread only if the node was back within the slot. The tester lost 7 of 39,382 confirmed posts in that way (measured).
+So a client's vote that has no other live gatherer now goes to the next in the public order at once (rule 3). The test is `a_clients_vote_leaves_its_only_merger_at_once`. That costs one more copy, and a piece of its own in the column.
+With the fix, the tester's two cases keep their votes under `kill -9` in 6 of 6 slots, for none (measured). A vote is still lost if both of its mergers die before one-third slot and one of them was its source. No promise owes it then.

@@ -54,6 +54,8 @@ struct Parcel {
     has_waited: bool,
     /// Another's original has a source that answers for it too, and anyone can give us many.
     is_own: bool,
+    /// Whether a client has been told that we took it, and may not send it again.
+    is_clients: bool,
     gatherers: Vec<Gatherer>,
     /// How many gatherers that can be reached should have it.
     copies: usize,
@@ -99,12 +101,20 @@ impl Carrier {
             waits_until: wave.unwrap_or_default(),
             has_waited: false,
             is_own,
+            is_clients: false,
             gatherers: Vec::new(),
             copies: 1,
             overdue_at: None,
             times_overdue: 0,
             answered_by: Time(0),
         });
+    }
+
+    /// The last that was given is a client's.
+    pub(super) fn answer_for_last(&mut self) {
+        if let Some(parcel) = self.parcels.last_mut() {
+            parcel.is_clients = true;
+        }
     }
 
     /// The last that was given leaves at once, even if it is late.
@@ -375,7 +385,20 @@ impl Parcel {
         if picked.is_empty()
             && place.topology.mergers(self.home, committee).all(|node| io.peers.is_silent(node))
         {
-            picked.extend(ranking.filter(|node| !io.peers.is_silent(*node)).take(2));
+            picked.extend(ranking.clone().filter(|node| !io.peers.is_silent(*node)).take(2));
+        }
+        // Our cell may wait for one-third slot, and a client's vote must not die with us meanwhile.
+        let is_other = |node: &NodeId| !place.is_me(*node) && !io.peers.is_silent(*node);
+        if self.is_clients
+            && io.now < scene.times.third
+            && picked.iter().any(|node| place.is_me(*node))
+            && !place
+                .topology
+                .mergers(self.home, committee)
+                .chain(picked.iter().copied())
+                .any(|it| is_other(&it))
+        {
+            picked.extend(ranking.clone().find(is_other));
         }
         // Its home's whole region may be cut off, and ours comes late in the public order. A large network learns that too late.
         let is_stranded = self.is_own

@@ -331,3 +331,23 @@ fn known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heals() {
         "ready without the votes of peers that it can now reach"
     );
 }
+
+#[test]
+#[should_panic(expected = "it would deny the vote")]
+fn known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied() {
+    let mut world = World::new(Plan { nodes: 9, delay: 50 * MS, ..Plan::default() });
+    let view = world.view(world.slot(1));
+    world.run_until(world.at(1, 3970));
+    let vote = world.keys.original(&view, 0, &world.value(view.slot, 0), types::Seats::one(types::Seat(0)));
+    world.submit(0, vote, false);
+    world.run_until(world.at(1, 3999));
+    assert_eq!(world.count(0, view.slot), 1);
+    let held = Vec::from_iter((0..9).map(|at| world.count(at, view.slot)));
+    world.run_until(world.at(2, 1000));
+    for (at, node) in world.nodes.iter().enumerate() {
+        assert!(
+            held[at] == 1 || !node.behind_in.is_empty(),
+            "node {at} thinks that it saw all, so it would deny the vote"
+        );
+    }
+}

@@ -74,3 +74,14 @@ fn a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_
         assert_eq!(node.who_got(is_it).iter().filter(|to| **to == MERGER).count(), 2, "from {me}");
     }
 }
+
+#[test]
+fn a_clients_vote_leaves_its_only_merger_at_once() {
+    for is_twin_lost in [false, true] {
+        let mut node = Node::without(Small, MERGER, is_twin_lost.then_some(7));
+        node.submit(200);
+        node.run_for(50);
+        let others = Vec::from_iter(node.given(200).into_iter().filter(|to| *to != 7));
+        assert_eq!(others.len(), usize::from(is_twin_lost));
+    }
+}
