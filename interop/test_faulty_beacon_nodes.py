@@ -1123,6 +1123,100 @@ def test_308_a_client_with_a_spare_of_its_own_has_its_votes_signed_while_our_bea
         assert reply.ok, reply.text
 
 
+def verdict_beside_a_spare(rig, fault):
+    """Only the spare hears the twin. `fault` is given the spare, and then each request."""
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault, heard = calling_live(lambda *_: False), calling_live(lambda *_: rig.now() > 2)
+    spare.fault = lambda *request: fault(spare, *request) or heard(*request)
+    return verdict_of_a_watch(rig, [first, spare], 0)
+
+
+@story
+def test_310_a_watch_waits_for_a_spare_that_was_syncing_before_it_began_to_fail(rig):
+    def fault(spare, *_):
+        spare.is_syncing = rig.now() < 2
+        return 2 <= rig.now() < 11 and refuse(502)
+
+    assert verdict_beside_a_spare(rig, fault) == ["RISK OF SLASHING"]
+
+
+@story
+def test_310_a_watch_asks_a_spare_that_has_come_to_our_chain_and_fails_over_its_constants(rig):
+    def fault(spare, path, *rest):
+        if path.endswith("/genesis") and rig.now() < 2:
+            return {"data": spare.reply(path, *rest)["data"] | {"genesis_validators_root": root("other")}}
+        return path.endswith("/spec") and rig.now() > 1.9 and refuse(429)
+
+    assert verdict_beside_a_spare(rig, fault) == ["RISK OF SLASHING"]
+
+
+def have_signed(api, validator, kind, **subject):
+    fork = {"genesis_validators_root": root(), "fork": {"epoch": "0", "previous_version": "0x05000009", "current_version": "0x05000009"}}
+    return api.post(f"/api/v1/eth2/sign/{KEYS[validator]}", {"type": kind, "fork_info": fork} | subject)
+
+
+class Front(tap.Server):
+    """Sends all on to `node`. Once it `has_news`, it says that all other clocks may be an hour slow."""
+
+    def __init__(self, rig, node):
+        super().__init__()
+        self.rig, self.node, self.has_news = rig, node, False
+
+    def answer(self, request):
+        if request.path != SYNCING or not self.has_news:
+            return request.reply(307, {"Location": self.node.url + request.path}, b"{}")
+        now = int(1000 * time.time())
+        request.reply(200, {"sealcast-time-bounds": f"{now}-{now + 3_600_000}"}, b'{"data": {"head_slot": "%d"}}' % self.rig.now())
+
+
+@story
+def test_313_a_signer_apart_asks_the_time_before_it_signs_for_a_client(rig):
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    front = rig.enter_context(Front(rig, rig.node(only, keys=None)))
+    rig.signer(front, flags=["--signing-api", f"127.0.0.1:{port}"])
+    header = {"slot": "6", "proposer_index": "0", "parent_root": root(), "state_root": root(), "body_root": root()}
+    block = {"version": "ELECTRA", "block_header": header}
+    rig.until(6.4)
+    assert (reply := have_signed(api, 0, "BLOCK_V2", beacon_block=block)).ok, reply.text
+    time.sleep(0.2)
+    front.has_news = True
+    assert have_signed(api, 1, "BLOCK_V2", beacon_block=block).status_code == 412
+
+
+@story
+def test_314_a_clients_vote_does_not_end_the_aggregators_wait_for_the_signers_own(rig):
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    only.fault = lambda path, query, _: path == VALUE and query["slot"] == "6" and rig.until(6.82)
+    rig.signer(rig.node(only, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+    rig.until(6.3)
+    assert have_signed(api, only.members(6)[0], "ATTESTATION", attestation=only.value(6)).ok
+    assert_aggregated(rig, only, 6)
+
+
+@story
+def test_314_a_signer_apart_publishes_a_slots_aggregates_after_its_only_node_was_paused(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.signer(rig.node(only, keys=None))
+    wait_for("the votes", lambda: len(only.votes(6)) >= 8, seconds=10 * SECONDS)
+    rig.started["a"].send_signal(signal.SIGSTOP)
+    rig.until(8.5)
+    rig.started["a"].send_signal(signal.SIGCONT)
+    rig.until(10)
+    assert_aggregated(rig, only, 6)
+
+
+@story
+def test_315_a_value_whose_source_the_chain_has_passed_does_not_keep_out_a_clients_vote(rig):
+    (stuck, spare), api = rig.beacon_nodes("main", "main"), Node(port := rig.ports.pop())
+    stuck.empty, value = set(range(3, 99)), stuck.value
+    stuck.value = lambda slot: value(slot) | {"source": value(0)["source"]}
+    spare.fault = lambda path, query, _: path == VALUE and query["slot"] in ("10", "12") and refuse(503)
+    rig.signer(rig.node(stuck, spare, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+    for slot in (10, 12):
+        rig.until(slot + 0.6)
+        assert (reply := have_signed(api, spare.members(slot)[0], "ATTESTATION", attestation=spare.value(slot))).ok, reply.text
+
+
 @story
 def test_167_a_validator_is_live_whose_vote_only_the_node_has(rig):
     [only] = rig.beacon_nodes("main")

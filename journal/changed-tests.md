@@ -289,3 +289,4 @@ The promise checker made these changes. [That check](promise-checks.md#the-whole
 | The audit's `export`, beside a beacon chain, reads a copy of the keystores, as it does of the disk. No clause, moment or seed changed | Since bug 243 it raced the restarting signer for their lock, so that one of the two was refused | Awaits a second reader |
 | The plant of `every_node_was_read` takes away all of node 0's readings from two-thirds to three-quarters of slot 1, and not only the first. The clause is the same | With a second reading there, it planted no violation | Awaits a second reader |
 | `reorganise` in `interop/real_chain.py` holds the block at both beacon nodes, and not only the first. No assertion changed | A node now gives a block that gets no answer to its spare too, so the block was in time and no reorg came | Awaits a second reader |
+| `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked` has lost its third case, a moved folder. `a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back` has it, with the check of the lock | It demanded the new record that is bug 311 | Awaits a second reader |

@@ -11,3 +11,5 @@
 **Test.** The `test_300_` story in `interop/` fails without the fix. The tester's scripts were lost, so that story is the only rerun of the case.
 
 **Cost.** No watched key passes while one of the signer's nodes has only beacon nodes that are optimistic or lack the chain's fork. Mend that one, or restart the signer without its node. Keys that already sign are not affected.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). A watch waited, and then found the twin, while a second node's only beacon node was optimistic, hung or gave 404 to everything for nine slots. It passed the key if that one's last word had been "syncing". See bug [310](310-a-watch-goes-by-an-old-word.md).

@@ -17,3 +17,5 @@ And one that does not serve it still has blocks: while they cannot be read its n
 **Cost.** One more request after each refusal. No watched key passes while a spare refuses everything, as with a wrong password.
 
 **Not covered.** A beacon node that refuses only `liveness`, and only for a while, looks like one that does not serve it. The node warns of it.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). A watch waited, and then found the twin, while the spare gave 404 or 502 to everything, hung or reset connections for nine slots. It passed the key if the spare's last word had been "syncing". See bug [310](310-a-watch-goes-by-an-old-word.md).

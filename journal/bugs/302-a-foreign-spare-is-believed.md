@@ -10,6 +10,8 @@
 
 **Test.** The `test_302_` story in `interop/` fails without the fix. The tester's scripts were lost, so that story is the only rerun of the case.
 
-**Cost.** One that is moved to our chain is not asked until it has once given its constants, which are asked for five times a second.
+**Cost.** One that was moved to our chain was not asked until it had once given its constants. That was unsafe, and [310](310-a-watch-goes-by-an-old-word.md) mends it.
 
 **Not covered.** One that has never given its constants may be on our chain, so its "live" is believed. That errs to the safe side.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). A spare that moved to our chain was believed again. One that then refused its constants was not asked, and the key passed beside its twin. See bug [310](310-a-watch-goes-by-an-old-word.md).

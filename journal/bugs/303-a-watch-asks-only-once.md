@@ -11,3 +11,5 @@
 **Test.** The `test_303_` story in `interop/` fails without the fix. The tester's scripts were lost, so that story is the only rerun of the case.
 
 **Cost.** Two questions a slot to each node while there is a doubt, and the warning that an epoch could not be watched comes an epoch later.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). Only read, and its story rerun; nothing was found.

@@ -14,3 +14,5 @@ It must be synced and not optimistic, and its head must be an ancestor of that o
 **Tests.** The three `test_304_` stories in `interop/`. The first fails without the fix. The others guard against a stale value beating one that is on its way, and against another fork's. The tester's scripts were lost, so the first is the only rerun of the case.
 
 **Cost.** If the spare refuses until then and answers later in the slot, the votes are for the old head, where they were later and for the right one. A vote from a beacon node that is an epoch behind may be of no use to the chain.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). With a spare that refused or hung, embedded and apart, every slot's votes were cast and aggregated. With a stuck source the record refused the votes that would surround, and later slots were whole; but such a value kept out a client's right vote. See bug [315](315-a-last-resort-keeps-out-a-right-vote.md).

@@ -9,7 +9,7 @@ A restore that replaces the files did the same. The folder's lock was gone too.
 
 **Fix.** After each write, and before anything is confirmed or released, it checks that folder and file are still the ones at their paths. If not, the write has failed, as on a full disk.
 
-- If there is no record at the path, the next write makes and locks the folder, and writes the whole record from memory. A folder that was only moved stays locked.
+- If there is no record at the path, the next write makes and locks the folder, and writes the whole record from memory. Since [311](311-a-moved-folder-is-not-a-removed-one.md), that is not done if it was only moved.
 - If another record is there, it may hold what this signer does not know of. That is left alone, and nothing new is signed until a restart. The error says so.
 
 **Tests.** `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked` and `a_signer_whose_record_is_replaced_confirms_nothing_and_leaves_the_other_alone` fail without the fix. In the tester's case the key now stays silent (measured).
@@ -17,3 +17,5 @@ A restore that replaces the files did the same. The folder's lock was gone too.
 **Cost.** Four `stat` calls for each sync. A removal fails one write, and may cost that slot's votes. A replacement costs all votes until the restart, where they were cast with no record.
 
 **Not covered.** A record that is removed after the signer's last write, or whose bytes are overwritten in place, is an empty, old or damaged disk at the next start.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). With the folder or file removed, replaced, swapped or overwritten in place under a running node (one run each), no key signed below a confirmed import. An overlay file system behind a link raised no false alarm. A folder that was moved, and then started on, lacked a confirmed import. See bug [311](311-a-moved-folder-is-not-a-removed-one.md).

@@ -12,3 +12,5 @@ A node with keys that was paused from half a slot until after its end published 
 **Tests.** The three `test_307_` stories in `interop/` fail without the fix. The tester's cases publish all 8 votes (measured).
 
 **Cost.** In a slot for which the signer gets no value, its aggregates of others' votes leave at the slot's end. If the node lacks one of its votes, they leave an eighth of a slot late.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). Batched votes were aggregated after stalls until 0.68, 0.8, 0.88 and 0.96 of a slot (embedded, apart, and apart with two nodes), after pauses of the signer of up to 3.1 slots, and with the first of two nodes killed or paused. They were not once a client had had one vote signed, nor when a signer apart's only node was paused for 1.8 slots or more. See bug [314](314-aggregators-that-give-up.md).

@@ -16,3 +16,5 @@ they bar the whole epoch, since a reorg can give any key a duty in any slot, and
 **Cost.** In such a slot the signer no longer guards a key against its client's beacon node. If that is on a fork that has justified more, the key cannot vote on ours until ours has too, as with any other remote signer.
 
 **Not covered.** A signer whose node has never had the time from a beacon node signs nothing.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). A client asked for random slots, sources and heads through 72 restarts on own, old and empty disks, with outages and reshuffles, embedded and apart: none of 1,044 signed answers and 639 own votes conflicted. Its votes were signed for 34 slots while the beacon node reset connections, hung, synced or was optimistic, and in two of those with no `Date`. They are still refused while the signer's only node is down, or its only beacon node is stuck and gives old values. It found bugs [313](313-a-clients-vote-by-an-old-time.md) and [315](315-a-last-resort-keeps-out-a-right-vote.md).

@@ -12,3 +12,5 @@ By reading, a disk that only fails also kept a node from every epoch after the n
 **Tests.** `a_node_follows_its_chain_and_counts_votes_while_its_disk_hangs` on real nodes, and `a_change_takes_effect_while_the_disk_fails_and_is_acknowledged_only_after_that`. In both testers' scripts all votes now arrive (measured).
 
 **Cost.** A change that got a 503 may be in effect. On a slow disk a restart may find older seeds and values than the last post gave, and the chain must then send them again. Changes wait in memory while the disk fails.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). With the disk frozen for 14 slots every vote was counted, with a patient and an impatient chain client. Two changes that came during a freeze took effect, and were neither acknowledged nor counted. They were saved at the thaw, and after a kill showed as a gap that the chain filled. A disk that fails without hanging was only read.

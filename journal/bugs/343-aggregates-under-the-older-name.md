@@ -11,3 +11,5 @@
 **Test.** A case in `test_the_other_duties_are_signed_under_the_fork_of_their_slot`, in `interop/`. The tester's script now passes.
 
 **Cost.** None.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). Both names gave the same signature for one aggregate. Lighthouse was not run.

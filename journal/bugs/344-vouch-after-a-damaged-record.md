@@ -17,3 +17,5 @@ Our own test then found that a bit flipped in the file's header made the databas
 **Cost.** An operator who has such a file from long ago must move it away before a vouch. A crash in the middle of a write can leave one too, though nothing was released then.
 
 **Not covered.** An old history that is imported onto an empty disk looks like a current one that has come with its keys. There the vouch is the operator's word alone, as the guide says.
+
+**Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). Both first cases are now refused. Of about 1,700 damaged copies of a killed and a stopped signer's record (header bits, zeroed sectors, cuts), `export-history --vouch` refused or gave the true sources for all but two, each with two wrong bits in the header's byte 9. That, and a start that could not create the note, still led to surround votes. See bug [312](312-going-back-without-a-note.md).

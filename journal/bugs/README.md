@@ -29,7 +29,8 @@ last section says what they found. The file of a bug that is still open says so 
 | 290 to 292 | found by attacking the fixes of 270 to 273; 290 and 291 are risks of slashing |
 | 340 to 359 | signers apart, external feeds and vouches; 340 and 344 are risks of slashing |
 | 300 to 304 | found by attacking the fixes of 290 to 292; 300 and 301 are risks of slashing |
-| 305 to 319 | the signer: a record that is removed or whose disk is full, late aggregates, and a client's votes in an outage |
+| 305 to 309 | the signer: a record that is removed or whose disk is full, late aggregates, and a client's votes in an outage |
+| 310 to 319 | found by attacking the fixes of 300 to 308, 340 and 344; 310 to 313 are risks of slashing |
 | 320 to 339 | what a node answers and keeps across a stop or a restart, streams behind a proxy, and `doctor` |
 | 360 to 379 | the operator's commands, and how a signer apart posts its votes and stops |
 

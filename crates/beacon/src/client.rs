@@ -154,10 +154,14 @@ impl BeaconNode {
     /// The chain's genesis, constants and forks, and its name.
     pub async fn spec(&self) -> Result<(Spec, String)> {
         let (genesis, constants) = tokio::try_join!(
-            self.get::<Genesis>("/eth/v1/beacon/genesis", 4 * self.timeout),
+            self.genesis(4 * self.timeout),
             self.get::<Constants>("/eth/v1/config/spec", 4 * self.timeout)
         )?;
         Ok((constants.spec(&genesis)?, constants.name()))
+    }
+
+    pub(crate) async fn genesis(&self, timeout: Duration) -> Result<Genesis> {
+        self.get("/eth/v1/beacon/genesis", timeout).await
     }
 
     /// Hands `take` the keys of those validators in `range` that the chain has, in order.

@@ -16,6 +16,13 @@ pub(crate) struct Genesis {
     genesis_fork_version: ForkVersion,
 }
 
+impl Genesis {
+    pub(crate) fn is_of(&self, spec: &Spec) -> bool {
+        (self.genesis_time, self.genesis_validators_root, self.genesis_fork_version)
+            == (spec.genesis_time, spec.genesis_validators_root, spec.fork_version)
+    }
+}
+
 /// The reply to `config/spec`. Nearly all its values are strings.
 #[derive(Deserialize)]
 pub(crate) struct Constants(BTreeMap<String, serde_json::Value>);

@@ -249,10 +249,13 @@ impl BeaconFeed {
     }
 
     /// Takes the value of a beacon node that lacks blocks, if there is no other and the wait for one is about to end.
+    /// No block would take a vote from a source that the chain has passed, and it would keep out a client's right one.
     pub(crate) fn resort_to(&self, value: &AttestationData) -> bool {
         let is_needed = {
             let (state, lead) = (self.state.read(), self.spec.slot_duration() / LAST_LOOK_DIVISOR);
+            let mut shown = state.slots.range(..=value.slot).flat_map(|(_, reports)| &reports.values);
             self.best(&state, value.slot).is_none()
+                && shown.all(|it| it.source.epoch <= value.source.epoch)
                 && self.now() + lead >= self.last_answer_due(&state, value.slot)
         };
         if is_needed {

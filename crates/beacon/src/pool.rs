@@ -91,6 +91,7 @@ pub struct Pool {
     problems: Mutex<Vec<String>>,
     /// Whether each one's constants, when last read, were another chain's.
     foreign: Mutex<Vec<bool>>,
+    spec: Spec,
     slot: Duration,
 }
 
@@ -108,6 +109,7 @@ impl Pool {
             nodes,
             backlogs,
             problems,
+            spec: spec.clone(),
             slot: spec.slot_duration(),
         }
     }
@@ -268,19 +270,20 @@ impl Pool {
 
     /// Those of the validators that any node has seen in the epoch, usable or not. Each knows only what it has heard
     /// itself, so every failure is a doubt, unless the node plainly cannot know: it is on another chain, is not running,
-    /// is syncing, or does not serve the question.
+    /// is syncing, or does not serve the question. Only what it says now shows that.
     pub async fn live(&self, epoch: Epoch, validators: &[ValidatorIndex]) -> Live {
-        let is_ours = |rank: &usize| self.standing(*rank) > Unknown || !self.foreign.lock()[*rank];
-        let asking = (0..self.nodes.len()).filter(is_ours).map(|rank| async move {
-            (rank, self.standing(rank) >= Slow, live_at(&self.nodes[rank], epoch, validators).await)
+        let asking = (0..self.nodes.len()).map(|rank| async move {
+            let is_synced = self.standing(rank) >= Slow;
+            self.live_at(rank, epoch, validators)
+                .await
+                .map(|(answer, is_syncing)| (rank, is_synced, answer, is_syncing))
         });
-        let answers = join_all(asking).await;
-        let is_any_heard = answers.iter().any(|(_, is_synced, answer)| *is_synced && answer.is_ok());
+        let answers = Vec::from_iter(join_all(asking).await.into_iter().flatten());
+        let is_any_heard = answers.iter().any(|(_, is_synced, answer, _)| *is_synced && answer.is_ok());
         let unheard = (!is_any_heard).then(|| anyhow!(NONE_USABLE));
         let mut live = Live { seen: BTreeSet::new(), doubt: None, unheard, is_any_up: false };
-        for (rank, _, answer) in answers {
-            let (node, is_syncing) =
-                (&self.nodes[rank], self.progress.lock()[rank].is_some_and(|it| it.is_syncing));
+        for (rank, _, answer, is_syncing) in answers {
+            let node = &self.nodes[rank];
             let unanswered = || format!("{node} has not answered about liveness");
             live.is_any_up |= !is_syncing && answer.as_ref().err().is_none_or(is_unserved);
             match answer {
@@ -295,6 +298,42 @@ impl Pool {
             }
         }
         live
+    }
+
+    /// One node's answer, and whether it is syncing. None if it is on another chain.
+    async fn live_at(
+        &self,
+        rank: usize,
+        epoch: Epoch,
+        validators: &[ValidatorIndex],
+    ) -> Option<(Result<Vec<ValidatorIndex>>, bool)> {
+        let node = &self.nodes[rank];
+        if self.standing(rank) == Unknown && self.foreign.lock()[rank] {
+            match node.genesis(3 * node.timeout).await {
+                Ok(genesis) if genesis.is_of(&self.spec) => {}
+                Err(error) if !https::is_not_listening(&error) => {
+                    return Some((
+                        Err(anyhow!("it does not say which chain it is on now: {error:#}")),
+                        false,
+                    ));
+                }
+                _ => return None,
+            }
+        }
+        // A signer apart waits only a slot.
+        let until = tokio::time::Instant::now() + node.timeout * 7 / 2;
+        let answer = node.live(epoch, validators).await;
+        if answer.is_ok() && !self.progress.lock()[rank].is_some_and(|it| it.is_syncing) {
+            return Some((answer, false));
+        }
+        Some(match timeout_at(until, node.syncing()).await.unwrap_or_else(|late| Err(late.into())) {
+            Ok(now) => (answer, now.is_syncing),
+            // A refusal means that the question is not served only if another is. A proxy may refuse all for a while.
+            Err(error) if answer.as_ref().is_err_and(is_unserved) => {
+                (Err(anyhow!("it refuses other questions too: {error:#}")), false)
+            }
+            Err(_) => (answer, false),
+        })
     }
 
     /// The same as [`Self::ask`] for a question that may rightly take long, and so has no short timeout. One request can be lost while its
@@ -505,21 +544,6 @@ impl Pool {
 }
 
 const NONE_USABLE: &str = "no beacon node is usable; the node's log says why";
-
-/// A refusal means that the question is not served only if another is. A proxy may refuse all of them for a while.
-async fn live_at(
-    node: &BeaconNode,
-    epoch: Epoch,
-    validators: &[ValidatorIndex],
-) -> Result<Vec<ValidatorIndex>> {
-    let answer = node.live(epoch, validators).await;
-    if answer.as_ref().is_err_and(is_unserved)
-        && let Err(error) = node.syncing().await
-    {
-        bail!("it refuses other questions too: {error:#}");
-    }
-    answer
-}
 
 /// Whether it is a refusal that asking again will not change. Some give a 400 unless they were started with a flag.
 fn is_unserved(error: &anyhow::Error) -> bool {

@@ -116,7 +116,7 @@ impl Signer {
 
     /// Whether it knows the slot's duties, and is not still waiting for a value to vote for.
     pub(crate) fn has_had_its_turn(&mut self, slot: Slot) -> bool {
-        self.plans.contains_key(&slot) && (self.has_cast(slot) || !self.is_yet_to_vote(slot))
+        self.plans.contains_key(&slot) && (self.has_cast(slot) || slot < self.first_slot())
     }
 
     /// Whether it knows the slot's duties, and these hold all the votes that it has cast in that slot.

@@ -70,14 +70,23 @@ pub struct Aggregator<'a, G> {
 impl<G: Gateway> Aggregator<'_, G> {
     /// Never returns. Failures are logged.
     pub async fn run(&self) -> Infallible {
-        join(self.keep_subscribing(), self.keep_aggregating()).await.0
+        self.resume(&mut None).await
     }
 
-    async fn keep_aggregating(&self) -> Infallible {
+    /// The same for one that may be dropped. `in_hand` is the slot that it was then at work on, and the next takes that up.
+    pub(crate) async fn resume(&self, in_hand: &mut Option<Slot>) -> Infallible {
+        join(self.keep_subscribing(), self.keep_aggregating(in_hand)).await.0
+    }
+
+    async fn keep_aggregating(&self, in_hand: &mut Option<Slot>) -> Infallible {
         let mut done = None;
         loop {
             let is_first = done.is_none();
-            let slot = self.next_due(&mut done, |slot| self.spec.aggregates_due(slot)).await;
+            let slot = match in_hand.filter(|slot| self.is_recent(*slot)) {
+                Some(slot) => *done.insert(slot),
+                None => self.next_due(&mut done, |slot| self.spec.aggregates_due(slot)).await,
+            };
+            *in_hand = Some(slot);
             self.wait_for_own_turn(slot).await;
             if let Err(error) = self.aggregate(slot, is_first).await {
                 warn!(
@@ -86,7 +95,14 @@ impl<G: Gateway> Aggregator<'_, G> {
                     "the chain has not taken all our aggregates"
                 );
             }
+            *in_hand = None;
         }
+    }
+
+    /// Whether it has begun, and the chain still takes its votes.
+    fn is_recent(&self, slot: Slot) -> bool {
+        let present = self.spec.slot_at((self.clock)()).unwrap_or(Slot(0));
+        present.since(slot).is_some_and(|ago| ago <= self.spec.slots_per_epoch)
     }
 
     /// As a client does, it aggregates after it has voted, however late that is. The chain would take no second aggregate.
@@ -139,10 +155,8 @@ impl<G: Gateway> Aggregator<'_, G> {
         loop {
             let now = (self.clock)();
             let present = self.spec.slot_at(now).unwrap_or(Slot(0));
-            let is_recent =
-                |slot: &Slot| present.since(*slot).is_some_and(|ago| ago <= self.spec.slots_per_epoch);
             let next = if *done == Some(present) { present + 1 } else { present };
-            let slot = awaited.take().filter(is_recent).unwrap_or(next);
+            let slot = awaited.take().filter(|slot| self.is_recent(*slot)).unwrap_or(next);
             let wait = due(slot).saturating_sub(now);
             if !wait.is_zero() {
                 awaited = Some(slot);

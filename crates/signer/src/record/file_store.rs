@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
@@ -20,6 +21,12 @@ pub const RECORD_FILE: &str = "signing-record.redb";
 const CACHE_BYTES: usize = 1 << 20;
 /// The progress that redb's repair reports only when the last commit fails its checksums.
 const GOING_BACK: f64 = 0.3;
+/// The flags in redb's header, and the parts of its description of a commit.
+const SECOND_IS_PRIMARY: u8 = 1;
+const NEEDS_RECOVERY: u8 = 2;
+const TWO_PHASE: u8 = 4;
+const ROOT_OF_ROWS: Range<usize> = 8..32;
+const TRANSACTION_ID: Range<usize> = 104..112;
 /// Left by a start that found the last write not whole. Its votes may have been released.
 const WENT_BACK_FILE: &str = "last-write-lost";
 /// So many damaged records are kept. On a disk that goes on damaging them, each new one replaces the last.
@@ -51,6 +58,8 @@ pub struct FileStore {
     database: Option<Database>,
     /// The file that was last opened. Only while it has the record's name will a start find what is written to it.
     file: Option<File>,
+    /// Whether it is we who have taken the name from that file.
+    is_set_aside: bool,
     /// Declared after the database, so that it is released after that has closed.
     folder: File,
     /// Those that had the folder's name before. One that was only moved must not serve a second signer.
@@ -73,24 +82,33 @@ fn is_at(file: &File, path: &Path) -> io::Result<Option<bool>> {
 }
 
 /// redb's header describes the last two commits, in 128 bytes each, of which the last 16 are a checksum. If the later one's
-/// is wrong, redb goes back to the other without a word.
+/// is wrong, redb goes back to the other without a word. So it does if the flags, which have no checksum, name the earlier one
+/// and say that it is not to be doubted.
 fn has_damaged_header(file: &File) -> bool {
     let mut header = [0; 320];
+    if file.read_exact_at(&mut header, 0).is_err() || !header.starts_with(b"redb") {
+        return false;
+    }
+    let (flags, mut commits) = (header[9], [&header[64..192], &header[192..]]);
+    commits.rotate_left(usize::from(flags & SECOND_IS_PRIMARY));
+    let [primary, other] = commits;
     let is_damaged = |commit: &[u8]| xxh3_128(&commit[..112]).to_le_bytes() != commit[112..];
-    file.read_exact_at(&mut header, 0).is_ok()
-        && header.starts_with(b"redb")
-        && header[64..].chunks(128).any(is_damaged)
+    let is_other_later = other[TRANSACTION_ID].iter().rev().gt(primary[TRANSACTION_ID].iter().rev());
+    let is_trusted = flags & TWO_PHASE != 0 || flags & NEEDS_RECOVERY == 0;
+    // A crash in one of redb's own commits, as it opens or closes, leaves a later one too, but with the same rows.
+    commits.into_iter().any(is_damaged)
+        || is_trusted && is_other_later && other[ROOT_OF_ROWS] != primary[ROOT_OF_ROWS]
 }
 
-/// The repair leaves no other trace for a later life. An empty file needs no room, as a rule.
-fn note_going_back(dir: &Path) {
-    let is_noted = File::create(dir.join(WENT_BACK_FILE)).and_then(|_| File::open(dir)?.sync_all()).is_ok();
+/// The repair leaves no other trace for a later life, so there must be none without this. An empty file needs no room, as a rule.
+fn note_going_back(dir: &Path) -> io::Result<()> {
+    File::create(dir.join(WENT_BACK_FILE)).and_then(|_| File::open(dir)?.sync_all())?;
     tracing::warn!(
         record = %dir.join(RECORD_FILE).display(),
-        is_noted,
         "the signing record's last write is not whole, so it goes back to the one before; unless power \
          was lost or that write failed, as on a full disk, the disk is damaging data, and do not vouch for it"
     );
+    Ok(())
 }
 
 impl FileStore {
@@ -105,6 +123,7 @@ impl FileStore {
             mount: None,
             database: None,
             file: None,
+            is_set_aside: false,
             folder,
             earlier_folders: Vec::new(),
         })
@@ -136,17 +155,31 @@ impl FileStore {
         let record = self.file.as_ref().map_or(Ok(None), |file| is_at(file, &self.path()))?;
         match (is_at(&self.folder, &self.dir)?, record) {
             (Some(true), Some(true)) => Ok(()),
-            _ => Err(io::Error::other("it was removed or replaced while the signer ran")),
+            _ => Err(io::Error::other("it was removed, moved or replaced while the signer ran")),
         }
     }
 
     /// A record that is gone is made anew, and the write after a failure is of every row. One that has taken its place may
-    /// hold what this life does not know of.
+    /// hold what this life does not know of. One that was moved may serve the next life, and would lack what a new one held.
     fn take_place(&mut self) -> io::Result<()> {
-        if let Some(file) = &self.file
-            && is_at(file, &self.path())? == Some(false)
-        {
-            return Err(io::Error::other("it was replaced while the signer ran, so restart the signer"));
+        if let Some(file) = &self.file {
+            match is_at(file, &self.path())? {
+                Some(true) => {}
+                Some(false) => {
+                    return Err(io::Error::other(
+                        "it was replaced while the signer ran, so restart the signer",
+                    ));
+                }
+                None if self.is_set_aside => {}
+                None if file.metadata()?.nlink() > 0 => {
+                    return Err(io::Error::other(
+                        "it was moved while the signer ran, so put it back, or restart the signer where it is now",
+                    ));
+                }
+                None => {
+                    tracing::warn!(record = %self.path().display(), "the signing record was removed; making it anew")
+                }
+            }
         }
         if is_at(&self.folder, &self.dir)? != Some(true) {
             let folder = lock_folder(&self.dir)?;
@@ -171,11 +204,11 @@ impl FileStore {
         if self.file.is_none() {
             let dir = self.dir.clone();
             if has_damaged_header(&file) {
-                note_going_back(&dir);
+                note_going_back(&dir).map_err(|_| redb::Error::RepairAborted)?;
             }
             builder.set_repair_callback(move |repair| {
-                if repair.progress() == GOING_BACK {
-                    note_going_back(&dir);
+                if repair.progress() == GOING_BACK && note_going_back(&dir).is_err() {
+                    repair.abort();
                 }
             });
         }
@@ -190,7 +223,7 @@ impl FileStore {
             let _ = handle.set_len(0);
         }
         if is_new || opened.is_ok() {
-            self.file = Some(handle);
+            (self.file, self.is_set_aside) = (Some(handle), false);
         }
         opened
     }
@@ -216,6 +249,10 @@ impl FileStore {
         }));
         let error = match outcome {
             Ok(Ok(done)) => return Ok(done),
+            Ok(Err(redb::Error::RepairAborted)) => io::Error::other(format!(
+                "its last write is not whole, and {WENT_BACK_FILE} cannot be made beside it"
+            ))
+            .into(),
             Ok(Err(error)) => error,
             Err(_) => redb::Error::Corrupted("its pages are inconsistent".into()),
         };
@@ -286,6 +323,7 @@ impl Store for FileStore {
         let name = |n| damaged_name(&self.dir, n);
         let kept = (1..DAMAGED_KEPT).map(name).find(|path| !path.exists()).unwrap_or(name(DAMAGED_KEPT));
         fs::rename(self.path(), &kept).map_err(|error| RecordError::Disk(self.path(), error.to_string()))?;
+        self.is_set_aside = true;
         Ok(kept)
     }
 

@@ -23,7 +23,7 @@ use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, SINGLES};
 use super::gateway::{Gateways, Way};
 use super::host::{Duties, Knowledge, Parcel};
 use super::metrics::Metrics;
-use super::witness::Witness;
+use super::witness::{TIME_KEEPS, Witness};
 use crate::service::Mailbox;
 use crate::{Aggregator, Clock, Progress};
 
@@ -38,8 +38,6 @@ const LAST_CALL_DIVISOR: u32 = 32;
 const LAST_ANSWER_DIVISOR: u32 = 8;
 /// The part of a slot after which each node is asked the time again.
 const ASK_TIME_DIVISOR: u32 = 8;
-/// A head that has taken longer is not voted for before its node has told the time again.
-const TIME_KEEPS: Duration = Duration::from_millis(100);
 const POSTS_AT_ONCE: usize = 8;
 /// Beyond that many, the pause between two. A late vote's reply waits for its wave, and the next votes must not miss it.
 const POST_EVERY: Duration = Duration::from_millis(100);
@@ -82,11 +80,11 @@ impl Follower {
     }
 
     async fn keep_connected(&self, mut outbox: Receiver<Arc<Parcel>>) -> Infallible {
-        let mut reported = String::new();
+        let (mut reported, mut aggregating) = (String::new(), None);
         let _shown_from_the_start = self.metrics.refused_by(self.node.url.as_str());
         self.metrics.connected(self.node.url.as_str()).set(0);
         loop {
-            let Err(error) = self.session(&mut outbox, &mut reported).await;
+            let Err(error) = self.session(&mut outbox, &mut reported, &mut aggregating).await;
             if self.connected[self.rank].swap(false, Relaxed) && self.fail_over {
                 // It may have taken votes and died with them.
                 let _ = self.signer.resend();
@@ -104,7 +102,12 @@ impl Follower {
         }
     }
 
-    async fn session(&self, outbox: &mut Receiver<Arc<Parcel>>, reported: &mut String) -> Result<Infallible> {
+    async fn session(
+        &self,
+        outbox: &mut Receiver<Arc<Parcel>>,
+        reported: &mut String,
+        aggregating: &mut Option<Slot>,
+    ) -> Result<Infallible> {
         self.node.greet(&self.spec).await?;
         let mut notices = pin!(self.node.notices().await?);
         info!(node = %self.node.url, "connected");
@@ -133,7 +136,7 @@ impl Follower {
             error = self.read_heads() => error,
             never = self.read_duties() => match never {},
             never = gateway.watch(), if self.spec.feed != FeedKind::Development => match never {},
-            never = aggregator.run(), if self.spec.feed == FeedKind::Beacon => match never {},
+            never = aggregator.resume(aggregating), if self.spec.feed == FeedKind::Beacon => match never {},
         }
     }
 

@@ -33,6 +33,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 use tracing::{info, warn};
+use types::FeedKind;
 
 use self::client::Client;
 pub use self::client::{BLIND, DEPENDENT_ROOT, OLD_BLOCK, ROUGH_SLOT, TIME_BOUNDS};
@@ -41,6 +42,7 @@ use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};
 use self::lookout::Nodes;
 use self::metrics::Metrics;
+use self::witness::Witnesses;
 use crate::manager::KeyManager;
 use crate::service::Service;
 use crate::settings::listen_on;
@@ -179,6 +181,17 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let connected: Arc<[AtomicBool]> = nodes.iter().map(|_| false.into()).collect();
     let gateways: Arc<[Way]> = nodes.iter().cloned().map(Way::new).collect();
     let lookout = Nodes { nodes: nodes.clone(), spec: spec.clone() };
+    let witnesses = Arc::new(Witnesses {
+        nodes: if spec.feed == FeedKind::Development { Vec::new() } else { nodes.clone() },
+        knowledge: knowledge.clone(),
+        monotonic: monotonic.clone(),
+        patience: slot_length / 4,
+        asked: Default::default(),
+    });
+    let signing_api = signing_api.asking_the_time(Box::new(move || {
+        let witnesses = witnesses.clone();
+        async move { witnesses.ask().await }.boxed()
+    }));
     let mut followers = JoinSet::new();
     for (rank, (node, outbox)) in nodes.into_iter().zip(parcels).enumerate() {
         let follower = Follower {

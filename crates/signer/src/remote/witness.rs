@@ -3,10 +3,13 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::time::timeout;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::Client;
 use super::host::Knowledge;
@@ -14,6 +17,41 @@ use crate::{Clock, Latest};
 
 /// How soon a node that has given no bounds is asked again.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+/// After longer than this, the time is asked again before a head is voted for, or a client's vote or block is signed.
+pub(super) const TIME_KEEPS: Duration = Duration::from_millis(100);
+
+/// All of a signer's nodes, for a client's requests, which come at any moment and need no head.
+pub(super) struct Witnesses {
+    pub nodes: Vec<Client>,
+    pub knowledge: Arc<Knowledge>,
+    pub monotonic: Clock,
+    /// How long to wait for the first answer.
+    pub patience: Duration,
+    /// When they had last been asked.
+    pub asked: Mutex<Option<Instant>>,
+}
+
+impl Witnesses {
+    /// Asks all, unless that has just been done. Once one has answered, one that hangs holds up a block only briefly.
+    pub(super) async fn ask(&self) {
+        let mut asked = self.asked.lock().await;
+        if asked.is_some_and(|at| at.elapsed() < TIME_KEEPS) {
+            return;
+        }
+        let (knowledge, monotonic) = (&*self.knowledge, &self.monotonic);
+        let mut answers = FuturesUnordered::new();
+        for (rank, node) in self.nodes.iter().enumerate() {
+            answers.push(async move { Witness { node, rank, knowledge, monotonic }.ask().await });
+        }
+        let mut until = Instant::now() + self.patience;
+        while let Ok(Some(answer)) = timeout_at(until, answers.next()).await {
+            if let Ok(true) = answer {
+                until = until.min(Instant::now() + TIME_KEEPS);
+            }
+        }
+        *asked = Some(Instant::now());
+    }
+}
 
 pub(super) struct Witness<'a> {
     pub node: &'a Client,
@@ -52,7 +90,6 @@ impl Witness<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
     use std::sync::atomic::AtomicU64;
     use std::sync::atomic::Ordering::Relaxed;
 

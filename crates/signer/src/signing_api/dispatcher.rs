@@ -11,6 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use types::{PublicKeyBytes, Slot, Spec};
 
+use super::AskTime;
 use super::request::{Kind, Request, Subject};
 use crate::service::{Busy, Mailbox};
 use crate::{CLOCK_MARGIN, Clock, Refusal, Signer};
@@ -26,6 +27,7 @@ pub(super) struct Dispatcher {
     spec: Spec,
     clock: Clock,
     is_sending: Box<dyn Fn() -> bool + Send + Sync>,
+    ask_time: Option<AskTime>,
     /// Apart, so that a block waits neither for votes nor for an epoch's selection proofs.
     proposals: Semaphore,
     votes: Semaphore,
@@ -38,9 +40,10 @@ impl Dispatcher {
         spec: Spec,
         clock: Clock,
         is_sending: Box<dyn Fn() -> bool + Send + Sync>,
+        ask_time: Option<AskTime>,
     ) -> Self {
         let [proposals, votes, others] = [LANE_WIDTH; 3].map(Semaphore::new);
-        Dispatcher { signer, spec, clock, is_sending, proposals, votes, others }
+        Dispatcher { signer, spec, clock, is_sending, ask_time, proposals, votes, others }
     }
 
     pub(super) async fn keys(&self) -> Result<Vec<PublicKeyBytes>, Busy> {
@@ -87,6 +90,9 @@ impl Dispatcher {
         attempt: impl FnOnce(&mut Signer, bool) -> Option<Answer> + Clone + Send + 'static,
     ) -> Result<Answer, Busy> {
         loop {
+            if let Some(ask_time) = &self.ask_time {
+                ask_time().await;
+            }
             let (attempt, may_wait) = (attempt.clone(), self.may_wait_for(slot));
             match self.signer.ask(move |signer| attempt(signer, may_wait)).await? {
                 Some(answer) => return Ok(answer),

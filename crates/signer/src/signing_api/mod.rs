@@ -14,6 +14,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use futures::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -30,6 +31,9 @@ use crate::{Clock, Settings};
 /// A client may open one for each key that it wants a signature of.
 const CONNECTIONS: usize = 4096;
 
+/// Brings the signer's bounds on the time up to date. One inside a node reads them itself.
+type AskTime = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+
 /// See the [module](self). Without an address it only warns of the blocks that nobody proposes.
 pub struct SigningApi {
     listener: Option<TcpListener>,
@@ -38,6 +42,7 @@ pub struct SigningApi {
     clock: Clock,
     requests: Requests,
     without_client: Gauge,
+    ask_time: Option<AskTime>,
 }
 
 impl SigningApi {
@@ -68,7 +73,12 @@ impl SigningApi {
         };
         let (requests, without_client) = Default::default();
         let (signs_exits, spec) = (settings.sign_exits, spec.clone());
-        Ok(SigningApi { listener, signs_exits, spec, clock, requests, without_client })
+        Ok(SigningApi { listener, signs_exits, spec, clock, requests, without_client, ask_time: None })
+    }
+
+    /// Has this awaited before each try at a vote or a block.
+    pub(crate) fn asking_the_time(self, ask_time: AskTime) -> Self {
+        SigningApi { ask_time: Some(ask_time), ..self }
     }
 
     /// Adds its metrics.
@@ -87,7 +97,13 @@ impl SigningApi {
     ) -> Infallible {
         let attendance =
             Arc::new(Attendance::new(self.spec.clone(), self.clock.clone(), self.without_client));
-        let dispatcher = Dispatcher::new(signer.clone(), self.spec.clone(), self.clock, Box::new(is_sending));
+        let dispatcher = Dispatcher::new(
+            signer.clone(),
+            self.spec.clone(),
+            self.clock,
+            Box::new(is_sending),
+            self.ask_time,
+        );
         let api = routes::Api {
             dispatcher,
             spec: self.spec.clone(),

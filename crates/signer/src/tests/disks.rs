@@ -1,7 +1,6 @@
 //! What the record's file holds, and what becomes of it when it is damaged, half made or of an older format.
 
 use std::fs;
-use std::path::Path;
 
 use serde_json::{Value, json};
 use tracing::span;
@@ -137,23 +136,87 @@ fn a_disk_that_damages_every_record_does_not_fill_up_with_them() {
 
 #[test]
 fn a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked() {
-    let removals: [fn(&Rig, &Path); 3] = [
-        |rig, _| fs::remove_file(rig.file()).unwrap(),
-        |rig, _| fs::remove_dir_all(rig.dir.path()).unwrap(),
-        |rig, elsewhere| fs::rename(rig.dir.path(), elsewhere).unwrap(),
-    ];
+    let removals: [fn(&Rig); 2] =
+        [|rig| fs::remove_file(rig.file()).unwrap(), |rig| fs::remove_dir_all(rig.dir.path()).unwrap()];
     for (case, remove) in removals.into_iter().enumerate() {
-        let (rig, elsewhere) = (Rig::new(), TempDir::new().unwrap());
+        let rig = Rig::new();
         let mut signer = rig.start();
         signer.import(&history(&rig, 1000)).unwrap();
-        remove(&rig, elsewhere.path());
+        remove(&rig);
         assert!(signer.import(&history(&rig, 2000)).is_err(), "case {case}: no start would find it");
         signer.import(&history(&rig, 500)).unwrap();
         assert!(matches!(FileStore::lock(rig.dir.path()), Err(RecordError::Locked(_))));
-        assert_eq!(FileStore::lock(elsewhere.path()).is_err(), case == 2, "a moved folder stays locked");
         let held = json!(signer.record.export());
         drop(signer);
         assert_eq!(json!(rig.start().record.export()), held, "case {case}");
+    }
+}
+
+/// The next life may be started on it.
+#[test]
+fn a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back() {
+    let (rig, elsewhere) = (Rig::new(), TempDir::new().unwrap());
+    let mut signer = rig.start();
+    fs::rename(rig.dir.path(), elsewhere.path()).unwrap();
+    for _ in 0..3 {
+        assert!(signer.import(&history(&rig, 1000)).is_err(), "the moved folder would lack it");
+    }
+    assert!(!rig.dir.path().exists());
+    assert!(matches!(FileStore::lock(elsewhere.path()), Err(RecordError::Locked(_))));
+    fs::rename(elsewhere.path(), rig.dir.path()).unwrap();
+    signer.import(&history(&rig, 2000)).unwrap();
+    let held = json!(signer.record.export());
+    drop(signer);
+    assert_eq!(json!(rig.start().record.export()), held);
+}
+
+/// The file as a kill leaves it after a write, and where in it that write's row is.
+fn killed_after_one_write(rig: &Rig) -> (Vec<u8>, usize) {
+    let (mut store, row) = (FileStore::lock(rig.dir.path()).unwrap(), b"the row of the last write");
+    for bytes in [&b"an earlier one"[..], row] {
+        store
+            .write(Changes { rows: vec![(Row::Marks, bytes.into())], drop_before: None }, &mut || false)
+            .unwrap();
+    }
+    let file = fs::read(rig.file()).unwrap();
+    let at = file.windows(row.len()).position(|it| it == row).unwrap();
+    (file, at)
+}
+
+#[test]
+fn no_damage_to_the_headers_flags_takes_the_record_back_a_write_without_a_note() {
+    let rig = Rig::new();
+    let (whole, _) = killed_after_one_write(&rig);
+    let rows = FileStore::lock(rig.dir.path()).unwrap().read_all().unwrap();
+    for bits in 0..16 {
+        let mut bytes = whole.clone();
+        bytes[9] ^= bits;
+        fs::write(rig.file(), bytes).unwrap();
+        let read = FileStore::lock(rig.dir.path()).unwrap().read_all();
+        let is_noted = fs::remove_file(rig.dir.path().join("last-write-lost")).is_ok();
+        assert!(is_noted || !read.is_ok_and(|it| it != rows), "bits {bits}");
+        assert!(!is_noted || bits != 0);
+    }
+}
+
+#[test]
+fn a_record_does_not_go_back_a_write_until_that_can_be_noted() {
+    let rig = Rig::new();
+    let ((whole, in_the_row), note) = (killed_after_one_write(&rig), rig.dir.path().join("last-write-lost"));
+    let later_checksum = 64 + 128 * usize::from(whole[9] & 1) + 112;
+    for at in [in_the_row, later_checksum] {
+        let mut bytes = whole.clone();
+        bytes[at] ^= 1;
+        fs::write(rig.file(), bytes).unwrap();
+        std::os::unix::fs::symlink("no/such/folder", &note).unwrap();
+        let mut store = FileStore::lock(rig.dir.path()).unwrap();
+        for _ in 0..2 {
+            assert!(matches!(store.read_all(), Err(RecordError::Disk(..))), "byte {at}");
+        }
+        fs::remove_file(&note).unwrap();
+        store.read_all().unwrap();
+        assert!(store.keeps_damaged(), "byte {at}");
+        fs::remove_file(&note).unwrap();
     }
 }
 

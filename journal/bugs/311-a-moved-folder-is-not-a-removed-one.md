@@ -1,0 +1,17 @@
+# 311. A folder that was moved from under a signer lacked a confirmed import
+
+**Who found it.** A tester who attacked the fix of [305](305-a-record-that-is-gone.md), which brought it in, on real processes.
+
+**How it showed.** `data_dir` was moved under a running signer. That made a new one, and confirmed a key with its history. Started on the moved folder, the key **signed below its history** (2 of 2, measured).
+
+**Cause.** A record that was no longer at its path counted as removed.
+
+**Fix.** It is made anew only if the open file has no name left, or the signer itself has set it aside, and the log says so. Otherwise nothing new is signed or confirmed until it is back, or the signer is restarted.
+
+**Test.** `a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back` fails without the fix. In the tester's case the import is now refused (measured).
+
+**Cost.** A move costs all votes until then. So does a removal of a record that has a second name, as in a backup made of hard links.
+
+**Not covered.** A move to another file system is a copy and a removal. The copy is an old disk, like any backup of a running signer.
+
+**Attacked.** Not yet.

@@ -1,0 +1,17 @@
+# 313. A signer apart signed for a client by a time that its node had since corrected
+
+**Who found it.** A tester who attacked the fix of [340](340-time-read-before-the-head.md), on real processes.
+
+**How it showed.** As in that bug, keys were started again on an empty disk, with the machine's clock and their first beacon node's 5 s slow. A spare told the node the true time. 0.6 s later the signer gave a validator client a **second vote** for the slot (4 of 4, measured).
+
+**Cause.** The time was asked again only after a slow head. A client's vote or block needs no head, so it went by an answer that was up to an eighth of a slot old.
+
+**Fix.** Before a client's vote or block, all nodes are asked the time, unless that was done in the last 100 ms. It waits a quarter of a slot at most for the first answer, and 100 ms more for the others.
+
+**Test.** The `test_313_` story in `interop/` fails without the fix. In the tester's case the vote is now refused (measured).
+
+**Cost.** One round trip to the nodes before a client's vote or block, and ten requests a second to each while clients ask. A spare node that hangs adds 100 ms. If all hang, it is a quarter of a slot.
+
+**Not covered.** What a node has learnt in the last 100 ms or so, or does not answer in that time. The signer then goes by the last answers that it has.
+
+**Attacked.** Not yet.

@@ -1,0 +1,18 @@
+# 314. In two more ways a slot's votes were never aggregated
+
+**Who found it.** A tester who attacked the fix of [307](307-late-votes-are-not-aggregated.md), on real processes.
+
+**How it showed.** Batched votes were cast and counted, and reached the chain in no form (measured):
+
+- when the beacon node stalled until 0.85 of a slot, and a validator client had one vote signed before that (8 of 8);
+- when the only node of a signer apart was paused from half a slot for 1.8 slots or more (4 of 4).
+
+**Cause.** The aggregators took any vote in the record for the signer's own turn, and a client's is one. In the second case the connection to the node timed out, and with it went the aggregators and the slot that they were at work on.
+
+**Fix.** They wait until the signer has had a value of its own, unless the slot is barred to it. And the next connection takes up the slot that was in hand, if that is at most an epoch old.
+
+**Tests.** The two `test_314_` stories in `interop/` fail without the fix. The tester's cases publish all 8 votes, but for a pause of 3.1 slots (measured).
+
+**Cost.** In an outage of the signer's beacon nodes, its aggregates leave at the slot's end even if a client has voted. If a connection breaks just as aggregates are published, they may be published twice, which cannot be slashed.
+
+**Attacked.** Not yet.
