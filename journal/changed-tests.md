@@ -273,10 +273,13 @@ Another reader, who wrote none of them, judged these from the diff since `e1fffc
 | `the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved...` moves one more validator, to the node that is asked | [Bug 281](bugs/281-operators-that-a-chain-has-replaced.md) | Stricter. The two older moves, and what is demanded of them, are the same |
 | Simulated builders meet each other, in every scenario | [Bug 54](bugs/54-builders-carry-nothing.md) | The checker is the same, and owes the same votes. But the model is kinder than the transport: meeting costs no packet, loses none, and has no limit of places. So a simulated pass does not show that real builders meet |
 | `verdict_of_a_watch` shares its last step, the server's test sets a new field, `overlaps.rs` imports `Range`, and `strangers_get_the_totals...` prints nothing | New tests and signatures | As strict. No step, figure or assertion changed, and the field is off |
-| `a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence` takes its history from a helper | New tests of [bug 305](bugs/305-a-record-that-is-gone.md) share it | Not read yet. The history, steps and assertion are meant to be the same |
-| `known_issue_93_a_vote_on_a_fork_...` and `known_issue_01_a_node_that_missed_the_file_...` must pass. They allow a denial in the first four witnessed slots, for a busy machine, and then demand four in a row with none. In the second three more validators vote, so that the slot is witnessed. A new `known_issue_93_...` has the old one's steps, with no place for strangers. `each_kind_has_its_lengths` lists the new kind | [Bug 93](bugs/93-votes-that-cannot-be-checked.md) | Awaits a second reader |
-| `test_liveness_is_not_guessed_for_an_epoch_that_the_node_did_not_see` wanted a 200 for the slot in which the node began. It wants a 503, and a new test wants the 200 for a running slot that the node saw begin | [Bug 320](bugs/320-a-lone-node-forgets-its-signers-votes.md): that 200 was the wrong answer, and the guide already said 503 | Awaits a second reader |
-| The keys guide's last step waits for five signing keys, and then for five votes in the latest slot. It took five votes in any slot as the sign that they sign | Bug 320: the restarted node now still holds the five votes of its last life | Awaits a second reader |
+| `a_flipped_bit_after_a_crash_does_not_drop_a_confirmed_import_in_silence` takes its history from a helper | New tests of [bug 305](bugs/305-a-record-that-is-gone.md) share it | As strict. The history, steps and assertion are the same |
+| `known_issue_93_a_vote_on_a_fork_...` and `known_issue_01_a_node_that_missed_the_file_...` must pass. They allow a denial in the first four witnessed slots, for a busy machine, and then demand four in a row with none. In the second three more validators vote, so that the slot is witnessed. A new `known_issue_93_...` has the old one's steps, with no place for strangers. `each_kind_has_its_lengths` lists the new kind | [Bug 93](bugs/93-votes-that-cannot-be-checked.md) | **Looser, and since tightened.** The old ones allowed no denial in the first witnessed slot, and these would have passed if it always was denied. Now one of up to four new networks must have none, and each must meet the rest. So a first denial that comes only now and then still passes; there was none in 12 starts (measured). **The workload changed** for a sound reason: a lone proven vote leaves the slot unwitnessed, where nothing is denied. The new expected failure is as strict as the old, and the list of lengths keeps every old figure |
+| `test_liveness_is_not_guessed_for_an_epoch_that_the_node_did_not_see` wanted a 200 for the slot in which the node began. It wants a 503, and a new test wants the 200 for a running slot that the node saw begin | [Bug 320](bugs/320-a-lone-node-forgets-its-signers-votes.md): that 200 was the wrong answer, and the guide already said 503 | As strict. The old answer was wrong, and a node that always refuses still fails both tests. Limits and timing are the same |
+| The keys guide's last step waits for five signing keys, and then for five votes in the latest slot. It took five votes in any slot as the sign that they sign | Bug 320: the restarted node now still holds the five votes of its last life | As strict on the votes, which a restored slot no longer stands in for. It no longer notices votes that come before the metric says `signing`; the tests of the watch demand that |
+| `a_fellow_whose_batch_cuts_across_ours_is_asked_for_its_pieces` waits 100 ms for the request, and not the 10 of its first commit | It failed | **Timing changed to pass, but the test was wrong.** It fails at 10 ms also without the fixes of bugs 78 and 79, with which the change came; the request leaves after 50 to 70 ms (simulated). No promise names that time, and it still fails without the fix of [bug 77](bugs/77-two-cut-off-builders.md) |
+| `test_the_other_duties_are_signed...` and its reference signer know `AGGREGATE_AND_PROOF`. `no_vote_on_a_clients_word_conflicts...` tempts a next life after each vote | Bugs [343](bugs/343-aggregates-under-the-older-name.md) and [308](bugs/308-a-clients-vote-in-an-outage.md) | Stricter. Both only add cases |
+| The scripted node answers for the guests that it has met. `with_keystores` and `tempt_a_next_life` are shared, and the baselines ignore a new input | New tests | As strict. No older test meets a guest in that way |
 
 One new test is no proof of the promise: `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network` allows a miss in one of its 40 seeds. That is what is left of bug 49, whose expected failure allows none.
 
@@ -286,7 +289,20 @@ The promise checker made these changes. [That check](promise-checks.md#the-whole
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| The audit's `export`, beside a beacon chain, reads a copy of the keystores, as it does of the disk. No clause, moment or seed changed | Since bug 243 it raced the restarting signer for their lock, so that one of the two was refused | Awaits a second reader |
-| The plant of `every_node_was_read` takes away all of node 0's readings from two-thirds to three-quarters of slot 1, and not only the first. The clause is the same | With a second reading there, it planted no violation | Awaits a second reader |
-| `reorganise` in `interop/real_chain.py` holds the block at both beacon nodes, and not only the first. No assertion changed | A node now gives a block that gets no answer to its spare too, so the block was in time and no reorg came | Awaits a second reader |
-| `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked` has lost its third case, a moved folder. `a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back` has it, with the check of the lock | It demanded the new record that is bug 311 | Awaits a second reader |
+| The audit's `export`, beside a beacon chain, reads a copy of the keystores, as it does of the disk. No clause, moment or seed changed | Since bug 243 it raced the restarting signer for their lock, so that one of the two was refused | **Changed after a failure, but the audit was wrong:** its export was meant to be unseen by the signer. Stricter, since 38 exports are judged where one was. No run now starts a node during an export, where it is refused |
+| The plant of `every_node_was_read` takes away all of node 0's readings from two-thirds to three-quarters of slot 1, and not only the first. The clause is the same | With a second reading there, it planted no violation | As strict. It takes just the readings of one span that the clause demands, which is the least that breaks it |
+| `reorganise` in `interop/real_chain.py` holds the block at both beacon nodes, and not only the first. No assertion changed | A node now gives a block that gets no answer to its spare too, so the block was in time and no reorg came | As strict. **The fault changed,** so that the reorg which the test demands does come. Its waits are the same |
+| `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked` has lost its third case, a moved folder. `a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back` has it, with the check of the lock | It demanded the new record that is bug 311 | Stricter. The moved folder must now refuse every import, where one was enough, and must hold all once it is back. The two other cases are the same |
+
+## Do the last new tests fail without their fixes?
+
+The same reader took out the fixes of bugs 340 to 345, 76 to 79 and 363, and the last mends of 49, 55 and 72, one at a time. Each then failed a test of its own. These gaps were found, and the reader's changes only add demands.
+
+| gap | now |
+| --- | --- |
+| `strangers_that_acknowledge_nothing_keep_nothing_from_other_fellows` passed without the fix of bug 76, since no transport drops what is over the share there | It also demands that the share is kept, and fails without the fix |
+| No test showed that a guest forgets acknowledgements (bug 78) | `a_guest_does_not_trust_the_acknowledgement_of_a_mergers_earlier_life` does |
+| No test showed that a lone node is asked the time all through a slot (bug 340) | That bug's test does |
+| The tests of bugs 72 and 363 try the rule, and not the one line that calls it | Left so |
+| On a busy machine, the test of bug 341 had only three slots in which to see all votes | Its chain goes on until one is whole. The hang and the votes demanded are the same, and it still fails without the fix |
+| The test of bug 306 could miss a warning that another test had reached first | It has the logger look again |

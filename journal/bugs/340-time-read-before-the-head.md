@@ -11,6 +11,9 @@ All eight **voted again** in that slot, 1.9 s later (4 of 4, measured). An embed
 
 **Test.** `a_signer_apart_asks_the_time_again_after_a_head_that_it_had_to_wait_for`. In the tester's case no key votes again (measured).
 
+**Attacked** by a second reader, by reading. Two questions to one node can now be under way, and a slow answer to the earlier replaced the later one's, so that the bar could fall again. It can now only raise the bound
+(`a_slow_answer_on_the_time_does_not_lower_that_to_a_later_question`).
+
 **Cost.** Eight small requests a slot to a lone node. A vote whose head had to be waited for leaves one round trip to the node later. Beside a beacon chain that is most votes.
 
 **Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). The first case held with a spare that is sound or only refuses (one run each). A client's vote at a signer apart was still signed twice, within the eighth of a slot before its next question about the time. See bug [313](313-a-clients-vote-by-an-old-time.md).

@@ -12,6 +12,6 @@ And that was one try, which a node that has just started often drops if it comes
 
 **What failed.** At first silent gatherers got those tries too. A builder that was cut off then used up its ceiling on them, and sent its fellows nothing, which two tests of [bug 76](76-pushes-to-fellows-flood.md) showed.
 
-**Test.** `a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_it`. In the tester's five cases no steady node lacks a vote now (measured).
+**Tests.** `a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_it` and `a_guest_does_not_trust_the_acknowledgement_of_a_mergers_earlier_life`. In the tester's five cases no steady node lacks a vote now (measured).
 
 **Cost.** Up to four more copies of an original that no sum shows.

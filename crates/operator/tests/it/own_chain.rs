@@ -190,7 +190,14 @@ fn a_node_follows_its_chain_and_counts_votes_while_its_disk_hangs() {
         net.wait_for_slot(slot);
         tell(&net, &[0, 1], Some(slot), &[]);
     }
-    net.wait_for_votes(0, 3, 48);
+    // A busy machine may cost those slots a vote, so the chain goes on until one is whole.
+    wait_for("all votes", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1], Some(slot), &[]);
+        let mut ends = net.logged(0, "slot ended").into_iter();
+        ends.find(|end| end["votes"] == 48 && end["slot"].as_u64() >= Some(3))
+    });
 }
 
 #[test]

@@ -184,10 +184,16 @@ fn known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
 }
 
 /// Validator 0 votes through a node that the others cannot hear. `answers` are node 1's in a slot that it witnessed.
-/// A busy machine may let a slot end before the proof is checked, but from then on none may be denied.
-fn assert_a_proof_stops_the_denials(mut answers: impl FnMut() -> [Option<bool>; 3]) {
-    assert!((0..5).any(|_| answers() == [None; 3]), "it denied a vote through a stranger");
+/// A busy machine may let a slot end before the proof is checked, but from then on none may be denied. Returns how many were.
+fn assert_a_proof_stops_the_denials(mut answers: impl FnMut() -> [Option<bool>; 3]) -> usize {
+    let denied = (0..5).position(|_| answers() == [None; 3]).expect("it denied a vote through a stranger");
     (0..3).for_each(|_| assert_eq!(answers(), [None; 3], "it denied a vote that had been proved"));
+    denied
+}
+
+/// One denial can end a watch, so only a busy machine excuses it, and not in one new network after another.
+fn assert_the_first_slot_is_proved(mut denials_in_a_new_network: impl FnMut() -> usize) {
+    assert!((0..4).any(|_| denials_in_a_new_network() == 0), "it always denied the first vote");
 }
 
 /// Of a slot in which validator 0 voted through `node`, and node 1 gave a plain "no" for the idle validator 3.
@@ -202,16 +208,18 @@ fn answers_for_a_vote_through(net: &Testnet, node: usize) -> [Option<bool>; 3] {
 /// Only node 0 has the file that adds it to the roster, or lacks the one that took it off.
 #[test]
 fn a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes() {
-    let mut net = network(4);
-    let (mut older, file) = (net.network.clone(), net.path("older.toml"));
-    let entry = older.roster.nodes()[0].clone();
-    older.roster.upsert(chain::RosterNode { active: false, ..entry });
-    older.save(&file).unwrap();
-    net.configs[1..].iter_mut().for_each(|config| config.network = file.clone());
-    // With no other votes, that one would leave the whole slot unwitnessed.
-    net.configs[2].signer.interop_keys = (6..9).map(ValidatorIndex).collect();
-    (0..4).for_each(|node| net.start(node));
-    assert_a_proof_stops_the_denials(|| answers_for_a_vote_through(&net, 0));
+    assert_the_first_slot_is_proved(|| {
+        let mut net = network(4);
+        let (mut older, file) = (net.network.clone(), net.path("older.toml"));
+        let entry = older.roster.nodes()[0].clone();
+        older.roster.upsert(chain::RosterNode { active: false, ..entry });
+        older.save(&file).unwrap();
+        net.configs[1..].iter_mut().for_each(|config| config.network = file.clone());
+        // With no other votes, that one would leave the whole slot unwitnessed.
+        net.configs[2].signer.interop_keys = (6..9).map(ValidatorIndex).collect();
+        (0..4).for_each(|node| net.start(node));
+        assert_a_proof_stops_the_denials(|| answers_for_a_vote_through(&net, 0))
+    });
 }
 
 #[test]
@@ -386,8 +394,10 @@ fn with_a_stranger(places: usize) -> Testnet {
 
 #[test]
 fn a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
-    let net = with_a_stranger(32);
-    assert_a_proof_stops_the_denials(|| answers_for_a_small_fork(&net, &[0, 1]));
+    assert_the_first_slot_is_proved(|| {
+        let net = with_a_stranger(32);
+        assert_a_proof_stops_the_denials(|| answers_for_a_small_fork(&net, &[0, 1]))
+    });
 }
 
 /// It is as if it were cut off.

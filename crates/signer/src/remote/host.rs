@@ -113,10 +113,15 @@ impl Knowledge {
         }
     }
 
-    /// Call it before [`Self::hear`] with the rest of that answer.
+    /// Call it before [`Self::hear`] with the rest of that answer. Two questions can be under way, and the earlier one's
+    /// answer must not lower the bound that the later one's gave.
     pub(super) fn bound(&self, rank: usize, latest: Latest, key_changes: u64) {
         let mut known = self.lock();
-        if key_changes == known.key_changes {
+        let is_overtaken = known
+            .latest
+            .get(&rank)
+            .is_some_and(|held| held.asked_at > latest.asked_at && held.time >= latest.time);
+        if key_changes == known.key_changes && !is_overtaken {
             known.latest.insert(rank, latest);
         }
     }
@@ -306,6 +311,17 @@ mod tests {
         let (knowledge, parcel) = (Knowledge::new(&[]), Arc::new(Parcel::default()));
         knowledge.lock().under_way.push((Slot(5), Arc::downgrade(&parcel)));
         assert_eq!([5, 6].map(|slot| knowledge.is_sending(Some(Slot(slot)))), [true, false]);
+    }
+
+    #[test]
+    fn a_slow_answer_on_the_time_does_not_lower_that_to_a_later_question() {
+        let knowledge = Knowledge::new(&[]);
+        let answers = [[100, 2, 3], [50, 1, 4], [60, 6, 7], [90, 5, 8]].map(|seconds| {
+            let [time, asked_at, heard_at] = seconds.map(Duration::from_secs);
+            knowledge.bound(0, Latest { time, asked_at, heard_at }, 0);
+            knowledge.latest()[0].time.as_secs()
+        });
+        assert_eq!(answers, [100, 100, 60, 90]);
     }
 
     #[test]

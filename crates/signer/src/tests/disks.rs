@@ -261,6 +261,8 @@ impl tracing::Subscriber for Warnings {
 fn a_write_that_a_full_disk_cut_short_is_not_called_damage_by_the_signer_that_saw_it_fail() {
     let warnings = Arc::<Mutex<Vec<String>>>::default();
     tracing::subscriber::set_global_default(Warnings(warnings.clone())).unwrap();
+    // Another test may have reached that warning meanwhile, and found nobody listening.
+    tracing::callsite::rebuild_interest_cache();
     let is_warned = |rig: &Rig| {
         let folder = rig.dir.path().to_str().unwrap();
         warnings.lock().unwrap().iter().any(|it| it.contains(folder) && it.contains("damaging data"))

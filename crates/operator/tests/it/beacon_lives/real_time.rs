@@ -186,9 +186,11 @@ fn a_signer_apart_asks_the_time_again_after_a_head_that_it_had_to_wait_for() {
     let ((mut net, _beacon_node, runtime), votes) = (beside_a_beacon_node(3000, 100), Votes::default());
     let port = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let (may_hold, held) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::<u64>::new()));
-    let (node, state) = (net.url(0, ""), (may_hold.clone(), held.clone()));
+    let questions = Arc::new(AtomicU64::new(0));
+    let (node, state) = (net.url(0, ""), (may_hold.clone(), held.clone(), questions.clone()));
     let front = async move |uri: Uri| {
-        let (may_hold, held) = &state;
+        let (may_hold, held, questions) = &state;
+        questions.fetch_add(u64::from(uri.path() == "/eth/v1/node/syncing"), Relaxed);
         if let Some(slot) = held.get().filter(|_| uri.path() == "/eth/v1/node/syncing") {
             let (now, data) = (unix_time().as_millis(), serde_json::json!({ "head_slot": slot.to_string() }));
             let bounds = [(signer::remote::TIME_BOUNDS, format!("{now}-{}", now + 3_600_000))];
@@ -218,7 +220,11 @@ fn a_signer_apart_asks_the_time_again_after_a_head_that_it_had_to_wait_for() {
             let running = signer::remote::run(&apart, hooks, async { drop(stopped.await) });
             Runtime::new().unwrap().block_on(running).unwrap();
         });
-        wait_for("a vote", || votes.last_target(8));
+        wait_for("questions on the time in a slot whose head it has", || {
+            let (slot, before) = (votes.last_target(8)?, questions.load(Relaxed));
+            std::thread::sleep(Duration::from_secs(1));
+            (questions.load(Relaxed) >= before + 2 && net.slot() == slot).then_some(())
+        });
         may_hold.store(true, Relaxed);
         let slot = *wait_for("a question for the head", || held.get());
         into_the_next_slot(&net, 0);

@@ -85,3 +85,16 @@ fn a_clients_vote_leaves_its_only_merger_at_once() {
         assert_eq!(others.len(), usize::from(is_twin_lost));
     }
 }
+
+#[test]
+fn a_guest_does_not_trust_the_acknowledgement_of_a_mergers_earlier_life() {
+    let mut node = Node::without(Small, 1000, []);
+    node.submit(200);
+    node.run_until(1500);
+    assert!(node.given(200).contains(&MERGER));
+    node.lost.extend(0..128);
+    node.run_until(2600);
+    let is_it = |item: &Item| matches!(item, Item::Votes(it, ..) if it.seats.contains(Seat(200)));
+    let tries = node.who_got(is_it).iter().filter(|to| **to == MERGER).count();
+    assert!(tries > 1, "one try, which a node that has just started often drops");
+}

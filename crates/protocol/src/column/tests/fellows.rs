@@ -46,6 +46,9 @@ fn strangers_that_acknowledge_nothing_keep_nothing_from_other_fellows() {
     let mut node = cut_off((STRANGER..STRANGER + 15).chain([NAMED]));
     node.lost.extend(STRANGER + 1..STRANGER + 15);
     node.run_until(2600);
+    // The transport would drop what is over the share, which is the pool and what it gains in two seconds.
+    let bytes = 104 * votes_to(&node, |to| to >= STRANGER).len();
+    assert!(bytes < 776 << 10, "{bytes}");
     for fellow in [NAMED, STRANGER] {
         assert_eq!(BTreeSet::from_iter(votes_to(&node, |to| to == fellow)).len(), 1000);
     }
