@@ -1,11 +1,11 @@
 # 59. Repair is too slow on 128 real nodes, and in some small networks
 
-**Open.** The rise under attack is traced and, in the simulator, undone. Real nodes have not been run since. Figures are of `2a7fa1c` unless they say otherwise.
+**Open.** The rise under attack is traced. On real nodes it is undone in two runs of three; the third, on a machine short of CPU, was far worse. Figures are of `2a7fa1c` unless they say otherwise.
 
 **How it shows.** On a quiet machine of 32 cores, `box-128-faults` had 32, 8 and 3 misses on three fresh seeds, and `box-128-attacks` had 331, 270 and 210 (measured). About one small random network in 300 misses too (simulated),
 mostly with round trips of 210 to 360 ms and an attack or a cut.
 
-**Since the fixes of the other bugs,** at `92d1a4b`, with three runs of each commit on the files' own seed (measured; [all figures](../../docs/performance.md#what-the-fixes-cost)):
+**After the fixes of the other bugs, and before the mends below,** at `92d1a4b`, with three runs of each commit on the files' own seed (measured):
 - `box-128-faults` has no miss, but neither has `2a7fa1c` on that seed. The comparison had no fresh seeds.
 - `box-128-attacks` has **209, 161 and 141 misses, where `2a7fa1c` has 10, 8 and 12.** Nearly all slots with misses are under `censor` or `overlap`, and none is under `forge` or `junk`.
   A node sends 440 kB a slot, for 195, and uses 516 ms of CPU, for 380.
@@ -31,6 +31,12 @@ With [bug 60's audit](60-censoring-fifth.md) too, in the first slot of `censor` 
 | --- | --- | --- | --- |
 | on `1x32`, 7 seeds (101 on) | 103 | 1,017 | 87 |
 | with half a core each, 14 seeds | | 8 | 0 |
+
+**On real nodes after the mends,** at `315fa60`, three runs of each commit (measured; [all figures](../../docs/performance.md#what-the-fixes-cost)):
+- `box-128-attacks` has **34, 23 and 5,409 misses, where `2a7fa1c` has 5, 27 and 28.** Of the first two runs' 57, 47 are under `overlap`, 6 under `forge` and 4 under `censor`. A node sends 348 kB a slot, for 195, and uses 510 ms of CPU, for 373.
+- In the third run the machine's cores waited for their host at least seven times as long as in any other. It missed under seven of the nine attacks, and broke `late_spread` and `late_accepted` too. That is not traced, and the old code met no such run.
+- `box-128-faults` has 2 misses in that same round, as the half split heals. It has none in the other two, and none on three fresh seeds. `2a7fa1c` has none in all six, so they do not show that its earlier misses are mended.
+- `box-128-siege` has one miss in one run, as nodes crash, and sends 388 kB for 94. `box-128-thin` has none.
 
 **What it cost.** A healthy slot of 128 nodes has 445 frames for 443. Of 300 fresh small networks one missed, for none: seed 2210255, in which most nodes crash under a censor, and a region never gets six votes of the dead.
 Three of the changes flip it each on its own, and it is not traced to its end.
