@@ -1193,16 +1193,25 @@ def test_314_a_clients_vote_does_not_end_the_aggregators_wait_for_the_signers_ow
     assert_aggregated(rig, only, 6)
 
 
-@story
-def test_314_a_signer_apart_publishes_a_slots_aggregates_after_its_only_node_was_paused(rig):
+def assert_aggregated_after_a_pause_of_the_node(rig, slot, until):
     [only] = rig.beacon_nodes("main")
     rig.signer(rig.node(only, keys=None))
-    wait_for("the votes", lambda: len(only.votes(6)) >= 8, seconds=10 * SECONDS)
+    wait_for("the votes", lambda: len(only.votes(slot)) >= 8, seconds=10 * SECONDS)
     rig.started["a"].send_signal(signal.SIGSTOP)
-    rig.until(8.5)
+    rig.until(until)
     rig.started["a"].send_signal(signal.SIGCONT)
-    rig.until(10)
-    assert_aggregated(rig, only, 6)
+    rig.until(until + 1.5)
+    assert_aggregated(rig, only, slot)
+
+
+@story
+def test_314_a_signer_apart_publishes_a_slots_aggregates_after_its_only_node_was_paused(rig):
+    assert_aggregated_after_a_pause_of_the_node(rig, 6, until=8.5)
+
+
+@story
+def test_314_it_does_so_though_the_duties_of_four_later_slots_have_come(rig):
+    assert_aggregated_after_a_pause_of_the_node(rig, 4, until=8.05)
 
 
 @story

@@ -9,9 +9,9 @@
 
 **Cause.** The aggregators took any vote in the record for the signer's own turn, and a client's is one. In the second case the connection to the node timed out, and with it went the aggregators and the slot that they were at work on.
 
-**Fix.** They wait until the signer has had a value of its own, unless the slot is barred to it. And the next connection takes up the slot that was in hand, if that is at most an epoch old.
+**Fix.** They wait until the signer has had a value of its own, unless the slot is barred to it. And the next connection takes up the slot that was in hand, if that is at most an epoch old. The duties of the last three slots in which the signer voted are kept for that.
 
-**Tests.** The two `test_314_` stories in `interop/` fail without the fix. The tester's cases publish all 8 votes, but for a pause of 3.1 slots (measured).
+**Tests.** The three `test_314_` stories in `interop/` fail without the fix. The tester's cases publish all 8 votes (measured).
 
 **Cost.** In an outage of the signer's beacon nodes, its aggregates leave at the slot's end even if a client has voted. If a connection breaks just as aggregates are published, they may be published twice, which cannot be slashed.
 

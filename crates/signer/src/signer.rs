@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bls::Signature;
 use ssz::Encode;
-use types::{AttestationData, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, FeedKind, Slot, Spec, ValidatorIndex};
 
 use crate::arrivals::Arrivals;
 use crate::horizon::{Basis, Horizon};
@@ -244,19 +244,23 @@ impl<S: Scheme> Signer<S> {
 
     /// Gives it a slot's duties. A slot's first duties stand.
     pub fn assign(&mut self, slot: Slot, duties: Vec<Duty>) {
-        fn insert<T>(slots: &mut BTreeMap<Slot, T>, slot: Slot, make: impl FnOnce() -> T) {
+        fn insert<T>(slots: &mut BTreeMap<Slot, T>, slot: Slot, spared: &[Slot], make: impl FnOnce() -> T) {
             slots.entry(slot).or_insert_with(make);
-            if slots.len() > PLANS_KEPT {
-                // After the clock has been put back, it is the latest that are of no use.
-                slots.remove(
-                    &slots.keys().copied().max_by_key(|held| held.0.abs_diff(slot.0)).unwrap_or(slot),
-                );
+            // After the clock has been put back, it is the latest that are of no use.
+            let mut held = Vec::from_iter(slots.keys().copied());
+            held.sort_by_key(|held| held.0.abs_diff(slot.0));
+            for far in held.into_iter().skip(PLANS_KEPT).filter(|far| !spared.contains(far)) {
+                slots.remove(&far);
             }
         }
         match &mut self.unplanned {
-            Some(waiting) => insert(waiting, slot, || duties),
+            Some(waiting) => insert(waiting, slot, &[], || duties),
             None => {
-                insert(&mut self.plans, slot, || Plan::new(&duties, &self.keyring));
+                // Aggregators may be waiting for a node that has been away since the last of these.
+                let cast = self.plans.range(..slot).rev().filter(|(_, plan)| plan.is_cast);
+                let room = if self.spec.feed == FeedKind::Beacon { PLANS_KEPT - 1 } else { 0 };
+                let spared = Vec::from_iter(cast.map(|(slot, _)| *slot).take(room));
+                insert(&mut self.plans, slot, &spared, || Plan::new(&duties, &self.keyring));
                 self.record.prune(self.horizon.current().unwrap_or(Slot(0)));
             }
         }
