@@ -293,6 +293,7 @@ The promise checker made these changes. [That check](promise-checks.md#the-whole
 | The plant of `every_node_was_read` takes away all of node 0's readings from two-thirds to three-quarters of slot 1, and not only the first. The clause is the same | With a second reading there, it planted no violation | As strict. It takes just the readings of one span that the clause demands, which is the least that breaks it |
 | `reorganise` in `interop/real_chain.py` holds the block at both beacon nodes, and not only the first. No assertion changed | A node now gives a block that gets no answer to its spare too, so the block was in time and no reorg came | As strict. **The fault changed,** so that the reorg which the test demands does come. Its waits are the same |
 | `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked` has lost its third case, a moved folder. `a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back` has it, with the check of the lock | It demanded the new record that is bug 311 | Stricter. The moved folder must now refuse every import, where one was enough, and must hold all once it is back. The two other cases are the same |
+| `test_314_a_signer_apart_publishes_a_slots_aggregates...` takes its steps from a helper | A new test shares them | As strict. The slot, the pause and the waits are the same |
 
 ## Do the last new tests fail without their fixes?
 
