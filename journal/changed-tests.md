@@ -307,3 +307,14 @@ The same reader took out the fixes of bugs 340 to 345, 76 to 79 and 363, and the
 | The tests of bugs 72 and 363 try the rule, and not the one line that calls it | Left so |
 | On a busy machine, the test of bug 341 had only three slots in which to see all votes | Its chain goes on until one is whole. The hang and the votes demanded are the same, and it still fails without the fix |
 | The test of bug 306 could miss a warning that another test had reached first | It has the logger look again |
+| The audit's `export`, beside a beacon chain, reads a copy of the keystores, as it does of the disk. No clause, moment or seed changed | Since bug 243 it raced the restarting signer for their lock, so that one of the two was refused | Awaits a second reader |
+| The plant of `every_node_was_read` takes away all of node 0's readings from two-thirds to three-quarters of slot 1, and not only the first. The clause is the same | With a second reading there, it planted no violation | Awaits a second reader |
+| `reorganise` in `interop/real_chain.py` holds the block at both beacon nodes, and not only the first. No assertion changed | A node now gives a block that gets no answer to its spare too, so the block was in time and no reorg came | Awaits a second reader |
+
+## Moved by the mends of bugs 55, 78 and 79
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `known_issue_60_a_censoring_fifth_causes_no_miss` has seeds 105, 112 and 120 beside 119 | Seed 119 now passes by chance. Of the seeds from 100 to 180, five miss, as many as before | Not read yet |
+| `an_attack_that_makes_the_core_compute_shows_in_its_cpu_time` takes each figure as the mean over its seed and the next eleven. The factor is the same | It subtracted two single runs that differ by chance more than by the price. At `315fa609` it fails on seeds 2 and 5 too | Not read yet |
+| `time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time` compares the slowest roster node on slow and usual CPUs by the same means, and their medians too. Its other seven comparisons are the same | One run's slowest node moves by 80 ms if a cell just misses a wave. At `315fa609` it fails on seed 4 too | Not read yet |

@@ -54,3 +54,5 @@ Now, where a large network needs a go-between, such a request goes back the way 
 In twelve rows, 68 of 200 splits of 12 nodes missed and 5 do; 40 of 60 with 24 nodes, and 6 do; 9 of 10 with 48 nodes, and 4 do. Asking only the givers left twice as many or more on 12 and 24 nodes.
 The test is `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_network`. In six splits of 120 nodes with no overlap, a node sent 26.7 kB for 26.1, and the go-between 57 for 52.
 Since mergers also ask the sources of rival batches (bug 71), 1, 3 and 2 miss. Those have not been traced, nor have the 19 of 200 such splits that miss in six rows, where this rule does not act: `known_issue_49_singles_inside_overlapping_batches_cross_every_bridge`.
+
+**Attacked after the last mend.** A tester read the mend, and ran 12 drawn splits with two bridges in a row on 8 and 10 real nodes, with batches, late votes and round trips of 40 and 120 ms. None of their 24 slots missed (measured). The older build was not run there, so that does not show that the new rule was needed.

@@ -31,3 +31,5 @@ Seed 1700035 of `fuzz_fair` passes now, as `a_late_single_reaches_a_builder_amon
 **Attacked.** A second reader read the added wave. Its time comes from the slot's timetable, and it carries only votes that are not owed, so a peer cannot hold an owed
 vote for it. A hostile node that sent 68 late singles to each of 23 others delayed no owed vote past the deadline, in 20 runs of whole cores (simulated).
 A tester of the later rules found late votes complete in 800 of 800 final readings, on 4 to 24 real nodes under kills, pauses and cuts (measured).
+
+**Attacked after the last mends.** A tester read both mends and found no fault. Late votes, cast until 0.74 of the slot, were at every connected node by the end in four drawn runs of 24 slots on 4 to 10 real nodes under kills, pauses and splits, and where they had to pass through a builder at round trips of up to 380 ms (measured). Thin links and attackers were not run.

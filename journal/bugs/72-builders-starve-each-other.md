@@ -26,3 +26,5 @@ A builder that was behind asked again for all 64 committees in each round, and t
 
 **What is left.** The promises give all strangers a fixed share, so enough of them can need more than there is: on the default uplink, a roster of one serves eight strangers five heads of 64 committees by the deadline (simulated), and eight heads would be over that share (calculated). Late votes run out sooner: with three heads and a stream of them, two or three of eight builders ended each slot without some (measured at `0f11343`, before the last mend).
 Name the builders that matter. `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads` shows it.
+
+**Attacked after the last mend.** A tester read the mend and reran the case of 16 builders and twelve late waves: all were whole in 6 of 6 slots, while the transport still dropped 116 datagrams over the share (measured). No stranger that floods free requests was run; by reading, the quota for each duty still bounds them.

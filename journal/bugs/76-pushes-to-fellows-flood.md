@@ -9,10 +9,14 @@ If the cut healed just before one-third slot, **the roster missed** up to 156 of
 
 **Fix.** Rule 19. What cannot leave waits outside the outbox. Fellows take turns, strangers within their share, and each has only so many unacknowledged. What is lost is sent again until the slot ends, and nothing goes back to its sender.
 
-**What failed.** With only that, the roster missed about 500 of 1,500 after a heal: the nine fellows now had more of the votes, and their copies used up the share that they have with the source. So a builder now leaves another's original to its source while sums go on showing such votes.
+**What failed.** With only that, the roster missed about 500 of 1,500 after a heal: the nine fellows now had more of the votes, and their copies used up the share that they have with the source. So a builder that was cut off too now leaves another's original to its source while sums go on showing such votes.
 
-**Tests.** The five in `crates/protocol/src/column/tests/fellows.rs`. In the tester's cases the roster now misses nothing, four builders share 1,000 in time, and no later slot suffers. Once two of ten builders got up to 7 of the 1,500 late.
+**Tests.** Those in `crates/protocol/src/column/tests/fellows.rs`. In the tester's cases the roster now misses nothing, four builders share 1,000 in time, and no later slot suffers. Once two of ten builders got up to 7 of the 1,500 late.
 
-**Cost.** If a builder dies before it has brought its votes to the roster, its fellows bring them about half a second after one-third slot, and not at once.
+**Cost.** If a builder dies, or stays cut off, as a cut heals for its fellows, they bring its votes to the roster about half a second after one-third slot, and not at once. With short slots or long round trips that can be too late.
+
+**Attacked.** At first every builder waited so. A tester cut off only the source, and the roster then missed where it had not before: in 1 s slots with round trips of 80 ms, and in 6 of 6 slots of 4 s with 900 singles and 200 ms.
+A builder that still reaches the roster now carries them at once, which is `a_builder_that_reaches_the_roster_carries_a_fellows_original_at_once`. And a stranger that acknowledges may have more under way.
+The short slots are then whole. With 900 singles 2 of 360 readings still missed, for 22 of 180, and with slots of 2 s and 300 ms one did, for 8 (measured, on a busy machine). Those votes have four hops and a repair to make. Nobody has attacked this second form.
 
 **What is left** does not fit the share ([bug 240](240-a-strangers-many-singles.md)): of 2,000 singles, seven unnamed builders each end the slot without 700 to 900, for 1,670 before.

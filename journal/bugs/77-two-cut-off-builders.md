@@ -14,3 +14,5 @@ And a builder that had started with a new identity two or three seconds before t
 **Cost.** Up to four requests for each guest and duty. A stranger that calls a builder draws a hello a second to its own address.
 
 **What is left.** By reading, 16 strangers that call a builder first keep out an unnamed fellow. Strangers can keep out strangers; name the fellow.
+
+**Attacked.** A tester gave 2 to 5 cut-off builders drawn overlapping batches and their singles, with loss, delay, a heal or a death, and no vote was missed in 45 slots. But 16 strangers kept a named fellow from being called back (5 of 6 slots, measured). A named one is now called back however many others are: `strangers_keep_no_named_guest_from_being_called_back`.

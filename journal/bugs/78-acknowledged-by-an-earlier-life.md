@@ -15,3 +15,5 @@ And that was one try, which a node that has just started often drops if it comes
 **Tests.** `a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_it` and `a_guest_does_not_trust_the_acknowledgement_of_a_mergers_earlier_life`. In the tester's five cases no steady node lacks a vote now (measured).
 
 **Cost.** Up to four more copies of an original that no sum shows.
+
+**Attacked.** A tester restarted the mergers, or every node but the source, once or twice at drawn moments, in 68 slots on rosters of 1 to 6, with a builder or a follower as source and round trips of up to 200 ms. No steady node lacked a vote, nor in 12 slots of the first script. At the edge of the strangers' share, the repeats made no difference that stood out from the spread between runs (all measured).

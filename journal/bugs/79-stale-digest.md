@@ -12,3 +12,5 @@ That held for any node whose own votes were the last to join a total.
 **Test.** `a_digest_shows_our_own_votes_once_a_sum_has_even_if_that_added_nothing`. In the tester's case all three nodes now end with all 60 (3 of 3, measured).
 
 **Cost.** None.
+
+**Attacked.** In those 68 slots no restarted node served less than its peers held; on the one seed that was run on both builds, the older did so in 3 of 8. The first script ends with all 60 votes in 3 of 3 (measured). Own votes came from clients; an embedded signer's were only part of four drawn runs.

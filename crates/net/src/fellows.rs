@@ -136,10 +136,10 @@ impl Fellows {
     }
 
     /// A guest has called from an address that it has proved. A cut may come before any node has told us of it.
-    pub(crate) fn call_back(&mut self, now: Duration, caller: Introduction) {
+    pub(crate) fn call_back(&mut self, now: Duration, caller: Introduction, is_named: bool) {
         if let Some(call) = self.calls.get_mut(&caller) {
             call.until = call.until.map(|_| now + LEASE);
-        } else if self.calls.len() < FELLOWS {
+        } else if self.calls.len() < FELLOWS || (is_named && !self.has(&caller.0)) {
             self.calls.insert(caller, Call { due: now, until: Some(now + LEASE), ..Call::default() });
         }
     }

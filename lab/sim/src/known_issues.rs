@@ -162,6 +162,12 @@ fn known_issue_54_batches_that_overlap_cross_a_builder() {
     assert_keeps(Delivered, [case!("54-overlap-behind-a-builder")]);
 }
 
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_54_a_builder_behind_another_gets_the_votes() {
+    assert_keeps(Delivered, [case!("54-builder-behind-a-builder")]);
+}
+
 /// No protocol can pass this and keep promise 1.
 #[test]
 #[should_panic(expected = "the votes of the dead did not cross")]
@@ -240,7 +246,7 @@ fn the_first_three_seeds_of_a_censoring_fifth_are_delivered() {
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_60_a_censoring_fifth_causes_no_miss() {
-    assert_keeps(Delivered, [Scenario { seed: 119, ..case!("60-censor") }]);
+    assert_keeps(Delivered, [105, 112, 119, 120].map(|seed| Scenario { seed, ..case!("60-censor") }));
 }
 
 #[test]

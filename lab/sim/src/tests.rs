@@ -61,6 +61,19 @@ fn early_settle_ms(changes: &[&str], options: &Options) -> [f64; 3] {
         .map(Option::unwrap)
 }
 
+/// Over the case's own seed and the next eleven. Any change of a price sends a run another way, so two single runs
+/// differ by chance as much as by that price.
+fn means<const N: usize>(case: Scenario, options: &Options, figures: [&str; N]) -> [f64; N] {
+    const SEEDS: u64 = 12;
+    let mut means = [0.0; N];
+    run_all(
+        (0..SEEDS).map(|nth| Scenario { seed: case.seed + nth, ..case.clone() }),
+        |case| Trial::run(case, options),
+        |trial| (0..N).for_each(|at| means[at] += trial.figure(figures[at]).unwrap() / SEEDS as f64),
+    );
+    means
+}
+
 /// The fault tests' own prices, and those measured last.
 pub(crate) fn both_prices() -> [(&'static str, Options); 2] {
     [("first-round", Options::first_round()), ("quiet", Options::default())]
@@ -249,7 +262,7 @@ fn a_signer_votes_in_every_slot_if_one_sync_fits() {
 fn an_attack_that_makes_the_core_compute_shows_in_its_cpu_time() {
     let cpu_ms = |changes: &[&str], costs: &str| {
         let options = Options { costs: Costs::default().with(costs).unwrap(), ..Options::default() };
-        Trial::run(ordinary(changes), &options).figure("per_node_slot.cpu_ms.mean").unwrap()
+        means(ordinary(changes), &options, ["per_node_slot.cpu_ms.mean"])[0]
     };
     let for_sets = |changes: &[&str]| cpu_ms(changes, "set = 0.1") - cpu_ms(changes, "set = 0");
     let overlap = r#"attack=[{ kind = "overlap", at = 0, for = 2, nodes = { share = 0.2 }, per_second = 200, k = 20 }]"#;
@@ -298,8 +311,14 @@ fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
         .map(|changes| early_settle_ms(changes, &Options::default()));
     for at in 0..3 {
         assert!(usual[at] > 110.0, "votes cannot outrun the longest link");
-        assert!(slow[at] > usual[at], "{usual:?} {slow:?}");
     }
+    (1..3).for_each(|at| assert!(slow[at] > usual[at], "{usual:?} {slow:?}"));
+    // Whether one cell just misses a wave moves the slowest roster node by more than its CPU does.
+    let [usual_mean, slow_mean] = [&[][..], &["operators.cores=0.2"]].map(|changes| {
+        let case = ordinary(&[&["votes.release_ms=[900, 900]", "operators.builders=0"], changes].concat());
+        means(case, &Options::default(), ["settle_ms.max", "settle_ms.p50"])
+    });
+    (0..2).for_each(|at| assert!(slow_mean[at] > usual_mean[at], "{usual_mean:?} {slow_mean:?}"));
     // The longer link still fits within the builder's wait.
     (0..2).for_each(|at| assert!(far[at] > usual[at] + 50.0, "{usual:?} {far:?}"));
 }

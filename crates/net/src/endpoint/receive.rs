@@ -166,7 +166,7 @@ impl Endpoint {
         let body = path.name.get_or_insert(hello.header.stamp).to_be_bytes().to_vec();
         self.queue_own(now, Outgoing::Sealed { to: peer, kind: Kind::Welcome, body }, priority);
         if self.config.meets_fellows && !self.is_on_roster() && matches!(peer, Peer::Guest(_)) {
-            self.fellows.call_back(now.steady, (key, from));
+            self.fellows.call_back(now.steady, (key, from), !peer.is_stranger());
         }
         if arrived {
             self.report(Event::Arrived(peer));

@@ -84,6 +84,8 @@ pub(super) struct Carrier {
     /// The seats of others' originals that no sum has shown, and when one last showed any.
     others: Seats,
     others_shown_at: Time,
+    /// Whether we are a builder that has been cut off, as those that gave us originals then were.
+    was_cut_off: bool,
     /// Whether gatherers must be chosen anew.
     is_stale: bool,
 }
@@ -248,8 +250,10 @@ impl Carrier {
     ) -> Vec<(Arc<Message>, bool)> {
         let (mut ours, now, is_stale) = (Vec::new(), io.now, std::mem::take(&mut self.is_stale));
         let are_many = self.parcels.len() > MANY;
+        self.was_cut_off |= scene.place.me.is_none() && io.peers.is_cut_off();
         // Until then their own sources are taken to be bringing them.
         let others_until = (scene.times.first_round + scene.times.round())
+            .min(scene.times.last_call)
             .max(self.others_shown_at + 3 * scene.times.round());
         // Many originals take their gatherers a while, and copies of them are what a slow network needs least.
         let patience = (PER_ORIGINAL * self.parcels.len().saturating_sub(FEW) as u32)
@@ -258,11 +262,12 @@ impl Carrier {
             self.parcels.iter_mut().enumerate().filter(|(_, parcel)| parcel.waits_until <= now)
         {
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
-            // Rule 19: all strangers have one share, so a builder's copies would keep out the source's own.
-            if is_new && !parcel.is_own && scene.place.me.is_none() {
+            // Rule 19: all strangers have one share, so after a heal all fellows' copies would keep out the source's own.
+            if self.was_cut_off && !parcel.is_own {
                 let is_shown = seats.is_disjoint(&self.others);
                 if is_shown || now < others_until {
-                    parcel.waits_until = if is_shown { NEVER } else { others_until };
+                    (parcel.waits_until, parcel.has_waited) =
+                        (if is_shown { NEVER } else { others_until }, true);
                     continue;
                 }
             }

@@ -23,8 +23,9 @@ use crate::{CommitteeIndex, Form, Message, Peer, Time};
 const FELLOWS: usize = 16;
 /// What a fellow is sent in one turn: about a datagram.
 const TURN: usize = 10 * SUM;
-/// How many may be unacknowledged: as many as a stranger may have waiting for their check, and more for a named fellow.
-const UNDER_WAY: [usize; 2] = [QUEUED_PER_GUEST, 8 * QUEUED_PER_GUEST];
+/// How many may be under way to one fellow. A stranger begins with as many as it lets wait for their check, and gains one
+/// with each that it acknowledges.
+const UNDER_WAY: usize = 8 * QUEUED_PER_GUEST;
 
 /// How an acknowledgement names an original.
 type Name = (CommitteeIndex, Option<Seat>);
@@ -42,6 +43,7 @@ struct Fellow {
     unacknowledged: FxHashSet<Name>,
     /// Those of them that are not taken for lost yet.
     under_way: FxHashSet<Name>,
+    acknowledged: usize,
     /// Since when it has left all that it was sent unacknowledged.
     silent_since: Option<Time>,
 }
@@ -65,7 +67,7 @@ impl Fellows {
             && fellow.unacknowledged.remove(&(committee, Some(first)))
         {
             fellow.under_way.remove(&(committee, Some(first)));
-            fellow.silent_since = None;
+            (fellow.silent_since, fellow.acknowledged) = (None, fellow.acknowledged + 1);
         }
     }
 
@@ -126,7 +128,8 @@ impl Fellow {
     }
 
     fn is_ready(&self, peer: Peer) -> bool {
-        self.under_way.len() < UNDER_WAY[usize::from(peer.is_named_guest())]
+        let earned = if peer.is_stranger() { QUEUED_PER_GUEST + self.acknowledged } else { UNDER_WAY };
+        self.under_way.len() < earned.min(UNDER_WAY)
             && self.waiting.as_flattened().iter().any(|it| !it.is_empty())
     }
 

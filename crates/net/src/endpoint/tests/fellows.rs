@@ -84,3 +84,12 @@ fn a_guest_calls_back_one_that_it_has_not_been_told_of_for_as_long_as_that_calls
     network.run(10 * SECOND);
     assert!(!network.log.iter().any(|it| it.to == address(newcomer)));
 }
+
+#[test]
+fn strangers_keep_no_named_guest_from_being_called_back() {
+    let (mut fellows, caller) =
+        (crate::fellows::Fellows::default(), |it| (identity(it).public(), address(it)));
+    (0..20).for_each(|stranger| fellows.call_back(SECOND, caller(stranger), false));
+    fellows.call_back(SECOND, caller(20), true);
+    assert_eq!([19, 20].map(|it| fellows.has(&caller(it).0)), [false, true]);
+}

@@ -75,9 +75,19 @@ fn an_original_does_not_go_back_to_the_fellow_that_sent_it() {
 }
 
 #[test]
-fn a_fellows_original_goes_on_to_the_roster_only_if_no_sum_shows_it() {
+fn a_builder_that_reaches_the_roster_carries_a_fellows_original_at_once() {
     let mut node = Node::without(Large, BUILDER, []);
+    node.hear_from(Peer::Guest(NAMED), [single(1)]);
+    node.run_for(50);
+    assert!(!node.given(1).is_empty());
+}
+
+#[test]
+fn after_a_heal_a_fellows_original_goes_on_to_the_roster_only_if_no_sum_shows_it() {
+    let mut node = Node::without(Large, BUILDER, 0..128);
+    node.run_until(900);
     node.hear_from(Peer::Guest(NAMED), [single(1), single(900)]);
+    node.lost.clear();
     node.run_until(1650);
     assert!(node.given(1).is_empty() && node.given(900).is_empty());
     node.hear(node.supplier(), [sum(0..800, Delivery::Answer)]);
