@@ -318,3 +318,9 @@ The same reader took out the fixes of bugs 340 to 345, 76 to 79 and 363, and the
 | `known_issue_60_a_censoring_fifth_causes_no_miss` has seeds 105, 112 and 120 beside 119 | Seed 119 now passes by chance. Of the seeds from 100 to 180, five miss, as many as before | Not read yet |
 | `an_attack_that_makes_the_core_compute_shows_in_its_cpu_time` takes each figure as the mean over its seed and the next eleven. The factor is the same | It subtracted two single runs that differ by chance more than by the price. At `315fa609` it fails on seeds 2 and 5 too | Not read yet |
 | `time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time` compares the slowest roster node on slow and usual CPUs by the same means, and their medians too. Its other seven comparisons are the same | One run's slowest node moves by 80 ms if a cell just misses a wave. At `315fa609` it fails on seed 4 too | Not read yet |
+
+## With bugs 329 to 331
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `batches_that_share_a_key_and_were_confirmed_outlive_a_kill` shares its body with a new test, and the test of a proof's check has one more assertion. Their cases are the same | Bugs 330 and 93 | Awaits a second reader |

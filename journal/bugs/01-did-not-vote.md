@@ -65,3 +65,4 @@ refused in 12 of 12 cases, and healthy rosters of 6 to 24 answered plainly in 64
 **Thought over again.** A node that has missed the file which added others now denies nothing, as soon as it hears one node of its own roster that has that file ([bug 93](93-votes-that-cannot-be-checked.md)). Nor does one that honest peers have shown more
 than it holds ([bug 180](180-denied-while-behind.md)). The rest has [no fix](no-fix.md#where-no-node-can-know), and each part now has a test named `known_issue_01_...`: a group that is cut off,
 peers that keep votes back, and a lucky sample. An added node that nobody on the roster knows of was a fourth, and now proves its votes as a stranger does (bug 93).
+So do several, unless they are over two thirds of their own roster ([bug 329](329-two-nodes-off-the-roster.md)). Unchecked votes for a stray head can still hide as many that a node was shown and not sent ([bug 331](331-doubts-hide-missing-votes.md)).

@@ -9,7 +9,7 @@ So did a builder that had run out of answers with 16 heads in a slot, and one in
 
 **Cause.** The kind of [bug 1](01-did-not-vote.md). A slot was witnessed if peers answered probes. Whether they had sent their votes was never asked, although their digests said that they held more.
 
-**Fix.** A slot is witnessed only if a digest had a reply from one third on, and none by nine tenths showed more votes in a committee than the node ends with, or knows to be unchecked. Nor is a validator denied whose vote a roster peer
+**Fix.** A slot is witnessed only if a digest had a reply from one third on, and none by nine tenths showed more votes in a committee than the node ends with, or was sent for a value that it does not know ([bug 331](331-doubts-hide-missing-votes.md)). Nor is a validator denied whose vote a roster peer
 sent in a sum that could not be counted, as when batches overlap. Why these builders were not sent the votes is a matter of delivery: bugs [72](72-builders-starve-each-other.md), [73](73-builders-and-short-slots.md) and [74](74-builders-and-many-heads.md).
 
 **Tests.** `a_node_that_is_not_sent_the_votes_which_its_peers_show_knows_that_it_is_behind` and `a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind`. Both fail without the fix. In the tester's script nobody is now called not live, in 6 of 6 slots (measured).
@@ -30,6 +30,8 @@ The rule ignored replies after nine tenths, and took one reply as enough, howeve
 The same run now has no denial, and eight builders that are not starved still give 96 of 96 answers (measured, one run each). The test is `a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown_nothing`.
 
 **Cost.** A builder decodes each roster node's frame twice. Where votes keep coming to the very end, fewer of its slots count for a watch. A vote that comes after the last reply, or at a roster node after nine tenths, can still be denied where it did not arrive.
+
+**Attacked.** (By a tester of the node, on real processes; measured, one run each unless said.) The new rule cost healthy builders nothing: two answered in all 119 slots, of 1, 4 and 12 s, with links of up to 150 ms or 2% loss. A builder that lost all datagrams over 150 bytes from mid-slot said that it did not know in 16 of 16 slots, but a roster node under that fault denied a vote while other keys of the committee were in doubt ([bug 331](331-doubts-hide-missing-votes.md)). The run with twelve starved builders was not repeated.
 
 **What is left** is that vote. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it. No promise has it reach the others, and nothing is counted after the slot's end.
 Left to try: have a roster node [prove](../../docs/datagrams.md#proofs) it then, as a stranger does, and have all nodes wait a slot before they deny anything.

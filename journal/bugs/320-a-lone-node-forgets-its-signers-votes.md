@@ -14,3 +14,5 @@ With slow keystores the slot ended so (3 of 3 restarts in each of 4 runs, measur
 **Cost.** One more write and sync in each slot on a roster of one, for which nothing waits. After a stall, `liveness` is 503 for the rest of that slot.
 
 **Not covered.** If all nodes of a larger roster restart within a slot, their signers' votes come back only once the keystores are open. That slot says `"witnessed": false`.
+
+**Attacked.** A tester killed a lone node 40 times in mid-slot, and brought it back with its keys or without: none of its signer's served votes was lost. With `--watch-epochs`, restored votes were not taken for a twin's (4 restarts). Only development keys were used.

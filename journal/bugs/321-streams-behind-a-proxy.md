@@ -9,3 +9,5 @@
 **Test.** `every_stream_tells_a_proxy_not_to_hold_it_back`, which does not try a relayed one. Behind nginx 1.22 the signer now votes in 9 of 9 slots, and each head comes in its slot (measured).
 
 **Cost.** None. A proxy that ignores the header must still be told not to buffer.
+
+**Attacked.** A tester read the change, and ran the finder's script again behind nginx: the signer voted in 9 of 9 slots, and each head came in its slot. The relayed stream was only read.

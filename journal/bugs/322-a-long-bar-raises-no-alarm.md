@@ -12,3 +12,5 @@ and raises `SealcastSignerRefuses`, in a node and in a signer apart. What is sig
 **Test.** `a_bar_that_no_start_explains_is_reported_as_a_failure`. In the tester's script `doctor` now fails, and names the fix.
 
 **Cost.** One more value of a label.
+
+**Attacked.** A tester read the change, and ran the finder's script again: `doctor` failed and named the fix, and the duties counted as missed. The bar of an ordinary start was still `barred`. A signer apart was not tried.

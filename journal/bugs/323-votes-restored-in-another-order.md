@@ -11,3 +11,5 @@
 **Test.** `batches_that_share_a_key_and_were_confirmed_outlive_a_kill`. The tester's script now loses none in 10 slots (measured).
 
 **Cost.** A restart checks singles that a batch would have covered.
+
+**Attacked.** A tester posted drawn singles and overlapping batches to a lone node, and killed it: 4 of 768 committees lost a confirmed vote, against 21 before the fix. A batch that lies inside an earlier one was not written, though it may be the piece that lets a third fit: `abc`, `ab`, `cde` lost d and e in 5 of 5 slots ([bug 330](330-pieces-lost-in-a-restart.md)).

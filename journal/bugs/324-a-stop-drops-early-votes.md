@@ -15,3 +15,5 @@
 **After `kill -9`** such a vote was on the disk, and spread only if the node was back within the slot. The tester lost 7 of 39,382 confirmed posts in that way (measured).
 So a client's vote that has no other live gatherer now goes to the next in the public order at once (rule 3). The test is `a_clients_vote_leaves_its_only_merger_at_once`. That costs one more copy, and a piece of its own in the column.
 With the fix, the tester's two cases keep their votes under `kill -9` in 6 of 6 slots, for none (measured). A vote is still lost if both of its mergers die before one-third slot and one of them was its source. No promise owes it then.
+
+**Attacked.** A tester ran the finder's script with slots of 1, 4 and 12 s, with one merger or a twin that was down, and votes from 0.01 to 0.3 of the slot. None was lost in 11 stops, of which the longest took 4.3 s.

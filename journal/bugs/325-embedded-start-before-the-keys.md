@@ -11,3 +11,5 @@
 **Test.** `a_start_waits_for_the_keystores_and_fails_if_they_do_not_open`.
 
 **Cost.** `Node::start` takes as long as the keystores do, as its guide says.
+
+**Attacked.** By reading only. Opening the keys does not wait for the feed, so a start cannot hang on a caller that feeds the node only afterwards; nothing was found.

@@ -12,3 +12,5 @@
 **Tests.** `a_signer_that_is_stuck_misses_duties_though_the_roster_names_no_operators` and `a_disk_that_hangs_is_found`.
 
 **Cost.** Four bytes for each key. On a frozen file system `doctor` prints its findings, but the kernel may not let it end before the thaw.
+
+**Attacked.** A tester read the ledger's locking, and ran the finder's script again: 632 duties counted as missed, all 8 validators were still listed after 80 slots, and `doctor` printed that the disk hangs. Keys that are deleted or watched meanwhile were not tried.

@@ -11,3 +11,5 @@
 **Test.** `the_doctor_finds_a_certificate_that_was_renewed_under_the_node`.
 
 **Cost.** If the node has a certificate and `--api` names a proxy with another, `doctor` fails, and says to give the node's own address.
+
+**Attacked.** A tester read the change, and ran the finder's script again: `doctor` failed on the renewed certificate, with `--ca-file` and without. No proxy was tried.

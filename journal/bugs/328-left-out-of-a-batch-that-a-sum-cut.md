@@ -11,3 +11,5 @@
 **Test.** `an_acknowledged_batch_is_proved_until_it_is_shown_and_is_not_called_left_out_if_a_sum_cut_across_it`.
 
 **Cost.** Such a vote raises no alert in the rare case that it is lost ([bug 52](52-overlaps-cut-by-the-wrong-node.md)).
+
+**Attacked.** A tester read the change, and ran the finder's script again: of 64 cases 52 were `delivered`, 12 `unknown`, and none `left_out`. A cut batch that is truly lost was not tried.

@@ -55,13 +55,22 @@ To check the signature is no help, since a frame has only the value's root, whic
 
 **Strangers now prove their votes.** A node that may be a stranger sends those of its own votes that no peer has shown to three roster nodes, with the whole value and the validators' indices, in [a packet of its own](../../docs/datagrams.md#proofs).
 That is read whatever its sender's file or committees are, which a new item in a frame would not be, and older releases drop it in silence. A node that finds it true, and of this slot or the last, tells its row's mergers, and rule 18 does the rest.
-A roster node that nobody answers sends proofs too, since the others' file may not have it. That mends a part of [bug 1](01-did-not-vote.md).
+A roster node that nobody answers sends proofs too, since the others' file may not have it. So does one that lacks a quorum ([bug 329](329-two-nodes-off-the-roster.md)). That mends a part of [bug 1](01-did-not-vote.md).
 
 The tests are `a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied` and `a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes`, which were expected failures, `a_key_on_a_stranger_with_another_network_file_is_not_denied_nor_after_a_restart`,
 `a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch` and `every_node_is_told_in_the_same_slot_of_votes_of_which_one_node_has_proof`.
 
-**What that costs.** A new kind of packet. Frames and their version are the same, and nothing is sent while votes are shown. Checks of proofs take up to 2% of a core, beside the strangers' 2%, and none of the checker's turns.
+**What that costs.** A new kind of packet. Frames and their version are the same, and nothing is sent while votes are shown and over two thirds of the roster is in reach. Checks of proofs take up to 2% of a core, beside the strangers' 2%, and none of the checker's turns.
 A key whose last vote through a stranger was lost is watched for up to 10 epochs more, or 66 slots. Proven votes count as unchecked ones, so where they are over a third of a slot's, as when nobody else votes, all watches wait.
+
+**Attacked.** (By a tester of the node, on real processes; measured, one run each unless said.) Keyless strangers sent each of three nodes and a builder about 3,000 false, replayed and malformed proofs (many were dropped as over their share): no node ended, all 720 answers were right, and each node used under 3% of a core and grew by 2 MB at most. Floods from four new identities a second did not keep out a named guest's proofs, and a true proof at one of 16 nodes put the key in doubt at all, and at a builder, in the same slot.
+But *two* nodes that the others' roster lacks answered each other and proved nothing, so a watch passed their keys ([bug 329](329-two-nodes-off-the-roster.md), 4 of 4 runs), and proven keys hid as many missing votes from bug 180's rule ([bug 331](331-doubts-hide-missing-votes.md)).
+Further: healthy builders sent no proof in 119 slots. A stranger with 2,000 keys had all of 100 sampled keys in doubt from its second slot; in its first about 85 were denied (3 runs), which fits the stated limit on singles. With 4 slots an epoch, a proof sent in a drawn slot was at times not in force until the next epoch, as when the key's seat here has passed. Rosters over 16 were only read.
+
+**Two leads of that tester,** by reading, are mended. One index that the receiver's registry lacked made a whole proof false; now only the single or batch with that index is left out, which
+`a_proof_holds_only_if_all_whom_it_names_have_signed_and_is_not_checked_if_all_are_counted` checks. And strangers could fill the queue of proofs against a named guest, who now always has its 16 places (no test; three floods had not filled it).
+A stale proof still uses its own sender's turn.
 
 **What is left** has [no fix](no-fix.md#where-no-node-can-know): a stranger whose proofs do not arrive. Our own limits add two cases. Of over about 330 unconfirmed singles in a slot, a random part is proved each time, so such a node's keys
 are in doubt only after some slots. A batch of over 9,500 keys fits no packet.
+Apart from those, nodes that the others' roster lacks send no proofs while they are over two thirds of their own roster ([bug 329](329-two-nodes-off-the-roster.md)).

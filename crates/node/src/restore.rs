@@ -1,10 +1,12 @@
 //! Takes back, at a start, what earlier lives have left in [`recent`](crate::recent).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use protocol::{Origin, Refusal, SlotView, Verdict};
+use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::info;
@@ -29,7 +31,8 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     let Left { mut votes, slots } = left.unwrap_or_default();
     node.0.history.lock().restore(slots);
     // A single keeps no batch out, and two batches that share a key fit only if its single is there before them.
-    votes.sort_by_key(|vote| !vote.is_single());
+    // A batch that was refused may be what lets a confirmed one fit, but must not take its place.
+    votes.sort_by_key(|vote| (!vote.is_single(), vote.is_refused()));
     // By then the slot of the last life's end is over, whatever the clock says meanwhile.
     let until = Instant::now() + 2 * node.chain().spec().slot_duration();
     while !votes.is_empty() && Instant::now() < until {
@@ -49,13 +52,30 @@ fn hold_up_no_longer(node: &Handle) {
     }
 }
 
+/// The core checks what it is given at once in an order of its own. So each waits for the verdicts on the earlier ones
+/// with which it shares a key, and the refused for all that were confirmed. Without overlaps there is one turn.
+fn in_turns(votes: Vec<KeptVote>) -> Vec<Vec<KeptVote>> {
+    let (mut turns, mut next) = (BTreeMap::<_, Vec<_>>::new(), FxHashMap::default());
+    for vote in votes {
+        let turn = vote.validators().filter_map(|it| next.get(&it).copied()).max().unwrap_or(0usize);
+        next.extend(vote.validators().map(|it| (it, turn + 1)));
+        turns.entry((vote.is_refused(), turn)).or_default().push(vote);
+    }
+    turns.into_values().collect()
+}
+
 /// Gives the core those that it can take now, to be checked as any client's are. Returns those to try again.
 async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<KeptVote> {
     let feed = node.chain().feed();
     let values = [feed.values(view.slot), feed.expected_values(view.slot)].concat();
     let (due, mut later): (Vec<_>, Vec<_>) = votes.into_iter().partition(|vote| values.contains(&vote.data));
     let mut counted = 0;
-    for lot in due.chunks(AT_ONCE) {
+    let mut is_confirmed_left = false;
+    for lot in in_turns(due).iter().flat_map(|turn| turn.chunks(AT_ONCE)) {
+        if is_confirmed_left && lot[0].is_refused() {
+            later.extend_from_slice(lot);
+            continue;
+        }
         let message = |vote: &KeptVote| Some((vote.clone(), (Arc::new(vote.message(view)?), Origin::Api)));
         let (lot, messages): (Vec<_>, Vec<_>) = lot.iter().filter_map(message).unzip();
         let mut verdicts = node.submit(messages).await.unwrap_or_default().into_iter();
@@ -64,6 +84,7 @@ async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<Kep
                 Some(Verdict::Counted) => counted += 1,
                 None
                 | Some(Verdict::Refused(Refusal::TooEarly | Refusal::UnknownValue | Refusal::OverQuota)) => {
+                    is_confirmed_left |= !vote.is_refused();
                     later.push(vote);
                 }
                 Some(_) => {}

@@ -88,7 +88,8 @@ pub enum Output<P> {
     SharedKeys(Vec<ValidatorIndex>),
     /// A roster peer or a named guest has sent these votes, or word of them, for a value that the chain has not told us.
     /// They are not checked, and are counted only if it does. Or they have [`Input::VotedElsewhere`].
-    Unchecked(Slot, CommitteeIndex, Seats),
+    /// The flag says that they came with that value's name, and not as mere word or proof.
+    Unchecked(Slot, CommitteeIndex, Seats, bool),
     /// The slot is ending with fewer votes than a roster peer has shown, or with none compared. Its `SlotOver` follows.
     Behind(Slot),
     /// A best aggregate of this duty has grown.

@@ -141,15 +141,20 @@ async fn submit(
         if messages.is_empty() { Vec::new() } else { api.node.submit(messages).await? }.into_iter();
 
     let (total, mut failures, mut counted) = (items.len(), Vec::new(), Vec::new());
+    let mut overlapping = Vec::new();
     for (index, item) in items.into_iter().enumerate() {
         let judged = item.inspect_err(|fault| _ = api.node.metrics().refused(fault.reason).inc()).and_then(
             |(view, message)| {
                 let verdict = verdicts.next().unwrap_or(Verdict::Refused(Refusal::OverQuota));
+                if matches!(verdict, Verdict::Overlap(_)) {
+                    overlapping.push((view.clone(), message.clone()));
+                }
                 explain(verdict, &view, &message).map(|()| counted.push((index, (view, message))))
             },
         );
         failures.extend(judged.err().map(|fault| fault.at(index)));
     }
+    api.node.recent().note_refused(overlapping);
     // Otherwise they are in the ledger in time for a stop to wait for them.
     refuse_if_leaving(&api)?;
     failures.extend(safety::make_safe(&api.node, counted).await);

@@ -391,8 +391,8 @@ impl Driver {
             }
             Output::SharedKeys(validators) => self.publisher.shared_keys(validators),
             Output::Split(committee, value, seats) => self.publisher.split(committee, value, seats),
-            Output::Unchecked(slot, committee, seats) => {
-                self.publisher.sent_unchecked(slot, committee, &seats)
+            Output::Unchecked(slot, committee, seats, is_named) => {
+                self.publisher.sent_unchecked(slot, committee, &seats, is_named)
             }
             Output::Behind(slot) => self.publisher.fell_behind(slot),
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),

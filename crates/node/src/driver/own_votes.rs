@@ -107,6 +107,13 @@ impl OwnVotes {
         duty.confirmations.push((new, confirmation));
     }
 
+    /// Those that were submitted by a time, and counted.
+    pub(super) fn counted(&self, slot: Slot, by: Time) -> Vec<Arc<Message>> {
+        let duties = self.duties.range((slot, 0)..=(slot, CommitteeIndex::MAX));
+        let originals = duties.flat_map(|(_, duty)| &duty.originals);
+        originals.filter(|(at, _)| *at <= by).map(|(_, message)| message.clone()).collect()
+    }
+
     /// Those that were submitted by a time, and that no roster node has shown. One that acknowledged them may have died.
     pub(super) fn unconfirmed(&self, slot: Slot, by: Time) -> Vec<Arc<Message>> {
         let mut all = Vec::new();

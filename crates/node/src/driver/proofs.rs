@@ -22,7 +22,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::{Decode, Encode};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
-use types::{AttestationData, Seat, Seats, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 
 use super::Driver;
 use crate::stopwatch::Stopwatch;
@@ -36,6 +36,7 @@ const BYTES_AT_ONCE: usize = 32 << 10;
 /// Microseconds of CPU for all senders' proofs together: 2% of a core.
 const CHECKS: Rate = Rate { per_second: 20_000, burst: 40_000 };
 const QUEUED_PER_SENDER: usize = 16;
+/// Beyond this only named guests' are taken, who are few.
 const QUEUED: usize = 1024;
 /// On other committees than ours, a validator may have its next seat here only in the next epoch.
 const EPOCHS_KEPT: u64 = 2;
@@ -100,22 +101,34 @@ impl Driver {
         self.proofs.due = due.filter(|due| now < *due);
     }
 
-    /// Sends our own votes that were submitted `by` then and that nobody has confirmed, if we may be a stranger.
+    /// Sends our own votes that were submitted `by` then to those for whom we may be a stranger.
     pub(super) fn prove_votes(&mut self, view: &SlotView, by: Time, now: Time) {
-        let mut originals = self.publisher.own_votes.unconfirmed(view.slot, by);
-        if originals.is_empty() || !self.publisher.gives_receipts {
+        let publisher = &self.publisher;
+        let lacks_quorum = publisher.lacked_quorum || !publisher.looks.are_few_silent();
+        let unconfirmed = publisher.own_votes.unconfirmed(view.slot, by);
+        if !publisher.gives_receipts || (unconfirmed.is_empty() && !lacks_quorum) {
             return;
         }
-        let (us, mut answering) = (self.handle.node_id(), self.core.peers(now));
-        answering.retain(|it| it.state == PeerState::Answering);
-        // The word of a roster node is taken as it is. One that nobody answers may be off the others' roster.
-        if us.is_some_and(|us| view.topology().row_of(us).is_some()) && !answering.is_empty() {
-            return;
-        }
+        let (us, peers) = (self.handle.node_id(), self.core.peers(now));
+        let answers = |node: &NodeId| {
+            peers.iter().any(|it| it.peer == Peer::Node(*node) && it.state == PeerState::Answering)
+        };
         let mut nodes = view.topology().rows().concat();
         nodes.retain(|node| Some(*node) != us);
         nodes.shuffle(&mut rand::rng());
-        nodes.sort_by_cached_key(|node| answering.iter().all(|it| it.peer != Peer::Node(*node)));
+        let (answering, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(answers);
+        // The rest may have a roster without us and without those who answer us, whatever these have shown.
+        if lacks_quorum || answering.is_empty() {
+            self.send_proofs(view, self.publisher.own_votes.counted(view.slot, by), &others);
+        }
+        // The word of a roster node is taken as it is.
+        if !answering.is_empty() && us.is_none_or(|us| view.topology().row_of(us).is_none()) {
+            self.send_proofs(view, unconfirmed, &[answering, others].concat());
+        }
+    }
+
+    /// To the first few of these nodes.
+    fn send_proofs(&mut self, view: &SlotView, mut originals: Vec<Arc<Message>>, nodes: &[NodeId]) {
         originals.shuffle(&mut rand::rng());
         for proof in encode(view, &originals) {
             nodes.iter().take(RECIPIENTS).for_each(|node| self.transport.send_proof(*node, &proof));
@@ -126,7 +139,8 @@ impl Driver {
     pub(super) fn check_proofs(&mut self, cx: &mut Context<'_>) {
         while let Some((from, proof)) = self.transport.take_proof() {
             // A node of our roster is either heard, or known to run with another file.
-            if matches!(from, Peer::Guest(_)) && self.proofs.waiting.len() < QUEUED {
+            if matches!(from, Peer::Guest(_)) && (from.is_named_guest() || self.proofs.waiting.len() < QUEUED)
+            {
                 let _ = self.proofs.waiting.push(Source::Peer(from), proof, QUEUED_PER_SENDER);
             }
         }
@@ -253,7 +267,8 @@ fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
 
 struct Proof {
     data: AttestationData,
-    signatures: Vec<SignatureBytes>,
+    /// Each with the number of `validators` that it stands for.
+    signatures: Vec<(SignatureBytes, usize)>,
     validators: Vec<ValidatorIndex>,
     /// Those of whom it may tell us something.
     new: Vec<ValidatorIndex>,
@@ -267,7 +282,7 @@ impl Proof {
             let (signature, after) = rest.split_first_chunk()?;
             let (count, after) = after.split_first_chunk()?;
             let (indices, after) = after.split_at_checked(4 * usize::from(u16::from_be_bytes(*count)))?;
-            signatures.push(*signature);
+            signatures.push((*signature, indices.len() / 4));
             validators.extend(indices.as_chunks().0.iter().map(|it| ValidatorIndex(u32::from_be_bytes(*it))));
             rest = after;
         }
@@ -293,9 +308,23 @@ impl Proof {
         if new.is_empty() {
             return Some(Vec::new());
         }
-        let keys: Vec<_> = self.validators.iter().map(|it| registry.key(*it)).collect::<Option<_>>()?;
+        // Another fork may have other deposits. An original with a key that we lack says nothing, and spoils no other.
+        let (mut keys, mut signatures, mut signers) = (Vec::new(), Vec::new(), FxHashSet::default());
+        let mut rest = &self.validators[..];
+        for (signature, count) in &self.signatures {
+            let validators = rest.split_off(..*count)?;
+            if let Some(known) = validators.iter().map(|it| registry.key(*it)).collect::<Option<Vec<_>>>() {
+                keys.extend(known);
+                signatures.push(signature);
+                signers.extend(validators.iter().copied());
+            }
+        }
+        new.retain(|validator| signers.contains(validator));
+        if new.is_empty() {
+            return None;
+        }
         let mut sum = Signature::identity();
-        for signature in Signature::from_bytes_each(&Vec::from_iter(&self.signatures)) {
+        for signature in Signature::from_bytes_each(&signatures) {
             sum = sum.plus(&signature.ok()?);
         }
         let message = bls::Message::hash(spec.vote_root(&self.data));
@@ -308,7 +337,6 @@ mod tests {
     use bls::SecretKey;
     use chain::{KeyTable, Validators};
     use protocol::{Form, Homes, Shape, Topology, Value};
-    use types::NodeId;
 
     use super::*;
 
@@ -343,6 +371,7 @@ mod tests {
         };
         let honest = [original(0, 0..1, a), original(0, 1..3, b.plus(&c))];
         assert_eq!([0, 1].map(|counted| check(&honest, counted)), [Some(3), Some(2)]);
+        assert_eq!(check(&[original(0, 3..5, c), original(0, 0..1, a)], 0), Some(1));
         for false_one in [
             original(0, 0..2, a),
             original(1, 0..1, a),

@@ -33,6 +33,8 @@ struct Running {
     unchecked: BTreeMap<CommitteeIndex, Seats>,
     /// Those, and all others that roster peers have sent. A sum that partly overlaps another may never be counted.
     sent: BTreeMap<CommitteeIndex, Seats>,
+    /// The same without those that are known only by word or proof, which a peer's digest need not count.
+    named: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
     shown: Shown,
@@ -44,6 +46,7 @@ impl Running {
     fn unseat(&mut self, old: &SlotView) {
         self.unseated.extend(validators(old, &std::mem::take(&mut self.unchecked)));
         self.sent.clear();
+        self.named.clear();
     }
 
     /// Those who are in doubt at the slot's end.
@@ -73,6 +76,8 @@ pub(super) struct Publisher {
     pub(super) estranged: Estranged,
     /// Of the slot that ended last.
     pub(super) was_witnessed: bool,
+    /// Whether two thirds of the roster or fewer were in reach in it.
+    pub(super) lacked_quorum: bool,
     /// The signer's votes that came when their slot was not running, since the last summary.
     own_too_late: usize,
     /// Our validators that were found in two signers, since the last summary.
@@ -91,6 +96,7 @@ impl Publisher {
             looks: Looks::default(),
             estranged: Estranged::default(),
             was_witnessed: false,
+            lacked_quorum: false,
             own_too_late: 0,
             shared_keys: BTreeSet::new(),
         }
@@ -162,10 +168,19 @@ impl Publisher {
         self.handle.0.grew(now, slot, committee);
     }
 
-    pub(super) fn sent_unchecked(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
+    pub(super) fn sent_unchecked(
+        &mut self,
+        slot: Slot,
+        committee: CommitteeIndex,
+        seats: &Seats,
+        is_named: bool,
+    ) {
         if let Some(running) = self.running.get_mut(&slot) {
             running.unchecked.entry(committee).or_default().add(seats);
             running.sent.entry(committee).or_default().add(seats);
+            if is_named {
+                running.named.entry(committee).or_default().add(seats);
+            }
         }
     }
 
@@ -247,6 +262,7 @@ impl Publisher {
             && let Some(running) = self.running.get_mut(&message.slot())
         {
             running.sent.entry(message.committee).or_default().add(&message.seats);
+            running.named.entry(message.committee).or_default().add(&message.seats);
         }
         let metrics = self.handle.metrics();
         if let Event::Refused {
@@ -328,10 +344,10 @@ impl Publisher {
         let had_the_head = head.is_some() && !for_other_values.are_many(votes);
         let is_starved = expects_receipts
             && self.is_builder_in(view)
-            && !running.shown.is_within(view, [&voted, &running.sent]);
+            && !running.shown.is_within(view, [&voted, &running.named]);
         let was_served = was_answered && has_quorum && !running.is_behind && !is_starved;
         let is_witnessed = attended.is_witnessed && had_the_head && is_in_step && was_served;
-        self.was_witnessed = is_witnessed;
+        (self.was_witnessed, self.lacked_quorum) = (is_witnessed, !has_quorum);
         let standing = match attended.is_final {
             true if is_witnessed => Standing::Witnessed,
             true => Standing::Final,

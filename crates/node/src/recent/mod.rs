@@ -15,6 +15,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -27,7 +28,8 @@ use chain::{Network, PeerId};
 use futures::future::maybe_done;
 use parking_lot::Mutex;
 use protocol::{CommitteeIndex, Form, Message, SlotView};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+use ssz::Encode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 use tracing::{info, warn};
@@ -45,6 +47,10 @@ const SLOTS_OF_VOTES: usize = 3;
 const WAITING_MESSAGES: usize = 1 << 17;
 /// An ended slot waits as this many of them.
 const MESSAGES_PER_SLOT: usize = WAITING_MESSAGES / KEPT_SLOTS;
+/// Messages that add no seat may be the pieces by which others fit. Nothing has checked them, so for each committee and
+/// value they get only so many bytes, and so many more for each seat.
+const PIECES_BYTES: usize = 16 << 10;
+const PIECES_BYTES_PER_SEAT: usize = 64;
 /// Requests that may wait for a sync.
 const WAITING_SYNCS: usize = 4096;
 /// So many builders with no identity can run on one `data_dir`. Any more share the first one's folder.
@@ -70,7 +76,38 @@ pub(crate) struct Left {
 enum Job {
     /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
     Votes(Vec<Counted>, oneshot::Sender<oneshot::Receiver<()>>),
+    Refused(Vec<Counted>),
     Slot(Slot, Ended),
+}
+
+/// What is written of one committee and value, as singles or as batches.
+#[derive(Default)]
+struct Written {
+    /// Those that were confirmed.
+    seats: Seats,
+    hashes: FxHashSet<u64>,
+    hasher: RandomState,
+    pieces_bytes: usize,
+}
+
+impl Written {
+    /// None for an exact repeat, or a piece for which there is no room.
+    fn take(&mut self, (view, message): &Counted, is_refused: bool) -> Option<KeptVote> {
+        let vote = KeptVote::new(view, message)?;
+        let bytes = vote.as_ssz_bytes();
+        let hash = self.hasher.hash_one(&bytes);
+        if is_refused || message.seats.is_subset(&self.seats) {
+            let room = PIECES_BYTES + PIECES_BYTES_PER_SEAT * view.committee(message.committee)?.size();
+            if self.hashes.contains(&hash) || self.pieces_bytes + bytes.len() > room {
+                return None;
+            }
+            self.pieces_bytes += bytes.len();
+        } else {
+            self.seats.add(&message.seats);
+        }
+        self.hashes.insert(hash);
+        Some(if is_refused { vote.refused() } else { vote })
+    }
 }
 
 /// The way to that thread.
@@ -87,8 +124,8 @@ pub(crate) struct Writer {
     jobs: mpsc::Receiver<(Job, OwnedSemaphorePermit)>,
     votes: Files,
     slots: Files,
-    /// The seats that are written, as singles and in batches, so that repeats take no room.
-    written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Seats>),
+    /// So that repeats take no room.
+    written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Written>),
     /// Whether a sync of those has failed, so that they must be written again.
     is_spoilt: Arc<AtomicBool>,
     syncer: Option<Syncer>,
@@ -178,6 +215,13 @@ impl Recent {
         self.send(votes.len(), Job::Votes(votes, oneshot::channel().0));
     }
 
+    /// Batches that overlapped. The core keeps them, and may count a later one only by their help. Never waits.
+    pub(crate) fn note_refused(&self, batches: Vec<Counted>) {
+        if !batches.is_empty() {
+            self.send(batches.len(), Job::Refused(batches));
+        }
+    }
+
     /// Never waits.
     pub(crate) fn keep_slot(&self, slot: Slot, ended: Ended) {
         self.send(MESSAGES_PER_SLOT, Job::Slot(slot, ended));
@@ -209,6 +253,9 @@ impl Writer {
                     let _ = to_sync.try_send(unsynced);
                     let _ = writing.send(synced);
                 }),
+                Job::Refused(batches) => batches
+                    .chunk_by(|a, b| a.0.slot == b.0.slot)
+                    .try_for_each(|batches| self.write_votes(batches[0].0.slot, batches, true)),
                 Job::Slot(slot, ended) => self.slots.replace(slot, &KeptSlot::from(&ended)),
             };
             self.note(written);
@@ -250,26 +297,22 @@ impl Writer {
     fn write_all(&mut self, votes: &[Counted]) -> io::Result<(Unsynced, oneshot::Receiver<()>)> {
         let mut files = Vec::new();
         for votes in votes.chunk_by(|a, b| a.0.slot == b.0.slot) {
-            self.write_votes(votes[0].0.slot, votes)?;
+            self.write_votes(votes[0].0.slot, votes, false)?;
             files.extend(self.votes.path_of(votes[0].0.slot).filter(|file| !files.contains(file)));
         }
         let (synced, receiver) = oneshot::channel();
         Ok((Unsynced { files, is_spoilt: self.is_spoilt.clone(), synced }, receiver))
     }
 
-    fn write_votes(&mut self, slot: Slot, votes: &[Counted]) -> io::Result<()> {
+    fn write_votes(&mut self, slot: Slot, votes: &[Counted], are_refused: bool) -> io::Result<()> {
         if self.written.0 != slot || self.is_spoilt.load(Ordering::Relaxed) {
             (self.written, self.is_spoilt) = ((slot, FxHashMap::default()), Arc::default());
         }
-        let is_new = |(_, message): &&Counted| {
+        let if_new = |vote @ (_, message): &Counted| {
             let key = (message.committee, message.value.root, message.form == Form::Single);
-            let written = self.written.1.entry(key).or_default();
-            let is_new = !message.seats.is_subset(written);
-            written.add(&message.seats);
-            is_new
+            self.written.1.entry(key).or_default().take(vote, are_refused)
         };
-        let new = votes.iter().filter(is_new).filter_map(|(view, message)| KeptVote::new(view, message));
-        let new: Vec<_> = new.collect();
+        let new: Vec<_> = votes.iter().filter_map(if_new).collect();
         if new.is_empty() {
             return Ok(());
         }

@@ -8,6 +8,9 @@ use types::{AttestationData, Bitlist, Hash256, SignatureBytes, ValidatorIndex};
 
 use crate::history::{Best, Ended};
 
+/// Ends the validators of a batch that was refused as an overlap. No validator has it, so earlier releases skip those.
+const REFUSED: u32 = u32::MAX;
+
 /// A single or a batch. Nothing vouches for its signatures.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct KeptVote {
@@ -42,6 +45,19 @@ impl KeptVote {
         })
     }
 
+    pub(super) fn refused(mut self) -> Self {
+        self.validators.push(REFUSED);
+        self
+    }
+
+    pub(crate) fn is_refused(&self) -> bool {
+        self.validators.last() == Some(&REFUSED)
+    }
+
+    pub(crate) fn validators(&self) -> impl Iterator<Item = u32> {
+        self.validators.iter().copied().filter(|it| *it != REFUSED)
+    }
+
     pub(crate) fn is_single(&self) -> bool {
         self.proof.is_none()
     }
@@ -61,7 +77,7 @@ impl KeptVote {
         Some(Message {
             committee: self.committee,
             value: Value::new(self.data.clone()),
-            seats: self.validators.iter().map(seat).collect::<Option<_>>()?,
+            seats: self.validators().map(|it| seat(&it)).collect::<Option<_>>()?,
             signature: self.signature.0,
             form,
         })

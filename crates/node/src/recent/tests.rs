@@ -62,6 +62,46 @@ fn votes_come_back_once_each_and_a_torn_line_spoils_no_other() {
 }
 
 #[test]
+fn a_batch_inside_another_and_one_that_was_refused_come_back_once_each() {
+    let (folder, node) = Handle::idle();
+    let (recent, writer) = Recent::new(folder.path(), node.network(), None);
+    let batches = [0..3, 0..2, 2..5, 2..5].map(|seats| counted(7, seats));
+    for _ in 0..2 {
+        recent.note_votes(batches[..2].to_vec());
+        recent.note_refused(batches[2..3].to_vec());
+    }
+    (0..2).for_each(|_| recent.note_votes(batches[3..].to_vec()));
+    drop(recent);
+    writer.run(oneshot::channel().0);
+    let back = life(folder.path(), node.network(), &[], &[]).votes;
+    assert_eq!(Vec::from_iter(back.iter().map(KeptVote::is_refused)), [false, false, true, false]);
+    assert!(back.iter().zip(&batches).all(|(vote, (view, it))| vote.message(view).unwrap() == **it));
+}
+
+/// Batches inside a counted one get a 200 unchecked, so anyone who reaches the API can make them up.
+fn comes_back_after_a_flood_of_pieces(vote: Counted) -> bool {
+    let (folder, node) = Handle::idle();
+    let (view, inner) = counted(7, 1..3);
+    let made_up = |byte| (view.clone(), Arc::new(Message { signature: [byte; 96], ..(*inner).clone() }));
+    let votes = [counted(7, 0..3)].into_iter().chain((0..200).map(made_up)).chain([vote.clone()]);
+    life(folder.path(), node.network(), &Vec::from_iter(votes), &[]);
+    let back = life(folder.path(), node.network(), &[], &[]).votes;
+    assert!(back.len() < 50);
+    back.iter().any(|it| it.message(&view).unwrap() == *vote.1)
+}
+
+#[test]
+fn a_flood_of_pieces_fills_no_disk_and_keeps_out_no_new_vote() {
+    assert!(comes_back_after_a_flood_of_pieces(counted(7, 3..5)));
+}
+
+#[test]
+#[should_panic(expected = "a piece was not written")]
+fn known_issue_330_a_piece_is_written_however_many_came_before_it() {
+    assert!(comes_back_after_a_flood_of_pieces(counted(7, 0..2)), "a piece was not written");
+}
+
+#[test]
 fn only_the_last_files_are_kept() {
     let (folder, node) = Handle::idle();
     for slots in [0..50, 50..100].map(Vec::from_iter) {
@@ -148,7 +188,7 @@ fn two_builders_with_no_identity_do_not_write_over_each_other() {
     let mut writers = [(); 2].map(|()| Recent::new(folder.path(), node.network(), None).1);
     writers.iter_mut().for_each(|writer| assert!(writer.read().votes.is_empty()));
     for (seat, writer) in (0..).zip(&mut writers) {
-        writer.write_votes(Slot(7), &[counted(7, seat..seat + 1)]).unwrap();
+        writer.write_votes(Slot(7), &[counted(7, seat..seat + 1)], false).unwrap();
     }
     let left = life(folder.path(), node.network(), &[], &[]);
     assert_eq!(left.votes.len(), 2, "one builder wrote over the other's vote");

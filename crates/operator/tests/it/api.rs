@@ -249,30 +249,42 @@ fn off_loopback_anyone_reads_and_only_the_token_writes() {
 
 #[test]
 fn batches_that_share_a_key_and_were_confirmed_outlive_a_kill() {
+    assert_five_votes_outlive_a_kill([&[2], &[0, 1, 2], &[3, 2, 4]]);
+}
+
+#[test]
+fn a_batch_that_fitted_by_the_help_of_one_inside_another_outlives_a_kill() {
+    assert_five_votes_outlive_a_kill([&[0, 1, 2], &[1, 0], &[3, 2, 4]]);
+}
+
+/// Each is confirmed in turn, as a single or a batch.
+fn assert_five_votes_outlive_a_kill(messages: [&[u32]; 3]) {
     let mut api = Api::start(|_| {});
     let (spec, slot) = (api.net.network.spec.clone(), Slot(api.slot));
     let committees = chain::Chain::development(&api.net.network).unwrap().committees(api.slot).unwrap();
-    let batch = |members: [u32; 3]| {
+    let batch = |members: &[u32]| {
         let sign = |keys: &[u32], root| {
             let keys = Vec::from_iter(keys.iter().map(|key| SecretKey::interop(*key)));
             SecretKey::sum(&keys).unwrap().sign(&Message::hash(root)).into()
         };
         let position = |member| committees.assignment(ValidatorIndex(member)).unwrap().position as usize;
-        let bits = Bitlist::from_positions(VALIDATORS as usize, members.map(position));
+        let bits = Bitlist::from_positions(VALIDATORS as usize, members.iter().copied().map(position));
         let data = api.single(api.slot, 0).data;
         json!([BatchAttestation {
             committee_index: 0,
-            signature: sign(&members, spec.vote_root(&data)),
+            signature: sign(members, spec.vote_root(&data)),
             batcher: members[0].into(),
-            batch_seal: sign(&members, spec.seal_root(slot, 0, ValidatorIndex(members[0]))),
+            batch_seal: sign(members, spec.seal_root(slot, 0, ValidatorIndex(members[0]))),
             batcher_signature: sign(&members[..1], spec.membership_root(slot, 0, &bits)),
             aggregation_bits: bits,
             data,
         }])
     };
-    for (path, body) in
-        [(SINGLES, json!([api.vote(2)])), (BATCHES, batch([0, 1, 2])), (BATCHES, batch([3, 2, 4]))]
-    {
+    let post = |members: &[u32]| match members {
+        [one] => (SINGLES, json!([api.vote(*one)])),
+        _ => (BATCHES, batch(members)),
+    };
+    for (path, body) in messages.map(post) {
         wait_for("a confirmation", || (send(api.post_json(path, &body)).0 == 200).then_some(()));
     }
     api.net.stop(0, rustix::process::Signal::KILL);

@@ -222,6 +222,44 @@ fn a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes() {
     });
 }
 
+/// Of four nodes, only these have the file that adds them to the roster. Node 1 is not among them, and has votes.
+fn with_an_island(island: &[usize]) -> Testnet {
+    let mut net = network(4);
+    let (mut older, file) = (net.network.clone(), net.path("older.toml"));
+    for &node in island {
+        let entry = older.roster.nodes()[node].clone();
+        older.roster.upsert(chain::RosterNode { active: false, ..entry });
+    }
+    older.save(&file).unwrap();
+    (0..4).filter(|node| !island.contains(node)).for_each(|node| net.configs[node].network = file.clone());
+    net.configs[1].signer.interop_keys = (4..8).map(ValidatorIndex).collect();
+    net
+}
+
+#[test]
+fn two_nodes_that_the_others_roster_lacks_prove_their_votes_though_they_answer_each_other() {
+    let mut net = with_an_island(&[0, 3]);
+    [0, 3].into_iter().for_each(|node| net.start(node));
+    // From here on, each shows the other's votes.
+    wait_for("a shared vote", || held(&net, 3, net.slot().saturating_sub(1)).filter(|votes| *votes == 1));
+    [1, 2].into_iter().for_each(|node| net.start(node));
+    assert_a_proof_stops_the_denials(|| answers_for_a_vote_through(&net, 0));
+}
+
+#[test]
+#[should_panic(expected = "it denied a vote on an island")]
+fn known_issue_329_nodes_that_are_most_of_their_own_roster_prove_their_votes() {
+    let mut net = with_an_island(&[0, 2, 3]);
+    [0, 2, 3].into_iter().for_each(|node| net.start(node));
+    // While they start, or on a busy machine, they lack a quorum and do send a proof. A restart forgets it.
+    for _ in 0..20 {
+        net.start(1);
+        let answers = answers_for_a_vote_through(&net, 0);
+        assert!(!answers.contains(&Some(false)), "it denied a vote on an island");
+        net.stop(1, Signal::KILL);
+    }
+}
+
 #[test]
 fn a_key_on_a_stranger_with_another_network_file_is_not_denied_nor_after_a_restart() {
     let mut net =

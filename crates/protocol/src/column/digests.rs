@@ -207,6 +207,12 @@ impl Digests {
     }
 }
 
+/// Whether a reply under this salt would have this mark for these seats.
+pub(super) fn is_mark_of(seats: &Seats, salt: u16, mark: Mark) -> bool {
+    seats.len() == usize::from(mark.count)
+        && Held { seats: seats.clone(), hash: Default::default() }.mark(salt & !REPLY) == mark
+}
+
 fn mark_of_all<'a>(held: impl Iterator<Item = &'a History>, salt: u16) -> Mark {
     let hash = held.fold(u64::from(salt), |state, history| mix(state, history.0[0].hash()));
     Mark { count: (hash >> 32) as u16, hash: (hash >> 48) as u16 }

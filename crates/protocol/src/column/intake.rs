@@ -114,7 +114,7 @@ impl<P: Point> SlotState<P> {
             return Err(Refusal::Malformed);
         }
         if self.digests.awaits(peer, salt) {
-            self.richest.note(&marks, &self.scene, io.now);
+            self.richest.note(salt, &marks, &self.scene, io.now);
         }
         let is_by_committee = marks.len() == self.duties.len();
         for (committee, mark) in (0..).zip(&marks).filter(|_| is_by_committee) {

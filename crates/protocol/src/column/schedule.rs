@@ -324,7 +324,7 @@ impl<P: Point> SlotState<P> {
             io.turnout = present as f64 / self.seats as f64;
         }
         let has_peers = self.scene.place.anyone(0).next().is_some();
-        if self.is_behind(false) || (has_peers && !self.richest.has_compared()) {
+        if self.may_lack_votes() || (has_peers && !self.richest.has_compared()) {
             io.emit(Output::Behind(self.scene.slot()));
         }
         let best = self.duties.iter().flat_map(|duty| duty.pool.best()).collect();

@@ -157,10 +157,19 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Whether a peer has shown more votes than we can put names to.
-    pub(super) fn is_behind(&self, with_latest: bool) -> bool {
+    pub(super) fn is_behind(&self) -> bool {
         let known =
             self.duties.iter().map(|duty| self.unchecked.count_with(duty.committee, duty.pool.seen()));
-        self.richest.is_above(known, with_latest)
+        self.richest.is_above(known, true)
+    }
+
+    /// Whether one has shown more by the last wave than we have been sent, so that we may deny nobody's vote.
+    pub(super) fn may_lack_votes(&self) -> bool {
+        let sent = self
+            .duties
+            .iter()
+            .map(|duty| self.unchecked.count_as_shown(duty.committee, duty.pool.seen(), &self.richest));
+        self.richest.is_above(sent, false)
     }
 
     /// The duties of the committees that we merge.

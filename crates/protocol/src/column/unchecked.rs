@@ -9,6 +9,7 @@ use types::Seats;
 
 use super::io::{Io, Scene};
 use super::outbox::Turn;
+use super::richest::Richest;
 use super::server::Server;
 use super::times::NEVER;
 use crate::wire::{Item, Subject};
@@ -23,6 +24,8 @@ const TELLINGS: u32 = 3;
 pub(super) struct Unchecked {
     /// For each committee, all such seats, and those that their source has sent us.
     seats: BTreeMap<CommitteeIndex, (Seats, Seats)>,
+    /// Those that came with a value's name, and so may be among what a peer has counted.
+    named: BTreeMap<CommitteeIndex, Seats>,
     /// Those of which the driver has proof.
     proven: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a roster node runs that we cannot hear, so that anyone may have voted there.
@@ -43,7 +46,12 @@ impl Unchecked {
         if scene.place.row_of(from).is_none() && !from.is_named_guest() {
             return;
         }
-        self.add(subject.committee, &subject.seats, is_from_source, scene, io);
+        let &Subject { committee, value, ref seats } = subject;
+        self.add(committee, seats, is_from_source);
+        if value != NO_VALUE {
+            self.named.entry(committee).or_default().add(seats);
+        }
+        io.emit(Output::Unchecked(scene.slot(), committee, seats.clone(), value != NO_VALUE));
     }
 
     /// The driver has checked these itself, so we stand in for their source.
@@ -54,7 +62,8 @@ impl Unchecked {
         scene: &Scene,
         io: &mut Io<P>,
     ) {
-        self.add(committee, seats, true, scene, io);
+        self.add(committee, seats, true);
+        io.emit(Output::Unchecked(scene.slot(), committee, seats.clone(), false));
         self.proven.entry(committee).or_default().add(seats);
         // Two more hops must fit in the slot.
         if io.now >= scene.times.deadline {
@@ -62,20 +71,12 @@ impl Unchecked {
         }
     }
 
-    fn add<P>(
-        &mut self,
-        committee: CommitteeIndex,
-        seats: &Seats,
-        is_from_source: bool,
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) {
+    fn add(&mut self, committee: CommitteeIndex, seats: &Seats, is_from_source: bool) {
         let (all, from_sources) = self.seats.entry(committee).or_default();
         all.add(seats);
         if is_from_source {
             from_sources.add(seats);
         }
-        io.emit(Output::Unchecked(scene.slot(), committee, seats.clone()));
     }
 
     /// Such a node calls the whole roster, so only guests need to be told of it.
@@ -86,6 +87,15 @@ impl Unchecked {
     /// How many seats of a committee are `seen`, or known to be unchecked.
     pub(super) fn count_with(&self, committee: CommitteeIndex, seen: &Seats) -> usize {
         self.seats.get(&committee).map_or(seen.len(), |(all, _)| all.union(seen).len())
+    }
+
+    /// The same of a peer's count. Those that are known only by word or proof would hide as many votes that we lack, so
+    /// they are added only if its hash shows that it has counted just them.
+    pub(super) fn count_as_shown(&self, committee: CommitteeIndex, seen: &Seats, richest: &Richest) -> usize {
+        let with = |seats: &Seats| seats.union(seen);
+        let all = self.seats.get(&committee).map(|(all, _)| with(all));
+        let shown = all.filter(|all| richest.has_shown(committee.into(), all));
+        shown.or_else(|| self.named.get(&committee).map(with)).map_or(seen.len(), |it| it.len())
     }
 
     /// `seen` gives each committee's counted seats. Returns when it is next due.

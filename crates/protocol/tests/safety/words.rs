@@ -3,8 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use sealcast_protocol::wire::Item;
-use sealcast_protocol::{Output, PeerState, ReceiptKind, Strategy, Time};
+use sealcast_protocol::wire::{Item, Subject};
+use sealcast_protocol::{Input, Output, PeerState, ReceiptKind, Strategy, Time};
 
 use crate::world::{MS, Plan, World};
 
@@ -71,6 +71,44 @@ fn a_node_that_is_not_sent_the_votes_which_its_peers_show_knows_that_it_is_behin
             assert_eq!(!world.nodes[at].behind_in.is_empty(), is_starved && at == builder, "{at} of {nodes}");
         }
     }
+}
+
+/// Node 2 is sent no votes, and node 0's are the only ones. `doubt` puts as many others in doubt at node 2.
+fn knows_that_it_is_behind(doubt: impl Fn(&mut World, u16, types::Seats)) -> bool {
+    let mut world = World::new(Plan { nodes: 4, ..Plan::default() });
+    world.loses =
+        Box::new(|_, to, frame| to == 2 && frame.items.iter().any(|it| matches!(it, Item::Votes(..))));
+    world.run_until(world.at(1, 500));
+    world.vote(0);
+    let view = world.view(world.slot(1));
+    for (committee, members) in (0..).zip(&view.committees) {
+        let voters = world.own_seats(0, &view, committee);
+        let idle = voters.iter().fold(members.all().clone(), |idle, it| idle.difference(it));
+        doubt(&mut world, committee, idle);
+    }
+    world.run_until(world.at(2, 10));
+    assert!(world.count(2, world.slot(1)) < world.count(0, world.slot(1)));
+    world.nodes[2].behind_in.contains(&world.slot(1))
+}
+
+fn offer(value: [u8; 32]) -> impl Fn(&mut World, u16, types::Seats) {
+    move |world, committee, seats| {
+        world.send(world.peer(1), 2, world.slot(1), vec![Item::Offer(Subject { committee, value, seats })]);
+    }
+}
+
+#[test]
+fn seats_that_are_in_doubt_by_word_or_proof_hide_no_missing_vote() {
+    assert!(knows_that_it_is_behind(offer([0; 32])));
+    assert!(knows_that_it_is_behind(|world, committee, seats| {
+        world.turn(2, Some(Input::VotedElsewhere(world.slot(1), committee, seats)));
+    }));
+}
+
+#[test]
+#[should_panic(expected = "they hid a missing vote")]
+fn known_issue_331_votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote() {
+    assert!(knows_that_it_is_behind(offer([9; 32])), "they hid a missing vote");
 }
 
 #[test]

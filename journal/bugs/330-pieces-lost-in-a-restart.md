@@ -1,0 +1,22 @@
+# 330. A restart dropped a confirmed batch that had fitted only by the help of a piece
+
+**Partly open:** see the end.
+
+**Found by** a tester of the fix of [bug 323](323-votes-restored-in-another-order.md), on real processes.
+
+**How it showed.** Batches `abc`, `ab` and `cde` all got a 200 at a lone node. After `kill -9` and a start within the slot, `d` and `e` were gone (5 of 5 slots, measured). With drawn overlapping messages, 4 of 768 committees lost a confirmed vote.
+
+**Cause.** A message whose seats were all written already was not written. But `ab` is what sets `c` apart, so that `cde` fits. A batch that was refused as an overlap can serve so too, and was never written.
+
+**Fix.** Only exact repeats are skipped. Batches that were refused as overlaps are written too, with a mark, and are submitted again after all that were confirmed, so that they take the place of none.
+Messages that share a key are submitted one after another, each once the last has its verdict.
+
+**What failed first.** Given all at once, the core checked them in an order of its own, and refused batches kept out confirmed ones: 17 of 768 committees lost a vote (measured).
+
+**Tests.** `a_batch_that_fitted_by_the_help_of_one_inside_another_outlives_a_kill`, `a_batch_inside_another_and_one_that_was_refused_come_back_once_each` and `a_flood_of_pieces_fills_no_disk_and_keeps_out_no_new_vote`.
+The first fails without the fix. The tester's scripts now lose none, in 5 slots and in 768 committees (measured).
+
+**Cost.** More is written where batches overlap, and a hash is kept of each message of the slot. The mark is a validator that does not exist, so an earlier release skips those batches.
+
+**What is left.** Nothing has checked such pieces, so anyone who reaches the API can make them up. They get 16 KiB and 64 bytes a seat, for each committee and value in a slot, and beyond that are not written. A message that adds a vote always is.
+`known_issue_330_a_piece_is_written_however_many_came_before_it` shows it. Left to try: write the core's own sum, which it would have to take back as a merge.

@@ -1,0 +1,21 @@
+# 331. Keys in doubt hid as many missing votes, which a node then denied
+
+**Partly open:** see the end.
+
+**Found by** a tester of the fixes of bugs [93](93-votes-that-cannot-be-checked.md) and [180](180-denied-while-behind.md), on real processes.
+
+**How it showed.** Four keys were proven to vote through a stranger, and a roster node lost all long datagrams from mid-slot on. Its peers' digests showed one vote more than it held. It called the slot witnessed, and that
+confirmed vote's validator not live (16 of 16 slots, measured). Without the stranger it said that it did not know.
+
+**Cause.** A peer's count of counted votes was compared with our counted and unchecked seats together, since the peer may know a head that we do not. But no peer counts a proven seat, and those are unchecked for two epochs.
+
+**Fix.** Only seats that came with a value's name are added, in the core and in a builder's own rule. Those known by word or proof are not, unless the hash in the peer's digest shows the core that it has counted just them. Readiness goes by the old sum, and nothing else is sent than before.
+
+**Test.** `seats_that_are_in_doubt_by_word_or_proof_hide_no_missing_vote`, of the core. The builder's rule has no test of its own for this. The core's fails without the fix. In the tester's script the node now says that it does not know, in 8 of 8 slots (measured).
+
+**What failed first.** Without the test of the hash, a node that had only word of a small fork did not witness the slot, which `every_node_is_told_of_the_votes_on_a_small_fork` forbids.
+
+**Cost.** A builder that has only word of a small fork, and compares digests with a node on it, does not witness that slot. Nor does a roster node, if that peer holds only a part. So there are more 503s, and watches wait.
+
+**What is left.** A vote for a head that this node does not know is credited though the peer may not have counted it either. It then hides one missing vote of its committee, in that slot. Left to try: ask for the hash of those too, and at builders.
+We have not measured how many more slots that would leave unwitnessed on a chain with stray heads. `known_issue_331_votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote` shows it.
