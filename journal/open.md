@@ -8,7 +8,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 
 - **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, more with two bridges in a row, and most where batches overlap.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52) of equivocators, beyond a one-way cut.
-- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, or with thousands of votes. One that is the only bridge fails now and then in a small network, and always in a large one.
+- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, or with thousands of votes, or that reach only another builder. One that is the only bridge fails now and then in a small network, and always in a large one.
 - **[Many builders that no node has named](bugs/72-builders-starve-each-other.md)** (72), with many heads or late votes. Left to trace: why the transport still drops some of what is paced.
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
@@ -22,6 +22,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
 - **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
+- **[A vote of a slot's last moments](bugs/180-denied-while-behind.md)** (180) can be denied by a node that it did not reach.
 - **What three fixes left:** [nodes that are most of a roster which the rest lacks](bugs/329-two-nodes-off-the-roster.md) (329), [a restart after a flood of overlaps](bugs/330-pieces-lost-in-a-restart.md) (330), and [a stray head that hides a missing vote](bugs/331-doubts-hide-missing-votes.md) (331).
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
 - **[A long line of nodes, a merge behind a builder, a builder that never reached the roster, and more singles or totals than the strangers' share holds](bugs/no-fix.md)** (49, 54, 240, 72), which no protocol can mend.
@@ -36,7 +37,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
 - Signers that all restart together wait for a chain that waits for them, until they are vouched for ([bug 244](bugs/244-upgrading-together.md)).
 - A signer that starts with a slow clock and no record is safe only once a beacon node whose clock is right has answered ([bug 231](bugs/231-a-quick-answer-hides-a-late-one.md)).
-- A vote of a slot's last moments can be denied by a node that it did not reach, if no peer has shown it by then ([bug 180](bugs/180-denied-while-behind.md)). A builder heeds its peers to the end, and a roster node to nine tenths.
+- No test shows what the fixes of bugs 311, 313 and 315 do not cover: a data folder that is moved across file systems under a running signer, a time that a node learns in the last 100 ms before a vote, and a stuck beacon node in the very slot in which the chain justifies.
 - No test needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).

@@ -309,9 +309,7 @@ fn a_strategy_that_loses_votes_fails_the_run() {
 fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
     let [usual, slow, far] = [&[][..], &["operators.cores=0.2"], &["network.rtt_ms.eu-asia=380"]]
         .map(|changes| early_settle_ms(changes, &Options::default()));
-    for at in 0..3 {
-        assert!(usual[at] > 110.0, "votes cannot outrun the longest link");
-    }
+    assert!(usual.iter().all(|ms| *ms > 110.0), "votes cannot outrun the longest link");
     (1..3).for_each(|at| assert!(slow[at] > usual[at], "{usual:?} {slow:?}"));
     // Whether one cell just misses a wave moves the slowest roster node by more than its CPU does.
     let [usual_mean, slow_mean] = [&[][..], &["operators.cores=0.2"]].map(|changes| {
