@@ -324,3 +324,4 @@ The same reader took out the fixes of bugs 340 to 345, 76 to 79 and 363, and the
 | what changed | why | verdict |
 | --- | --- | --- |
 | `batches_that_share_a_key_and_were_confirmed_outlive_a_kill` shares its body with a new test, and the test of a proof's check has one more assertion. Their cases are the same | Bugs 330 and 93 | Awaits a second reader |
+| The planted bug `vouch-for-an-empty-disk` has a new anchor | [Bug 344](bugs/344-vouch-after-a-damaged-record.md) renamed the call. Its edit and its test are the same | Not read yet |

@@ -17,7 +17,7 @@ It leaves as an answer, so no forward is added.
 
 **Attacked.** A new tester reran the first script, which passed in 5 of 5 slots. Singles inside drawn overlapping batches all arrived in 36 slots with no cut, and in 21 bridged splits of small networks. In a large one they may not cross a [bridge](49-bridges.md) (all measured).
 
-**Drawn batches among whole cores.** A search for that case also found misses with no fault. Figures are simulated, and nobody has yet tried to break what follows.
+**Drawn batches among whole cores.** A search for that case also found misses with no fault. Figures are simulated.
 When one seat of a batch was asked for, all the client's singles in it came off the shelf. Those that nobody had asked for yet were not checked, and the shelf took them for repeats and did not have them back.
 Now they stay until they are asked for, which costs nothing. Of 200 slots on 12 nodes in six rows, 3 missed and none does: `a_clients_single_stays_on_the_shelf_until_it_is_asked_for`.
 And in a large network with no trouble, a merger that was asked for part of a batch did not ask its source, so the node that held the rival never got the singles. Now it asks the sources of batches that it knows to have rivals.
