@@ -307,21 +307,22 @@ The same reader took out the fixes of bugs 340 to 345, 76 to 79 and 363, and the
 | The tests of bugs 72 and 363 try the rule, and not the one line that calls it | Left so |
 | On a busy machine, the test of bug 341 had only three slots in which to see all votes | Its chain goes on until one is whole. The hang and the votes demanded are the same, and it still fails without the fix |
 | The test of bug 306 could miss a warning that another test had reached first | It has the logger look again |
-| The audit's `export`, beside a beacon chain, reads a copy of the keystores, as it does of the disk. No clause, moment or seed changed | Since bug 243 it raced the restarting signer for their lock, so that one of the two was refused | Awaits a second reader |
-| The plant of `every_node_was_read` takes away all of node 0's readings from two-thirds to three-quarters of slot 1, and not only the first. The clause is the same | With a second reading there, it planted no violation | Awaits a second reader |
-| `reorganise` in `interop/real_chain.py` holds the block at both beacon nodes, and not only the first. No assertion changed | A node now gives a block that gets no answer to its spare too, so the block was in time and no reorg came | Awaits a second reader |
 
 ## Moved by the mends of bugs 55, 78 and 79
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `known_issue_60_a_censoring_fifth_causes_no_miss` has seeds 105, 112 and 120 beside 119 | Seed 119 now passes by chance. Of the seeds from 100 to 180, five miss, as many as before | Not read yet |
-| `an_attack_that_makes_the_core_compute_shows_in_its_cpu_time` takes each figure as the mean over its seed and the next eleven. The factor is the same | It subtracted two single runs that differ by chance more than by the price. At `315fa609` it fails on seeds 2 and 5 too | Not read yet |
-| `time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time` compares the slowest roster node on slow and usual CPUs by the same means, and their medians too. Its other seven comparisons are the same | One run's slowest node moves by 80 ms if a cell just misses a wave. At `315fa609` it fails on seed 4 too | Not read yet |
+| `known_issue_60_a_censoring_fifth_causes_no_miss` has seeds 105, 112 and 120 beside 119 | Seed 119 now passes by chance. Of the seeds from 100 to 180, five miss, as many as before | **Seeds changed after the test failed, but to keep showing an open bug.** The case and the clause are the same, and any other broken clause on any of the four still fails it. It is weaker in one way: one miss is enough, so it tells of a mend only once all four pass. No test demands that 119 goes on passing |
+| `an_attack_that_makes_the_core_compute_shows_in_its_cpu_time` takes each figure as the mean over its seed and the next eleven. The factor is the same | It subtracted two single runs that differ by chance more than by the price. At `315fa609` it fails on seeds 2 and 5 too | **The seeds changed after a failure, but the test was wrong:** it took one noisy difference for a price. It tries the simulator's accounts, and no promise. The old seed is among the twelve, which were not picked, and the limit is the same. If sets cost nothing, the difference is zero and it still fails. The failures at `315fa609` were not run again |
+| `time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time` compares the slowest roster node on slow and usual CPUs by the same means, and their medians too. Its other seven comparisons are the same | One run's slowest node moves by 80 ms if a cell just misses a wave. At `315fa609` it fails on seed 4 too | **The seeds changed after a failure,** for one comparison, and soundly for the same reason. If the CPU took no time the means would be equal, and it would fail. It no longer demands that of the first seed alone, and it demands the medians too. The seven others are unchanged |
 
 ## With bugs 329 to 331
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `batches_that_share_a_key_and_were_confirmed_outlive_a_kill` shares its body with a new test, and the test of a proof's check has one more assertion. Their cases are the same | Bugs 330 and 93 | Awaits a second reader |
-| The planted bug `vouch-for-an-empty-disk` has a new anchor | [Bug 344](bugs/344-vouch-after-a-damaged-record.md) renamed the call. Its edit and its test are the same | Not read yet |
+| `batches_that_share_a_key_and_were_confirmed_outlive_a_kill` shares its body with a new test, and the test of a proof's check has one more assertion. Their cases are the same | Bugs 330 and 93 | As strict. The same three messages go in the same order, with the same batchers, waits and assertions. The proof's test only gains a case |
+| The planted bug `vouch-for-an-empty-disk` has a new anchor | [Bug 344](bugs/344-vouch-after-a-damaged-record.md) renamed the call. Its edit and its test are the same | As strict. The same expression is replaced by the same text |
+| `a_fellows_original_goes_on_to_the_roster_only_if_no_sum_shows_it` became `after_a_heal_...`, whose builder is cut off first. A new test has the builder that is not | The second form of [bug 76](bugs/76-pushes-to-fellows-flood.md)'s fix | **The story changed, but the old test was wrong:** it demanded the wait that made roster nodes miss. Its times and assertions are the same, and the old story must now have the opposite result |
+| `two_builders_with_no_identity...` and `safety/world.rs` follow new signatures | Bugs 330 and 331 | As strict. The new flag is off in one, and ignored in the other |
+
+A reader who wrote none of them judged these two tables from the diff since `c91ffeec`, and ran none of the tests.

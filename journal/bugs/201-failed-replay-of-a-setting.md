@@ -12,6 +12,4 @@
 
 **Cost.** A setting that always gets a server's error is sent at each look for an epoch, and so are the later ones.
 
-Nobody has yet tried to break this fix.
-
 **Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). Five fee recipients were posted, while the first always got a 500, or hung, or while 60% of all posts failed. Each time the beacon node ended on the last, and no vote was lost. One post that always fails turned 5 posts into 61, which is the known cost.

@@ -13,6 +13,4 @@ An operator who trusts that, and drops the old one, loses the key with the cache
 
 **Cost.** Those passwords stay in memory, as a shared one does.
 
-Nobody has yet tried to break this fix.
-
 **Attacked**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). A key's password file was changed while the node ran, and then another key and the same one were imported. The next start refused that keystore, as it does after a change while stopped. With the old password back, all four keys opened.

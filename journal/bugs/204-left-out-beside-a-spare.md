@@ -12,6 +12,4 @@
 
 **Cost.** A receipt may rest on a sum that is never checked, as it could before. A node with clients packs its frames a little less full. Such a slot still costs that node more copies of its votes.
 
-Nobody has yet tried to break this fix.
-
 **Attacked.** A tester ran the first script on one core, and no vote was called `left_out` in 42 slots (measured). No new case was tried.

@@ -15,5 +15,8 @@
 
 **Cost.** In an ordinary split, or with a third of the roster down, each node without a quorum sends up to 32 KiB to each of three nodes, twice a slot and at low priority (calculated). A node ignores proofs from its own roster.
 
+**Attacked.** Another tester read the fix, and reran the first script with two added nodes, two removed ones, and one with a builder: all 84 answers were a 503. In an even split of four nodes with a voting builder, and then with one node down, no vote was denied,
+and idle keys were known again in the first slot after the heal. A healthy network with two builders sent no proof in 10 slots (all measured, one run each). No large roster was run.
+
 **What is left.** Nodes that are over two thirds of their own roster have a quorum, and take the rest for down. They prove nothing, so the rest still denies their keys, if none of it has the new file.
 To cover that, every node would have to send proofs to each dead peer in every slot. We did not try it. `known_issue_329_nodes_that_are_most_of_their_own_roster_prove_their_votes` shows it.

@@ -18,5 +18,10 @@ The first fails without the fix. The tester's scripts now lose none, in 5 slots 
 
 **Cost.** More is written where batches overlap, and a hash is kept of each message of the slot. The mark is a validator that does not exist, so an earlier release skips those batches.
 
+**Attacked.** Another tester gave a lone node up to 11 drawn overlapping messages for each committee, and killed it once or twice: none of 144 committees lost a vote, for 3 before the fix, nor did any of 384 beside its own signer.
+With the earlier release on either side of the restart, 1 or 2 of the 144 did, which had lost without the fix too.
+**But at `962bf200` the fix brought in a loss where there are peers.** A batch that was refused because of another node's is counted after a restart, since its rival is not back yet, and then keeps that confirmed batch out.
+On three nodes, the restarted one ended without it in 18 of 19 committees, and in none of 15 before the fix. On six, so did a node that had not restarted, in 3 of 5 slots. Nothing was lost if the client sent the refused votes again as singles (all measured).
+
 **What is left.** Nothing has checked such pieces, so anyone who reaches the API can make them up. They get 16 KiB and 64 bytes a seat, for each committee and value in a slot, and beyond that are not written. A message that adds a vote always is.
 `known_issue_330_a_piece_is_written_however_many_came_before_it` shows it. Left to try: write the core's own sum, which it would have to take back as a merge.

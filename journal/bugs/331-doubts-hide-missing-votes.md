@@ -17,5 +17,8 @@ confirmed vote's validator not live (16 of 16 slots, measured). Without the stra
 
 **Cost.** A builder that has only word of a small fork, and compares digests with a node on it, does not witness that slot. Nor does a roster node, if that peer holds only a part. So there are more 503s, and watches wait.
 
+**Attacked.** Another tester read the fix, and reran the first script, which gave a 503 in 8 of 8 slots. Healthy builders still witnessed 10 of 10 slots, and two drawn runs with kills and splits, one of them with late heads, denied no vote in 44 slots (all measured).
+The builder's rule was only read, and no small fork was run.
+
 **What is left.** A vote for a head that this node does not know is credited though the peer may not have counted it either. It then hides one missing vote of its committee, in that slot. Left to try: ask for the hash of those too, and at builders.
 We have not measured how many more slots that would leave unwitnessed on a chain with stray heads. `known_issue_331_votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote` shows it.

@@ -17,6 +17,8 @@ If the cut healed just before one-third slot, **the roster missed** up to 156 of
 
 **Attacked.** At first every builder waited so. A tester cut off only the source, and the roster then missed where it had not before: in 1 s slots with round trips of 80 ms, and in 6 of 6 slots of 4 s with 900 singles and 200 ms.
 A builder that still reaches the roster now carries them at once, which is `a_builder_that_reaches_the_roster_carries_a_fellows_original_at_once`. And a stranger that acknowledges may have more under way.
-The short slots are then whole. With 900 singles 2 of 360 readings still missed, for 22 of 180, and with slots of 2 s and 300 ms one did, for 8 (measured, on a busy machine). Those votes have four hops and a repair to make. Nobody has attacked this second form.
+The short slots are then whole. With 900 singles 2 of 360 readings still missed, for 22 of 180, and with slots of 2 s and 300 ms one did, for 8 (measured, on a busy machine). Those votes have four hops and a repair to make.
+Another tester read this second form, and ran it on 3 roster nodes. With only the source cut off, nobody missed in 15 slots of 1 s, in 8 with a trickle of votes, or in 2 with 700 singles and six builders. Nor did anyone in 4 slots with a heal, or in 4 in which the source died.
+With 1,500 singles and eight builders, which is over the share, the roster lacked about 470 to 620 of them, with either form (all measured, on a busy machine).
 
 **What is left** does not fit the share ([bug 240](240-a-strangers-many-singles.md)): of 2,000 singles, seven unnamed builders each end the slot without 700 to 900, for 1,670 before.
