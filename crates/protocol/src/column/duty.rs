@@ -428,10 +428,13 @@ impl<P: Point> Duty<P> {
             return;
         }
         let is_piece = matches!(from, Source::Peer(peer) if self.asks.covers_piece(peer, &message.seats));
-        if route == Route::Answer && !self.i_merge && !is_piece {
+        // A sum of several homes is an answer for the rest, though its sender was also asked for pieces of it.
+        if route == Route::Answer && !self.i_merge && (!is_piece || home.is_none()) {
             let ours =
                 self.pool.in_the_way(&message).filter(|piece| piece.seats.is_subset(self.carrier.loose()));
             ours.for_each(|piece| self.tangled.add(&piece.seats));
+        }
+        if route == Route::Answer && !self.i_merge && !is_piece {
             // What it made for us may have been overtaken by another's answer, and then it can mend that at once.
             if let Source::Peer(peer @ Peer::Node(node)) = from
                 && scene.is_small()
