@@ -13,4 +13,4 @@ So it did beside a spare that had come from another chain to ours, and refused o
 
 **Cost.** One more request in those cases. No watched key passes while a spare that was syncing, or on another chain, hangs or refuses everything. One with our genesis and other constants is believed if it calls a key live.
 
-**Attacked.** Not yet.
+**Attacked.** A tester read the change, and reran three of the finder's cases (a spare that hung after syncing, a second node's only beacon node that then refused, and a spare that came from another chain). The twin was found in each.

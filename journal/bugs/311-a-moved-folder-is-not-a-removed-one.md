@@ -14,4 +14,4 @@
 
 **Not covered.** A move to another file system is a copy and a removal. The copy is an old disk, like any backup of a running signer.
 
-**Attacked.** Not yet.
+**Attacked.** A tester moved, hard-linked and removed the folder, its `signer` folder and the record under a running node in seven ways, and reran the first case, whose import was refused. Votes stopped while the record was away and resumed once it was back or removed; but a node makes a new `data/recent`, so a plain `mv` of the whole folder back puts it inside that. The message now names the `signer` folder.

@@ -16,4 +16,4 @@ A crash in the database's own commits, as it opens or closes, changes no rows, a
 
 **Cost.** A signer whose last write is not whole signs nothing until an empty file can be made in its folder. The check reads more of redb's header, so the second test must pass with each new redb.
 
-**Attacked.** Not yet.
+**Attacked.** A tester reran the case of the header's flags, whose vouch was refused, and killed about 65 starting signers at chosen writes and syncs: every next start worked, and a note was left only after a kill inside the first ordinary commit, as before the fix. The case with no free inode was only read.

@@ -10,8 +10,9 @@
 
 **Test.** The `test_313_` story in `interop/` fails without the fix. In the tester's case the vote is now refused (measured).
 
-**Cost.** One round trip to the nodes before a client's vote or block, and ten requests a second to each while clients ask. A spare node that hangs adds 100 ms. If all hang, it is a quarter of a slot.
+**Cost.** One round trip to the nodes before a client's vote or block, and ten requests a second to each while clients ask. A spare node that hangs adds 100 ms to every 100 ms of signing. If all hang, it is a quarter of a slot, once in a slot.
 
 **Not covered.** What a node has learnt in the last 100 ms or so, or does not answer in that time. The signer then goes by the last answers that it has.
 
-**Attacked.** Not yet.
+**Attacked.** A tester found that a lone node which hung was waited for again after every 100 ms of signing. Of 400 requests of a client, 160 were answered by two-thirds slot, where all had been (measured).
+When all hang they are now left alone for a slot. That is no less safe, since each has a question under way that is answered when it is back. The same case then had 344 of 400 in time, and the rest just after. The test is `a_lone_node_that_hangs_is_not_waited_for_again_and_again`.

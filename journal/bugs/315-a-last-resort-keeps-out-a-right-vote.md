@@ -15,4 +15,4 @@ In one the signer had cast the stuck node's value, which no block can take. In t
 
 **Not covered.** If the chain justifies in the very slot for which there is only the stuck node's value, nothing shows that its source is old, and it is cast.
 
-**Attacked.** Not yet.
+**Attacked.** A tester reran the first case: the client's vote was signed in all five slots in which the stuck node's source was behind. On a chain that did not justify, the last resort was still cast in 4 of 4 slots; a spare on another fork was only read.

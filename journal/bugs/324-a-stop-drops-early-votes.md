@@ -17,3 +17,5 @@ So a client's vote that has no other live gatherer now goes to the next in the p
 With the fix, the tester's two cases keep their votes under `kill -9` in 6 of 6 slots, for none (measured). A vote is still lost if both of its mergers die before one-third slot and one of them was its source. No promise owes it then.
 
 **Attacked.** A tester ran the finder's script with slots of 1, 4 and 12 s, with one merger or a twin that was down, and votes from 0.01 to 0.3 of the slot. None was lost in 11 stops, of which the longest took 4.3 s.
+
+**Attacked again.** A tester ran the second mend on rosters of 4, 6 and 8, with early singles, batches and singles inside batches, while one node was down or cut off and another was killed at 0.32 of a slot. None of 2,259 confirmed posts was lost and no delivery was missed, where the binary before lost 5 with one merger a home.

@@ -16,6 +16,9 @@ Messages that share a key are submitted one after another, each once the last ha
 **Tests.** `a_batch_that_fitted_by_the_help_of_one_inside_another_outlives_a_kill`, `a_batch_inside_another_and_one_that_was_refused_come_back_once_each` and `a_flood_of_pieces_fills_no_disk_and_keeps_out_no_new_vote`.
 The first fails without the fix. The tester's scripts now lose none, in 5 slots and in 768 committees (measured).
 
+**Attacked.** A tester found that the fix had a restarted node count a batch that it had refused, whose rival a *peer* had confirmed. That node then ended the slot without the rival's votes in 18 of 19 committees, and on six nodes others did too (measured).
+A refused batch is now submitted only if it shares a key with one that has not fitted in this restart. In the tester's case no refused batch is counted now (measured). The test is `a_batch_that_was_refused_does_not_take_its_rivals_place_after_a_kill`.
+
 **Cost.** More is written where batches overlap, and a hash is kept of each message of the slot. The mark is a validator that does not exist, so an earlier release skips those batches.
 
 **Attacked.** Another tester gave a lone node up to 11 drawn overlapping messages for each committee, and killed it once or twice: none of 144 committees lost a vote, for 3 before the fix, nor did any of 384 beside its own signer.

@@ -17,3 +17,5 @@ All eight **voted again** in that slot, 1.9 s later (4 of 4, measured). An embed
 **Cost.** Eight small requests a slot to a lone node. A vote whose head had to be waited for leaves one round trip to the node later. Beside a beacon chain that is most votes.
 
 **Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). The first case held with a spare that is sound or only refuses (one run each). A client's vote at a signer apart was still signed twice, within the eighth of a slot before its next question about the time. See bug [313](313-a-clients-vote-by-an-old-time.md).
+
+**Attacked again.** The mend for slow answers was only read, and was in the binary of bug 313's runs; nothing was found. No run made two answers cross.

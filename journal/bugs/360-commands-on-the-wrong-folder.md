@@ -14,4 +14,4 @@ It begins one only where `--data-dir` says, or beside `./keystores`. The guide s
 
 **Cost.** A first import with no `./keystores` needs `--data-dir`. A wrong folder that exists is still taken at its word, and only named.
 
-**Attacked.** Not yet.
+**Attacked.** A tester read the change and ran the commands: an import from a folder with no keystores exited with 2 and made nothing, one beside `./keystores` named its new record, and `doctor` warned from the wrong folder and passed the disk from the right one. Its failure for settings with keys was only read.

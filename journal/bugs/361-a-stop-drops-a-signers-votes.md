@@ -12,4 +12,4 @@
 
 **Cost.** Those stops took 0.3 s (measured). One with nothing under way takes no longer than it did. A batch that a node wants split during that wait is not split.
 
-**Attacked.** Not yet.
+**Attacked.** A tester stopped a signer with 1,000 or 4,000 keys 36 times in a slot's first 70 ms, with a spare that was down or hung, with `--fail-over`, or behind a front that held replies. The node had every vote that was logged as sent, and the longest stop took 0.56 s; an older binary lost all 4,000 in 4 of 6 stops.

@@ -13,4 +13,4 @@ So further singles would miss that wave, and reach a beacon node only after it. 
 
 **Cost.** A node that does not answer can have ten more posts open for each second that the signer has something to send. Each ends after a slot.
 
-**Attacked.** Not yet.
+**Attacked.** A tester read the change, and ran 4,000 keys in 64 committees behind a front that held each reply for 0.6 s: all votes reached the node in 6 of 6 slots. The open posts were not counted, so the run may not have passed eight, and no network of twelve rows was run.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attacked.** Not yet.
+**Attacked.** A tester read the change, and ran the finder's script again: after the failed hand-over, the client's votes came at 0.12 in all nine later slots. A dead spare did not hold up a stop either (6 of 6, 0.1 s at most).

@@ -10,4 +10,4 @@
 
 **Cost.** Edits by this release and by an earlier one at the same moment do not lock each other out. If keystores take over 5 s to open, a vouch still fails, and says why.
 
-**Attacked.** Not yet.
+**Attacked.** A tester ran 48 `add-node` edits, 24 at a time and half of them through a link, while a signer held the keystores in the file's folder: all were kept. A vouch 0.15 s after a start was taken, though with only two keystores; the new message was only read.

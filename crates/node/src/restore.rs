@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use protocol::{Origin, Refusal, SlotView, Verdict};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::info;
@@ -35,9 +35,10 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     votes.sort_by_key(|vote| (!vote.is_single(), vote.is_refused()));
     // By then the slot of the last life's end is over, whatever the clock says meanwhile.
     let until = Instant::now() + 2 * node.chain().spec().slot_duration();
+    let mut stuck = FxHashSet::default();
     while !votes.is_empty() && Instant::now() < until {
         if let Some(view) = node.current_slot().and_then(|slot| node.view(slot)) {
-            votes = submit(&node, &view, votes).await;
+            votes = submit(&node, &view, votes, &mut stuck).await;
             hold_up_no_longer(&node);
         }
         sleep(TRY_EVERY).await;
@@ -65,7 +66,14 @@ fn in_turns(votes: Vec<KeptVote>) -> Vec<Vec<KeptVote>> {
 }
 
 /// Gives the core those that it can take now, to be checked as any client's are. Returns those to try again.
-async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<KeptVote> {
+/// `stuck` has the members of those that have not fitted. A refused batch is given only if it may help one of them, since
+/// it would else take the place of its rival, which a peer has confirmed and which is not back yet.
+async fn submit(
+    node: &Handle,
+    view: &SlotView,
+    votes: Vec<KeptVote>,
+    stuck: &mut FxHashSet<u32>,
+) -> Vec<KeptVote> {
     let feed = node.chain().feed();
     let values = [feed.values(view.slot), feed.expected_values(view.slot)].concat();
     let (due, mut later): (Vec<_>, Vec<_>) = votes.into_iter().partition(|vote| values.contains(&vote.data));
@@ -77,7 +85,9 @@ async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<Kep
             continue;
         }
         let message = |vote: &KeptVote| Some((vote.clone(), (Arc::new(vote.message(view)?), Origin::Api)));
-        let (lot, messages): (Vec<_>, Vec<_>) = lot.iter().filter_map(message).unzip();
+        let is_wanted =
+            |vote: &&KeptVote| !vote.is_refused() || vote.validators().any(|it| stuck.contains(&it));
+        let (lot, messages): (Vec<_>, Vec<_>) = lot.iter().filter(is_wanted).filter_map(message).unzip();
         let mut verdicts = node.submit(messages).await.unwrap_or_default().into_iter();
         for vote in lot {
             match verdicts.next() {
@@ -87,6 +97,7 @@ async fn submit(node: &Handle, view: &SlotView, votes: Vec<KeptVote>) -> Vec<Kep
                     is_confirmed_left |= !vote.is_refused();
                     later.push(vote);
                 }
+                Some(Verdict::Overlap(_)) => stuck.extend(vote.validators()),
                 Some(_) => {}
             }
         }

@@ -6,6 +6,7 @@
 mod attendance;
 mod own_votes;
 mod proofs;
+mod proving;
 mod publisher;
 mod reach;
 mod shown;

@@ -13,54 +13,41 @@ use bls::{KeySum, Signature};
 use chain::Registry;
 use futures::FutureExt;
 use net::{MAX_SPLIT_PAYLOAD, Quota, Rate};
-use protocol::{
-    Aggregate, CommitteeIndex, FairQueue, Input, Message, Peer, PeerState, SignatureBytes, SlotView, Source,
-    Time,
-};
-use rand::seq::SliceRandom;
+use protocol::{Aggregate, FairQueue, Message, Peer, SignatureBytes, SlotView, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::{Decode, Encode};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
-use types::{AttestationData, NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
-use super::Driver;
-use crate::stopwatch::Stopwatch;
-
-/// How many roster nodes are sent each proof. One that checks it tells all others.
-const RECIPIENTS: usize = 3;
 /// A proof costs one pairing, and is lost if one of its datagrams is. Only a single batch makes one longer than this.
 const USUAL_BYTES: usize = 4 * 1198;
 /// No more are begun at one time once so much is made. A doubt lasts long, so what is left out has other turns.
 const BYTES_AT_ONCE: usize = 32 << 10;
+pub(super) const QUEUED_PER_SENDER: usize = 16;
 /// Microseconds of CPU for all senders' proofs together: 2% of a core.
 const CHECKS: Rate = Rate { per_second: 20_000, burst: 40_000 };
-const QUEUED_PER_SENDER: usize = 16;
-/// Beyond this only named guests' are taken, who are few.
-const QUEUED: usize = 1024;
-/// On other committees than ours, a validator may have its next seat here only in the next epoch.
-const EPOCHS_KEPT: u64 = 2;
 
 /// A slot, and what was counted in it.
-type Counted = (Arc<SlotView>, Vec<Aggregate<Signature>>);
+pub(super) type Counted = (Arc<SlotView>, Vec<Aggregate<Signature>>);
 
-struct Outcome {
+pub(super) struct Outcome {
     /// None if the proof is false.
-    proven: Option<Vec<ValidatorIndex>>,
-    work: Duration,
+    pub(super) proven: Option<Vec<ValidatorIndex>>,
+    pub(super) work: Duration,
 }
 
 pub(super) struct Proofs {
     /// When the running slot's owed votes should all have been confirmed, until then.
-    due: Option<Time>,
-    waiting: FairQueue<Vec<u8>>,
-    checking: Option<(Peer, Slot, JoinHandle<Outcome>)>,
+    pub(super) due: Option<Time>,
+    pub(super) waiting: FairQueue<Vec<u8>>,
+    pub(super) checking: Option<(Peer, Slot, JoinHandle<Outcome>)>,
     spent: Quota,
     began: Instant,
     rest: Option<Pin<Box<Sleep>>>,
-    last_ended: Option<Counted>,
+    pub(super) last_ended: Option<Counted>,
     /// Who has a proven vote and no counted one since, and that vote's slot.
-    proven: FxHashMap<ValidatorIndex, Slot>,
+    pub(super) proven: FxHashMap<ValidatorIndex, Slot>,
 }
 
 impl Proofs {
@@ -73,12 +60,12 @@ impl Proofs {
         self.due
     }
 
-    fn spend(&mut self, work: Duration) {
+    pub(super) fn spend(&mut self, work: Duration) {
         self.spent.charge(CHECKS, work.as_micros() as u64, self.began.elapsed());
     }
 
     /// Ready once the share of CPU allows another check.
-    fn poll_rested(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+    pub(super) fn poll_rested(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         let wait = self.spent.wait(CHECKS, 0, self.began.elapsed());
         if !wait.is_zero() {
             std::task::ready!(self.rest.get_or_insert_with(|| Box::pin(sleep(wait))).poll_unpin(cx));
@@ -90,152 +77,7 @@ impl Proofs {
     }
 }
 
-impl Driver {
-    /// Waits until just after the deadline, which leaves word of them time to reach every node in the same slot.
-    pub(super) fn prove_owed_votes(&mut self, now: Time) {
-        let view = self.attendance.running().cloned();
-        let due = view.as_ref().map(|view| view.two_thirds() + view.length / 14);
-        if let Some(view) = view.filter(|_| self.proofs.due == due && due <= Some(now)) {
-            self.prove_votes(&view, view.two_thirds(), now);
-        }
-        self.proofs.due = due.filter(|due| now < *due);
-    }
-
-    /// Sends our own votes that were submitted `by` then to those for whom we may be a stranger.
-    pub(super) fn prove_votes(&mut self, view: &SlotView, by: Time, now: Time) {
-        let publisher = &self.publisher;
-        let lacks_quorum = publisher.lacked_quorum || !publisher.looks.are_few_silent();
-        let unconfirmed = publisher.own_votes.unconfirmed(view.slot, by);
-        if !publisher.gives_receipts || (unconfirmed.is_empty() && !lacks_quorum) {
-            return;
-        }
-        let (us, peers) = (self.handle.node_id(), self.core.peers(now));
-        let answers = |node: &NodeId| {
-            peers.iter().any(|it| it.peer == Peer::Node(*node) && it.state == PeerState::Answering)
-        };
-        let mut nodes = view.topology().rows().concat();
-        nodes.retain(|node| Some(*node) != us);
-        nodes.shuffle(&mut rand::rng());
-        let (answering, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(answers);
-        // The rest may have a roster without us and without those who answer us, whatever these have shown.
-        if lacks_quorum || answering.is_empty() {
-            self.send_proofs(view, self.publisher.own_votes.counted(view.slot, by), &others);
-        }
-        // The word of a roster node is taken as it is.
-        if !answering.is_empty() && us.is_none_or(|us| view.topology().row_of(us).is_none()) {
-            self.send_proofs(view, unconfirmed, &[answering, others].concat());
-        }
-    }
-
-    /// To the first few of these nodes.
-    fn send_proofs(&mut self, view: &SlotView, mut originals: Vec<Arc<Message>>, nodes: &[NodeId]) {
-        originals.shuffle(&mut rand::rng());
-        for proof in encode(view, &originals) {
-            nodes.iter().take(RECIPIENTS).for_each(|node| self.transport.send_proof(*node, &proof));
-        }
-    }
-
-    /// One is checked at a time, off this thread and the checker's, and senders take turns.
-    pub(super) fn check_proofs(&mut self, cx: &mut Context<'_>) {
-        while let Some((from, proof)) = self.transport.take_proof() {
-            // A node of our roster is either heard, or known to run with another file.
-            if matches!(from, Peer::Guest(_)) && (from.is_named_guest() || self.proofs.waiting.len() < QUEUED)
-            {
-                let _ = self.proofs.waiting.push(Source::Peer(from), proof, QUEUED_PER_SENDER);
-            }
-        }
-        loop {
-            if let Some((from, slot, check)) = &mut self.proofs.checking {
-                let Poll::Ready(outcome) = check.poll_unpin(cx) else { return };
-                let (from, slot) = (*from, *slot);
-                self.proofs.checking = None;
-                outcome.into_iter().for_each(|outcome| self.on_proof_checked(from, slot, outcome));
-            }
-            if self.proofs.waiting.is_empty() || self.proofs.poll_rested(cx).is_pending() {
-                return;
-            }
-            let stopwatch = Stopwatch::start();
-            if let Some((Source::Peer(from), proof)) = self.proofs.waiting.pop() {
-                self.proofs.checking = self.begin_check(from, &proof);
-            }
-            self.proofs.spend(stopwatch.cpu_time());
-        }
-    }
-
-    /// Anyone can repeat an old vote, so only those of the running slot and the last are looked at.
-    fn begin_check(&self, from: Peer, proof: &[u8]) -> Option<(Peer, Slot, JoinHandle<Outcome>)> {
-        let mut proof = Proof::decode(proof)?;
-        let (slot, chain) = (proof.data.slot, self.handle.chain().clone());
-        let counted = match self.attendance.running().filter(|view| view.slot == slot) {
-            Some(view) => (view.clone(), self.counted_in(view)),
-            None => self.proofs.last_ended.clone().filter(|(view, _)| view.slot == slot)?,
-        };
-        let registry = chain.feed().epoch(chain.spec().epoch_of(slot))?.registry;
-        proof.new.retain(|validator| self.proofs.proven.get(validator).is_none_or(|it| *it < slot));
-        let check = move || {
-            let stopwatch = Stopwatch::start();
-            Outcome { proven: proof.check(&counted, chain.spec(), &registry), work: stopwatch.cpu_time() }
-        };
-        Some((from, slot, tokio::task::spawn_blocking(check)))
-    }
-
-    fn on_proof_checked(&mut self, from: Peer, slot: Slot, Outcome { proven, work }: Outcome) {
-        let stopwatch = Stopwatch::start();
-        if proven.is_none() && from.is_stranger() {
-            self.transport.charge(from, work);
-        }
-        let mut proven =
-            FxHashMap::from_iter(proven.into_iter().flatten().map(|validator| (validator, slot)));
-        // Its slot may have ended meanwhile, with these votes counted after all.
-        if let Some((view, counted)) =
-            self.proofs.last_ended.as_ref().filter(|it| it.0.slot >= slot && !proven.is_empty())
-        {
-            voters(view, counted).for_each(|validator| _ = proven.remove(&validator));
-        }
-        let now = self.tick();
-        if let Some(view) = self.attendance.running().cloned().filter(|_| !proven.is_empty()) {
-            for (committee, seats) in seats_in(&view, &proven) {
-                self.core.handle(now, Input::VotedElsewhere(view.slot, committee, seats));
-            }
-        }
-        self.proofs.proven.extend(proven);
-        self.proofs.spend(work + stopwatch.cpu_time());
-    }
-
-    /// A proof may have come too late for its own slot, or of a validator that had no seat in it here.
-    pub(super) fn carry_proofs_over(
-        &mut self,
-        ended: &Arc<SlotView>,
-        counted: &[Aggregate<Signature>],
-        now: Time,
-    ) {
-        let (proven, span) =
-            (&mut self.proofs.proven, EPOCHS_KEPT * self.handle.chain().spec().slots_per_epoch);
-        proven.retain(|_, slot| slot.0.abs_diff(ended.slot.0) < span);
-        if !proven.is_empty() {
-            voters(ended, counted).for_each(|validator| _ = proven.remove(&validator));
-        }
-        if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !proven.is_empty()) {
-            for (committee, seats) in seats_in(&next, proven) {
-                self.core.handle(now, Input::VotedElsewhere(next.slot, committee, seats));
-            }
-        }
-        self.proofs.last_ended = Some((ended.clone(), counted.to_vec()));
-    }
-}
-
-fn seats_in<'a>(
-    view: &'a SlotView,
-    validators: &'a FxHashMap<ValidatorIndex, Slot>,
-) -> impl Iterator<Item = (CommitteeIndex, Seats)> + 'a {
-    let of = |members: &[ValidatorIndex]| {
-        let seated = members.iter().enumerate().filter(|(_, member)| validators.contains_key(member));
-        seated.map(|(seat, _)| Seat::from_index(seat)).collect::<Seats>()
-    };
-    (0..).zip(view.committees.iter().map(move |it| of(it.validators()))).filter(|it| !it.1.is_empty())
-}
-
-fn voters<'a>(
+pub(super) fn voters<'a>(
     view: &'a SlotView,
     counted: &'a [Aggregate<Signature>],
 ) -> impl Iterator<Item = ValidatorIndex> + 'a {
@@ -246,7 +88,7 @@ fn voters<'a>(
 }
 
 /// Each original stays as it is, since a sum of them would be another forward with no new vote (promise 2).
-fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
+pub(super) fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
     let mut proofs: Vec<Vec<u8>> = Vec::new();
     for original in originals {
         let Some(members) = view.committee(original.committee) else { continue };
@@ -265,17 +107,17 @@ fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
     proofs
 }
 
-struct Proof {
-    data: AttestationData,
+pub(super) struct Proof {
+    pub(super) data: AttestationData,
     /// Each with the number of `validators` that it stands for.
     signatures: Vec<(SignatureBytes, usize)>,
     validators: Vec<ValidatorIndex>,
     /// Those of whom it may tell us something.
-    new: Vec<ValidatorIndex>,
+    pub(super) new: Vec<ValidatorIndex>,
 }
 
 impl Proof {
-    fn decode(bytes: &[u8]) -> Option<Self> {
+    pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
         let (data, mut rest) = bytes.split_at_checked(<AttestationData as Decode>::ssz_fixed_len())?;
         let (mut signatures, mut validators) = (Vec::new(), Vec::new());
         while !rest.is_empty() {
@@ -295,7 +137,7 @@ impl Proof {
     }
 
     /// Those who are new and not counted, if all have signed. With none, it costs no signature check.
-    fn check(
+    pub(super) fn check(
         self,
         (view, counted): &Counted,
         spec: &Spec,
@@ -337,6 +179,7 @@ mod tests {
     use bls::SecretKey;
     use chain::{KeyTable, Validators};
     use protocol::{Form, Homes, Shape, Topology, Value};
+    use types::{NodeId, Seat, Seats};
 
     use super::*;
 

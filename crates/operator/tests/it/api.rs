@@ -28,8 +28,12 @@ struct Api {
 
 impl Api {
     fn start(adjust: impl FnOnce(&mut Testnet)) -> Self {
+        Self::among(1, adjust)
+    }
+
+    fn among(nodes: u32, adjust: impl FnOnce(&mut Testnet)) -> Self {
         let shape =
-            Shape { nodes: 1, validators: VALIDATORS, committees: 1, slot_ms: 600_000, ..Shape::default() };
+            Shape { nodes, validators: VALIDATORS, committees: 1, slot_ms: 600_000, ..Shape::default() };
         let mut net = Testnet::new(shape);
         net.network.spec.genesis_time -= 601;
         net.network.save(&net.configs[0].network).unwrap();
@@ -257,32 +261,60 @@ fn a_batch_that_fitted_by_the_help_of_one_inside_another_outlives_a_kill() {
     assert_five_votes_outlive_a_kill([&[0, 1, 2], &[1, 0], &[3, 2, 4]]);
 }
 
+#[test]
+fn a_batch_that_was_refused_does_not_take_its_rivals_place_after_a_kill() {
+    let mut api = Api::among(2, |net| {
+        // Two nodes that both begin in mid-slot would wait for each other until one-third slot.
+        net.network.spec.genesis_time = crate::support::unix_time().as_secs() + 8 - 1200;
+        net.network.save(&net.configs[0].network).unwrap();
+        net.configs[1].signer = Default::default();
+        net.start(1);
+    });
+    api.net.wait_for_slot(2);
+    api.slot = 2;
+    let (confirmed, refused) = (batch_of(&api, &[0, 1, 2]), batch_of(&api, &[3, 2, 4]));
+    let to_the_other = || api.client.post(api.net.url(1, BATCHES)).json(&confirmed);
+    wait_for("a confirmation", || (send(to_the_other()).0 == 200).then_some(()));
+    wait_for("the other node's batch", || crate::signer::held(&api.net, 0, api.slot).filter(|it| *it == 3));
+    assert_eq!(send(api.post_json(BATCHES, &refused)).0, 400);
+    // What was refused is on the disk once a later vote is confirmed by that alone.
+    api.net.stop(1, rustix::process::Signal::KILL);
+    assert_eq!(send(api.post_json(SINGLES, &json!([api.vote(7)]))).0, 200);
+    api.net.stop(0, rustix::process::Signal::KILL);
+    api.net.start(0);
+    wait_for("the restored vote", || {
+        api.net.logged(0, "counted again what was sent before the restart").pop()
+    });
+    assert_eq!(send(api.post_json(BATCHES, &confirmed)).0, 200);
+}
+
+fn batch_of(api: &Api, members: &[u32]) -> Value {
+    let (spec, slot) = (api.net.network.spec.clone(), Slot(api.slot));
+    let committees = chain::Chain::development(&api.net.network).unwrap().committees(api.slot).unwrap();
+    let sign = |keys: &[u32], root| {
+        let keys = Vec::from_iter(keys.iter().map(|key| SecretKey::interop(*key)));
+        SecretKey::sum(&keys).unwrap().sign(&Message::hash(root)).into()
+    };
+    let position = |member| committees.assignment(ValidatorIndex(member)).unwrap().position as usize;
+    let bits = Bitlist::from_positions(VALIDATORS as usize, members.iter().copied().map(position));
+    let data = api.single(api.slot, 0).data;
+    json!([BatchAttestation {
+        committee_index: 0,
+        signature: sign(members, spec.vote_root(&data)),
+        batcher: members[0].into(),
+        batch_seal: sign(members, spec.seal_root(slot, 0, ValidatorIndex(members[0]))),
+        batcher_signature: sign(&members[..1], spec.membership_root(slot, 0, &bits)),
+        aggregation_bits: bits,
+        data,
+    }])
+}
+
 /// Each is confirmed in turn, as a single or a batch.
 fn assert_five_votes_outlive_a_kill(messages: [&[u32]; 3]) {
     let mut api = Api::start(|_| {});
-    let (spec, slot) = (api.net.network.spec.clone(), Slot(api.slot));
-    let committees = chain::Chain::development(&api.net.network).unwrap().committees(api.slot).unwrap();
-    let batch = |members: &[u32]| {
-        let sign = |keys: &[u32], root| {
-            let keys = Vec::from_iter(keys.iter().map(|key| SecretKey::interop(*key)));
-            SecretKey::sum(&keys).unwrap().sign(&Message::hash(root)).into()
-        };
-        let position = |member| committees.assignment(ValidatorIndex(member)).unwrap().position as usize;
-        let bits = Bitlist::from_positions(VALIDATORS as usize, members.iter().copied().map(position));
-        let data = api.single(api.slot, 0).data;
-        json!([BatchAttestation {
-            committee_index: 0,
-            signature: sign(members, spec.vote_root(&data)),
-            batcher: members[0].into(),
-            batch_seal: sign(members, spec.seal_root(slot, 0, ValidatorIndex(members[0]))),
-            batcher_signature: sign(&members[..1], spec.membership_root(slot, 0, &bits)),
-            aggregation_bits: bits,
-            data,
-        }])
-    };
     let post = |members: &[u32]| match members {
         [one] => (SINGLES, json!([api.vote(*one)])),
-        _ => (BATCHES, batch(members)),
+        _ => (BATCHES, batch_of(&api, members)),
     };
     for (path, body) in messages.map(post) {
         wait_for("a confirmation", || (send(api.post_json(path, &body)).0 == 200).then_some(()));

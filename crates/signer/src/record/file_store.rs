@@ -173,7 +173,7 @@ impl FileStore {
                 None if self.is_set_aside => {}
                 None if file.metadata()?.nlink() > 0 => {
                     return Err(io::Error::other(
-                        "it was moved while the signer ran, so put it back, or restart the signer where it is now",
+                        "it was moved while the signer ran, so put its `signer` folder back, or restart the signer where it is now",
                     ));
                 }
                 None => {

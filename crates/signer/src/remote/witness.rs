@@ -27,15 +27,15 @@ pub(super) struct Witnesses {
     pub monotonic: Clock,
     /// How long to wait for the first answer.
     pub patience: Duration,
-    /// When they had last been asked.
-    pub asked: Mutex<Option<Instant>>,
+    /// Until when they need not be asked again.
+    pub rest_until: Mutex<Option<Instant>>,
 }
 
 impl Witnesses {
     /// Asks all, unless that has just been done. Once one has answered, one that hangs holds up a block only briefly.
     pub(super) async fn ask(&self) {
-        let mut asked = self.asked.lock().await;
-        if asked.is_some_and(|at| at.elapsed() < TIME_KEEPS) {
+        let mut rest_until = self.rest_until.lock().await;
+        if rest_until.is_some_and(|at| Instant::now() < at) {
             return;
         }
         let (knowledge, monotonic) = (&*self.knowledge, &self.monotonic);
@@ -43,13 +43,15 @@ impl Witnesses {
         for (rank, node) in self.nodes.iter().enumerate() {
             answers.push(async move { Witness { node, rank, knowledge, monotonic }.ask().await });
         }
-        let mut until = Instant::now() + self.patience;
+        let (mut until, mut has_answer) = (Instant::now() + self.patience, false);
         while let Ok(Some(answer)) = timeout_at(until, answers.next()).await {
             if let Ok(true) = answer {
-                until = until.min(Instant::now() + TIME_KEEPS);
+                (until, has_answer) = (until.min(Instant::now() + TIME_KEEPS), true);
             }
         }
-        *asked = Some(Instant::now());
+        // Each node also has a question under way from its own witness, which is answered the moment that it is back.
+        let all_hang = !has_answer && !answers.is_empty();
+        *rest_until = Some(Instant::now() + if all_hang { 4 * self.patience } else { TIME_KEEPS });
     }
 }
 
@@ -126,6 +128,22 @@ mod tests {
             never = witness.keep_asking(every) => match never {},
             heard = timeout(Duration::from_secs(30), heard) => heard.expect("the node was not asked"),
         }
+    }
+
+    #[tokio::test]
+    async fn a_lone_node_that_hangs_is_not_waited_for_again_and_again() {
+        let (port, patience) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Duration::from_secs(1));
+        let url = format!("http://{}", port.local_addr().unwrap());
+        let witnesses = Witnesses {
+            nodes: vec![Client::new(&url, None, None, Duration::from_secs(600)).unwrap()],
+            knowledge: Arc::new(Knowledge::new(&[])),
+            monotonic: Arc::new(Duration::default),
+            patience,
+            rest_until: Mutex::default(),
+        };
+        witnesses.ask().await;
+        sleep(2 * TIME_KEEPS).await;
+        timeout(patience / 2, witnesses.ask()).await.expect("it waits again");
     }
 
     #[tokio::test]

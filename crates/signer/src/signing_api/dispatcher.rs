@@ -7,14 +7,17 @@
 use std::time::Duration;
 
 use bls::Signature;
+use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use types::{PublicKeyBytes, Slot, Spec};
 
-use super::AskTime;
 use super::request::{Kind, Request, Subject};
 use crate::service::{Busy, Mailbox};
 use crate::{CLOCK_MARGIN, Clock, Refusal, Signer};
+
+/// Brings the signer's bounds on the time up to date. One inside a node reads them itself.
+pub(super) type AskTime = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Requests of one lane in the signer's queue. Each takes about a millisecond, which a block may have to wait.

@@ -14,7 +14,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use futures::future::BoxFuture;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -22,7 +21,7 @@ use tracing::{info, warn};
 use types::{FeedKind, Spec};
 
 use self::attendance::Attendance;
-use self::dispatcher::Dispatcher;
+use self::dispatcher::{AskTime, Dispatcher};
 use self::routes::Requests;
 use crate::service::Mailbox;
 use crate::settings::listen_on;
@@ -30,9 +29,6 @@ use crate::{Clock, Settings};
 
 /// A client may open one for each key that it wants a signature of.
 const CONNECTIONS: usize = 4096;
-
-/// Brings the signer's bounds on the time up to date. One inside a node reads them itself.
-type AskTime = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// See the [module](self). Without an address it only warns of the blocks that nobody proposes.
 pub struct SigningApi {
