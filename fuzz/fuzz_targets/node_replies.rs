@@ -3,7 +3,7 @@
 //! An input is the replies to one slot's requests, with `|` between them. Each is three bytes of status, and a body.
 #![no_main]
 
-// It is private to its crate, and needs only these three names from there.
+// It is private to its crate, and needs only these four names from there.
 #[path = "../../crates/signer/src/remote/client.rs"]
 #[allow(dead_code, reason = "the signer uses more of it")]
 mod client;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bls::SecretKey;
 use futures::StreamExt;
-use signer::{CommitteeAggregate, Duty, Key, Membership, Options, Progress, Signer};
+use signer::{CommitteeAggregate, Duty, Key, Membership, Options, Progress, Signer, manager};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -42,7 +42,7 @@ async fn play_signer(url: String) -> Option<()> {
     let spec = Spec { genesis_time: 0, genesis_validators_root: Default::default(), ..Spec::larchmont() };
     let node = client::Client::new(&url, None, None, Duration::from_millis(100)).unwrap();
     node.greet(&spec).await.ok()?;
-    let (chain_slot, (head, _)) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??);
+    let (chain_slot, head) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??.value);
     let found = node.indices(&KEYS.each_ref().map(|key| key.public().into())).await.ok()??;
     let duties = node.duties(&spec, SLOT, &[0, 1, 2].map(ValidatorIndex), None).await.ok()??;
     let failures = node.submit::<()>(client::BATCHES, &[]).await.ok()??;

@@ -10,6 +10,12 @@ mod files;
 mod records;
 mod history {
     pub(crate) use node::Best;
+
+    pub(crate) struct Ended {
+        pub(crate) aggregates: std::sync::Arc<[Best]>,
+        pub(crate) committees: Option<types::Hash256>,
+        pub(crate) is_witnessed: bool,
+    }
 }
 
 use std::sync::Arc;
@@ -17,7 +23,7 @@ use std::time::Duration;
 
 use files::Files;
 use protocol::{Homes, Shape, SlotView, Time, Topology};
-use records::{KeptAggregate, KeptVote};
+use records::{KeptSlot, KeptVote};
 use types::{NodeId, Slot, ValidatorIndex};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -34,8 +40,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     for vote in files.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes) {
         assert!(vote.message(&view).is_none_or(|message| message.seats.iter().all(|seat| seat.index() < 8)));
     }
-    for aggregate in files.read::<Vec<KeptAggregate>>().into_iter().flat_map(|(_, all)| all) {
-        let best = history::Best::from(aggregate);
-        assert!(best.bits.count() <= best.bits.len());
+    for (_, slot) in files.read::<KeptSlot>() {
+        assert!(
+            history::Ended::from(slot).aggregates.iter().all(|best| best.bits.count() <= best.bits.len())
+        );
     }
 });
