@@ -326,3 +326,12 @@ The same reader took out the fixes of bugs 340 to 345, 76 to 79 and 363, and the
 | `two_builders_with_no_identity...` and `safety/world.rs` follow new signatures | Bugs 330 and 331 | As strict. The new flag is off in one, and ignored in the other |
 
 A reader who wrote none of them judged these two tables from the diff since `c91ffeec`, and ran none of the tests.
+
+## With the second mend of bug 330
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| In the operator's `api.rs`, `Api::start` and `assert_five_votes_outlive_a_kill` share their bodies with a new test | It needs two nodes, and the same batches | As strict. The old tests still get one node, and the same messages, order, waits and assertions |
+| The fuzz targets `node_replies` and `recent_files` follow new types | They no longer built | As strict. They make the same calls and assertions, on the present form of a kept slot |
+
+A reader who wrote neither judged them from the diff since `3f0feb63`, and did not run the tests.

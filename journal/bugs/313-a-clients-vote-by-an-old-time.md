@@ -15,4 +15,7 @@
 **Not covered.** What a node has learnt in the last 100 ms or so, or does not answer in that time. The signer then goes by the last answers that it has.
 
 **Attacked.** A tester found that a lone node which hung was waited for again after every 100 ms of signing. Of 400 requests of a client, 160 were answered by two-thirds slot, where all had been (measured).
-When all hang they are now left alone for a slot. That is no less safe, since each has a question under way that is answered when it is back. The same case then had 344 of 400 in time, and the rest just after. The test is `a_lone_node_that_hangs_is_not_waited_for_again_and_again`.
+When all hang they are now left alone for a slot. The same case then had 344 of 400 in time, and the rest just after. The test is `a_lone_node_that_hangs_is_not_waited_for_again_and_again`.
+
+**Attacked again.** At `0b66e304` that mend brought the bug back for the rest of that slot, since a node that is back is asked only eight times a slot. A tester paused the only node for 4 s while a client asked, and ran the first case after it.
+The client got a **second vote** in 3 of 3 runs, and in none of 3 before the mend. Without the pause, or the request during it, the vote was refused (all measured).

@@ -26,5 +26,9 @@ With the earlier release on either side of the restart, 1 or 2 of the 144 did, w
 **But at `962bf200` the fix brought in a loss where there are peers.** A batch that was refused because of another node's is counted after a restart, since its rival is not back yet, and then keeps that confirmed batch out.
 On three nodes, the restarted one ended without it in 18 of 19 committees, and in none of 15 before the fix. On six, so did a node that had not restarted, in 3 of 5 slots. Nothing was lost if the client sent the refused votes again as singles (all measured).
 
+**Attacked again,** after the second mend. A third tester reran that case on three and six nodes, and no refused batch was counted. A lone node lost no confirmed vote in 912 committees.
+With drawn overlaps on three nodes and a kill, 5 of 96 committees lacked a confirmed vote somewhere, for 14 before the mend. In each of the five, two nodes had confirmed batches that overlap (all measured).
+By reading, a refused batch can still take a peer's rival's place if it also shares a key with one that has not fitted.
+
 **What is left.** Nothing has checked such pieces, so anyone who reaches the API can make them up. They get 16 KiB and 64 bytes a seat, for each committee and value in a slot, and beyond that are not written. A message that adds a vote always is.
 `known_issue_330_a_piece_is_written_however_many_came_before_it` shows it. Left to try: write the core's own sum, which it would have to take back as a merge.

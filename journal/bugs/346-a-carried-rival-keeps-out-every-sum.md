@@ -11,4 +11,6 @@ But that was skipped for any answer from a peer that had also been asked for pie
 
 **Test.** `a_rival_batch_that_a_builder_carries_keeps_out_no_honest_vote`, which is that seed.
 
-**Cost.** None that we know of. Nobody has attacked this fix.
+**Cost.** None that we know of.
+
+**Attacked.** A tester read the fix and found no fault. Drawn overlapping batches at six real nodes and two builders gave no miss in 12 slots, with it or without (measured). No hostile node was run, so that may never have reached the new rule.

@@ -10,4 +10,7 @@
 
 **Test.** `a_builder_is_asked_for_cover_only_from_the_last_call_if_many_roster_nodes_reach_both_sides`. That seed has no miss now, but the change moves it too, so that proves little.
 
-**Cost.** If nine hostile nodes pose as go-betweens, and a builder is the only true one, votes cross it up to half a second later. Nobody has attacked this fix.
+**Cost.** If nine hostile nodes pose as go-betweens, and a builder is the only true one, votes cross it up to half a second later.
+
+**Attacked.** At `0b66e304` that cost needs no hostile node. A tester let two of 14 real nodes reach the rest only through a builder, and cut one link among those twelve, which makes ten of them go-betweens.
+With round trips of 180 to 200 ms, 9 of 24 slots had misses, for 1 of 16 before the fix, and 1 of 8 with that link whole (measured). The overloaded builder that the fix is for was not run.

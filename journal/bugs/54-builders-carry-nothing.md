@@ -36,3 +36,5 @@ A tester cut 2 to 4 builders off from 1 to 24 real nodes, and no vote was missed
 7 of 8 such slots lost votes (measured). Now as many are heard as a node has places for, and the last to speak is asked first. The test is `builders_that_were_go_betweens_a_slot_before_do_not_keep_out_the_one_that_still_is`. No hostile stranger was run.
 
 A second tester reran that script, which is whole in 21 of 21 slots with 8 and 16 builders (measured).
+
+A third let two of 14 real nodes, in rows of four, reach the rest only through a builder, with round trips of 120 ms. The two ended without some singles in 11 of 16 slots, before and after the fix of [bug 347](347-a-builder-drowns-as-a-false-go-between.md) (measured). That was not traced.
