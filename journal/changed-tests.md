@@ -335,3 +335,10 @@ A reader who wrote none of them judged these two tables from the diff since `c91
 | The fuzz targets `node_replies` and `recent_files` follow new types | They no longer built | As strict. They make the same calls and assertions, on the present form of a kept slot |
 
 A reader who wrote neither judged them from the diff since `3f0feb63`, and did not run the tests.
+
+## Moved by the mend of bug 346
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `box-128-thin` on its own seed is now the expected failure of bug 347, by `delivered`. That of bug 55 has ten slots of it on seed 13 | The seed has four misses since the mend of [bug 346](bugs/346-a-carried-rival-keeps-out-every-sum.md). They were [traced](bugs/347-a-builder-drowns-as-a-false-go-between.md), and their fix was worse. Bug 346 lost over 200 votes for good | Not read yet |
+| The test of bug 347's rule is gone, and that of 313's second mend is an expected failure | Both mends were undone | Not read yet |

@@ -37,4 +37,4 @@ A tester cut 2 to 4 builders off from 1 to 24 real nodes, and no vote was missed
 
 A second tester reran that script, which is whole in 21 of 21 slots with 8 and 16 builders (measured).
 
-A third let two of 14 real nodes, in rows of four, reach the rest only through a builder, with round trips of 120 ms. The two ended without some singles in 11 of 16 slots, before and after the fix of [bug 347](347-a-builder-drowns-as-a-false-go-between.md) (measured). That was not traced.
+A third let two of 14 real nodes, in rows of four, reach the rest only through a builder, with round trips of 120 ms. The two ended without some singles in 11 of 16 slots, with and without the rule that was tried for [bug 347](347-a-builder-drowns-as-a-false-go-between.md) (measured). That was not traced.

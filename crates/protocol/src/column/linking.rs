@@ -106,9 +106,7 @@ impl<P: Point> Duty<P> {
         let nodes = Vec::from_iter(ranking.into_iter().filter(|node| !place.is_me(*node)).map(Peer::Node));
         self.links.way_out = nodes.first().copied().filter(|_| !is_small && (is_troubled || count > 0));
         // A builder has only originals, which are dear. So it is asked only for what our own side has not brought.
-        // Where many roster nodes reach both sides, it is left to get its own totals first, in case all those are false.
-        let is_builders_turn =
-            io.now >= if are_few { scene.times.first_total } else { scene.times.last_call };
+        let is_builders_turn = io.now >= scene.times.first_total;
         let builders = if is_builders_turn { bridge.builders(&io.peers) } else { Vec::new() };
         for peers in [nodes, builders] {
             for peer in peers.iter().take(count) {

@@ -186,7 +186,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         knowledge: knowledge.clone(),
         monotonic: monotonic.clone(),
         patience: slot_length / 4,
-        rest_until: Default::default(),
+        asked: Default::default(),
     });
     let signing_api = signing_api.asking_the_time(Box::new(move || {
         let witnesses = witnesses.clone();

@@ -326,17 +326,3 @@ fn requests_for_cover_do_not_drain_what_others_are_answered_from() {
     // More than its own allowance, and far less than the fund holds by the deadline.
     assert!((0..400).all(|nth| ask(1, nth % 64, WantKind::Rest, at(2600)).is_ok()));
 }
-
-#[test]
-fn a_builder_is_asked_for_cover_only_from_the_last_call_if_many_roster_nodes_reach_both_sides() {
-    const BUILDER: u32 = 2000;
-    for (go_betweens, is_early) in [(&[9][..], true), (&[9, 10, 11, 13, 14, 15, 17, 18, 19], false)] {
-        let mut node = cut_off(go_betweens);
-        node.meet(BUILDER);
-        node.hear_from(Peer::Guest(BUILDER), [between(&[8])]);
-        node.run_until(1990);
-        assert_eq!(node.asked(Cover).contains(&BUILDER), is_early);
-        node.run_until(2400);
-        assert!(node.asked(Cover).contains(&BUILDER));
-    }
-}
