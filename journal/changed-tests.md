@@ -340,5 +340,7 @@ A reader who wrote neither judged them from the diff since `3f0feb63`, and did n
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `box-128-thin` on its own seed is now the expected failure of bug 347, by `delivered`. That of bug 55 has ten slots of it on seed 13 | The seed has four misses since the mend of [bug 346](bugs/346-a-carried-rival-keeps-out-every-sum.md). They were [traced](bugs/347-a-builder-drowns-as-a-false-go-between.md), and their fix was worse. Bug 346 lost over 200 votes for good | Not read yet |
-| The test of bug 347's rule is gone, and that of 313's second mend is an expected failure | Both mends were undone | Not read yet |
+| `box-128-thin` on its own seed is now the expected failure of bug 347, by `delivered`. That of bug 55 has ten slots of it on seed 13 | The seed has four misses since the mend of [bug 346](bugs/346-a-carried-rival-keeps-out-every-sum.md). They were [traced](bugs/347-a-builder-drowns-as-a-false-go-between.md), and their fix was worse. Bug 346 lost over 200 votes for good | **Weaker.** The seed may stay as an expected failure: it is whole, it was traced, a real fix failed, and bug 346 was worse. But it is not as strict as it could be, since any number of misses at any node now passes, and so does a break of `late_spread`, where four late ones at one builder are known. Bug 55's seed and length were changed so that it still fails as expected: 13 is the one of four seeds tried that does, by one break. It demands `delivered`, but ends as the clocks' skew begins. So no test now demands delivery on these links under skew |
+| The test of bug 347's rule is gone, and that of 313's second mend is an expected failure | Both mends were undone | Sound, but for one limit. The product code of `crates/protocol` is as at `76f4bc35`, and that of the signer's `remote` as at `3f0feb63`. The test that is gone asserted only the undone rule. That of 313 has the same case and cannot pass by chance, but its limit went from half the patience to all of it, which was not needed. No test holds the two cases that undid the mends, so the mend that voted twice would satisfy this one |
+
+A reader who wrote neither judged them from the diff and the saved reports of the runs, and did not run the tests.

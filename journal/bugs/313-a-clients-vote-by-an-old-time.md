@@ -22,4 +22,4 @@ We then left nodes that all hang alone for a slot. The same case had 344 of 400 
 **Attacked again.** At `0b66e304` that mend brought the bug back for the rest of that slot, since a node that is back is asked only eight times a slot. A tester paused the only node for 4 s while a client asked, and ran the first case after it.
 The client got a **second vote** in 3 of 3 runs, and in none of 3 before the mend. Without the pause, or the request during it, the vote was refused (all measured).
 
-**So that mend is undone,** and a client is slowed while all nodes hang. `known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again` shows it. Left to try: leave them alone only until any of them has answered again.
+**So that mend is undone,** and a client is slowed while all nodes hang. `known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again` shows it. Left to try: leave them alone only until any of them has answered again. No test holds the case with the pause, so run it against any new mend.

@@ -11,6 +11,6 @@ But that was skipped for any answer from a peer that had also been asked for pie
 
 **Test.** `a_rival_batch_that_a_builder_carries_keeps_out_no_honest_vote`, which is that seed.
 
-**Cost.** None that we know of.
+**Cost.** With it the saved seed of `box-128-thin` has four misses, and is an expected failure. They were traced to an older rule: see [bug 347](347-a-builder-drowns-as-a-false-go-between.md).
 
 **Attacked.** A tester read the fix and found no fault. Drawn overlapping batches at six real nodes and two builders gave no miss in 12 slots, with it or without (measured). No hostile node was run, so that may never have reached the new rule.

@@ -1,6 +1,6 @@
 # 347. A builder that was wrongly taken for a bridge missed its own totals
 
-**Open.** The one fix that was built caused worse misses, and was undone.
+**Open.** The one fix that was built caused worse misses, and was undone. The two below were not tried.
 
 **Found by** the simulated `box-128-thin`, on its own seed, once the mend of [bug 346](346-a-carried-rival-keeps-out-every-sum.md) had moved that. The fix of [bug 54](54-builders-carry-nothing.md) brought it in. It was not shown on real processes.
 
@@ -13,4 +13,4 @@ With round trips of 180 to 200 ms, 9 of 24 slots had misses, for 1 of 16 without
 
 **Left to try.** Wait only if the roster's go-betweens name every node that we have lost. Or have a builder that is behind with its own totals gather nothing.
 
-**Test,** which is expected to fail: `known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time`. Four other seeds, of ten slots each, have no miss.
+**Test,** which is expected to fail: `known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time`. Four other seeds, of ten slots each, have no miss, but they end as the skew begins, and this miss came under it. So how often it happens is not known.
