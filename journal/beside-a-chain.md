@@ -89,6 +89,10 @@ The second set was run because the signer's key handling and the core had change
 | `real_blocks.py` | `22992a0` | Passed, with the same figures. One way round, 325 of the clients' own requests for votes were refused, in six slots that each begin an epoch, as they differed from the signers' votes. |
 | a split between two Lodestars, as in [bug 31](bugs/31-spare-on-another-fork.md) | `22992a0` | 32 of 32 votes are in the first one's blocks, with the spare and without. |
 
+## After the later fixes
+`real_chain.py` and `real_blocks.py` were last played at `315fa60`, with [all the stock clients' tests](promise-checks.md#stock-clients-at-315fa60). Both passed, the first only after its staged reorg and our build of Lodestar had been mended.
+Those two and the split were to be played again at `0b66e30`, and were not, as CI had the cores. So no fix since `315fa60` has run beside a real Lodestar in them.
+
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the
 status, so the node now takes 5 s to refuse.

@@ -16,6 +16,71 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The whole check at `0b66e30`
+
+The release build, seven runs at a time on eight cores, under a load of up to 53 on 32, as CI ran on the same machine. Each of the 32 runs was played once, on a fresh seed, with that commit's audit. No clause was changed.
+30 passed, and 2 failed by known issues: in both, the signers' logs say that a clock which was far ahead has barred them. No aggregate was false, no signer signed a conflict, no process died or hung, and every plant was caught.
+
+Of 129 promises, 121 hold, 2 are broken (P97 and P100), one is only reported, and 5 were not played. None is newly broken.
+
+- **P69 held** in this check. Nothing was mended for it, so starts as slow as those at `315fa60` would break its clause again.
+- **Not played** were `simulated` and the stock clients, so P31, P32 and P80 keep their old results. The audit has no check of P128 and P129.
+- **Later commits** were not in these binaries. `3f9223f` undoes the mend of [bug 347](bugs/347-a-builder-drowns-as-a-false-go-between.md) and the second of [313](bugs/313-a-clients-vote-by-an-old-time.md), so it changes the core and the signer apart.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 689019811 | PASS |  |
+| beacon | 475084025 | PASS |  |
+| beacons | 8528124 | PASS |  |
+| bridges | 850044256 | PASS |  |
+| builders | 17396263 | PASS |  |
+| changes | 184457376 | PASS |  |
+| confirmed | 972084545 | PASS |  |
+| crashes | 219592214 | PASS |  |
+| doubled | 796080800 | PASS |  |
+| flood | 967402011 | PASS |  |
+| harsh | 821562344 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
+| honest | 218444254 | PASS |  |
+| hostile | 996754434 | PASS |  |
+| keys | 295113321 | PASS |  |
+| lab | 41919776 | PASS |  |
+| last-follower | 195321460 | PASS |  |
+| last-holder | 333089968 | PASS |  |
+| late | 793060751 | PASS |  |
+| leaps | 270380845 | PASS |  |
+| mergers | 626331926 | PASS |  |
+| one-way | 128749549 | PASS |  |
+| operators | 846418826 | PASS |  |
+| overlaps | 322344875 | PASS |  |
+| pauses | 576942373 | PASS |  |
+| plain | 657471854 | PASS |  |
+| restarts | 169605638 | PASS |  |
+| shared-keys | 229285748 | PASS |  |
+| skew | 708521078 | PASS |  |
+| small | 137567533 | PASS |  |
+| spares | 4674197 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
+| stops | 32538007 | PASS |  |
+| unseen | 242565302 | PASS |  |
+
+### What the audit does not play
+
+These kinds of request and fault are behind bugs 76 to 79 and 300 to 364, and by reading the audit, it has none of them. So a promise that holds above says nothing of those fixes. They rest on the project's own tests, and on the testers whom their pages name.
+
+| bugs | not played | the nearest that is |
+| --- | --- | --- |
+| 76, 77, 346, 347 | Many builders, thousands of singles or rival batches at cut-off ones, a builder that is new just before a cut, and lossy or thin links | `builders`: two that have met, with an honest load |
+| 78, 79 | Mergers that restart just after acknowledging a guest's singles, or where one follower cast a committee's only votes | `mergers` and `restarts`, under the usual load |
+| 300 to 303, 310 | Any watch beside a beacon chain, and a watch through two nodes | `small` and `keys`: one node, no beacon chain |
+| 304, 315 | A stuck beacon node and a refusing spare at once | `beacons`: one fault at a time |
+| 307, 314 | A stall or pause past the time for aggregates. No clause judges the aggregates that are published to a beacon node | `votes_reach_the_chain`, for singles |
+| 308, 313, 315, 343, 363 | Votes and aggregates through the Remote Signing API | blocks through that API, and votes through the node's own |
+| 305, 311, 326, 341 | A data folder that is removed or moved under a running process, and a disk that hangs | disks that are swapped between lives, full, slow or failing |
+| 312, 342, 344 | A vouch after damage, and damage to a saved change | a vouch on an empty disk, and a damaged signing record |
+| 320, 323, 324, 330, 361 | A lone node's answers while its keystores open, overlapping batches before a kill, and a stop of the only live merger or of a signer in mid-post | `confirmed`: singles, on twelve nodes; `stops` |
+| 328, 329, 331 | The outcome of a batch that a sum cuts across, two nodes that the roster lacks, and loss of only long datagrams | `overlaps`; `unseen`, with one such node |
+| 321, 340, 345, 362 | A proxy that buffers or holds replies, a slow head beside slow clocks, and a first node that was never fed | `small` and `spares`: nodes that die or hang |
+| 306, 322, 325, 327, 360, 364 | The wording of warnings, `doctor`'s verdicts, certificates, an embedded node, and commands on the wrong folder or during a start | `operators`: bad input to commands |
+
 ## The whole check at `315fa60`
 
 The release build, five runs at a time on six cores, under a load of 11 to 81 on 32. Each of the 32 runs was played once, on a fresh seed, with that commit's audit.
