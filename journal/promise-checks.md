@@ -16,6 +16,50 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The whole check at `b8a4739`
+
+This is the code after two mends were undone. The release build, nine runs at a time on eight cores, under a load of up to 26 on 32, as CI ran on the same machine. Each of the 32 runs was played once, on a fresh seed, and all finished. No clause was changed.
+30 passed, and 2 failed by known issues: in both, the signers' logs say that a clock which was far ahead has barred them.
+
+Of 129 promises, 121 hold, 2 are broken (P97 and P100), one is only reported, and 5 were not played. None is newly broken.
+P31, P32 and P80 keep their old results, and the audit has no check of P128 and P129. [What it does not play](#what-the-audit-does-not-play) is as before, and includes the faults behind the two undone mends.
+Beside a real Lodestar, the split passed, and **`real_chain.py` failed 2 of its 13 tests** after the two Lodestars had forked. That is no known issue, and is [not fully traced](beside-a-chain.md#after-the-later-fixes).
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 214290583 | PASS |  |
+| beacon | 482463216 | PASS |  |
+| beacons | 126962723 | PASS |  |
+| bridges | 131291335 | PASS |  |
+| builders | 879226748 | PASS |  |
+| changes | 906452988 | PASS |  |
+| confirmed | 830412940 | PASS |  |
+| crashes | 599263176 | PASS |  |
+| doubled | 368495706 | PASS |  |
+| flood | 463153161 | PASS |  |
+| harsh | 540247473 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
+| honest | 902378972 | PASS |  |
+| hostile | 190204349 | PASS |  |
+| keys | 758914981 | PASS |  |
+| lab | 524179174 | PASS |  |
+| last-follower | 398828466 | PASS |  |
+| last-holder | 469090659 | PASS |  |
+| late | 178387357 | PASS |  |
+| leaps | 51007488 | PASS |  |
+| mergers | 753557669 | PASS |  |
+| one-way | 742235270 | PASS |  |
+| operators | 678486762 | PASS |  |
+| overlaps | 436759608 | PASS |  |
+| pauses | 283962576 | PASS |  |
+| plain | 58279760 | PASS |  |
+| restarts | 59350840 | PASS |  |
+| shared-keys | 593221525 | PASS |  |
+| skew | 723237024 | PASS |  |
+| small | 943526369 | PASS |  |
+| spares | 159664597 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
+| stops | 117198896 | PASS |  |
+| unseen | 208822735 | PASS |  |
+
 ## The whole check at `0b66e30`
 
 The release build, seven runs at a time on eight cores, under a load of up to 53 on 32, as CI ran on the same machine. Each of the 32 runs was played once, on a fresh seed, with that commit's audit. No clause was changed.
