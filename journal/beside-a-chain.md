@@ -97,7 +97,7 @@ At `b8a4739`, two of them were played once, with the release build on eight quie
 - The split passed: 32 of 32 votes are in the first Lodestar's blocks, with the spare and without.
 - **`real_chain.py` failed 2 of its 13 tests.** It gathered 11,901 votes, where 12,281 were at `22992a0`, and the first gap is in slot 49. The 768 gathered votes of slots 40 and 44 to 48 are not in the final chain's blocks.
   The logs show that the two Lodestars split at the staged reorg: the second failed to fetch the columns of block 36, and then refused our copies, much as in the run at `49054f1`. When the first was killed in slot 48,
-  the nodes moved to the second's fork, which has other committees, and the signer apart refused second votes in that epoch. That probably explains both failures, but the votes were not traced one by one, and a fault of ours is not ruled out. It is not among the known issues.
+  the nodes moved to the second's fork, which has other committees, and the signer apart refused second votes in that epoch. That probably explains both failures, but the votes were not traced one by one, and a fault of ours is not ruled out.
 
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the
