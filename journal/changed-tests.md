@@ -344,3 +344,13 @@ A reader who wrote neither judged them from the diff since `3f0feb63`, and did n
 | The test of bug 347's rule is gone, and that of 313's second mend is an expected failure | Both mends were undone | Sound, but for one limit. The product code of `crates/protocol` is as at `76f4bc35`, and that of the signer's `remote` as at `3f0feb63`. The test that is gone asserted only the undone rule. That of 313 has the same case and cannot pass by chance, but its limit went from half the patience to all of it, which was not needed. No test holds the two cases that undid the mends, so the mend that voted twice would satisfy this one |
 
 A reader who wrote neither judged them from the diff and the saved reports of the runs, and did not run the tests.
+
+## A last reading of the lines that tests lost since `6c3294c`
+
+Another reader, who changed none of them, read the diffs of 15 files and ran nothing. Twelve are as strict or stricter. These three are not, and are yet to be mended.
+
+| what changed | verdict |
+| --- | --- |
+| The test of a small fork in `splits.rs` allows up to four denials in a network, and needs only one of four networks to have none. It also skips a slot whose vote was submitted 333 ms or more into it, which no row above lists. The test of validators with no operator has lost its control, a plain "no" | **Looser** |
+| `known_issue_94` in `safety/delivery.rs` killed the source 500 ms after late votes that were not confirmed. Its replacement kills only after a receipt | **Looser:** that is another claim. Restore the old case as an expected failure, unless no promise owes those votes |
+| Two tests in `lab/sim/src/tests.rs` compare means of twelve seeds, with the same thresholds | **Looser by the letter,** since their own seed need not pass alone, but defensible |
