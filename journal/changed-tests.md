@@ -354,3 +354,13 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 | The test of a small fork in `splits.rs` allows up to four denials in a network, and needs only one of four networks to have none. It also skips a slot whose vote was submitted 333 ms or more into it, which no row above lists. The test of validators with no operator has lost its control, a plain "no" | **Looser** |
 | `known_issue_94` in `safety/delivery.rs` killed the source 500 ms after late votes that were not confirmed. Its replacement kills only after a receipt | **Looser:** that is another claim. Restore the old case as an expected failure, unless no promise owes those votes |
 | Two tests in `lab/sim/src/tests.rs` compare means of twelve seeds, with the same thresholds | **Looser by the letter,** since their own seed need not pass alone, but defensible |
+
+## With the last mends of bugs 180 and 329 to 332
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| `a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied` has one network again, and allows no denial in its first four witnessed slots. Neither it nor the two tests that share its steps skips a late vote any more. Its slots, and those of `known_issue_93_...`, last 6 s for 1 s | The reader above found it looser. In 1 s a proof has 260 ms, which a busy machine can take | To be read |
+| The test of validators with no operator ends by mending the file, and demands a plain "no" for one with an operator and one without | The same. Its old control, a "no" while the file differs, is what bug 93's later rule forbids | To be read |
+| `known_issue_329_...` must pass. It has 3 restarts for up to 20, and slots of 6 s | The 20 were tries to get one denial, and without the fix the first gives it (measured, one run). No denial is allowed | To be read |
+| `known_issue_331_...` must pass, and is otherwise the same | Bug 331 | To be read |
+| `known_issue_330_...` is replaced by a test that tells the writer that the core has used the piece, and by one of a real node with a flood and a kill | It demanded that an unchecked piece is written after any number of others, beside a limit on that number. No writer can tell it from those | To be read |

@@ -22,9 +22,8 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
 - **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
-- **[A vote of a slot's last moments](bugs/180-denied-while-behind.md)** (180) can be denied by a node that it did not reach.
+- **[A key's first vote in a slot's last moments](bugs/180-denied-while-behind.md)** (180) can be denied by a node that it did not reach. That has [no fix](bugs/no-fix.md#where-no-node-can-know) in a node that answers at once.
 - **[A builder that is wrongly taken for a bridge](bugs/347-a-builder-drowns-as-a-false-go-between.md)** (347), and **[a signer apart whose nodes all hang](bugs/313-a-clients-vote-by-an-old-time.md)** (313), are late. A fix of each was undone, and another is left to try.
-- **What three fixes left:** [nodes that are most of a roster which the rest lacks](bugs/329-two-nodes-off-the-roster.md) (329), [a restart after a flood of overlaps](bugs/330-pieces-lost-in-a-restart.md) (330), and [a stray head that hides a missing vote](bugs/331-doubts-hide-missing-votes.md) (331).
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
 - **[A long line of nodes, a merge behind a builder, a builder that never reached the roster, and more singles or totals than the strangers' share holds](bugs/no-fix.md)** (49, 54, 240, 72), which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise

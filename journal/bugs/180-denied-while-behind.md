@@ -1,6 +1,6 @@
 # 180. A node said "did not vote" of votes that it knew it had not been sent
 
-**Open** for a vote that is cast in a slot's last moments: see the end.
+**Open** for a key's first vote in a slot's last moments: see the end.
 
 **Found by** a tester of the core, with no fault.
 
@@ -33,5 +33,15 @@ The same run now has no denial, and eight builders that are not starved still gi
 
 **Attacked.** (By a tester of the node, on real processes; measured, one run each unless said.) The new rule cost healthy builders nothing: two answered in all 119 slots, of 1, 4 and 12 s, with links of up to 150 ms or 2% loss. A builder that lost all datagrams over 150 bytes from mid-slot said that it did not know in 16 of 16 slots, but a roster node under that fault denied a vote while other keys of the committee were in doubt ([bug 331](331-doubts-hide-missing-votes.md)). The run with twelve starved builders was not repeated.
 
-**What is left** is that vote. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it. No promise has it reach the others, and nothing is counted after the slot's end.
-Left to try: have a roster node [prove](../../docs/datagrams.md#proofs) it then, as a stranger does, and have all nodes wait a slot before they deny anything.
+**Mended again, for a key that keeps voting so late,** which passed every watch. No word of such a vote can be in time, so the word goes ahead of it. The node at which a vote enters the network after three quarters of a slot remembers its validator for two epochs.
+If that one's next vote has not come by three quarters, [rule 18](../../docs/protocol.md#the-rules) tells all nodes, and none denies it in that slot. Six keys voted from 0.88 to 0.99 of each slot, on eight nodes and two builders with round trips of 80 ms.
+From their second vote on, none of 540 answers denied one, for 154 before, and an idle key got a plain "no" in all 140 (measured, one run each).
+The tests are `a_key_that_voted_late_is_not_denied_in_its_next_slot_and_is_soon_after`, which fails without it, and `every_node_counts_a_latecomers_vote_or_awaits_it_and_none_is_told_of_one_that_is_in_time`.
+
+We did not use a proof, as was planned. It is no sooner, and would leave a doubt of 64 slots after any one late vote.
+
+**What that costs.** A key whose last vote was that late is watched for two epochs more. Nothing is sent while votes are in time, and else as much as for unchecked votes. The word is an offer under a value of its own.
+The release before takes it for votes on a fork: it doubts those keys for longer, may ask for the votes, and may call them delivered.
+
+**What is left** is the first such vote of a key, or the first after its node has restarted. A watch of one epoch can pass on it, and one of two cannot, unless the key was silent in the other.
+That has [no fix](no-fix.md#where-no-node-can-know) in a node that answers as the slot ends. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it.

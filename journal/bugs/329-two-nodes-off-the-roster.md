@@ -1,7 +1,5 @@
 # 329. Two nodes that the others' roster lacked sent no proofs, and a watch passed their keys
 
-**Partly open:** see the end.
-
 **Found by** a tester of the fix of [bug 93](93-votes-that-cannot-be-checked.md), on real processes.
 
 **How it showed.** Two nodes had been added in a file that only they had, or taken off in one that only they lacked. The other four said "not live" of the keys that voted there. A watch passed after 4 or 5 slots, and
@@ -18,5 +16,11 @@
 **Attacked.** Another tester read the fix, and reran the first script with two added nodes, two removed ones, and one with a builder: all 84 answers were a 503. In an even split of four nodes with a voting builder, and then with one node down, no vote was denied,
 and idle keys were known again in the first slot after the heal. A healthy network with two builders sent no proof in 10 slots (all measured, one run each). No large roster was run.
 
-**What is left.** Nodes that are over two thirds of their own roster have a quorum, and take the rest for down. They prove nothing, so the rest still denies their keys, if none of it has the new file.
-To cover that, every node would have to send proofs to each dead peer in every slot. We did not try it. `known_issue_329_nodes_that_are_most_of_their_own_roster_prove_their_votes` shows it.
+**That left** nodes that are over two thirds of their own roster. They have a quorum, took the rest for down, and proved nothing.
+
+**Mended again.** A quorum no longer excuses a node. It proves its votes to three of the roster nodes that have left it unanswered in this slot, and without a quorum also to those that it has not tried.
+`nodes_that_are_most_of_their_own_roster_prove_their_votes` was the expected failure, and fails without this.
+
+**What that costs.** Little goes to a node that is down, since a proof waits for the answer to a hello: four hellos a second to each that was chosen. One that answers hellos and no frame is sent up to 32 KiB twice a slot by each node that chose it (calculated).
+The larger side now learns that the rest runs with another file, so its own watches wait until that is mended.
+In a large roster a node tries only a sample, and chooses among the dead too, so the first proof can take some slots. That is [a stranger whose proofs do not arrive](no-fix.md#where-no-node-can-know). No large roster was run.

@@ -1,7 +1,5 @@
 # 330. A restart dropped a confirmed batch that had fitted only by the help of a piece
 
-**Partly open:** see the end.
-
 **Found by** a tester of the fix of [bug 323](323-votes-restored-in-another-order.md), on real processes.
 
 **How it showed.** Batches `abc`, `ab` and `cde` all got a 200 at a lone node. After `kill -9` and a start within the slot, `d` and `e` were gone (5 of 5 slots, measured). With drawn overlapping messages, 4 of 768 committees lost a confirmed vote.
@@ -30,5 +28,7 @@ On three nodes, the restarted one ended without it in 18 of 19 committees, and i
 With drawn overlaps on three nodes and a kill, 5 of 96 committees lacked a confirmed vote somewhere, for 14 before the mend. In each of the five, two nodes had confirmed batches that overlap (all measured).
 By reading, a refused batch can still take a peer's rival's place if it also shares a key with one that has not fitted.
 
-**What is left.** Nothing has checked such pieces, so anyone who reaches the API can make them up. They get 16 KiB and 64 bytes a seat, for each committee and value in a slot, and beyond that are not written. A message that adds a vote always is.
-`known_issue_330_a_piece_is_written_however_many_came_before_it` shows it. Left to try: write the core's own sum, which it would have to take back as a merge.
+**That left a flood.** Nothing has checked such pieces, so anyone who reaches the API can make them up. They get 16 KiB and 64 bytes a seat, for each committee and value in a slot, and the true one that came after them was not written.
+
+**Mended again.** A piece helps only once the core has checked it. At that moment it is now written, whatever room is left, and so ahead of the batch that it lets in. So is a refused batch that the core counts after all.
+`the_piece_by_which_a_batch_fitted_outlives_a_kill_however_many_false_ones_came_before_it` fails without this. Each such message makes a new piece, so a committee and value add at most one for each seat to the disk.

@@ -1,7 +1,5 @@
 # 331. Keys in doubt hid as many missing votes, which a node then denied
 
-**Partly open:** see the end.
-
 **Found by** a tester of the fixes of bugs [93](93-votes-that-cannot-be-checked.md) and [180](180-denied-while-behind.md), on real processes.
 
 **How it showed.** Four keys were proven to vote through a stranger, and a roster node lost all long datagrams from mid-slot on. Its peers' digests showed one vote more than it held. It called the slot witnessed, and that
@@ -20,5 +18,9 @@ confirmed vote's validator not live (16 of 16 slots, measured). Without the stra
 **Attacked.** Another tester read the fix, and reran the first script, which gave a 503 in 8 of 8 slots. Healthy builders still witnessed 10 of 10 slots, and two drawn runs with kills and splits, one of them with late heads, denied no vote in 44 slots (all measured).
 The builder's rule was only read, and no small fork was run.
 
-**What is left.** A vote for a head that this node does not know is credited though the peer may not have counted it either. It then hides one missing vote of its committee, in that slot. Left to try: ask for the hash of those too, and at builders.
-We have not measured how many more slots that would leave unwitnessed on a chain with stray heads. `known_issue_331_votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote` shows it.
+**That left** votes for a head that this node does not know. They were credited though the peer may not have counted them either, and so hid as many missing votes.
+
+**Mended again.** No seat that is not counted is credited unless the hash fits, in the core and in a builder's rule. The tests are `votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote`, which was the expected failure,
+and `votes_that_could_not_be_counted_stand_only_for_themselves`.
+
+**What that costs.** A slot is not witnessed if the richest peer has counted only a part of those votes. On eight nodes and two builders, with stray heads that three nodes each knew, 0, 2 and 12 of 100 answers were a 503 with no, one and two such heads in every slot, for none before (measured, one run).

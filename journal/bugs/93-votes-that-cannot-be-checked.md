@@ -73,4 +73,3 @@ A stale proof still uses its own sender's turn.
 
 **What is left** has [no fix](no-fix.md#where-no-node-can-know): a stranger whose proofs do not arrive. Our own limits add two cases. Of over about 330 unconfirmed singles in a slot, a random part is proved each time, so such a node's keys
 are in doubt only after some slots. A batch of over 9,500 keys fits no packet.
-Apart from those, nodes that the others' roster lacks send no proofs while they are over two thirds of their own roster ([bug 329](329-two-nodes-off-the-roster.md)).

@@ -44,6 +44,10 @@ one fixed share, and others can take all of it. To a node at which it finds no p
 So is any node whose clock is over 2 s out, since its packets cannot be told from replays. One with another genesis time or slot length votes in other slots than ours, and anybody can repeat such a vote.
 An older release sends no proof. A proof that comes after its slot has ended cannot undo an answer that was given, and holds from the validator's next duty on.
 
+**A key's first vote in a slot's last moments** ([bug 180](180-denied-while-behind.md)). In one run a key is idle. In the other it votes a millisecond before the slot ends, at a node 50 ms away, and has never been late before.
+A node that is asked as the slot ends has been sent the same in both, and in the first a watch must get its "no". To hold back every "no" until word of the ended slot has crossed the network would narrow that to lost words.
+We did not build it: it would delay or refuse all answers of every healthy network, and a client that asks within the slot can be told only what has happened so far. The test is `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied`.
+
 **Peers that keep votes back, and a lucky sample** (bugs 1 and [10](10-readiness.md)). Peers that say that they hold nothing send the same bytes as honest ones on a network where nobody has voted, and there a node must become ready and a watch must pass.
 And a node of 2,500 can ask only some, so one that it did not ask may be cut off, or be the only honest one. The tests are `known_issue_01_peers_that_answer_and_keep_votes_back_are_found_out`, `known_issue_01_a_lucky_sample_gives_no_quorum`,
 `known_issue_10_a_node_that_asks_only_liars_is_not_ready` and `known_issue_10_a_node_finds_the_one_honest_peer_among_a_hundred`.

@@ -198,8 +198,8 @@ fn could_see(
             let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);
             ensure!(
                 !duty.is_some_and(|duty| held.unchecked.contains(duty)),
-                "in slot {slot} a peer had a vote of validator {validator} that it or this node could not count, or knew of a \
-                 roster node with another network file"
+                "in slot {slot} a peer had a vote of validator {validator} that it or this node could not count, or expected a \
+                 late one, or knew of a roster node with another network file"
             );
             ensure!(
                 !node.0.history.lock().doubts.contains(validator, slot),

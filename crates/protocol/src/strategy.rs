@@ -56,6 +56,8 @@ pub enum Input<P> {
     Estranged(Slot),
     /// The driver has proof that these seats have lately voted where this network does not count it.
     VotedElsewhere(Slot, CommitteeIndex, Seats),
+    /// The last vote of each of these seats' validators entered the network here, too late to be sure of reaching all nodes.
+    Latecomers(Slot, CommitteeIndex, Seats),
     /// A link is open. Given again, with no `LinkDown` between, if a new link replaces the peer's old one.
     LinkUp(Peer),
     /// A link has closed.
@@ -90,6 +92,8 @@ pub enum Output<P> {
     /// They are not checked, and are counted only if it does. Or they have [`Input::VotedElsewhere`].
     /// The flag says that they came with that value's name, and not as mere word or proof.
     Unchecked(Slot, CommitteeIndex, Seats, bool),
+    /// These are [`Input::Latecomers`] here or at another node, and may vote in this slot too late for this node to see it.
+    Awaited(Slot, CommitteeIndex, Seats),
     /// The slot is ending with fewer votes than a roster peer has shown, or with none compared. Its `SlotOver` follows.
     Behind(Slot),
     /// A best aggregate of this duty has grown.

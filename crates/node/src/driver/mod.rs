@@ -395,6 +395,7 @@ impl Driver {
             Output::Unchecked(slot, committee, seats, is_named) => {
                 self.publisher.sent_unchecked(slot, committee, &seats, is_named)
             }
+            Output::Awaited(slot, committee, seats) => self.publisher.awaited(slot, committee, &seats),
             Output::Behind(slot) => self.publisher.fell_behind(slot),
             Output::Grew(slot, committee) => self.publisher.grew(now, slot, committee),
             Output::SlotOver(view, aggregates) => {
@@ -406,6 +407,7 @@ impl Driver {
                 self.one_way.slot_ended(self.attendance.has_heard_within(view.length * 2 / 3), &peers);
                 self.prove_votes(&view, now, now);
                 self.carry_proofs_over(&view, &aggregates, now);
+                self.carry_latecomers_over(&view, &aggregates, now);
                 self.publisher.slot_over(now, &view, aggregates, attended, &peers);
                 if self.publisher.estranged.first().is_some() {
                     self.core.handle(now, Input::Estranged(view.slot + 1));

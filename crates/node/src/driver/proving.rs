@@ -9,7 +9,7 @@ use protocol::{Aggregate, CommitteeIndex, Input, Message, Peer, PeerState, SlotV
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
-use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
+use types::{NodeId, Seat, Seats, Slot, Spec, ValidatorIndex};
 
 use super::Driver;
 use super::proofs::{Outcome, Proof, QUEUED_PER_SENDER, encode, voters};
@@ -38,7 +38,8 @@ impl Driver {
         let publisher = &self.publisher;
         let lacks_quorum = publisher.lacked_quorum || !publisher.looks.are_few_silent();
         let unconfirmed = publisher.own_votes.unconfirmed(view.slot, by);
-        if !publisher.gives_receipts || (unconfirmed.is_empty() && !lacks_quorum) {
+        let silent = publisher.looks.silent().clone();
+        if !publisher.gives_receipts || (unconfirmed.is_empty() && !lacks_quorum && silent.is_empty()) {
             return;
         }
         let (us, peers) = (self.handle.node_id(), self.core.peers(now));
@@ -49,9 +50,12 @@ impl Driver {
         nodes.retain(|node| Some(*node) != us);
         nodes.shuffle(&mut rand::rng());
         let (answering, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(answers);
-        // The rest may have a roster without us and without those who answer us, whatever these have shown.
-        if lacks_quorum || answering.is_empty() {
-            self.send_proofs(view, self.publisher.own_votes.counted(view.slot, by), &others);
+        // Those that do not answer may have a roster without us and without those who do, whatever these have shown.
+        // With a quorum, those that were not tried are taken to be in reach.
+        let is_unreached = |node: &&NodeId| lacks_quorum || answering.is_empty() || silent.contains(node);
+        let unreached = Vec::from_iter(others.iter().filter(is_unreached).copied());
+        if !unreached.is_empty() {
+            self.send_proofs(view, self.publisher.own_votes.counted(view.slot, by), &unreached);
         }
         // The word of a roster node is taken as it is.
         if !answering.is_empty() && us.is_none_or(|us| view.topology().row_of(us).is_none()) {
@@ -141,18 +145,44 @@ impl Driver {
         counted: &[Aggregate<Signature>],
         now: Time,
     ) {
-        let (proven, span) =
-            (&mut self.proofs.proven, EPOCHS_KEPT * self.handle.chain().spec().slots_per_epoch);
-        proven.retain(|_, slot| slot.0.abs_diff(ended.slot.0) < span);
-        if !proven.is_empty() {
-            voters(ended, counted).for_each(|validator| _ = proven.remove(&validator));
-        }
+        let proven = &mut self.proofs.proven;
+        keep_unheard(proven, self.handle.chain().spec(), ended, counted);
         if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !proven.is_empty()) {
             for (committee, seats) in seats_in(&next, proven) {
                 self.core.handle(now, Input::VotedElsewhere(next.slot, committee, seats));
             }
         }
         self.proofs.last_ended = Some((ended.clone(), counted.to_vec()));
+    }
+
+    /// No word of a vote in a slot's last moments can be in time. So all nodes are told beforehand who may cast one.
+    pub(super) fn carry_latecomers_over(
+        &mut self,
+        ended: &SlotView,
+        counted: &[Aggregate<Signature>],
+        now: Time,
+    ) {
+        let latecomers = &mut self.proofs.latecomers;
+        keep_unheard(latecomers, self.handle.chain().spec(), ended, counted);
+        latecomers.extend(self.publisher.latecomers(ended).map(|validator| (validator, ended.slot)));
+        if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !latecomers.is_empty()) {
+            for (committee, seats) in seats_in(&next, latecomers) {
+                self.core.handle(now, Input::Latecomers(next.slot, committee, seats));
+            }
+        }
+    }
+}
+
+/// Drops those that were noted long ago, and those of whom a vote is counted in the slot that has ended.
+fn keep_unheard(
+    noted: &mut FxHashMap<ValidatorIndex, Slot>,
+    spec: &Spec,
+    ended: &SlotView,
+    counted: &[Aggregate<Signature>],
+) {
+    noted.retain(|_, slot| slot.0.abs_diff(ended.slot.0) < EPOCHS_KEPT * spec.slots_per_epoch);
+    if !noted.is_empty() {
+        voters(ended, counted).for_each(|validator| _ = noted.remove(&validator));
     }
 }
 

@@ -23,6 +23,9 @@ use crate::ledger::{Fate, Outcome, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
 
+/// No promise has a vote reach every node that comes after this share of the slot.
+const LAST_OWED: f64 = 0.75;
+
 #[derive(Default)]
 struct Running {
     last_growth: Option<Time>,
@@ -38,6 +41,13 @@ struct Running {
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
     shown: Shown,
+    /// Whether a guest's vote was counted. A builder is given those only by a fellow that is cut off from the roster, and
+    /// nothing tells it whether all of them have fitted the strangers' share.
+    has_votes_of_fellows: bool,
+    /// The votes that entered the network here after three quarters of the slot.
+    late: BTreeMap<CommitteeIndex, Seats>,
+    /// Whether a batch was refused as an overlap, and so may yet be counted with no client waiting for it.
+    had_overlap: bool,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
     unseated: FxHashSet<ValidatorIndex>,
 }
@@ -141,6 +151,9 @@ impl Publisher {
         if submitted.by_signer && !self.running.contains_key(&message.slot()) {
             self.own_too_late += message.seats.len();
         }
+        if let (Verdict::Overlap(_), Some(running)) = (verdict, self.running.get_mut(&message.slot())) {
+            running.had_overlap = true;
+        }
         let refused = match verdict {
             Verdict::Counted => None,
             Verdict::Overlap(seats) => Some((Refusal::Overlap, seats)),
@@ -182,6 +195,18 @@ impl Publisher {
                 running.named.entry(committee).or_default().add(seats);
             }
         }
+    }
+
+    /// They are not denied in this slot. Unlike the unchecked, they leave no doubt of later ones.
+    pub(super) fn awaited(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
+        if let Some(running) = self.running.get_mut(&slot) {
+            running.sent.entry(committee).or_default().add(seats);
+        }
+    }
+
+    /// Those whose votes entered the network here after three quarters of this running slot.
+    pub(super) fn latecomers(&self, view: &SlotView) -> impl Iterator<Item = ValidatorIndex> {
+        self.running.get(&view.slot).into_iter().flat_map(|running| validators(view, &running.late))
     }
 
     /// Only the grid, whose core gives receipts, has digests.
@@ -252,12 +277,19 @@ impl Publisher {
                 (*by, ReceiptKind::Shown, now),
             );
         }
-        if let Event::Accepted { from: Source::Peer(from), message, .. } = event
-            && !matches!(from, Peer::Node(_))
-            && self.running.contains_key(&message.slot())
+        if let Event::Accepted { from, message, .. } = event
+            && !matches!(from, Source::Peer(Peer::Node(_)))
+            && let Some(running) = self.running.get_mut(&message.slot())
         {
-            self.own_votes.came_from_a_guest(message);
+            if matches!(from, Source::Peer(_)) {
+                running.has_votes_of_fellows = true;
+                self.own_votes.came_from_a_guest(message);
+            }
+            if self.handle.view(message.slot()).is_some_and(|view| view.at(LAST_OWED) < now) {
+                running.late.entry(message.committee).or_default().add(&message.seats);
+            }
         }
+        self.keep_piece(event);
         if let Event::Arrived { from: Source::Peer(Peer::Node(_)), message } = event
             && let Some(running) = self.running.get_mut(&message.slot())
         {
@@ -291,6 +323,23 @@ impl Publisher {
             Event::Refused { reason, .. } => metrics.refused(reason).inc(),
             _ => 0,
         };
+    }
+
+    /// Writes down a client's message that the core has checked only after its reply, and by which another may now fit.
+    fn keep_piece(&self, event: &Event) {
+        let had_overlap = |slot| self.running.get(&slot).is_some_and(|running| running.had_overlap);
+        let message = match event {
+            Event::Kept { from: Source::Api, message } => message,
+            Event::Accepted { from: Source::Api, message, .. }
+                if message.form != Form::Single && had_overlap(message.slot()) =>
+            {
+                message
+            }
+            _ => return,
+        };
+        if let Some(view) = self.handle.view(message.slot()) {
+            self.handle.recent().note_checked((view, message.clone()));
+        }
     }
 
     /// All who have a duty. Beside a beacon chain, only those who have an operator on the roster or voted all the same.
@@ -344,7 +393,7 @@ impl Publisher {
         let had_the_head = head.is_some() && !for_other_values.are_many(votes);
         let is_starved = expects_receipts
             && self.is_builder_in(view)
-            && !running.shown.is_within(view, [&voted, &running.named]);
+            && (running.has_votes_of_fellows || !running.shown.is_within(view, &voted, &running.named));
         let was_served = was_answered && has_quorum && !running.is_behind && !is_starved;
         let is_witnessed = attended.is_witnessed && had_the_head && is_in_step && was_served;
         (self.was_witnessed, self.lacked_quorum) = (is_witnessed, !has_quorum);

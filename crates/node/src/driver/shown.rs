@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::wire::{Frame, Item};
+use protocol::column::is_mark_of;
+use protocol::wire::{Frame, Item, Mark};
 use protocol::{CommitteeIndex, SlotView, Time};
 use types::Seats;
 
@@ -17,31 +18,63 @@ const SHORTEST_WINDOW: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Shown {
-    /// The most votes in each committee.
-    counts: Vec<u16>,
+    /// For each committee, the latest mark with the most votes, and its salt.
+    marks: Vec<(u16, Mark)>,
     last_reply: Option<Time>,
 }
 
 impl Shown {
     pub(super) fn note(&mut self, frame: &Frame, now: Time) {
         for item in &frame.items {
-            let Item::Digest(REPLY.., marks) = item else { continue };
+            let Item::Digest(salt @ REPLY.., marks) = item else { continue };
             self.last_reply = Some(now);
-            self.counts.resize(marks.len().max(self.counts.len()), 0);
-            self.counts.iter_mut().zip(marks).for_each(|(most, mark)| *most = mark.count.max(*most));
+            self.marks.resize(marks.len().max(self.marks.len()), Default::default());
+            for (most, mark) in self.marks.iter_mut().zip(marks).filter(|(most, it)| it.count >= most.1.count)
+            {
+                *most = (*salt, *mark);
+            }
         }
     }
 
-    /// Whether a peer replied shortly before the end, and none showed more than these two have between them.
-    pub(super) fn is_within(&self, view: &SlotView, known: [&BTreeMap<CommitteeIndex, Seats>; 2]) -> bool {
+    /// Whether a peer replied shortly before the end, and none showed more than is `counted`. Votes that were only `sent`
+    /// would hide as many that are missing, so they are added only if the hash shows that the peer has counted just them.
+    pub(super) fn is_within(
+        &self,
+        view: &SlotView,
+        counted: &BTreeMap<CommitteeIndex, Seats>,
+        sent: &BTreeMap<CommitteeIndex, Seats>,
+    ) -> bool {
         let is_fresh = |at| view.end().since(at) <= SHORTEST_WINDOW.max(view.length / 8);
-        let known =
-            |index| known.iter().filter_map(|it| it.get(&index)).fold(Seats::new(), |all, it| all.union(it));
+        let is_known = |(&(salt, mark), index): (&(u16, Mark), CommitteeIndex)| {
+            let counted = counted.get(&index).cloned().unwrap_or_default();
+            usize::from(mark.count) <= counted.len()
+                || sent.get(&index).is_some_and(|sent| is_mark_of(&sent.union(&counted), salt, mark))
+        };
         self.last_reply.is_some_and(is_fresh)
-            && self
-                .counts
-                .iter()
-                .zip(0..view.committees.len() as CommitteeIndex)
-                .all(|(most, index)| usize::from(*most) <= known(index).len())
+            && self.marks.iter().zip(0..view.committees.len() as CommitteeIndex).all(is_known)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Homes, Shape, Topology};
+    use types::{NodeId, Seat, Slot, ValidatorIndex};
+
+    use super::*;
+
+    #[test]
+    fn votes_that_could_not_be_counted_stand_only_for_themselves() {
+        let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
+        let (homes, members) = (Homes::new(topology.into(), vec![None; 8]), ValidatorIndex::all(8));
+        let view =
+            SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes.into(), [Vec::from_iter(members)]);
+        let seats = |first, end| Seats::from(Seat(first)..Seat(end));
+        let mut marks = (0..=u16::MAX).map(|hash| Mark { count: 3, hash });
+        let mark = marks.find(|mark| is_mark_of(&seats(0, 3), REPLY, *mark)).unwrap();
+        let mut shown = Shown::default();
+        shown.note(&Frame { slot: Slot(0), items: vec![Item::Digest(REPLY, vec![mark])] }, view.end());
+        let is_within = |counted, sent| shown.is_within(&view, &[(0, counted)].into(), &[(0, sent)].into());
+        assert!(is_within(seats(0, 3), seats(5, 6)) && is_within(seats(0, 2), seats(2, 3)));
+        assert!(!is_within(seats(0, 2), seats(5, 6)));
     }
 }

@@ -48,7 +48,8 @@ const WAITING_MESSAGES: usize = 1 << 17;
 /// An ended slot waits as this many of them.
 const MESSAGES_PER_SLOT: usize = WAITING_MESSAGES / KEPT_SLOTS;
 /// Messages that add no seat may be the pieces by which others fit. Nothing has checked them, so for each committee and
-/// value they get only so many bytes, and so many more for each seat.
+/// value they get only so many bytes, and so many more for each seat. One that the core goes on to check and use is
+/// written in any case, since each such makes a new piece, and there are no more pieces than seats.
 const PIECES_BYTES: usize = 16 << 10;
 const PIECES_BYTES_PER_SEAT: usize = 64;
 /// Requests that may wait for a sync.
@@ -76,8 +77,18 @@ pub(crate) struct Left {
 enum Job {
     /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
     Votes(Vec<Counted>, oneshot::Sender<oneshot::Receiver<()>>),
-    Refused(Vec<Counted>),
+    Pieces(Vec<Counted>, Kind),
     Slot(Slot, Ended),
+}
+
+/// What is known of a message.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    /// Its votes are counted, though perhaps not by this message.
+    Confirmed,
+    Refused,
+    /// The core has verified it, and has cut or added a piece by it.
+    Checked,
 }
 
 /// What is written of one committee and value, as singles or as batches.
@@ -92,13 +103,16 @@ struct Written {
 
 impl Written {
     /// None for an exact repeat, or a piece for which there is no room.
-    fn take(&mut self, (view, message): &Counted, is_refused: bool) -> Option<KeptVote> {
+    fn take(&mut self, (view, message): &Counted, kind: Kind) -> Option<KeptVote> {
         let vote = KeptVote::new(view, message)?;
         let bytes = vote.as_ssz_bytes();
         let hash = self.hasher.hash_one(&bytes);
+        let is_refused = kind == Kind::Refused;
         if is_refused || message.seats.is_subset(&self.seats) {
             let room = PIECES_BYTES + PIECES_BYTES_PER_SEAT * view.committee(message.committee)?.size();
-            if self.hashes.contains(&hash) || self.pieces_bytes + bytes.len() > room {
+            if self.hashes.contains(&hash)
+                || (kind != Kind::Checked && self.pieces_bytes + bytes.len() > room)
+            {
                 return None;
             }
             self.pieces_bytes += bytes.len();
@@ -218,8 +232,13 @@ impl Recent {
     /// Batches that overlapped. The core keeps them, and may count a later one only by their help. Never waits.
     pub(crate) fn note_refused(&self, batches: Vec<Counted>) {
         if !batches.is_empty() {
-            self.send(batches.len(), Job::Refused(batches));
+            self.send(batches.len(), Job::Pieces(batches, Kind::Refused));
         }
+    }
+
+    /// A message by which the core has cut or added a piece. It is written before any vote that is confirmed later. Never waits.
+    pub(crate) fn note_checked(&self, piece: Counted) {
+        self.send(1, Job::Pieces(vec![piece], Kind::Checked));
     }
 
     /// Never waits.
@@ -253,9 +272,9 @@ impl Writer {
                     let _ = to_sync.try_send(unsynced);
                     let _ = writing.send(synced);
                 }),
-                Job::Refused(batches) => batches
+                Job::Pieces(batches, kind) => batches
                     .chunk_by(|a, b| a.0.slot == b.0.slot)
-                    .try_for_each(|batches| self.write_votes(batches[0].0.slot, batches, true)),
+                    .try_for_each(|batches| self.write_votes(batches[0].0.slot, batches, kind)),
                 Job::Slot(slot, ended) => self.slots.replace(slot, &KeptSlot::from(&ended)),
             };
             self.note(written);
@@ -297,20 +316,20 @@ impl Writer {
     fn write_all(&mut self, votes: &[Counted]) -> io::Result<(Unsynced, oneshot::Receiver<()>)> {
         let mut files = Vec::new();
         for votes in votes.chunk_by(|a, b| a.0.slot == b.0.slot) {
-            self.write_votes(votes[0].0.slot, votes, false)?;
+            self.write_votes(votes[0].0.slot, votes, Kind::Confirmed)?;
             files.extend(self.votes.path_of(votes[0].0.slot).filter(|file| !files.contains(file)));
         }
         let (synced, receiver) = oneshot::channel();
         Ok((Unsynced { files, is_spoilt: self.is_spoilt.clone(), synced }, receiver))
     }
 
-    fn write_votes(&mut self, slot: Slot, votes: &[Counted], are_refused: bool) -> io::Result<()> {
+    fn write_votes(&mut self, slot: Slot, votes: &[Counted], kind: Kind) -> io::Result<()> {
         if self.written.0 != slot || self.is_spoilt.load(Ordering::Relaxed) {
             (self.written, self.is_spoilt) = ((slot, FxHashMap::default()), Arc::default());
         }
         let if_new = |vote @ (_, message): &Counted| {
             let key = (message.committee, message.value.root, message.form == Form::Single);
-            self.written.1.entry(key).or_default().take(vote, are_refused)
+            self.written.1.entry(key).or_default().take(vote, kind)
         };
         let new: Vec<_> = votes.iter().filter_map(if_new).collect();
         if new.is_empty() {

@@ -79,11 +79,15 @@ fn a_batch_inside_another_and_one_that_was_refused_come_back_once_each() {
 }
 
 /// Batches inside a counted one get a 200 unchecked, so anyone who reaches the API can make them up.
-fn comes_back_after_a_flood_of_pieces(vote: Counted) -> bool {
-    let (folder, node) = Handle::idle();
+fn flood_of_pieces() -> impl Iterator<Item = Counted> {
     let (view, inner) = counted(7, 1..3);
-    let made_up = |byte| (view.clone(), Arc::new(Message { signature: [byte; 96], ..(*inner).clone() }));
-    let votes = [counted(7, 0..3)].into_iter().chain((0..200).map(made_up)).chain([vote.clone()]);
+    let made_up = move |byte| (view.clone(), Arc::new(Message { signature: [byte; 96], ..(*inner).clone() }));
+    [counted(7, 0..3)].into_iter().chain((0..200).map(made_up))
+}
+
+fn comes_back_after_a_flood_of_pieces(vote: Counted) -> bool {
+    let ((folder, node), view) = (Handle::idle(), vote.0.clone());
+    let votes = flood_of_pieces().chain([vote.clone()]);
     life(folder.path(), node.network(), &Vec::from_iter(votes), &[]);
     let back = life(folder.path(), node.network(), &[], &[]).votes;
     assert!(back.len() < 50);
@@ -96,9 +100,16 @@ fn a_flood_of_pieces_fills_no_disk_and_keeps_out_no_new_vote() {
 }
 
 #[test]
-#[should_panic(expected = "a piece was not written")]
-fn known_issue_330_a_piece_is_written_however_many_came_before_it() {
-    assert!(comes_back_after_a_flood_of_pieces(counted(7, 0..2)), "a piece was not written");
+fn a_piece_that_the_core_has_used_is_written_however_many_came_before_it() {
+    let ((folder, node), piece) = (Handle::idle(), counted(7, 0..2));
+    let (recent, writer) = Recent::new(folder.path(), node.network(), None);
+    recent.note_votes(flood_of_pieces().chain([piece.clone()]).collect());
+    (0..2).for_each(|_| recent.note_checked(piece.clone()));
+    drop(recent);
+    writer.run(oneshot::channel().0);
+    let back = life(folder.path(), node.network(), &[], &[]).votes;
+    assert!(back.len() < 50);
+    assert_eq!(back.iter().filter(|it| it.message(&piece.0).unwrap() == *piece.1).count(), 1);
 }
 
 #[test]
@@ -188,7 +199,7 @@ fn two_builders_with_no_identity_do_not_write_over_each_other() {
     let mut writers = [(); 2].map(|()| Recent::new(folder.path(), node.network(), None).1);
     writers.iter_mut().for_each(|writer| assert!(writer.read().votes.is_empty()));
     for (seat, writer) in (0..).zip(&mut writers) {
-        writer.write_votes(Slot(7), &[counted(7, seat..seat + 1)], false).unwrap();
+        writer.write_votes(Slot(7), &[counted(7, seat..seat + 1)], Kind::Confirmed).unwrap();
     }
     let left = life(folder.path(), node.network(), &[], &[]);
     assert_eq!(left.votes.len(), 2, "one builder wrote over the other's vote");

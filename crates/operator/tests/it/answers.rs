@@ -47,7 +47,7 @@ fn vote_until(net: &Testnet, node: usize, validator: u32, is_it: impl Fn(u16, &s
     });
 }
 
-fn post_vote(net: &Testnet, node: usize, validator: u32, slot: u64) -> Option<(u16, String)> {
+pub(crate) fn post_vote(net: &Testnet, node: usize, validator: u32, slot: u64) -> Option<(u16, String)> {
     let spec = &net.network.spec;
     let data = net.network.development.value(spec, Slot(slot), 0);
     let signature = SecretKey::interop(validator).sign(&bls::Message::hash(spec.vote_root(&data))).into();

@@ -261,6 +261,22 @@ fn a_batch_that_fitted_by_the_help_of_one_inside_another_outlives_a_kill() {
     assert_five_votes_outlive_a_kill([&[0, 1, 2], &[1, 0], &[3, 2, 4]]);
 }
 
+/// A batch whose votes are all counted gets a 200 unchecked, so anyone can make those up.
+#[test]
+fn the_piece_by_which_a_batch_fitted_outlives_a_kill_however_many_false_ones_came_before_it() {
+    let mut api = Api::start(|_| {});
+    let [whole, piece, last] = [&[0, 1, 2][..], &[1, 0], &[3, 2, 4]].map(|members| batch_of(&api, members));
+    let made_up = |key| with(whole[0].clone(), "/signature", api.vote(key)["signature"].take());
+    for body in [whole.clone(), (100..200).map(made_up).collect(), piece, last] {
+        wait_for("a confirmation", || (send(api.post_json(BATCHES, &body)).0 == 200).then_some(()));
+    }
+    api.net.stop(0, rustix::process::Signal::KILL);
+    api.net.start(0);
+    wait_for("the confirmed votes", || {
+        crate::signer::held(&api.net, 0, api.slot).filter(|votes| *votes == 5)
+    });
+}
+
 #[test]
 fn a_batch_that_was_refused_does_not_take_its_rivals_place_after_a_kill() {
     let mut api = Api::among(2, |net| {

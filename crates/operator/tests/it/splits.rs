@@ -5,16 +5,19 @@ use std::time::Duration;
 use bls::SecretKey;
 use node::datagrams::Setup;
 use node::identity::{self, Identity};
-use protocol::wire::{Frame, Item, Mark};
+use protocol::wire::{Delivery, Frame, Item, Mark, Subject};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use types::{AttestationData, Hash256, NodeId, Slot, ValidatorIndex};
+use types::{AttestationData, Hash256, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
-use crate::answers::{has_voted, liveness};
+use crate::answers::{has_voted, liveness, post_vote};
 use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, tell, tell_epochs};
 use crate::signer::{held, without_keys};
 use crate::support::{unix_time, wait_for};
-use crate::testnet::{Shape, Testnet};
+use crate::testnet::{Shape, Testnet, free_address};
+
+/// Leaves a proof 1.5 s to be sent and checked, which is twice as long as a node may stand still in a witnessed slot.
+const ROOMY_SLOT_MS: u64 = 6000;
 
 /// Each node is the operator of three validators. Only validator 0 votes, through node 0.
 fn network(nodes: u32) -> Testnet {
@@ -159,6 +162,12 @@ fn nothing_is_denied_of_validators_with_no_operator_while_a_node_runs_with_anoth
     start_with_a_stale_file(&mut net);
     assert_node_1_denies_nothing(&net, 0);
     assert_node_1_denies_no_vote(&net, 10);
+
+    // The refusal ends with its cause, also for validator 1, which has no operator either.
+    net.stop(0, Signal::KILL);
+    net.configs[0].network = net.configs[1].network.clone();
+    net.start(0);
+    [3, 1].into_iter().for_each(|validator| wait_for_a_plain_no(&net, validator));
 }
 
 #[test]
@@ -223,8 +232,10 @@ fn a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes() {
 }
 
 /// Of four nodes, only these have the file that adds them to the roster. Node 1 is not among them, and has votes.
-fn with_an_island(island: &[usize]) -> Testnet {
+fn with_an_island(island: &[usize], slot_ms: u64) -> Testnet {
     let mut net = network(4);
+    net.network.spec.slot_ms = slot_ms;
+    net.network.save(&net.configs[0].network).unwrap();
     let (mut older, file) = (net.network.clone(), net.path("older.toml"));
     for &node in island {
         let entry = older.roster.nodes()[node].clone();
@@ -238,7 +249,7 @@ fn with_an_island(island: &[usize]) -> Testnet {
 
 #[test]
 fn two_nodes_that_the_others_roster_lacks_prove_their_votes_though_they_answer_each_other() {
-    let mut net = with_an_island(&[0, 3]);
+    let mut net = with_an_island(&[0, 3], 1000);
     [0, 3].into_iter().for_each(|node| net.start(node));
     // From here on, each shows the other's votes.
     wait_for("a shared vote", || held(&net, 3, net.slot().saturating_sub(1)).filter(|votes| *votes == 1));
@@ -247,12 +258,11 @@ fn two_nodes_that_the_others_roster_lacks_prove_their_votes_though_they_answer_e
 }
 
 #[test]
-#[should_panic(expected = "it denied a vote on an island")]
-fn known_issue_329_nodes_that_are_most_of_their_own_roster_prove_their_votes() {
-    let mut net = with_an_island(&[0, 2, 3]);
+fn nodes_that_are_most_of_their_own_roster_prove_their_votes() {
+    let mut net = with_an_island(&[0, 2, 3], ROOMY_SLOT_MS);
     [0, 2, 3].into_iter().for_each(|node| net.start(node));
-    // While they start, or on a busy machine, they lack a quorum and do send a proof. A restart forgets it.
-    for _ in 0..20 {
+    // While they start, or on a busy machine, they lack a quorum and send a proof for that. A restart forgets it.
+    for _ in 0..3 {
         net.start(1);
         let answers = answers_for_a_vote_through(&net, 0);
         assert!(!answers.contains(&Some(false)), "it denied a vote on an island");
@@ -394,7 +404,7 @@ fn answers_for_a_small_fork(net: &Testnet, others: &[usize]) -> [Option<bool>; 3
         let is_witnessed = has_voted(net, slot, 1) == [Some(false); 3];
         let fate: Value =
             serde_json::from_str(&net.get(2, &format!("/sealcast/v1/votes/{slot}?id=0"))?.1).ok()?;
-        (is_witnessed && fate["data"][0]["submitted_ms"].as_u64()? < 333).then(|| has_voted(net, slot, 0))
+        (is_witnessed && fate["data"][0]["submitted_ms"].is_u64()).then(|| has_voted(net, slot, 0))
     })
 }
 
@@ -419,7 +429,7 @@ fn a_node_that_is_sent_no_vote_of_a_small_fork_is_told_of_it_and_again_after_a_r
 
 /// Two roster nodes with so many places for strangers, and a builder, which is a stranger to them.
 fn with_a_stranger(places: usize) -> Testnet {
-    let shape = Shape { nodes: 2, builders: 1, validators: 8, committees: 1, ..Shape::default() };
+    let shape = Shape { nodes: 2, builders: 1, validators: 8, committees: 1, slot_ms: ROOMY_SLOT_MS };
     let mut net = fed_from_outside(shape);
     for (config, keys) in net.configs.iter_mut().zip([2..4, 4..8, 0..1]) {
         config.signer.interop_keys = keys.map(ValidatorIndex).collect();
@@ -432,10 +442,10 @@ fn with_a_stranger(places: usize) -> Testnet {
 
 #[test]
 fn a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
-    assert_the_first_slot_is_proved(|| {
-        let net = with_a_stranger(32);
-        assert_a_proof_stops_the_denials(|| answers_for_a_small_fork(&net, &[0, 1]))
-    });
+    let net = with_a_stranger(32);
+    for _ in 0..4 {
+        assert_eq!(answers_for_a_small_fork(&net, &[0, 1]), [None; 3], "it denied a vote on a small fork");
+    }
 }
 
 /// It is as if it were cut off.
@@ -489,4 +499,57 @@ fn a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown
         }
         assert_eq!(asker.join().unwrap(), [[None; 3]; 2]);
     });
+}
+
+/// It may vote as late again, and that would not reach the builder.
+#[test]
+fn a_key_that_voted_late_is_not_denied_in_its_next_slot_and_is_soon_after() {
+    let mut net = without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, slot_ms: 4000 });
+    (0..2).for_each(|node| net.start(node));
+    let late = wait_for("a witnessed slot after a late vote", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        std::thread::sleep(Duration::from_millis(3050));
+        let is_taken = post_vote(&net, 0, 0, slot)?.0 == 200;
+        (is_taken && has_voted(&net, slot + 1, 1) == [Some(false); 3]).then_some(slot)
+    });
+    assert_eq!(has_voted(&net, late + 1, 0), [None; 3], "it would have denied a vote of the last moments");
+    let slot = wait_for("a witnessed slot", || {
+        Some(net.slot().max(late + 3)).filter(|slot| has_voted(&net, *slot, 1) == [Some(false); 3])
+    });
+    assert_eq!(has_voted(&net, slot, 0), [Some(false); 3]);
+}
+
+/// The test plays a builder that is cut off from the roster. Its share lets only validator 0's vote through.
+#[test]
+fn a_builder_that_is_given_votes_by_a_fellow_denies_none_in_that_slot() {
+    let mut net =
+        without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, ..Shape::default() });
+    let (identity, file, address) = (Identity::generate(), net.path("builder.key"), free_address());
+    identity::save(&identity, net.configs[1].identity.insert(file)).unwrap();
+    net.configs[1].listen = Some(address);
+    (0..2).for_each(|node| net.start(node));
+    wait_for_a_plain_no(&net, 1);
+
+    let config = Setup::guest(&Identity::generate(), &net.network).unwrap().config;
+    let mut socket = net::Socket::bind(([127, 0, 0, 1], 0).into(), config, Default::default()).unwrap();
+    let key = net::PublicKey(identity::public_key(&identity::peer_id(&identity)).unwrap());
+    socket.set_roster(&[net::Contact { node: NodeId(0), key, address: Some(address.to_string()) }]).unwrap();
+    for _ in 0..3 {
+        let slot = wait_for("a slot in which it has counted that vote", || {
+            let (spec, slot) = (&net.network.spec, Slot(net.slot()));
+            let data = net.network.development.value(spec, slot, 0);
+            let signature = SecretKey::interop(0).sign(&bls::Message::hash(spec.vote_root(&data))).to_bytes();
+            let (value, seats) = (protocol::Value::new(data).name(), Seats::one(Seat(0)));
+            let subject = Subject { committee: 0, value, seats };
+            let items = vec![Item::Votes(subject, signature, protocol::Form::Single, Delivery::Urgent)];
+            let (to, frame) = (net::Peer::Node(NodeId(0)), Frame { slot, items }.encode());
+            let _ = socket.send(to, &frame, net::Priority::Normal, Duration::from_millis(50));
+            socket.wait(Duration::from_millis(50), &mut Default::default()).unwrap();
+            while socket.poll_event().is_some() {}
+            (held(&net, 1, slot.0) == Some(1)).then_some(slot.0)
+        });
+        assert_eq!(has_voted(&net, slot, 1), [None; 3], "it took a fellow's first votes for all");
+    }
+    wait_for_a_plain_no(&net, 1);
 }

@@ -208,7 +208,7 @@ impl Digests {
 }
 
 /// Whether a reply under this salt would have this mark for these seats.
-pub(super) fn is_mark_of(seats: &Seats, salt: u16, mark: Mark) -> bool {
+pub fn is_mark_of(seats: &Seats, salt: u16, mark: Mark) -> bool {
     seats.len() == usize::from(mark.count)
         && Held { seats: seats.clone(), hash: Default::default() }.mark(salt & !REPLY) == mark
 }

@@ -13,7 +13,7 @@ use super::queue::{Route, Waiting, room_for};
 use super::quotas::{COMMITTEES_OF_SEATS, MERGES_PER_DUTY, NOTES_PER_DUTY, quota};
 use super::state::{Parked, SlotState};
 use super::times::{SKEW, SLACK, TICK};
-use super::unchecked::NO_VALUE;
+use super::unchecked::{LATECOMERS, NO_VALUE};
 use crate::wire::{Delivery, Item, Mark, Subject, Want, WantKind};
 use crate::{
     CommitteeIndex, Event, Form, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind, Refusal, Source,
@@ -55,15 +55,17 @@ impl<P: Point> SlotState<P> {
                 self.screen(committee, seats, &Form::Merge)?;
                 let duty = &mut self.duties[usize::from(committee)];
                 quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
+                let is_word = [NO_VALUE, LATECOMERS].contains(&value);
                 if self.values.iter().all(|known| known.name() != value) {
                     // One of our row that has proof tells us as their source would.
                     let place = &self.scene.place;
-                    let is_from_source = value == NO_VALUE
+                    let is_from_source = is_word
                         && place.row_of(peer) == Some(place.row)
                         && place.merger_for(peer, committee).is_none();
-                    self.unchecked.note(peer, subject, is_from_source, &self.scene, io);
+                    let noted = if value == LATECOMERS { &mut self.latecomers } else { &mut self.unchecked };
+                    noted.note(peer, subject, is_from_source, &self.scene, io);
                 }
-                if value != NO_VALUE {
+                if !is_word {
                     duty.offered(peer, seats, &self.scene, io);
                     self.confirm(peer, committee, seats, io);
                 }

@@ -69,6 +69,7 @@ use std::sync::Arc;
 use rand::Rng;
 use types::Slot;
 
+pub use self::digests::is_mark_of;
 use self::io::{Io, Scene};
 use self::place::Place;
 use self::queue::{Entry, Waiting};
@@ -321,6 +322,13 @@ impl<P: Point> Strategy<P> for Column<P> {
                     && state.screen(committee, &seats, &Form::Merge).is_ok()
                 {
                     state.unchecked.note_proven(committee, &seats, &state.scene, &mut self.io);
+                }
+            }
+            Input::Latecomers(slot, committee, seats) => {
+                if let Some(state) = self.slots.get_mut(&slot)
+                    && state.screen(committee, &seats, &Form::Merge).is_ok()
+                {
+                    state.latecomers.note_proven(committee, &seats, &state.scene, &mut self.io);
                 }
             }
             Input::LinkUp(guest @ Peer::Guest(_)) => drop(self.io.linked_guests.insert(guest)),

@@ -54,6 +54,7 @@ impl<P: Point> SlotState<P> {
             self.serve(io),
             self.fellows.tend(&mut self.duties, &self.scene, io),
             self.unchecked.tend(self.duties.iter().map(|it| it.pool.seen()), &self.server, &self.scene, io),
+            self.latecomers.tend(self.duties.iter().map(|it| it.pool.seen()), &self.server, &self.scene, io),
             self.timers.parked.unwrap_or(NEVER),
         ];
         self.timers.next = due.into_iter().fold(self.scene.view.end(), Time::min);

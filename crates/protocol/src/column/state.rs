@@ -13,7 +13,7 @@ use super::queue::Queue;
 use super::richest::Richest;
 use super::roll_call::RollCall;
 use super::server::Server;
-use super::unchecked::Unchecked;
+use super::unchecked::{LATECOMERS, NO_VALUE, Unchecked};
 use super::waves::{Arrivals, Waves};
 use crate::wire::Item;
 use crate::{
@@ -52,6 +52,7 @@ pub(super) struct SlotState<P> {
     pub(super) values: Vec<Arc<Value>>,
     pub(super) parked: FairQueue<Parked<P>>,
     pub(super) unchecked: Unchecked,
+    pub(super) latecomers: Unchecked,
     pub(super) duties: Vec<Duty<P>>,
     pub(super) queue: Queue,
     pub(super) favours: Favours,
@@ -120,7 +121,8 @@ impl<P: Point> SlotState<P> {
             phase: Phase::Prepared,
             values: Vec::new(),
             parked: FairQueue::default(),
-            unchecked: Unchecked::default(),
+            unchecked: Unchecked::new(NO_VALUE),
+            latecomers: Unchecked::new(LATECOMERS),
             duties: committees
                 .map(|committee| Duty::new(committee, scene.place.i_merge(committee)))
                 .collect(),

@@ -122,3 +122,34 @@ fn every_node_is_told_in_the_same_slot_of_votes_of_which_one_node_has_proof() {
         }
     }
 }
+
+#[test]
+fn every_node_counts_a_latecomers_vote_or_awaits_it_and_none_is_told_of_one_that_is_in_time() {
+    for (at, millis) in (0..8).flat_map(|at| [500, 2900, 3300, 3550, 3650, 3800, 3990].map(|it| (at, it))) {
+        let mut world = network(millis + at as u64, false, &[]);
+        world.run_until(world.at(1, 0));
+        let (slot, view) = (world.slot(1), world.view(world.slot(1)));
+        let seats = |committee| world.own_seats(at, &view, committee).pop().unwrap_or_default();
+        let seats = Vec::from_iter((0..world.plan.committees).map(seats));
+        for (committee, seats) in (0..).zip(&seats) {
+            world.turn(at, Some(Input::Latecomers(slot, committee, seats.clone())));
+        }
+        world.run_until(world.at(1, 500));
+        (0..NODES).filter(|other| *other != at).for_each(|other| world.vote(other));
+        world.run_until(world.at(1, millis));
+        world.vote(at);
+        world.run_until(world.at(1, 3999));
+        assert_eq!(world.count(at, slot), 640);
+        for told in (0..ALL).filter(|told| *told != at) {
+            let node = &world.nodes[told];
+            let awaited = (0..world.plan.committees).map(|it| node.awaited.get(&(slot, it)).cloned());
+            let awaited = Vec::from_iter(awaited.map(Option::unwrap_or_default));
+            let case = format!("node {told}, of node {at} at {millis} ms");
+            match millis {
+                ..3000 => assert!(node.awaited.is_empty(), "{case}"),
+                _ => assert!(world.count(told, slot) == 640 || awaited == seats, "{case}"),
+            }
+            assert!(node.unchecked.is_empty(), "{case}");
+        }
+    }
+}

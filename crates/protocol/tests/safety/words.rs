@@ -106,8 +106,7 @@ fn seats_that_are_in_doubt_by_word_or_proof_hide_no_missing_vote() {
 }
 
 #[test]
-#[should_panic(expected = "they hid a missing vote")]
-fn known_issue_331_votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote() {
+fn votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote() {
     assert!(knows_that_it_is_behind(offer([9; 32])), "they hid a missing vote");
 }
 

@@ -54,6 +54,11 @@ impl Looks {
         }
     }
 
+    /// Those that have left this node unanswered for a while in the running slot.
+    pub(super) fn silent(&self) -> &BTreeSet<NodeId> {
+        &self.silent
+    }
+
     /// Whether under a third of those tried in the running slot are silent, counting this node as tried.
     pub(super) fn are_few_silent(&self) -> bool {
         3 * self.silent.len() <= self.answered.len()
