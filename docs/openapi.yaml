@@ -18,7 +18,8 @@ info:
     **Beside a beacon chain** the node itself answers only `genesis`, `committees`, `fork_schedule`, `attestation_data`,
     `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node`. Every other path under `beacon`, `builder`,
     `config`, `events` and `validator` goes to its beacon node, and needs the right to write. If that is slow or fails on `duties/attester`,
-    the node answers from its own committees, and to `liveness` it adds the votes that it has counted.
+    the node answers from its own committees, and to `liveness` it adds the votes that it has counted, also before a restart.
+    If it has votes of that epoch whose committees it no longer has, an answer that would hold a `false` is a 503.
 
     A signer's Remote Signing API, for blocks, has a port of its own and is described in `signing-api.yaml`.
 
@@ -53,7 +54,8 @@ paths:
       summary: Submit single votes
       description: |
         Beside a beacon chain the list goes to the beacon nodes too, whatever this node makes of it. If none takes it whole,
-        every item fails with `not_handed_over`, although it is counted here.
+        every item that this node has not refused fails with `not_handed_over`, although it is counted here. That is not so
+        if a beacon node has found fault only with items that this node refuses too.
       security: &write [{bearer: []}, {basic: []}]
       requestBody:
         required: true
@@ -472,6 +474,7 @@ paths:
     get:
       tags: [Stock clients]
       summary: The sources of this epoch's head and the last one's
+      description: A 503 if the node has no head of the last epoch, as after a restart on an external chain.
       responses:
         "200":
           description: No feed says what is final, so `finalized` stays at genesis.

@@ -1238,6 +1238,43 @@ def test_167_a_validator_is_live_whose_vote_only_the_node_has(rig):
 
 
 @story
+def test_356_a_restarted_node_denies_no_vote_that_it_had_counted(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = calling_live(lambda *_: False)
+    rig.node(only, keys="0,8")
+    wait_for("the votes", lambda: only.votes(5) and only.votes(8), seconds=16 * SECONDS)
+    rig.until(9.3)
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    node = rig.node(only, keys=None)
+    ask = lambda epoch, index: node.post(f"/eth/v1/validator/liveness/{epoch}", [index])
+    wait_for("the saved slots", lambda: node.get("/sealcast/v1/aggregates/5").ok)
+    for reply in ask(1, "8"), ask(2, "0"):
+        assert reply.status_code == 503 or reply.json()["data"][0]["is_live"]
+    # It reads no epoch that has ended, so on a slow machine it may never be able to tell.
+    wait_for("an answer", lambda: ask(2, "0").ok or rig.now() >= 12, seconds=4 * SECONDS)
+    assert rig.now() >= 12 or [ask(2, it).json()["data"][0]["is_live"] for it in "01"] == [True, False]
+
+
+@story
+def test_358_a_refused_item_does_not_hide_that_no_beacon_node_has_the_others(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only, keys="0,8,16,24")
+
+    def reasons():
+        if not (votes := only.votes(slot := int(rig.now()))):
+            return None
+        only.fault = lambda path, *_: path == SINGLES and refuse(503)
+        vote = {name: it for name, it in votes[0].items() if name != "at"}
+        failures = node.post(SINGLES, [vote, unsigned_vote(only, slot - 1)]).json()["failures"]
+        only.fault = lambda *_: None
+        return int(rig.now()) == slot and [it["reason"] for it in failures]
+
+    rig.until(4)
+    assert wait_for("an answer within the slot", reasons, seconds=16 * SECONDS) == ["not_handed_over", "slot_over"]
+
+
+@story
 def test_170_the_relay_turns_to_the_spare_if_the_first_beacon_node_is_busy(rig):
     (first, spare), asked = rig.beacon_nodes("main", "main"), "/eth/v3/validator/blocks/"
     first.fault = lambda path, *_: path.startswith(asked) and refuse(int(path.removeprefix(asked)))

@@ -364,3 +364,9 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 | `known_issue_329_...` must pass. It has 3 restarts for up to 20, and slots of 6 s | The 20 were tries to get one denial, and without the fix the first gives it (measured, one run). No denial is allowed | To be read |
 | `known_issue_331_...` must pass, and is otherwise the same | Bug 331 | To be read |
 | `known_issue_330_...` is replaced by a test that tells the writer that the core has used the piece, and by one of a real node with a flood and a kill | It demanded that an unchecked piece is written after any number of others, beside a limit on that number. No writer can tell it from those | To be read |
+
+## With bug 316
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| Two tests of a node with another network file, in `splits.rs`, found a slot that node 1 had seen whole by `witnessed` in `/sealcast/v1/slots`. They now find it by what node 1 says of its own idle validator, and demand that `witnessed` is false | That flag was true while a roster node was known to be running apart, which is the bug | |

@@ -41,6 +41,19 @@ impl Best {
     }
 }
 
+/// How many votes these aggregates hold.
+fn votes_in(aggregates: &[Best]) -> usize {
+    aggregates.iter().map(|best| best.bits.count()).sum()
+}
+
+/// Whether `all` holds each vote of `part`.
+fn holds_all(all: &[Best], part: &[Best]) -> bool {
+    part.iter().all(|part| {
+        let same = all.iter().find(|it| (it.committee, it.value.root) == (part.committee, part.value.root));
+        same.is_some_and(|it| it.bits.covers(&part.bits))
+    })
+}
+
 /// Most aggregates are nearly complete, so this starts from all ones and clears the absent.
 pub(crate) fn bits(committee: &Committee, seats: &Seats) -> Bitlist {
     let size = committee.size();
@@ -193,6 +206,25 @@ impl History {
             self.dropped = self.slots.pop_front().map(|(slot, _, number)| (slot, number));
         }
         self.make_room();
+    }
+
+    /// Under a wrong clock, a slot ends that an earlier life has ended too. Where that life had other votes, this one has
+    /// not seen the slot, and the fuller result stands. Returns whether that is the earlier one. This life's bits are of
+    /// the `committees` with that digest.
+    pub(crate) fn reconcile(&self, slot: Slot, committees: Option<Hash256>, held: &mut Held) -> bool {
+        let Some(earlier) = self.restored(slot).filter(|it| it.committees == committees) else {
+            return false;
+        };
+        if held.standing != Standing::Missed && holds_all(&held.aggregates, &earlier.aggregates) {
+            return false;
+        }
+        let is_fuller = votes_in(&earlier.aggregates) >= votes_in(&held.aggregates);
+        if is_fuller {
+            *held = Held::new(earlier.aggregates, Standing::Final);
+        } else if held.standing == Standing::Witnessed {
+            held.standing = Standing::Final;
+        }
+        is_fuller
     }
 
     /// A wrong clock had ended the slot before any peer was in it. It runs again, with the votes that it had.

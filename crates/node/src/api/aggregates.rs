@@ -145,7 +145,7 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
     let witnessed = match held.as_ref().map(|held| held.standing) {
         Some(Standing::Running) => api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing),
         standing => standing == Some(Standing::Witnessed),
-    };
+    } && held.as_ref().is_some_and(|held| held.estranged.is_none());
     match held {
         Some(Held { standing: Standing::CatchingUp, .. }) => Err(ApiError::unavailable(format!(
             "this node is still catching up with slot {slot}, or has no head for it; ask again, or ask another node"

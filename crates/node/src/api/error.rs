@@ -20,7 +20,7 @@ pub(super) struct ApiError {
 }
 
 /// Why one item of a submitted list was refused.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub(super) struct Failure {
     pub(super) index: usize,
     /// A stable name for programs. `message` is for people.
@@ -46,6 +46,11 @@ impl ApiError {
 
     pub(super) fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+
+    /// The items that it lists. None if the whole request has failed.
+    pub(super) fn failures(&self) -> &[Failure] {
+        &self.failures
     }
 
     /// An error that lists `failures` among `total` items, if there are any.

@@ -60,7 +60,8 @@ impl Follower {
         let (ended, slot) = (node.0.history.lock().recorded(), node.current_slot().unwrap_or_default());
         let mut follower =
             Self { receiver: node.growth(), node, is_for_builders, ended, grown: BTreeMap::new() };
-        follower.note_every_duty(slot);
+        // Clocks differ, so the next slot can have votes before it begins here.
+        [slot, slot + 1].into_iter().for_each(|slot| follower.note_every_duty(slot));
         follower
     }
 
@@ -134,6 +135,16 @@ mod tests {
             let aggregates = (0..64).map(best).collect();
             node.0.history.lock().record(slot, Held::new(aggregates, standing));
         }
+    }
+
+    #[tokio::test]
+    async fn a_stream_that_opens_just_before_a_slot_is_told_what_that_has_already() {
+        let (_folder, node) = Handle::idle();
+        let next = node.current_slot().unwrap_or_default() + 1;
+        pass(&node, next.0..next.0 + 1, Standing::Final);
+        let mut follower = Follower::new(node.clone(), true);
+        let news = timeout(Duration::from_secs(30), follower.next()).await.unwrap().unwrap();
+        assert_eq!((news.slot, news.aggregates.len()), (next, 64));
     }
 
     #[tokio::test]

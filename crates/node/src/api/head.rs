@@ -56,9 +56,16 @@ fn place(
 /// A value's source is the justified checkpoint. No feed says what is final, so that stays at genesis.
 pub(super) async fn finality_checkpoints(State(api): State<Api>) -> ApiResult {
     let head = current(&api)?;
-    let previous = heads_from(&api, head.slot).find(|value| value.target.epoch < head.target.epoch);
+    let previous = match api.spec().first_slot(head.target.epoch).checked_sub(1) {
+        None => Checkpoint::default(),
+        Some(last) => {
+            let value = heads_from(&api, last).next().filter(|it| it.target.epoch + 1 == head.target.epoch);
+            let unknown = "this node has no head of the last epoch, as after a restart; ask another node";
+            value.ok_or_else(|| ApiError::unavailable(unknown))?.source
+        }
+    };
     Ok(from_state(json!({
-        "previous_justified": previous.map_or(Checkpoint::default(), |value| value.source),
+        "previous_justified": previous,
         "current_justified": head.source,
         "finalized": Checkpoint::default(),
     })))

@@ -15,7 +15,7 @@ use super::format::{Body, Number, data};
 use super::quoted::Quoted;
 use super::state::Api;
 use crate::health;
-use crate::history::{Held, Standing};
+use crate::history::{Best, Held, Standing};
 use crate::ledger::Place;
 
 #[derive(Serialize, Deserialize)]
@@ -32,6 +32,13 @@ async fn held_in(api: &Api, epoch: Epoch) -> ApiResult<BTreeMap<Slot, Held>> {
         held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
     }
     Ok(held)
+}
+
+/// The final aggregates that are left of an epoch from before a restart, whatever the clock says now.
+fn of_earlier_lives(api: &Api, epoch: Epoch) -> BTreeMap<Slot, Arc<[Best]>> {
+    let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
+    let history = api.node.0.history.lock();
+    Slot::range(slots).filter_map(|slot| Some((slot, history.restored(slot)?.aggregates))).collect()
 }
 
 /// Whether a validator is in the aggregates of an epoch, whose committees by the chain are `committees`.
@@ -61,7 +68,17 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         data: Vec<Liveness>,
     }
     let committees = api.epoch_info(epoch).ok().and_then(|info| info.committees);
-    let held = if committees.is_some() { held_in(&api, epoch).await? } else { BTreeMap::new() };
+    let (mut held, mut is_any_unread) = (held_in(&api, epoch).await?, false);
+    for (slot, earlier) in of_earlier_lives(&api, epoch) {
+        match api.node.restored(slot) {
+            Some(restored) if held.get(&slot).is_none_or(|it| it.aggregates.is_empty()) => {
+                held.insert(slot, restored);
+            }
+            Some(_) => {}
+            None => is_any_unread |= !earlier.is_empty(),
+        }
+    }
+    is_any_unread |= committees.is_none() && held.values().any(|it| !it.aggregates.is_empty());
     api.slow_read(move |api| {
         let unread = |error| {
             ApiError::unavailable(format!("the beacon node's answer is no list of liveness: {error}"))
@@ -70,6 +87,12 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         if let Some(committees) = &committees {
             let is_counted = counted_in(api, &held, committees);
             listed.iter_mut().for_each(|it| it.is_live |= it.index.0.try_into().is_ok_and(&is_counted));
+        }
+        if is_any_unread && listed.iter().any(|it| !it.is_live) {
+            return Err(ApiError::unavailable(format!(
+                "this node has votes of epoch {epoch} that the beacon node may lack, and cannot tell whose they are, \
+                 as after a restart; ask another node, or about a later epoch"
+            )));
         }
         Ok(data(listed))
     })
@@ -81,7 +104,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     if epoch > current + 1 {
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }
-    let held = held_in(&api, epoch).await?;
+    let (held, earlier) = (held_in(&api, epoch).await?, of_earlier_lives(&api, epoch));
     // By a clock that is behind, slots seem still to come that are over for everybody else.
     let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
     let is_witnessing = api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing) && !is_behind;
@@ -102,6 +125,13 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
                 ));
             }
             let Some(duty) = committees.assignment(validator) else { return Ok(false) };
+            if earlier.get(&duty.slot).is_some_and(|it| Place::from(duty).is_in(it)) {
+                return Err(ApiError::unavailable(format!(
+                    "this node had a vote at that validator's place in slot {} before it restarted; ask another node, \
+                     or about a later epoch",
+                    duty.slot
+                )));
+            }
             let operators = api.node.schedule().operators_of(validator, api.node.chain().feed().as_ref(), &registry);
             let is_doubted = api.node.0.history.lock().doubts.contains(validator, duty.slot);
             match held.get(&duty.slot).filter(|held| !is_doubted && !operators.iter().any(|it| held.may_lack(duty, *it))) {

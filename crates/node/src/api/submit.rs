@@ -66,13 +66,14 @@ pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()>
     let node = api.node.clone();
     let (singles, handing_over) = blocking(move || {
         let singles: Vec<SingleAttestation> = body.list("SingleAttestation")?;
-        let travels_alone = |single: &&SingleAttestation| {
+        let travels_alone = |(_, single): &(usize, SingleAttestation)| {
             let voter = u32::try_from(single.attester_index).map(ValidatorIndex);
             !voter.is_ok_and(|voter| node.0.ledger.is_batched(single.data.slot, voter))
         };
         let handing_over = node.beacon_chain().map(|chain| {
-            let alone = Vec::from_iter(singles.iter().filter(travels_alone).cloned());
-            (chain.hand_over(&alone), alone)
+            let (places, alone): (Vec<_>, Vec<_>) =
+                singles.iter().cloned().enumerate().filter(travels_alone).unzip();
+            (chain.hand_over(&alone), alone, places)
         });
         Ok((singles, handing_over))
     })
@@ -82,17 +83,28 @@ pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()>
         Ok(singles.into_iter().map(|single| reader.single(single)).collect())
     })
     .await;
-    let Some((sending, alone)) = handing_over else { return counted };
+    let Some((sending, alone, places)) = handing_over else { return counted };
     // Only now are they in the ledger.
     let (node, for_ledger) = (api.node.clone(), sending.clone());
     tokio::spawn(async move { hand_over::note_outcome(node, for_ledger, &alone).await });
-    counted?;
-    let Err(error) = sending.answer().await else { return Ok(()) };
+    let refused = counted.as_ref().err().map_or(&[][..], ApiError::failures);
+    if counted.is_err() && (refused.is_empty() || refused.len() == total) {
+        return counted;
+    }
+    let Err(error) = sending.answer().await else { return counted };
     // As failures, so that a client with another node tries that one.
     let message = format!("it is counted here, but no beacon node took the whole list: {error}");
     let failure =
         |index| Failure { index, reason: "not_handed_over", message: message.clone(), resend: Vec::new() };
-    ApiError::unless_none((0..total).map(failure).collect(), total)
+    // A beacon node that names only the items which we refuse too has taken the others.
+    let is_refused = |index: &usize| refused.binary_search_by_key(index, |it| it.index).is_ok();
+    let is_excused = |(at, index)| !error.includes(at) || is_refused(index);
+    if counted.is_err() && places.iter().enumerate().all(is_excused) {
+        return counted;
+    }
+    let mut failures = Vec::from_iter((0..total).map(failure));
+    refused.iter().for_each(|it| failures[it.index] = it.clone());
+    ApiError::unless_none(failures, total)
 }
 
 pub(super) async fn batches(State(api): State<Api>, body: Body) -> ApiResult<()> {

@@ -176,7 +176,7 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
                 voters: end.voters,
                 last_vote_ms: end.last_vote_ms,
                 peers: end.peers,
-                witnessed: end.is_witnessed,
+                witnessed: end.is_witnessed && !record.is_estranged,
                 own_votes: count(OwnVote::is_ours),
                 own_votes_arrived: record
                     .votes

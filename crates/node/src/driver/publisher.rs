@@ -19,7 +19,7 @@ use super::reach::{Estranged, Looks, Reach};
 use super::shown::Shown;
 use super::slots::other_nodes;
 use crate::history::{Ended, Held, Standing, Unchecked};
-use crate::ledger::{Fate, Outcome, SlotEnd};
+use crate::ledger::{Fate, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
 
@@ -403,12 +403,15 @@ impl Publisher {
             false => Standing::Missed,
         };
         let estranged = self.estranged.first();
-        let held = Held { aggregates: aggregates.clone(), standing, unheard, estranged, unchecked };
+        let mut held = Held { aggregates: aggregates.clone(), standing, unheard, estranged, unchecked };
+        let committees = self.handle.beacon_chain().and_then(|chain| chain.digest_of(view.slot));
+        let is_written = self.handle.0.history.lock().reconcile(view.slot, committees, &mut held);
+        let is_witnessed = is_witnessed && held.standing != Standing::Final;
         self.handle.0.history.lock().record(view.slot, held);
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
-        if attended.is_final && !may_be_to_come {
-            let committees = self.handle.beacon_chain().and_then(|chain| chain.digest_of(view.slot));
+        if attended.is_final && !may_be_to_come && !is_written {
+            let is_witnessed = is_witnessed && estranged.is_none();
             let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed };
             self.handle.recent().keep_slot(view.slot, ended);
         }
@@ -428,6 +431,12 @@ impl Publisher {
         };
         self.own_votes.slot_over(&self.handle.0.ledger, view);
         self.own_votes.forget_up_to(view.slot);
+        let history = self.handle.0.history.lock();
+        self.handle
+            .0
+            .ledger
+            .doubt(view.slot, estranged.is_some(), |it| history.doubts.contains(it, view.slot));
+        drop(history);
         let record = self.handle.0.ledger.close(view.slot, end, aggregates);
         let left_out = record.commonest(Fate::may_be_left_out);
         metrics.missed_duties.inc_by(record.fates().filter(Fate::is_missed_duty).count() as u64);
@@ -443,7 +452,7 @@ impl Publisher {
             voters: end.voters,
             last_growth: last_growth.map(|at| at.since(view.start)),
             own_votes_left_out: Some((why, left_out + too_late)).filter(|(_, votes)| *votes > 0),
-            missed: record.commonest(|it| it.outcome() == Outcome::Missed),
+            missed: record.commonest(Fate::got_none_from_a_client),
             shared_keys: std::mem::take(&mut self.shared_keys),
             possible_peers,
             whole: end.is_whole,

@@ -56,6 +56,9 @@ pub(crate) enum Fate {
     NoVoteUnjustified,
     /// The same, and what a client did send in its name was refused.
     OnlyRefused(Refusal),
+    /// No vote was counted, but its key may be voting where this node cannot count that.
+    #[strum(serialize = "not_witnessed")]
+    MayVoteApart,
     NoHead,
     NotSigned(signer::Refusal),
     NotSeen,
@@ -129,6 +132,7 @@ impl Fate {
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
+            Self::MayVoteApart => Outcome::Unknown,
             Self::NotSeen => Outcome::NotSeen,
             Self::NoDuty => Outcome::NoDuty,
             Self::CutAcross | Self::JustStarted | Self::NotWitnessed | Self::NotKept => Outcome::Unknown,
@@ -148,12 +152,21 @@ impl Fate {
     /// Whether a vote of ours was due and is not known to have arrived. What a client sent and was refused may be anyone's
     /// forgery.
     pub(crate) fn is_failure(&self) -> bool {
-        self.may_be_left_out() || matches!(self.outcome(), Outcome::NotSigned | Outcome::Missed)
+        self.may_be_left_out() || self.had_no_vote()
+    }
+
+    /// Whether this network got no vote for a duty of ours.
+    fn had_no_vote(&self) -> bool {
+        self.got_none_from_a_client() || self.outcome() == Outcome::NotSigned
+    }
+
+    pub(crate) fn got_none_from_a_client(&self) -> bool {
+        self.outcome() == Outcome::Missed || *self == Self::MayVoteApart
     }
 
     /// Whether a duty of ours had no vote at all. A signer that sits out a slot after its start is meant to.
     pub(crate) fn is_missed_duty(&self) -> bool {
-        matches!(self.outcome(), Outcome::NotSigned | Outcome::Missed) && !self.is_barred()
+        self.had_no_vote() && !self.is_barred()
     }
 
     pub(crate) fn is_barred(&self) -> bool {
@@ -191,6 +204,10 @@ impl fmt::Display for Fate {
             Self::NoVoteUnjustified => {
                 "no vote came for this duty, and the chain is not justifying; check that its validator client or signer \
                  runs, and whether a signer that has restarted asks in its log for `sealcast keys vouch`"
+            }
+            Self::MayVoteApart => {
+                "no vote was counted for this duty, but the key may be voting on another fork, or at a node with another \
+                 network file or release; run `sealcast doctor`, and start no second signer until the first is stopped"
             }
             Self::OnlyRefused(why) => {
                 return write!(f, "the only vote for this duty was refused: {}", meaning(*why));
@@ -263,6 +280,9 @@ impl SlotRecord {
         let fate = Fate::of(vote, self.end.as_ref());
         let was_taken = fate.has_arrived() || vote.is_counted();
         let fate = if !was_taken && vote.place.is_in(&self.aggregates) { Fate::FromElsewhere } else { fate };
+        if fate.outcome() == Outcome::Missed && (vote.may_vote_apart || self.is_estranged) {
+            return Fate::MayVoteApart;
+        }
         if vote.handed_over == Some(false) && vote.block.is_none() && fate.has_arrived() {
             return Fate::NotHandedOver;
         }

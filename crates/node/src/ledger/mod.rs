@@ -156,6 +156,22 @@ impl Ledger {
         record.clone()
     }
 
+    /// Notes, before a slot is closed, whose keys may have voted where this node cannot count that.
+    pub(crate) fn doubt(
+        &self,
+        slot: Slot,
+        is_estranged: bool,
+        may_vote_apart: impl Fn(ValidatorIndex) -> bool,
+    ) {
+        if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
+            record.is_estranged = is_estranged;
+            record
+                .votes
+                .iter_mut()
+                .for_each(|(validator, vote)| vote.may_vote_apart = may_vote_apart(*validator));
+        }
+    }
+
     /// Whether a roster peer has said that it has all these votes.
     pub(crate) fn are_confirmed(&self, slot: Slot, mut voters: impl Iterator<Item = ValidatorIndex>) -> bool {
         let slots = self.slots.lock();

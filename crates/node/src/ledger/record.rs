@@ -11,6 +11,8 @@ use crate::Best;
 
 #[derive(Clone, Default)]
 pub(crate) struct SlotRecord {
+    /// Whether a roster node ran with another network file, release or committees.
+    pub(crate) is_estranged: bool,
     pub(crate) votes: FxHashMap<ValidatorIndex, OwnVote>,
     /// None while the slot is running.
     pub(crate) end: Option<SlotEnd>,
@@ -99,6 +101,8 @@ pub(crate) struct OwnVote {
     pub(crate) is_signers: bool,
     /// Whether the roster gives it to this node, or a client has voted with it here before.
     pub(crate) is_expected: bool,
+    /// Whether it may have voted where this node cannot count that: under another network file, or on another fork.
+    pub(crate) may_vote_apart: bool,
     /// Whether it was first counted here in a sealed batch.
     pub(crate) in_batch: bool,
     /// Whether a node off the roster had brought it before it was submitted here.

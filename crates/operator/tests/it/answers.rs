@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use types::{PublicKeyBytes, SingleAttestation, Slot, ValidatorIndex};
 
-use crate::own_chain::{CHAIN, TOKEN, fed_from_outside};
+use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, tell};
 use crate::signer::{held, without_keys};
 use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
@@ -408,6 +408,46 @@ fn a_slot_in_which_a_wrong_clock_had_a_vote_counted_is_run_when_it_comes() {
 }
 
 #[test]
+fn a_life_under_a_slow_clock_neither_overwrites_nor_denies_what_an_earlier_one_has_saved() {
+    let mut net = without_keys(Shape { nodes: 1, validators: 8, committees: 1, ..Shape::default() });
+    net.network.spec.genesis_time -= 100;
+    net.network.save(&net.configs[0].network).unwrap();
+    let slot_us = net.network.spec.slot_ms as i64 * 1000;
+    let life = |ahead_us: i64| Hooks { clock: Clock::skewed(move || ahead_us), ..Hooks::default() };
+    let has_ended = |slot: u64| net.metric(0, "sealcast_slot").filter(|it| *it >= slot as f64);
+    let slot = with_hooks(&net.configs[0], life(0), || {
+        wait_until_it_writes(&net, 0);
+        let slot = wait_for("a slot that is saved with a vote", || {
+            let slot = net.slot();
+            post_vote(&net, 0, 2, slot).filter(|it| it.0 == 200)?;
+            wait_for("later slots", || has_ended(slot + 2));
+            (held(&net, 0, slot) == Some(1)).then_some(slot)
+        });
+        // Only the votes of the last three slots that have any are counted again.
+        for _ in 0..4 {
+            vote(&net, 0, 3);
+            net.wait_for_slot(net.slot() + 1);
+        }
+        slot
+    });
+    let assert_not_denied = || {
+        let asked =
+            http().post(net.url(0, &format!("/eth/v1/validator/liveness/{slot}"))).json(&["2"]).send();
+        assert!(!asked.unwrap().text().unwrap().contains("false"));
+    };
+    with_hooks(&net.configs[0], life((slot as i64 - 3 - net.slot() as i64) * slot_us), || {
+        wait_for("the slot before", || has_ended(slot - 2));
+        assert_not_denied();
+        wait_for("its second end", || has_ended(slot + 1));
+        assert_eq!(held(&net, 0, slot), Some(1));
+        assert_not_denied();
+    });
+    with_hooks(&net.configs[0], life(0), || {
+        assert_eq!(wait_for("the saved slot", || held(&net, 0, slot)), 1);
+    });
+}
+
+#[test]
 fn a_slot_that_was_ended_by_a_clock_that_was_ahead_is_not_served_by_the_next_life() {
     let mut net = pair();
     net.start(0);
@@ -422,6 +462,21 @@ fn a_slot_that_was_ended_by_a_clock_that_was_ahead_is_not_served_by_the_next_lif
         wait_for("a slot's end", || net.metric(1, "sealcast_slot").filter(|it| *it > slot as f64));
         assert_eq!(status(&net, 1, &format!("/sealcast/v1/aggregates/{slot}")), Some(503));
     });
+}
+
+#[test]
+fn a_node_that_has_no_head_of_the_last_epoch_does_not_guess_its_checkpoint() {
+    let mut net = fed_from_outside(Shape { nodes: 1, validators: 8, committees: 1, ..Shape::default() });
+    net.start(0);
+    let checkpoints = || status(&net, 0, "/eth/v1/beacon/states/head/finality_checkpoints");
+    net.wait_for_slot(3);
+    let slot = net.slot();
+    tell(&net, &[0], Some(slot), &[]);
+    assert_eq!(status(&net, 0, "/eth/v1/beacon/blocks/head/root"), Some(200));
+    assert_eq!(checkpoints(), Some(503));
+    net.wait_for_slot(slot + 1);
+    tell(&net, &[0], Some(slot + 1), &[]);
+    assert_eq!(checkpoints(), Some(200));
 }
 
 #[test]

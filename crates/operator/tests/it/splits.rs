@@ -127,16 +127,26 @@ fn assert_node_1_denies_nothing(net: &Testnet, validator: u32) {
         wait_for("a witnessed slot with its vote", || {
             let slot = net.slot();
             let answers = has_voted(net, slot, validator);
-            (is_witnessed(net, slot) && held(net, 0, slot) == Some(1))
-                .then(|| assert_eq!(answers, [None; 3], "it denied a vote that it could not hear"))
+            (has_seen_all_of(net, slot) && held(net, 0, slot) == Some(1)).then(|| {
+                assert_eq!(answers, [None; 3], "it denied a vote that it could not hear");
+                assert!(!is_witnessed(net, slot), "it takes its part for the whole");
+            })
         });
     }
+}
+
+/// Only then does node 1 say more of its own validator 3, which votes nowhere, than that it did not see the slot.
+fn has_seen_all_of(net: &Testnet, slot: u64) -> bool {
+    let reply = net.get(1, &format!("/sealcast/v1/votes/{slot}?id=3")).unwrap().1;
+    assert!(!reply.contains("\"missed\""), "it said that a key which may run at node 0 missed its duty");
+    reply.contains("start no second signer")
 }
 
 fn is_witnessed(net: &Testnet, slot: u64) -> bool {
     let slots: Value = serde_json::from_str(&net.get(1, "/sealcast/v1/slots").unwrap().1).unwrap();
     let is_it = |it: &Value| it["slot"] == slot && it["witnessed"] == true;
-    slots["data"].as_array().unwrap().iter().any(is_it)
+    let served = net.get(1, &format!("/sealcast/v1/aggregates/{slot}")).unwrap().1;
+    slots["data"].as_array().unwrap().iter().any(is_it) || served.contains("\"witnessed\":true")
 }
 
 #[test]
@@ -144,7 +154,10 @@ fn nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_
     let mut net = network(4);
     start_with_a_stale_file(&mut net);
     assert_node_1_denies_nothing(&net, 0);
+    let missed = || net.metric(1, "sealcast_missed_duties_total").unwrap();
+    let before = missed();
     assert_node_1_denies_no_vote(&net, 10);
+    wait_for("an alert for its own validators all the same", || (missed() > before).then_some(()));
 
     // The refusal ends with its cause.
     net.stop(0, Signal::KILL);

@@ -1,0 +1,15 @@
+# 316. A node called its own validators' duties missed while they voted under another network file
+
+**Who found it.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A roster edit gave node 3's validators to node 0, and node 3, which had their keys, lacked the new file. Node 0 said `missed` and `no_vote`, advised checking that their signer runs, and called its aggregates witnessed (measured).
+Its operator might well have started those keys a second time. Its `liveness` did give a 503.
+
+**Cause.** What `liveness` knows of roster nodes with another file, and of keys that vote on another fork, was not asked for the node's own validators, nor for `witnessed`.
+
+**Fix.** Such a duty is `unknown` and `not_witnessed` for every reader, with the advice to start no second signer. It still counts as a missed duty in the metrics, since this network lacks the vote.
+`witnessed` is false, also on the disk, while a roster node runs with another file, release or committees.
+
+**Test.** `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file`, which now asks for all that. The tester's case says `unknown`, and `witnessed` is false.
+
+**Cost.** One roster node with a stale file makes every node's `witnessed` false until it is mended.

@@ -1,0 +1,15 @@
+# 355. A start under a slow clock overwrote saved slots
+
+**Who found it.** A tester of the operator's tools, on real processes.
+
+**How it showed.** A node restarted with its clock 9 s behind, which was put right 5 s later. It then served 8 votes for four slots of which it had served 24, and so did its next life.
+On a roster of one it served none, and said that a validator had not voted which it had called live before (measured).
+
+**Cause.** It ran those slots again from nothing. What an earlier life had saved was used only if this life had no result, and the new result replaced the file.
+
+**Fix.** When a slot ends that an earlier life has saved with a vote that this life lacks, this life has not witnessed it, and the fuller result stands, in memory and on the disk.
+A saved result also stands for a slot that this life has missed. And `liveness` gives a 503, never `false`, for a validator whose place is set in a saved slot, whatever the clock says.
+
+**Test.** `a_life_under_a_slow_clock_neither_overwrites_nor_denies_what_an_earlier_one_has_saved`. The tester's three cases now keep every vote.
+
+**Cost.** For the rest of that life such a slot says `"witnessed": false`. While the wrong clock shows it as running, it is served as it stands, like any running slot.

@@ -1,0 +1,13 @@
+# 356. Beside a beacon chain, a restarted node denied votes that it still served
+
+**Who found it.** A tester of clients and beacon nodes, on real processes.
+
+**How it showed.** With `--no-hand-over`, 16 votes got a 200. After a restart the node still served them, but `liveness` said `false` of all 16 (measured). A client's doppelganger check would then start those keys a second time.
+
+**Cause.** The fix of [bug 167](167-liveness-without-own-votes.md) added only this life's votes to the beacon node's answer, and none if the node lacked the epoch's committees, as it does after a start.
+
+**Fix.** Saved slots count too, if their committees are the chain's. If the node has votes of that epoch and cannot tell whose they are, an answer that would hold a `false` is a 503.
+
+**Test.** The `test_356_` story in `interop/`. The tester's case says `true` for the running epoch, and gives a 503 for the last.
+
+**Cost.** After a restart, `liveness` of the epoch before is as a rule a 503, so a doppelganger check can take an epoch longer.
