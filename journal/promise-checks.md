@@ -7,14 +7,75 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 
 ```bash
 cargo build --release -p sealcast-operator && cp target/release/sealcast-operator /tmp/checked
-SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 32 runs on fresh seeds, 25 minutes on six cores, 2 GB under runs/
+SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 33 runs on fresh seeds, 25 minutes on six cores, 2 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
 ```
 
-Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
+Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
+
+## The whole check at `a71e6dc`
+
+The code is that of `b8a4739`. The release build, eight runs at a time on seven cores, **under a load of up to 491 on 32.** Those cores were hardly ever idle, the host took up to 16% of their time, and the first two tries of `rest` shared them.
+Each run was played once, on a fresh seed, except the new `rest`. No clause was changed. No aggregate was false, no signer signed a conflict, and no process died or hung.
+
+Of 129 promises, 113 hold, 14 are broken, one is only reported, and P80 keeps its old result. Four of the 14 are known issues (P31, P32, P97 and P100). The other ten held at `b8a4739`, and are traced below.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 547199580 | PASS |  |
+| beacon | 371102931 | UNDECIDED | `delivered_by_two_thirds` 0 and 1 of 310 |
+| beacons | 699394321 | PASS |  |
+| bridges | 435531312 | PASS |  |
+| builders | 640069209 | PASS |  |
+| changes | 511902689 | PASS |  |
+| confirmed | 542277864 | PASS |  |
+| crashes | 57495450 | PASS |  |
+| doubled | 278063560 | PASS |  |
+| flood | 549972282 | FAIL | `forwards_within_votes` 59 and 0 of 1,142; `delivered_by_two_thirds` 13 and 490 of 4,464; `late_votes_spread` 39 and 0 of 4,400; `signers_vote` 12 and 0 of 962; `every_node_was_read` 275 and 0 of 1,079; `signers_batch` 4 and 0 of 392; `probes_are_acked` 163 and 0 of 1,050; `digests_are_as_documented` 164 and 0 of 1,050 |
+| harsh | 450080731 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4 |
+| honest | 196239636 | PASS |  |
+| hostile | 545129523 | FAIL | `singles_through_a_spare_node_arrive` 15 and 0 of 78; `cuts_and_evidence_keep_to_their_quota` 1 and 0 of 12 |
+| keys | 405609124 | PASS |  |
+| lab | 573113733 | PASS |  |
+| last-follower | 961461732 | PASS |  |
+| last-holder | 35866977 | PASS |  |
+| late | 628663242 | PASS |  |
+| leaps | 283641980 | PASS |  |
+| mergers | 670674569 | PASS |  |
+| one-way | 139762476 | PASS |  |
+| operators | 740319299 | PASS |  |
+| overlaps | 888664362 | PASS |  |
+| pauses | 638970130 | PASS |  |
+| plain | 211514048 | FAIL | `forwards_within_votes` 36 and 0 of 1,132; `repeats_cost_nothing` 1 and 0 of 4; `delivered_by_two_thirds` 0 and 287 of 4,224; `signers_vote` 19 and 0 of 936; `every_node_was_read` 331 and 0 of 1,069; `signers_batch` 8 and 0 of 364; `probes_are_acked` 187 and 0 of 1,110; `digests_are_as_documented` 184 and 0 of 1,110 |
+| rest | 737389444 | PASS |  |
+| restarts | 627957908 | FAIL | `signers_vote` 3 and 0 of 504; `steady_nodes_tell_who_voted` 5 and 0 of 972; `steady_nodes_tell_outcomes` 5 and 0 of 485 |
+| shared-keys | 997262083 | FAIL | `forwards_within_votes` 44 and 0 of 1,140; `repeats_cost_nothing` 2 and 0 of 4; `delivered_by_two_thirds` 63 and 83 of 4,136; `late_votes_spread` 11 and 0 of 4,056; `refused_after_the_end` 240 and 0 of 2,191; `signers_vote` 33 and 0 of 946; `every_node_was_read` 189 and 0 of 1,052; `probes_are_acked` 140 and 0 of 1,020; `digests_are_as_documented` 144 and 0 of 1,020 |
+| simulated | 611183531, 517613780, 762839422 | FAIL | `small_random_networks_deliver` 27 and 0 of 992; `a_censoring_fifth_causes_no_miss` 1 and 0 of 1; `full_networks_deliver` 1 and 0 of 3 |
+| skew | 884784929 | PASS |  |
+| small | 990063759 | PASS |  |
+| spares | 929188504 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| stops | 732066729 | UNDECIDED | `delivered_by_two_thirds` 0 and 14 of 368 |
+| unseen | 115914936 | PASS |  |
+
+- **P14, P15, P18, P35, P37 and P69: the audit's own client was starved.** In about 30 slots of each of `plain`, `shared-keys` and `flood`, its requests waited 0.3 to 3.2 s to leave. It feeds the chain and carries the separate signers' votes.
+  Two of its readings then fell into one slot, for which P14's clause allows no forward, and its replays came after the slot's end. All 240 cases of P37 are such replays, in one slot. Votes were lost for good in slot 80 of `flood`, where it stood still for 2.6 s.
+  Not every case was traced. In `restarts`, three signers' first start ran into slot 1. `beacon` and `stops` lack timely readings.
+- **A control** played those three standard runs on the same seeds, with no other run beside them, under a load of 58 to 362. It replaces no verdict. `plain` and `flood` passed. **`shared-keys` failed again,** with 12 cases each of P18 and P35, all for one vote of slot 17.
+  That is a fault of the audit, which is not mended. Its stranger says hello at 0.28 of the slot and sends a vote once at 0.3, without waiting for a welcome. Both times node 5 was restarting, and listened only after that hello. A node [drops such a payload](../docs/datagrams.md), and did not acknowledge it.
+- **P49 and P50.** A node woke at 0.88 of slot 34 and cast 640 votes, of which 158 reached some nodes before the end. Five steady nodes that had none of them gave a 503 in place of "did not vote". That answer is the safe one ([bug 180](bugs/180-denied-while-behind.md)), and the clauses allow a steady node no refusal.
+- **P17.** A follower checked 200 singles that lay inside a sum which it held, where its own requests had paid for 163. Two other nodes then checked as many, so it probably checked them to serve them. The promise allows that within a quota, and the clause does not. Why they were wanted was not traced. No count changed.
+- **P90.** The starved audit took 35 s to sign its votes, and posted them after their slots had ended.
+
+**P31 and P32, simulated.** At 2,500 nodes, on seed 523725850, `larchmont` (one slot) and `larchmont-day` (five) pass. `larchmont-day-faults` (four) has one miss, by 20 ms, and lacks a late vote 23 times.
+The first slot of `larchmont-censor` (281573173) has 27,835 misses in 128,512, and 45,517 of the censors' own validators; 112,173 lack a late vote. Of those two kinds of miss, 43,139 were for good. So [bug 60](bugs/60-censoring-fifth.md)'s mend shows no gain at full size.
+Of 992 small networks from 784559549 on, 2 miss (784559897 and 784559960, whose votes all came later), 8 lack a late vote, and 21 an attacker's honest one.
+
+**P128 and P129** have clauses now, in `rest`. None of them has a plant. Its first draft (128004459) failed two: one could not start, for a wrong key in its network file.
+In the other, the only beacon node took three slots over every answer about duties, and **no vote was cast from the next epoch on,** for as long as that lasted. The guide promises only the committees that the node holds.
+So that clause now has a spare, and another has none and a delay of 1.2 slots, as in [bug 155](bugs/155-signer-apart-waits-for-duties.md).
 
 ## The whole check at `b8a4739`
 

@@ -12,15 +12,20 @@ FIRST = made_up.EPOCH  # the signers sit out the epoch of their start
 PASSWORD = "a-beacon-nodes-password"
 
 
-def started(make, spare="127.0.0.1", **options):
-    """Half of the keys are in the node, and half in a signer apart."""
-    net, half = make([f"0-{made_up.VALIDATORS - 1}"], slot_ms=int(SLOT * 1000), kind=Beside), made_up.VALIDATORS // 2
+def beside(make, owned):
+    net = make(owned, slot_ms=int(SLOT * 1000), kind=Beside)
     for chain in net.chains:
         chain.reorgs = []
     net.given, add = [], net.record.add
     net.record.add = lambda kind, **fields: (
         net.given.append(add(kind, **fields)) if kind == "given" else add(kind, **fields)
     )
+    return net
+
+
+def started(make, spare="127.0.0.1", **options):
+    """Half of the keys are in the node, and half in a signer apart."""
+    net, half = beside(make, [f"0-{made_up.VALIDATORS - 1}"]), made_up.VALIDATORS // 2
     urls = [
         f"--beacon-node http://user:{PASSWORD}@{host}:{net.port + 40 + n}"
         for n, host in enumerate(["127.0.0.1", spare])

@@ -39,7 +39,8 @@ class Beacon:
         self.chain, self.record, self.port = chain, record, port
         self.up, self.justified = True, None  # the epoch, if it has fallen behind
         self.ahead, self.hangs = 0, False  # seconds by which its `Date` is wrong
-        self.refuses = lambda _path: False
+        self.refuses, self.refusal = lambda _path: False, 500
+        self.delay = lambda _path: 0  # seconds
 
     async def serve(self):
         runner = web.ServerRunner(web.Server(self.handle, access_log=None))
@@ -49,7 +50,9 @@ class Beacon:
     async def handle(self, request):
         body = await request.read()
         if self.refuses(request.path):
-            return web.json_response({"code": 500, "message": "refused"}, status=500)
+            return web.json_response({"code": self.refusal, "message": "refused"}, status=self.refusal)
+        if delay := self.delay(request.path):
+            await asyncio.sleep(delay)
         if request.path == SINGLES and request.method == "POST":  # one that is down has still seen them leave
             items = json.loads(body) if "json" in request.content_type else tap.decode_list(SINGLES, body)
             self.record.add("given", port=self.port, taken=self.up, items=items)

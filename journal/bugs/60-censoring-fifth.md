@@ -18,6 +18,8 @@ With [bug 59's mends](59-slow-repair.md) too, in the first slot, on fresh seeds:
 | the same, of the censors' own validators (bug 61) | 880 | 46 |
 | 128 nodes with half a core each, 14 seeds: misses, of about 93,000 | 8 | 0 |
 
+At 2,500 nodes that shows no gain. At `a71e6dc`, on the fresh seed 281573173, the first slot had 27,835 misses in 128,512, and 45,517 of the censors' own validators. Of both, 43,139 were for good.
+
 Auditing only rows whose cells are thin did about as well at 128 nodes, but would never notice a censor that leaves out little. The audit does nothing in trouble, under a flood of singles, or for a source with over 64 votes missing.
 
 **Left to try.** Mergers could keep every vote as a piece of its own, so that one honest answer always completes a node, whatever it has counted.
