@@ -40,10 +40,13 @@ pub(crate) fn takes_votes(node: &Handle) -> bool {
     node.pulse().is_some_and(|pulse| hands_over || pulse.is_in_touch) && trouble(node, false).is_none()
 }
 
-/// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot.
+/// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot. All by which it is
+/// ahead is cut off the slot's end, so less of that is allowed.
 pub(crate) fn out_of_step(node: &Handle) -> Option<f64> {
-    let limit = (node.chain().spec().slot_duration() / 4).max(2 * TOLERATED_SKEW);
-    Some(node.metrics().clock_ahead()).filter(|ahead| ahead.abs() > limit.as_secs_f64())
+    let slot = node.chain().spec().slot_duration();
+    let [behind, ahead] = [(slot / 4).max(2 * TOLERATED_SKEW), (slot / 8).max(TOLERATED_SKEW * 6 / 5)];
+    Some(node.metrics().clock_ahead())
+        .filter(|it| !(-behind.as_secs_f64()..=ahead.as_secs_f64()).contains(it))
 }
 
 /// None while the node has a chain to vote on, or is only catching up with its peers.
@@ -75,6 +78,15 @@ pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_clock_is_out_of_step_if_it_cuts_over_an_eighth_off_the_slot() {
+        let (_folder, node) = Handle::idle();
+        for (ahead, is_out) in [(-1.1, true), (-0.9, false), (0.45, false), (0.6, true)] {
+            node.metrics().traffic.clock_skew.set(ahead);
+            assert_eq!(out_of_step(&node).is_some(), is_out, "{ahead} s ahead");
+        }
+    }
 
     #[tokio::test]
     async fn a_node_that_is_stopping_does_not_say_that_it_is_well() {

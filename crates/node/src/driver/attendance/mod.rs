@@ -27,6 +27,8 @@ const RESTART_GRACE: Duration = Duration::from_millis(1700);
 pub(super) const LONELY_SLOTS: u32 = 3;
 /// However short the slots, a silence says nothing before it has lasted this long.
 pub(super) const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
+/// A busy machine wakes a thread this late.
+const SHORTEST_STALL: Duration = Duration::from_millis(100);
 
 /// How late the network thread may wake without having been away, and how long it then needs to catch up at least.
 pub(super) fn patience(slot: Duration) -> Duration {
@@ -128,6 +130,12 @@ impl Attendance {
         }
         if gap > sleep + patience(self.slot_length) {
             self.slots.values_mut().for_each(|sight| sight.was_away(last.time, now));
+        }
+        // A shorter stall is made up for afterwards, unless the slot is over by then.
+        if gap > sleep + (self.slot_length / 20).max(SHORTEST_STALL) {
+            for Sight { view, has_gap, .. } in self.slots.values_mut() {
+                *has_gap |= last.time < view.at(0.9) && view.at(0.95) < now.time;
+            }
         }
     }
 

@@ -99,6 +99,16 @@ fn a_stall_counts_by_where_it_lies() {
 }
 
 #[test]
+fn a_short_stall_counts_if_it_begins_before_the_last_tenth_and_leaves_no_time_to_catch_up() {
+    for (from, to, verdict) in
+        [(3500, 4001, FINAL), (3400, 3900, FINAL), (3200, 3700, WITNESSED), (3700, 4200, WITNESSED)]
+    {
+        let mut story = Story::begun(-1000);
+        assert_eq!(story.runs_until(from).stands_still_until(to).end(), verdict, "{from} to {to}");
+    }
+}
+
+#[test]
 fn after_a_stall_past_one_third_the_running_slot_waits_for_the_core_or_for_two_thirds() {
     let mut story = Story::begun(-1000);
     story.core_is_ready = false;
