@@ -94,6 +94,14 @@ class Chain:
         for each in self.taps:
             each.before = hold
 
+    def spare_has_the_firsts_blocks(self, slot):
+        """Whether it has the last block of the first one's chain up to that slot."""
+        header = lambda node, name: node.get(f"/eth/v1/beacon/headers/{name}")
+        block = header(self.nodes[0], "head").json()["data"]
+        while int(block["header"]["message"]["slot"]) > slot:
+            block = header(self.nodes[0], block["header"]["message"]["parent_root"]).json()["data"]
+        return header(self.nodes[1], block["root"]).ok
+
     def votes_in_blocks(self, node):
         """For each slot, the validators whose votes for it are in the canonical chain. It notes each vote's first block too."""
         votes, block_id, self.first_blocks = {}, "head", {}
@@ -185,6 +193,8 @@ def story(tmp_path_factory):
                 chain.note_gathered(nodes["embedded"], epoch - 1)
             # Lodestar now and then drops a block that has come just before its blobs, and never recovers on this chain.
             assert not 0 < epoch < 7 or int(second.data("/eth/v1/node/syncing")["head_slot"]) > (epoch - 1) * SLOTS, "the spare is stuck"
+            # One that has dropped a block and taken a rival is not stuck, but the kill below would take a whole fork's votes with it.
+            assert not 0 < epoch < 7 or chain.spare_has_the_firsts_blocks(epoch * SLOTS - 1), "the beacon nodes have split"
             match epoch:
                 case 4:
                     chain.reorganise(epoch)

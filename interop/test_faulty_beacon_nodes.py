@@ -4,17 +4,20 @@ Each story has a chain of its own, from faulty_beacon_nodes.py. They mostly wait
 Votes are judged from slot 4 on, since a signer that starts after genesis sits out that epoch.
 """
 
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
+from eth_consensus_specs.utils import bls
 
 import tap
 from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
 from made_up_chain import root
 from network import SEALCAST, Node, doctor, free_ports, sealcast, wait_for
+from oracle import public_key, spec
 
 AT_ONCE, STORIES = 12, {}
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
@@ -1224,6 +1227,100 @@ def test_315_a_value_whose_source_the_chain_has_passed_does_not_keep_out_a_clien
     for slot in (10, 12):
         rig.until(slot + 0.6)
         assert (reply := have_signed(api, spare.members(slot)[0], "ATTESTATION", attestation=spare.value(slot))).ok, reply.text
+
+
+def rivals_as_the_chain_justifies(rig):
+    """In each epoch's first slot only the stuck one gives a value, and its source is the last epoch's."""
+    stuck, spare = rig.beacon_nodes("main", "main")
+    stuck.empty, value = set(range(3, 99)), stuck.value
+    stuck.value = lambda slot: value(slot) | {"source": value(max(slot - 1, 0))["source"]}
+    spare.fault = lambda path, query, _: path == VALUE and query["slot"] in ("8", "12", "16") and refuse(503)
+    return stuck, spare
+
+
+@story
+def test_365_a_client_has_its_turn_before_a_last_resort_whose_source_may_be_old(rig):
+    """It has a tenth of a slot, which a busy machine may miss, so one slot of three will do."""
+    (stuck, spare), api = rivals_as_the_chain_justifies(rig), Node(port := rig.ports.pop())
+    rig.signer(rig.node(stuck, spare, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+
+    def is_signed(slot):
+        rig.until(slot + 1 / 3)
+        return have_signed(api, spare.members(slot)[0], "ATTESTATION", attestation=spare.value(slot)).ok
+
+    assert any(map(is_signed, (8, 12, 16)))
+
+
+@story
+def test_365_with_no_client_that_last_resort_is_still_cast_and_aggregated(rig):
+    stuck, spare = rivals_as_the_chain_justifies(rig)
+    rig.signer(rig.node(stuck, spare, keys=None))
+    assert_aggregated(rig, spare, 8)
+
+
+def assert_aggregated_after_a_kill_of_the_node(rig, back_at):
+    """The node dies as soon as it holds slot 6's batch, and loses its disk."""
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only, keys=None)
+    rig.signer(node, flags=["--batches"])
+    rig.until(6)
+    wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
+    rig.started["a"].kill()
+    rig.started["a"].wait()
+    shutil.rmtree(rig.folder / "a")
+    rig.until(back_at)
+    rig.start("a", *rig.started["a"].args)
+    of_slot = lambda: [it["aggregate"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "6"]
+    aggregate = wait_for("slot 6's aggregate", of_slot, seconds=4 * SECONDS)[0]
+    assert (aggregate["data"], aggregate["aggregation_bits"]) == (only.value(6), "0xff01")
+    keys, signature = [public_key(it) for it in only.members(6)], bytes.fromhex(aggregate["signature"][2:])
+    assert bls.FastAggregateVerify(keys, vote_root(only.value(6)), signature)
+    assert_aggregated(rig, only, int(back_at) + 3)
+
+
+def vote_root(value):
+    as_bytes = lambda text: bytes.fromhex(text[2:])
+    ends = {it: spec.Checkpoint(epoch=int(value[it]["epoch"]), root=as_bytes(value[it]["root"])) for it in ("source", "target")}
+    data = spec.AttestationData(slot=int(value["slot"]), beacon_block_root=as_bytes(value["beacon_block_root"]), **ends)
+    return spec.compute_signing_root(data, spec.compute_domain(spec.DOMAIN_BEACON_ATTESTER, spec.Version("0x05000009"), spec.Root(root())))
+
+
+@story
+def test_366_a_signer_apart_publishes_its_own_votes_though_its_only_node_died_with_them(rig):
+    assert_aggregated_after_a_kill_of_the_node(rig, back_at=7.1)
+
+
+@story
+def test_366_it_does_so_though_the_node_is_back_only_in_the_next_epoch(rig):
+    assert_aggregated_after_a_kill_of_the_node(rig, back_at=9.1)
+
+
+@story
+def test_367_votes_by_a_reorgs_duties_are_counted_though_the_node_reads_its_committees_later(rig):
+    """Block 8 changes its epoch's committees, and listing them takes longer than a question for the value is held."""
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: int(epoch == 2 and rig.now() >= 8.1)
+    only.fault = lambda path, query, _: rig.until(8.45) if path.endswith("/committees") and rig.now() >= 8.1 else None
+    node = rig.node(only, keys=None)
+    rig.signer(node)
+    rig.until(9.1)
+    assert [it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/8")] == ["0xff01"]
+
+
+@story
+def test_369_a_clients_aggregate_that_lacks_the_signers_batch_is_signed_after_the_signers_own_has_left(rig):
+    """On a busy machine the wait may run out first."""
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    node = rig.node(only, keys=None)
+    rig.signer(node, flags=["--batches", "--signing-api", f"127.0.0.1:{port}"])
+    rig.until(6)
+    wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
+    junk, first = "0xc0" + "00" * 95, only.members(6)[0]
+    aggregate = {"aggregation_bits": "0x0101", "data": only.value(6), "signature": junk, "committee_bits": "0x01" + "00" * 7}
+    message = {"aggregator_index": str(first), "aggregate": aggregate, "selection_proof": junk}
+    reply = have_signed(api, first, "AGGREGATE_AND_PROOF_V2", aggregate_and_proof={"version": "ELECTRA", "data": message})
+    assert reply.ok, reply.text
+    assert rig.now() > 6.86 or "6" in [it["aggregate"]["data"]["slot"] for it in only.aggregates]
 
 
 @story

@@ -97,7 +97,24 @@ At `b8a4739`, two of them were played once, with the release build on eight quie
 - The split passed: 32 of 32 votes are in the first Lodestar's blocks, with the spare and without.
 - **`real_chain.py` failed 2 of its 13 tests.** It gathered 11,901 votes, where 12,281 were at `22992a0`, and the first gap is in slot 49. The 768 gathered votes of slots 40 and 44 to 48 are not in the final chain's blocks.
   The logs show that the two Lodestars split at the staged reorg: the second failed to fetch the columns of block 36, and then refused our copies, much as in the run at `49054f1`. When the first was killed in slot 48,
-  the nodes moved to the second's fork, which has other committees, and the signer apart refused second votes in that epoch. That probably explains both failures, but the votes were not traced one by one, and a fault of ours is not ruled out.
+  the nodes moved to the second's fork, which has other committees, and the signer apart refused second votes in that epoch.
+
+### The failed run, traced
+From both Lodestars' debug logs and the taps (measured). **A direct client would have lost these votes too.**
+
+```
+32 ─ 36 ─ 38 ─ 45 ─ 46 ─ 47 ─ 48                 only in the first, which is killed in slot 48
+ └── 35 ─ 37 ─ 41 ─ 42 ─ 44 ─ 49 ─ 50 ─ ...      the final chain
+```
+
+| what | why |
+| --- | --- |
+| The second never took block 36 | Gossip brought it 0.44 s into the slot, before its columns. Lodestar asked the first for those, which had not stored them yet, and threw the block away at 0.49 s. Our first copy came at 0.80 s. Blocks 38 and 45 to 48 build on it. |
+| The 768 votes of slots 40 and 44 to 48 are in no block | Each is for the first one's own value, which any client of it gets. It took an aggregate of all 128 in each slot. The second refused them all for an unknown block, and those of epoch 5 have source 4, where the final chain had 3, so no block of it could hold them. |
+| 380 votes of slots 49 to 55 were not gathered | The final chain has other committees in epoch 6, and a key that has voted in an epoch may not vote again. All of slot 48's had. Lodestar's client also voted by its old duties in slots 49 and 50: it opens a closed stream again after a second, and so missed block 49. Without Sealcast it listens only to its first beacon node, which was dead (by its source). Our signers had the new duties for slot 49. |
+| The first never took block 43, an orphan | It woke from its pause to blocks 41 to 43 at once, and dropped the last before our copy came. Slot 43's votes are in blocks. |
+
+The test's guard against a stuck spare missed this, since the spare went on with a rival block. It now [also stops](changed-tests.md#a-split-in-real_chainpy) if the spare lacks a block of the first one's chain.
 
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the

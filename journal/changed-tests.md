@@ -370,3 +370,9 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 | what changed | why | verdict |
 | --- | --- | --- |
 | Two tests of a node with another network file, in `splits.rs`, found a slot that node 1 had seen whole by `witnessed` in `/sealcast/v1/slots`. They now find it by what node 1 says of its own idle validator, and demand that `witnessed` is false | That flag was true while a roster node was known to be running apart, which is the bug | |
+
+## A split in `real_chain.py`
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| As epochs 1 to 6 begin, the story also asserts that the spare has the first beacon node's chain up to the epoch before | A Lodestar [dropped a block](beside-a-chain.md#the-failed-run-traced), and that showed only as votes that Sealcast seemed to have lost | One assertion is added and nothing else changed, so that run still fails. No second reader yet |

@@ -37,7 +37,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
 - Signers that all restart together wait for a chain that waits for them, until they are vouched for ([bug 244](bugs/244-upgrading-together.md)).
 - A signer that starts with a slow clock and no record is safe only once a beacon node whose clock is right has answered ([bug 231](bugs/231-a-quick-answer-hides-a-late-one.md)).
-- No test shows what the fixes of bugs 311, 313 and 315 do not cover: a data folder that is moved across file systems under a running signer, a time that a node learns in the last 100 ms before a vote, and a stuck beacon node in the very slot in which the chain justifies.
+- No test shows what the fixes of bugs 311 and 313 do not cover: a data folder that is moved across file systems under a running signer, and a time that a node learns in the last 100 ms before a vote.
 - No test needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).
@@ -59,7 +59,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - A region that is cut off as its cells leave no longer causes a miss, but that rests on seven runs ([bug 58](bugs/58-cut-off-as-cells-leave.md)).
 - What each of the older rules is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
-- **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` last passed at `315fa60`, where [two other tests with stock clients failed](promise-checks.md#stock-clients-at-315fa60). At `b8a4739` the split passed, and **`real_chain.py` failed 2 of 13 tests,** with votes missing after its two Lodestars had forked. That is not fully traced ([every run](beside-a-chain.md#after-the-later-fixes)). Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
+- **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` last passed at `315fa60`, where [two other tests with stock clients failed](promise-checks.md#stock-clients-at-315fa60). At `b8a4739` the split passed, and **`real_chain.py` failed 2 of 13 tests,** with votes missing after its two Lodestars had forked. [The cause](beside-a-chain.md#the-failed-run-traced) was a block that one of them dropped. Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
 - The last check of the promises from outside was [at `b8a4739`](promise-checks.md#the-whole-check-at-b8a4739). It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and 300 to 364.
 - The dashboard and alert rules were never loaded into their tools. Each fuzz target ran for a minute or two.
 

@@ -84,7 +84,7 @@ This is the code after two mends were undone. The release build, nine runs at a 
 
 Of 129 promises, 121 hold, 2 are broken (P97 and P100), one is only reported, and 5 were not played. None is newly broken.
 P31, P32 and P80 keep their old results, and the audit has no check of P128 and P129. [What it does not play](#what-the-audit-does-not-play) is as before, and includes the faults behind the two undone mends.
-Beside a real Lodestar, the split passed, and **`real_chain.py` failed 2 of its 13 tests** after the two Lodestars had forked. That is no known issue, and is [not fully traced](beside-a-chain.md#after-the-later-fixes).
+Beside a real Lodestar, the split passed, and **`real_chain.py` failed 2 of its 13 tests** after the two Lodestars had forked. [The cause](beside-a-chain.md#the-failed-run-traced) was a block that one of them dropped.
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |

@@ -15,4 +15,4 @@
 
 **Cost.** In an outage of the signer's beacon nodes, its aggregates leave at the slot's end even if a client has voted. If a connection breaks just as aggregates are published, they may be published twice, which cannot be slashed.
 
-**Attacked.** A tester reran both first cases, which published all 8 votes, and paused, killed and restarted the first of two nodes at six points: all 24 slots were aggregated in full. If the only node is killed before the aggregates leave and is back only after the slot's end, that slot's batched votes are still not published (5 of 5, as before the fix).
+**Attacked.** A tester reran both first cases, which published all 8 votes, and paused, killed and restarted the first of two nodes at six points: all 24 slots were aggregated in full. If the only node is killed before the aggregates leave and is back only after the slot's end, that slot's batched votes were still not published (5 of 5, as before the fix). That is [bug 366](366-votes-that-died-with-the-node.md).

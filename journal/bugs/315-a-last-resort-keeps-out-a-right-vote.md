@@ -13,6 +13,6 @@ In one the signer had cast the stuck node's value, which no block can take. In t
 
 **Cost.** There is no last resort while a spare on another fork shows a higher source.
 
-**Not covered.** If the chain justifies in the very slot for which there is only the stuck node's value, nothing shows that its source is old, and it is cast.
+**Not covered.** If the chain justifies in the very slot for which there is only the stuck node's value, nothing shows that its source is old. That is [bug 365](365-a-last-resort-as-the-chain-justifies.md).
 
 **Attacked.** A tester reran the first case: the client's vote was signed in all five slots in which the stuck node's source was behind. On a chain that did not justify, the last resort was still cast in 4 of 4 slots; a spare on another fork was only read.

@@ -24,6 +24,11 @@ const TOLERANCE: Duration = Duration::from_millis(250);
 /// Two clocks drift apart by one part in this many at most, which is as fast as NTP slews.
 const DRIFT_DIVISOR: u32 = 2000;
 
+/// The time that has surely come, by our clock as far as the `proven` time bears it out.
+pub(crate) fn reached(our_clock: Duration, proven: Duration) -> Duration {
+    if our_clock.saturating_sub(TOLERANCE) > proven { proven } else { our_clock }
+}
+
 /// The range that a beacon node's clock was in, at this time of our monotonic clock.
 #[derive(Clone)]
 pub(crate) struct Reading {

@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
-use crate::chain_time::{ChainTime, Reading};
+use crate::chain_time::{ChainTime, Reading, reached};
 use crate::lineage::Lineage;
 use crate::reports::{Followed, Report, Reports};
 use crate::time_bounds::TimeBounds;
@@ -41,6 +41,9 @@ const LAST_LOOK_DIVISOR: u32 = 32;
 const LAST_ANSWER_DIVISOR: u32 = 8;
 /// The share of a slot until which it waits for an answer that no beacon node has given since the votes were due.
 const WAIT_UNTIL: f64 = 0.9;
+/// The share of a slot until which a last resort waits if its source may be old. A signer signs a client's own value from
+/// half the slot on, and aggregates are due at two thirds.
+const AFTER_CLIENTS: f64 = 0.6;
 
 /// Reads the time since the Unix epoch.
 pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
@@ -141,7 +144,21 @@ impl BeaconFeed {
     }
 
     fn head_due_in(&self, state: &State, slot: Slot) -> Duration {
-        if self.is_in_step { self.last_answer_due(state, slot) } else { deadline(&self.spec, slot) }
+        let due =
+            if self.is_in_step { self.last_answer_due(state, slot) } else { deadline(&self.spec, slot) };
+        let after_clients = self.spec.slot_start(slot) + self.spec.slot_duration().mul_f64(AFTER_CLIENTS);
+        if self.may_have_old_source(state, slot) { due.max(after_clients) } else { due }
+    }
+
+    /// Whether there is only a last resort, whose source no usable beacon node has given in this epoch. The chain may have
+    /// justified as that began.
+    fn may_have_old_source(&self, state: &State, slot: Slot) -> bool {
+        let resort = state.slots.get(&slot).and_then(|reports| reports.last_resort.as_ref());
+        resort.zip(self.best(state, slot)).is_some_and(|(resort, best)| {
+            let of_epoch = state.slots.range(self.spec.first_slot(self.spec.epoch_of(slot))..=slot);
+            let mut given = of_epoch.flat_map(|(_, reports)| reports.latest.values());
+            std::ptr::eq(resort, best) && given.all(|it| it.value.source != resort.value.source)
+        })
     }
 
     fn last_answer_due(&self, state: &State, slot: Slot) -> Duration {
@@ -458,7 +475,9 @@ impl Feed for BeaconFeed {
     fn rough_slot(&self, _: Duration) -> Option<(Slot, u64)> {
         let state = self.state.read();
         let (earliest, latest) = state.time.bounds(self.now(), self.monotonic())?;
-        let slot = self.spec.slot_at(earliest).max(state.begun)?;
+        // A `Date` that a server has kept for a second must not put the time back behind what earlier ones have proven.
+        let proven = state.bounds.at(self.monotonic()).map(|bounds| reached(self.now(), bounds.start));
+        let slot = self.spec.slot_at(earliest.max(proven.unwrap_or_default())).max(state.begun)?;
         Some((slot, self.spec.slot_at(latest).and_then(|latest| latest.since(slot)).unwrap_or(0)))
     }
 

@@ -32,7 +32,7 @@ pub(crate) struct Reports {
     /// By the beacon node's place in the list.
     pub latest: BTreeMap<usize, Report>,
     /// That of a beacon node that lacks blocks, once the others have failed to give any.
-    last_resort: Option<Report>,
+    pub last_resort: Option<Report>,
     /// The heads that the slot has had, of which it may have heard too late to ask for their values.
     blocks: Vec<Hash256>,
 }

@@ -1,6 +1,6 @@
 //! An aggregator's signatures on a beacon chain, which takes a committee's votes only from members chosen by lot.
 //!
-//! Neither a selection proof nor an aggregate can be slashed, so the record is not involved.
+//! Neither a selection proof nor an aggregate can be slashed, so the record is not involved, except to repeat its votes.
 
 use std::cmp::Reverse;
 
@@ -8,12 +8,13 @@ use bls::{Message, Signature};
 use serde::{Deserialize, Serialize};
 use serde_utils::{quoted_u32, quoted_u64};
 use types::{
-    AggregateAndProof, Attestation, AttestationData, Bitlist, SignatureBytes, SignedAggregateAndProof, Slot,
-    ValidatorIndex,
+    AggregateAndProof, Attestation, AttestationData, Bitlist, FeedKind, SignatureBytes,
+    SignedAggregateAndProof, Slot, ValidatorIndex,
 };
 
-use crate::plan::{Group, Plan};
-use crate::{Bls, Duty, Signer};
+use crate::plan::{Group, Plan, Voter, bits_of};
+use crate::record::Row;
+use crate::{Bls, Duty, Scheme, Signer, Statement, Step};
 
 /// An aggregate of one committee and value.
 #[derive(Clone, Debug, Deserialize)]
@@ -66,11 +67,16 @@ impl Plan<Bls> {
         voters.map(|voter| (voter.duty.validator, voter.duty.committee_size))
     }
 
-    /// How many of our batched votes it holds. No beacon node has heard of those.
-    fn batched_in(&self, aggregate: &CommitteeAggregate) -> usize {
-        let batches = self.groups_of(aggregate.committee_index).filter_map(|group| group.batch.as_ref());
+    /// The positions of our batched votes in a committee. No beacon node has heard of those.
+    fn batched(&self, committee: u32) -> impl Iterator<Item = usize> {
+        let batches = self.groups_of(committee).filter_map(|group| group.batch.as_ref());
         let members = batches.filter(|batch| batch.membership.is_some()).flat_map(|batch| &batch.members);
-        members.filter(|voter| aggregate.aggregation_bits.get(voter.duty.position as usize)).count()
+        members.map(|voter| voter.duty.position as usize)
+    }
+
+    /// How many of those it holds.
+    fn batched_in(&self, aggregate: &CommitteeAggregate) -> usize {
+        self.batched(aggregate.committee_index).filter(|at| aggregate.aggregation_bits.get(*at)).count()
     }
 }
 
@@ -132,6 +138,74 @@ impl Signer {
         voters
             .filter(|voter| votes.iter().any(|(_, keys)| keys.contains(voter.key)))
             .all(|voter| is_held(voter.duty))
+    }
+
+    /// The slots in which it has voted, and whose aggregates have not left.
+    pub(crate) fn unaggregated(&self) -> Vec<Slot> {
+        self.plans
+            .iter()
+            .filter(|(_, plan)| plan.is_cast && !plan.is_aggregated)
+            .map(|(slot, _)| *slot)
+            .collect()
+    }
+
+    /// Whether a client's aggregate lacks batched votes that our own aggregators have yet to publish.
+    pub(crate) fn would_displace_batch(&self, aggregate: &Attestation) -> bool {
+        let Attestation { data, committee_bits, aggregation_bits, .. } = aggregate;
+        let committee = committee_bits.iter().zip(0..).find(|(byte, _)| **byte != 0);
+        let plan = self.plans.get(&data.slot).filter(|plan| plan.is_cast && !plan.is_aggregated);
+        self.spec.feed == FeedKind::Beacon
+            && plan.zip(committee).is_some_and(|(plan, (byte, at))| {
+                plan.batched(8 * at + byte.trailing_zeros()).any(|at| !aggregation_bits.get(at))
+            })
+    }
+
+    pub(crate) fn note_aggregated(&mut self, slot: Slot) {
+        self.plans.entry(slot).and_modify(|plan| plan.is_aggregated = true);
+    }
+
+    /// Its recorded votes in these committees, summed for each value, where none of `held` has them all. It signs nothing new.
+    pub(crate) fn own_sums(
+        &mut self,
+        slot: Slot,
+        committees: &[u32],
+        held: &[CommitteeAggregate],
+    ) -> Vec<CommitteeAggregate> {
+        let (votes, mut sums) = (self.recorded(slot).unwrap_or_default(), Vec::new());
+        let Some(plan) = self.plans.get(&slot) else { return sums };
+        let keyring = &self.keyring;
+        for (data, keys) in &votes {
+            let sum = |&committee_index: &u32| {
+                let members = plan.groups_of(committee_index).flat_map(|group| &group.voters);
+                let voters: Vec<Voter> = members.filter(|voter| keys.contains(voter.key)).copied().collect();
+                let size = voters.first()?.duty.committee_size;
+                if voters.iter().any(|voter| voter.duty.committee_size != size) {
+                    return None;
+                }
+                let aggregation_bits = bits_of(&voters);
+                let mut same =
+                    held.iter().filter(|it| it.committee_index == committee_index && it.data == *data);
+                if same.any(|it| it.aggregation_bits.covers(&aggregation_bits)) {
+                    return None;
+                }
+                let secret =
+                    keyring.scheme.sum(voters.iter().map(|voter| keyring.secret(voter.duty.validator)))?;
+                let signature = keyring.scheme.sign(&secret, &keyring.scheme.hash(self.spec.vote_root(data)));
+                Some((committee_index, voters, aggregation_bits, signature))
+            };
+            // If the disk fails, none is released.
+            _ = self.record.release(
+                &[Row::Votes(slot)],
+                committees.iter().filter_map(sum),
+                |(committee_index, voters, aggregation_bits, signature)| {
+                    let validators = voters.iter().map(|voter| voter.duty.validator);
+                    self.witness.see(Statement::Vote(data), validators, Step::Released(&signature));
+                    let (data, signature) = (data.clone(), signature.into());
+                    sums.push(CommitteeAggregate { committee_index, aggregation_bits, data, signature });
+                },
+            );
+        }
+        sums
     }
 
     /// Signs as many of a slot's aggregates as it has chosen aggregators for. The chain takes one from each.

@@ -12,7 +12,7 @@ use tracing::{debug, info, warn};
 use types::{AttestationData, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
 
 use crate::service::Mailbox;
-use crate::{Clock, CommitteeAggregate, Subscription};
+use crate::{Clock, CommitteeAggregate, Signer, Subscription};
 
 /// The share of a slot at which later slots are subscribed to: after the next one is sealed.
 const SUBSCRIBE_AT: f64 = 0.8;
@@ -79,6 +79,7 @@ impl<G: Gateway> Aggregator<'_, G> {
     }
 
     async fn keep_aggregating(&self, in_hand: &mut Option<Slot>) -> Infallible {
+        self.make_up_for_absence(*in_hand).await;
         let mut done = None;
         loop {
             let is_first = done.is_none();
@@ -88,15 +89,39 @@ impl<G: Gateway> Aggregator<'_, G> {
             };
             *in_hand = Some(slot);
             self.wait_for_own_turn(slot).await;
-            if let Err(error) = self.aggregate(slot, is_first).await {
+            self.take_turn(slot, is_first).await;
+            *in_hand = None;
+        }
+    }
+
+    async fn take_turn(&self, slot: Slot, is_first: bool) {
+        match self.aggregate(slot, is_first).await {
+            Ok(()) => _ = self.signer.ask(move |signer| signer.note_aggregated(slot)).await,
+            Err(error) => {
                 warn!(
                     slot = slot.0,
                     error = format!("{error:#}"),
                     "the chain has not taken all our aggregates"
                 );
             }
-            *in_hand = None;
         }
+    }
+
+    /// Aggregates the slots in which the signer voted, and that ended while it had no node.
+    async fn make_up_for_absence(&self, in_hand: Option<Slot>) {
+        for slot in self.signer.ask(|signer| signer.unaggregated()).await.unwrap_or_default() {
+            if Some(slot) != in_hand
+                && self.has_ended(slot)
+                && self.is_recent(slot)
+                && self.gateway.is_preferred()
+            {
+                self.take_turn(slot, false).await;
+            }
+        }
+    }
+
+    fn has_ended(&self, slot: Slot) -> bool {
+        (self.clock)() >= self.spec.slot_start(slot + 1)
     }
 
     /// Whether it has begun, and the chain still takes its votes.
@@ -206,7 +231,16 @@ impl<G: Gateway> Aggregator<'_, G> {
         }
         let mut offered: Vec<_> = join_all(first).await.into_iter().flatten().collect();
         offered.extend(gathered);
-        let signed = self.signer.ask(move |signer| signer.sign_aggregates(slot, offered)).await?;
+        // A node that has lost our votes takes them back only until their slot ends.
+        let is_over = self.has_ended(slot);
+        let sign = move |signer: &mut Signer| {
+            if is_over {
+                let committees = Vec::from_iter(duties.iter().map(|(committee, _)| *committee));
+                offered.extend(signer.own_sums(slot, &committees, &offered));
+            }
+            signer.sign_aggregates(slot, offered)
+        };
+        let signed = self.signer.ask(sign).await?;
         if !signed.is_empty() {
             self.gateway.publish(slot, &signed).await?;
             let votes: usize = signed.iter().map(|it| it.message.aggregate.aggregation_bits.count()).sum();

@@ -20,7 +20,7 @@ pub(crate) fn keys_of(voters: &[Voter]) -> KeySet {
 }
 
 /// The positions of voters of one committee.
-fn bits_of(voters: &[Voter]) -> Bitlist {
+pub(crate) fn bits_of(voters: &[Voter]) -> Bitlist {
     let size = voters.first().map_or(0, |voter| voter.duty.committee_size);
     Bitlist::from_positions(size as usize, voters.iter().map(|voter| voter.duty.position as usize))
 }
@@ -29,6 +29,8 @@ pub(crate) struct Plan<S: Scheme> {
     pub on_duty: KeySet,
     /// Whether the signer has had a value of its own, and has cast what it could.
     pub is_cast: bool,
+    /// Whether a beacon chain has been given the slot's aggregates, or there were none to give.
+    pub is_aggregated: bool,
     /// By committee and home. Sealing parts those that hold both shared keys and others.
     pub groups: Vec<Group<S>>,
 }
@@ -68,7 +70,8 @@ impl<S: Scheme> Plan<S> {
         let group_of = |Voter { duty, .. }: &Voter| (duty.committee, duty.committee_size, duty.home);
         voters.sort_unstable_by_key(|voter| (group_of(voter), voter.duty.validator));
         let groups = voters.chunk_by(|a, b| group_of(a) == group_of(b));
-        Plan { on_duty, is_cast: false, groups: groups.map(|voters| Group::of(voters.into())).collect() }
+        let groups = groups.map(|voters| Group::of(voters.into())).collect();
+        Plan { on_duty, is_cast: false, is_aggregated: false, groups }
     }
 
     /// In the order of their validators.

@@ -208,3 +208,59 @@ fn the_values_of_a_time_that_has_not_come_do_not_push_out_the_present() {
     assert_eq!([5, 6].map(|slot| feed.values(Slot(slot)).len()), [1, 1]);
     assert_eq!(feed.state.read().slots.len(), SLOTS_KEPT);
 }
+
+/// Bug 365.
+#[test]
+fn a_last_resort_comes_after_a_clients_turn_unless_its_source_has_been_given_in_this_epoch() {
+    for is_in_step in [false, true] {
+        let heads = |shown_in: u64, slot: u64| {
+            let (spec, ms) = (Spec::ethereum(1), Arc::new(AtomicU64::new(0)));
+            let clock = ms.clone();
+            let clock = Arc::new(move || Duration::from_millis(clock.load(Relaxed)));
+            let feed = BeaconFeed::new(&spec, clock).in_step_with_clients(is_in_step);
+            let of = |slot: u64| {
+                let target = Checkpoint { epoch: spec.epoch_of(Slot(slot)), ..Checkpoint::default() };
+                AttestationData { slot: Slot(slot), target, ..value(1) }
+            };
+            let report = Report { value: of(shown_in), has_block: false, is_last: true };
+            feed.report(1, Slot(shown_in), report).unwrap();
+            ms.store(12_000 * slot + 5_400, Relaxed);
+            assert!(feed.resort_to(&of(slot)));
+            [5_500, 7_100, 7_300].map(|at| {
+                ms.store(12_000 * slot + at, Relaxed);
+                assert_eq!(feed.head(Slot(slot)).is_some(), feed.now() >= feed.head_due(Slot(slot)));
+                feed.head(Slot(slot)).is_some()
+            })
+        };
+        assert_eq!(heads(32, 33), [true; 3]);
+        assert_eq!(heads(31, 32), [false, false, true]);
+        assert_eq!(heads(31, 33), [false, false, true]);
+    }
+}
+
+/// Bug 368. Slot 1 begins at 12 s. Each answer is prompt, and the last ones have a `Date` that was written up to a second before.
+#[test]
+fn a_date_that_was_kept_for_a_second_does_not_hold_back_the_slot_nor_does_a_fast_clock_open_it() {
+    let slot_at = |at: u64, fast_by: u64| {
+        let (spec, ms) = (Spec::ethereum(1), Arc::new(AtomicU64::new(0)));
+        let genesis = spec.slot_start(Slot(0));
+        let clock = |ahead: Duration| -> Clock {
+            let ms = ms.clone();
+            Arc::new(move || ahead + Duration::from_millis(ms.load(Relaxed)))
+        };
+        let feed = BeaconFeed::new(&spec, clock(genesis + Duration::from_millis(fast_by)))
+            .with_monotonic(clock(Duration::ZERO));
+        for (asked_at, second) in
+            [(4_050, 4), (7_600, 7), (8_950, 8), (10_600, 9), (11_020, 10), (11_400, 10)]
+        {
+            ms.store(asked_at, Relaxed);
+            let date = genesis + Duration::from_secs(second)..genesis + Duration::from_secs(second + 1);
+            feed.bound_time(0, date.clone(), feed.monotonic());
+            feed.note_time(0, date, feed.monotonic(), true);
+        }
+        ms.store(at, Relaxed);
+        feed.current_slot(feed.now())
+    };
+    assert_eq!([11_990, 12_010].map(|at| slot_at(at, 0)), [Some(Slot(0)), Some(Slot(1))]);
+    assert_eq!([11_990, 12_100].map(|at| slot_at(at, 5_000)), [Some(Slot(0)), Some(Slot(1))]);
+}

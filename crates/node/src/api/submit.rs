@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use axum::extract::State;
 use protocol::{
@@ -27,6 +28,10 @@ use super::state::{Api, blocking};
 use crate::hand_over;
 use crate::ledger::{Place, Stage};
 use crate::meaning::meaning;
+
+/// The share of a slot until which votes wait for its committees. A client that has no reply by the end skips the next slot.
+const WAIT_UNTIL: f64 = 0.9;
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// A batch without its votes.
 #[derive(Deserialize, ssz_derive::Decode)]
@@ -78,6 +83,7 @@ pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()>
         Ok((singles, handing_over))
     })
     .await?;
+    wait_for_committees(&api, &singles).await;
     let total = singles.len();
     let counted = submit(api.clone(), move |reader| {
         Ok(singles.into_iter().map(|single| reader.single(single)).collect())
@@ -105,6 +111,26 @@ pub(super) async fn singles(State(api): State<Api>, body: Body) -> ApiResult<()>
     let mut failures = Vec::from_iter((0..total).map(failure));
     refused.iter().for_each(|it| failures[it.index] = it.clone());
     ApiError::unless_none(failures, total)
+}
+
+/// A voter can have its duty from a reorg before the node has read that reorg's committees. The whole list then waits,
+/// since one vote that fits the old ones by chance would make the slot keep them.
+async fn wait_for_committees(api: &Api, singles: &[SingleAttestation]) {
+    let (slot, spec) = (api.slot(), api.spec());
+    let is_unread = || api.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot));
+    let Some(view) = api.node.view(slot).filter(|_| is_unread()) else { return };
+    let fits = |single: &SingleAttestation| {
+        committee(&view, single.committee_index)
+            .is_ok_and(|(_, it)| seat(it, single.attester_index).is_some())
+    };
+    if singles.iter().filter(|single| single.data.slot == slot).all(fits) {
+        return;
+    }
+    let start = spec.slot_start(slot);
+    let patient = start..start + spec.slot_duration().mul_f64(WAIT_UNTIL);
+    while is_unread() && patient.contains(&api.node.clock().unix_time()) {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
 }
 
 pub(super) async fn batches(State(api): State<Api>, body: Body) -> ApiResult<()> {

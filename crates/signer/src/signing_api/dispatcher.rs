@@ -3,6 +3,9 @@
 //! A client posts the vote that it is given as a single. If that reached the node first it would overlap the sealed
 //! batch and break it up. So a client's vote waits until the signer has voted and the node has the batch, and is then
 //! a repeat that travels no further. Only if the signer has no value by half the slot is the client's signed anew.
+//!
+//! The chain takes one aggregate from each aggregator. So a client's that lacks the signer's batched votes waits for the
+//! signer's own to have left.
 
 use std::time::Duration;
 
@@ -22,6 +25,8 @@ pub(super) type AskTime = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Requests of one lane in the signer's queue. Each takes about a millisecond, which a block may have to wait.
 const LANE_WIDTH: usize = 4;
+/// The part of a slot after aggregates are due for which a client's may wait. It must still publish before the slot ends.
+const AGGREGATES_DIVISOR: u32 = 5;
 
 type Answer = Result<Signature, Refusal>;
 
@@ -34,6 +39,7 @@ pub(super) struct Dispatcher {
     /// Apart, so that a block waits neither for votes nor for an epoch's selection proofs.
     proposals: Semaphore,
     votes: Semaphore,
+    aggregates: Semaphore,
     others: Semaphore,
 }
 
@@ -45,8 +51,8 @@ impl Dispatcher {
         is_sending: Box<dyn Fn() -> bool + Send + Sync>,
         ask_time: Option<AskTime>,
     ) -> Self {
-        let [proposals, votes, others] = [LANE_WIDTH; 3].map(Semaphore::new);
-        Dispatcher { signer, spec, clock, is_sending, ask_time, proposals, votes, others }
+        let [proposals, votes, aggregates, others] = [LANE_WIDTH; 4].map(Semaphore::new);
+        Dispatcher { signer, spec, clock, is_sending, ask_time, proposals, votes, aggregates, others }
     }
 
     pub(super) async fn keys(&self) -> Result<Vec<PublicKeyBytes>, Busy> {
@@ -58,12 +64,28 @@ impl Dispatcher {
         let lane = match request.kind {
             Kind::BlockV2 | Kind::RandaoReveal => &self.proposals,
             Kind::Attestation => &self.votes,
+            Kind::AggregateAndProofV2 => &self.aggregates,
             _ => &self.others,
         };
         let _place = lane.acquire().await;
         let root = request.signing_root;
         match request.subject {
             Subject::Unslashable => self.signer.ask(move |signer| signer.sign_unslashable(&key, root)).await,
+            Subject::Aggregate(aggregate) => loop {
+                let (slot, aggregate) = (aggregate.data.slot, aggregate.clone());
+                let start = self.spec.slot_start(slot);
+                let wait = self.spec.slot_duration() / AGGREGATES_DIVISOR;
+                let now = (self.clock)();
+                let may_wait = start <= now && now < self.spec.aggregates_due(slot) + wait;
+                let attempt = move |signer: &mut Signer| {
+                    (!(may_wait && signer.would_displace_batch(&aggregate)))
+                        .then(|| signer.sign_unslashable(&key, root))
+                };
+                match self.signer.ask(attempt).await? {
+                    Some(answer) => return Ok(answer),
+                    None => sleep(LOOK_EVERY).await,
+                }
+            },
             // A client's clock may begin the slot a moment before the signer's chain feed does.
             Subject::Block(slot) => {
                 self.in_turn(slot, move |signer, may_wait| {

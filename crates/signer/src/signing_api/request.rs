@@ -3,14 +3,16 @@
 //! The root is always made here, under the network file's chain and forks. A client's `signingRoot` and `fork_info`
 //! are only compared with it, so no request can pass off a vote or a block as something that needs no record.
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_utils::quoted_u64;
 use tree_hash::{TreeHash, merkle_root};
 use types::{
-    AggregateAndProof, AttestationData, Domain, Epoch, ForkVersion, Hash256, PublicKeyBytes, SignatureBytes,
-    Slot, Spec,
+    AggregateAndProof, Attestation, AttestationData, Domain, Epoch, ForkVersion, Hash256, PublicKeyBytes,
+    SignatureBytes, Slot, Spec,
 };
 
 /// The `type`s that are signed.
@@ -31,11 +33,13 @@ pub(crate) enum Kind {
     VoluntaryExit,
 }
 
-/// What the record must know of a request.
+/// What the signer must know of a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Subject {
     Block(Slot),
     Vote(AttestationData),
+    /// It cannot be slashed either.
+    Aggregate(Arc<Attestation>),
     Unslashable,
 }
 
@@ -191,7 +195,9 @@ impl Request {
                 let part = if outer.0["aggregate"].is_null() { outer.at("data") } else { outer };
                 let message: AggregateAndProof = part.read()?;
                 check_fork(spec, body, spec.epoch_of(message.aggregate.data.slot))?;
-                message.signing_root(spec)
+                let root = message.signing_root(spec);
+                subject = Subject::Aggregate(Arc::new(message.aggregate));
+                root
             }
             Kind::SyncCommitteeMessage => {
                 let part = body.at("sync_committee_message");

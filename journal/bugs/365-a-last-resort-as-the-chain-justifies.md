@@ -1,0 +1,13 @@
+# 365. A stuck beacon node's value kept out a client's right vote as the chain justified
+
+**Who found it.** The fix of [315](315-a-last-resort-keeps-out-a-right-vote.md) left it open.
+
+**How it showed.** The first beacon node was stuck, and the spare gave no value in an epoch's first slot. The signer cast the stuck one's, whose source was the last epoch's, and refused a client that had the right one (3 of 3, measured).
+
+**Cause.** A last resort was cast at 0.46 of a slot, and a client's own value is signed from half the slot on. Nothing yet showed that the source had moved.
+
+**Fix.** A last resort whose source no usable beacon node has given in this epoch is the head only from 0.6 of the slot. To refuse it outright would lose a good vote wherever the source is right and no client signs.
+
+**Tests.** `test_365_a_client_has_its_turn_before_a_last_resort_whose_source_may_be_old` in `interop/` fails without the fix. A second story shows that the last resort is still cast and aggregated, and a unit test of the feed has the times.
+
+**Cost.** Such a vote, and the answer to a client that asks our node for it, come 0.14 of a slot later. From Gloas on that is after aggregates are due, so only aggregators that have waited for it too take it. A client that asks later than 0.6 is still refused.

@@ -1,0 +1,14 @@
+# 366. A slot's batched votes died with a signer's only node
+
+**Who found it.** The tester who attacked the fix of [314](314-aggregators-that-give-up.md).
+
+**How it showed.** The only node of a signer apart was killed before the aggregates left, and was back after the slot's end. The slot's batched votes reached the chain in no form (5 of 5, measured).
+
+**Cause.** A new connection took up only a slot whose aggregates had been due. And aggregators got their votes from the node, which takes none for a slot that has ended.
+
+**Fix.** A new connection first aggregates each slot of the last epoch in which the signer voted, and whose aggregates have not left. For a slot that has ended, the signer also offers the sum of its own recorded votes, unless it was given an aggregate that holds them.
+That repeats signatures which the record has, and signs nothing new.
+
+**Tests.** The two `test_366_` stories in `interop/` fail without the fix. They take the node's disk too, and verify the aggregate with another BLS library.
+
+**Cost.** One more signature for each such committee. The running slot's aggregates wait for those, about an eighth of a slot. Aggregates that the chain refused are offered once more after a reconnection. As ever, a committee in which the signer has no chosen aggregator gets none from it.

@@ -1,0 +1,13 @@
+# 367. Votes by a reorg's duties were refused for good while the node read its committees
+
+**Who found it.** A tester of the API and beacon nodes, on real processes.
+
+**How it showed.** A slot's block changed its committees, and the beacon node took 0.55 s to list them. A signer apart, or a stock client, had its new duties sooner and voted. The node said `malformed`, and counted none (3 of 3, measured). With `--no-hand-over` the chain got none either.
+
+**Cause.** The node judged the votes by committees that it knew to be in doubt, and nobody sends a malformed vote again.
+
+**Fix.** While the running slot's committees are in doubt, a list of singles of which one does not fit them waits for the new ones, until nine tenths of the slot. It is handed to the chain at once, as before. A list that fits does not wait.
+
+**Test.** The `test_367_` story in `interop/` fails without the fix.
+
+**Cost.** Good votes in a list with a wrong one wait too. A list that fits the old committees by chance still makes the slot keep them, as in [bug 30](30-bans-after-a-reorg.md).

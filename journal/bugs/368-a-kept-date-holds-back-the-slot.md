@@ -1,0 +1,13 @@
+# 368. A `Date` that a server kept for a second held back blocks and votes
+
+**Who found it.** A tester of the API and beacon nodes, on real processes.
+
+**How it showed.** Some HTTP servers write a new `Date` only a second after the last. Beside such a beacon node, with all clocks right, 10 of 20 block signatures waited 0.95 s (measured).
+
+**Cause.** The feed's guess at the slot took the old second for a clock that had been put back, and ours for fast. Its [proven bounds](../chain-time.md) already allowed for such a `Date`.
+
+**Fix.** The guess is at least the proven earlier bound, but no later than our clock for that. It is our clock where that is within 250 ms of the bound. The ceiling still goes by the bound, and a higher guess can only raise a floor.
+
+**Test.** `a_date_that_was_kept_for_a_second_does_not_hold_back_the_slot_nor_does_a_fast_clock_open_it` fails without the fix.
+
+**Cost.** A beacon node's clock that was ahead by under two seconds, and is put back, looks the same. If ours is fast too, a slot opens that much early, as it did before the correction.
