@@ -3,6 +3,7 @@
 **Who found it.** A tester of the operator's tools, on real processes.
 
 **How it showed.** A roster edit gave node 3's validators to node 0, and node 3, which had their keys, lacked the new file. Node 0 said `missed` and `no_vote`, advised checking that their signer runs, and called its aggregates witnessed (measured).
+A tester of the core found the same of a validator that voted through a spare node, for a head that its own node did not know.
 Its operator might well have started those keys a second time. Its `liveness` did give a 503.
 
 **Cause.** What `liveness` knows of roster nodes with another file, and of keys that vote on another fork, was not asked for the node's own validators, nor for `witnessed`.

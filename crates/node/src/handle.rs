@@ -73,6 +73,8 @@ pub(crate) enum Request {
     /// The same, for a slot that was prepared before a reorg gave its epoch these committees.
     Reshuffled(Prepared, Arc<Committees>, oneshot::Sender<()>),
     FeedChanged,
+    /// The sender is dropped once the core has been told.
+    Leaving(oneshot::Sender<()>),
 }
 
 /// How the network thread last found the node.
@@ -303,6 +305,14 @@ impl Handle {
     /// Passes on batches' memberships ahead of their votes.
     pub fn announce(&self, slot: Slot, memberships: Vec<Membership>, source: Source) -> Result<(), Busy> {
         self.tell(Request::Announce(slot, memberships, source))
+    }
+
+    /// Has the core hand on at once what it has gathered.
+    pub(crate) async fn leave(&self) {
+        let (pending, told) = oneshot::channel();
+        if self.0.requests.send(Request::Leaving(pending)).await.is_ok() {
+            let _ = told.await;
+        }
     }
 
     /// Says that the feed may know new values.

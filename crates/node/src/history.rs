@@ -14,6 +14,11 @@ use crate::doubts::Doubts;
 /// How many ended slots' aggregates are kept, or two epochs' if that is more.
 pub const KEPT_SLOTS: usize = 64;
 
+/// That number, for epochs of this length.
+pub(crate) fn room(slots_per_epoch: usize) -> usize {
+    KEPT_SLOTS.max(2 * slots_per_epoch)
+}
+
 /// The best aggregate for one duty and value, with its bits in the chain's order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Best {
@@ -191,7 +196,7 @@ impl History {
 
     /// How many slots it keeps. Who voted in an epoch is asked until the next has ended.
     pub(crate) fn room(&self) -> usize {
-        KEPT_SLOTS.max(2 * self.slots_per_epoch)
+        room(self.slots_per_epoch)
     }
 
     /// A slot's aggregates never change once it has ended, not even if the clock is set back. Only a slot that

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use crate::Handle;
@@ -15,16 +15,23 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A timely vote leaves by one-third slot, even if this node is its only merger. If no peer has it so long after that,
 /// none is in reach.
 const TIMELY_WAIT: Duration = Duration::from_secs(1);
+/// For the check of what a merger has acknowledged, its cells and its totals, and for a source's last copies.
+const HANDING_ON: Duration = Duration::from_millis(150);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
-/// Confirms no more votes, and waits until a roster peer has those of the running slot, or it ends.
+/// Confirms no more votes, hands on what it has gathered for others, and waits until a roster peer has those of the running slot, or it ends.
 pub(crate) async fn hand_on_votes(node: &Handle) {
     node.0.is_leaving.store(true, Ordering::SeqCst);
     let Some(view) = node.current_slot().and_then(|slot| node.view(slot)) else { return };
     if view.topology().rows().iter().flatten().all(|it| Some(*it) == node.node_id()) {
         return;
     }
-    let is_only_here = |vote: &&OwnVote| is_only_here(vote, node.beacon_chain().is_some());
+    if node.pulse().is_none_or(|pulse| pulse.is_in_touch) && timeout(TIMELY_WAIT, node.leave()).await.is_ok()
+    {
+        sleep(HANDING_ON.min(view.end().since(node.now()))).await;
+    }
+    let hands_over = node.beacon_chain().is_some_and(|chain| chain.hands_over);
+    let is_only_here = |vote: &&OwnVote| is_only_here(vote, hands_over);
     let longest_wait = LONGEST_WAIT.max(node.chain().spec().slot_duration() / 3 + TIMELY_WAIT);
     let began = Instant::now();
     loop {
@@ -54,9 +61,9 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
 }
 
 /// Whether a stop could lose the vote.
-fn is_only_here(vote: &OwnVote, has_beacon_chain: bool) -> bool {
-    // A beacon chain has ways of its own for these, and a signer there must be back within the slot.
-    let is_chains = has_beacon_chain && (vote.is_signers || vote.handed_over == Some(true));
+fn is_only_here(vote: &OwnVote, hands_over: bool) -> bool {
+    // A beacon node is given these, and a signer there must be back within the slot.
+    let is_chains = hands_over && !vote.in_batch && (vote.is_signers || vote.handed_over == Some(true));
     // What a guest brought first entered the network there, and no peer gives us a receipt for it.
     vote.is_counted() && vote.confirmation.is_none() && !is_chains && !vote.came_by_a_guest
 }
@@ -65,6 +72,14 @@ fn is_only_here(vote: &OwnVote, has_beacon_chain: bool) -> bool {
 mod tests {
     use super::*;
     use crate::ledger::Stage;
+
+    #[test]
+    fn a_stop_waits_for_a_signers_vote_that_no_beacon_node_is_given() {
+        let vote = OwnVote { stage: Stage::Counted, is_signers: true, ..OwnVote::default() };
+        assert!(!is_only_here(&vote, true));
+        assert!(is_only_here(&vote, false));
+        assert!(is_only_here(&OwnVote { in_batch: true, ..vote }, true));
+    }
 
     #[test]
     fn a_stop_does_not_wait_for_a_vote_that_a_guest_brought_first() {

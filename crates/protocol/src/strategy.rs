@@ -58,6 +58,10 @@ pub enum Input<P> {
     VotedElsewhere(Slot, CommitteeIndex, Seats),
     /// The last vote of each of these seats' validators entered the network here, too late to be sure of reaching all nodes.
     Latecomers(Slot, CommitteeIndex, Seats),
+    /// The chain's aggregators take their aggregates at the deadline, so from now on no late vote waits for a wave.
+    AggregatorsWait,
+    /// The node is about to stop. What it has gathered is to leave at once, and it takes on no more.
+    Leaving,
     /// A link is open. Given again, with no `LinkDown` between, if a new link replaces the peer's old one.
     LinkUp(Peer),
     /// A link has closed.

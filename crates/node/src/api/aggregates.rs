@@ -18,7 +18,7 @@ use super::format::{Number, Query, VERSION_HEADER, ssz, wants_ssz};
 use super::quoted::{Quoted, quoted};
 use super::state::Api;
 use crate::history::{Held, Standing};
-use crate::{Best, KEPT_SLOTS, aggregate_choice};
+use crate::{Best, aggregate_choice};
 
 /// The best aggregate of one duty and value.
 #[derive(Serialize, ssz_derive::Encode)]
@@ -140,7 +140,8 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
     };
     let restored =
         || api.node.restored(slot).map(|all| committee.map_or(all.clone(), |one| all.only(&[one])));
-    let is_recent = api.slot().since(slot).is_some_and(|age| age <= KEPT_SLOTS as u64);
+    let kept = api.node.0.history.lock().room();
+    let is_recent = api.slot().since(slot).is_some_and(|age| age <= kept as u64);
     let held = held.or_else(restored);
     let witnessed = match held.as_ref().map(|held| held.standing) {
         Some(Standing::Running) => api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing),
@@ -151,7 +152,7 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
             "this node is still catching up with slot {slot}, or has no head for it; ask again, or ask another node"
         ))),
         None if !is_recent => Err(ApiError::not_found(format!(
-            "no aggregates for slot {slot}: this node is in slot {}, and keeps the last {KEPT_SLOTS} that it ran in",
+            "no aggregates for slot {slot}: this node is in slot {}, and keeps the last {kept} that it ran in",
             api.slot()
         ))),
         held => held.and_then(Held::served).map(|aggregates| Served { aggregates, witnessed }).ok_or_else(|| {

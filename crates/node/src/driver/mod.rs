@@ -305,6 +305,7 @@ impl Driver {
                 self.on_reshuffled(now, prepared, committees)
             }
             Request::FeedChanged => self.learn_values(now),
+            Request::Leaving(_pending) => self.core.handle(now, Input::Leaving),
         }
     }
 
@@ -424,7 +425,10 @@ impl Driver {
 fn new_core(handle: &Handle, stack: &dyn Stack, slots: &Slots, hooks: &mut Hooks) -> Core {
     let node = slots.place_of(&handle.peer_id());
     publish_place(handle, node);
-    let core = stack.core(node);
+    let mut core = stack.core(node);
+    if handle.beacon_chain().is_some() {
+        core.handle(handle.now(), Input::AggregatorsWait);
+    }
     match &mut hooks.wrap_strategy {
         Some(wrap) => wrap(core, handle),
         None => core,

@@ -39,7 +39,7 @@ use self::files::Files;
 use self::records::KeptSlot;
 pub(crate) use self::records::KeptVote;
 use self::syncer::{Syncer, Unsynced};
-use crate::history::{Ended, KEPT_SLOTS};
+use crate::history::{self, Ended, KEPT_SLOTS};
 
 /// Only the running slot's are of use, but a wrong clock may take another for it.
 const SLOTS_OF_VOTES: usize = 3;
@@ -160,7 +160,8 @@ impl Recent {
         let folder = data_dir.join("recent").join(identity.map_or("builder".into(), |it| it.to_string()));
         let files = |kind, kept| Files::new(folder.clone(), kind, kept, &owner);
         let (sender, jobs) = mpsc::channel();
-        let (votes, slots) = (files("votes", SLOTS_OF_VOTES), files("aggregates", KEPT_SLOTS));
+        let kept = history::room(network.spec.slots_per_epoch as usize);
+        let (votes, slots) = (files("votes", SLOTS_OF_VOTES), files("aggregates", kept));
         let busy_since = Arc::new(Mutex::new(None));
         let recent = Self {
             jobs: sender,

@@ -113,6 +113,18 @@ fn a_piece_that_the_core_has_used_is_written_however_many_came_before_it() {
 }
 
 #[test]
+fn two_long_epochs_outlast_a_restart() {
+    let (folder, node) = Handle::idle();
+    let mut network = node.network().clone();
+    network.spec.slots_per_epoch = 45;
+    for slots in [0..50, 50..100].map(Vec::from_iter) {
+        life(folder.path(), &network, &[], &slots);
+    }
+    let left = life(folder.path(), &network, &[], &[]);
+    assert!(left.slots.iter().map(|(slot, _)| slot.0).eq(10..100));
+}
+
+#[test]
 fn only_the_last_files_are_kept() {
     let (folder, node) = Handle::idle();
     for slots in [0..50, 50..100].map(Vec::from_iter) {

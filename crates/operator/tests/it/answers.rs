@@ -246,6 +246,29 @@ fn an_early_vote_that_was_confirmed_outlives_an_orderly_stop_of_its_only_merger(
     assert_eq!(held(&net, 1, slot), Some(1));
 }
 
+#[test]
+fn an_early_vote_that_was_confirmed_outlives_orderly_stops_of_both_its_mergers() {
+    let mut net =
+        without_keys(Shape { nodes: 5, validators: 8, committees: 1, slot_ms: 9000, ..Shape::default() });
+    net.begin_in(3);
+    (2..5).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    let slot = wait_for("an early vote", || {
+        (0..2).for_each(|node| net.start(node));
+        (0..5).for_each(|node| net.wait_until_ready(node));
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        std::thread::sleep(Duration::from_millis(400));
+        vote(&net, 0, 2);
+        std::thread::sleep(Duration::from_millis(200));
+        let is_early = unix_time() < net.network.spec.slot_start(Slot(slot)) + Duration::from_millis(2000);
+        [1, 0].into_iter().for_each(|node| assert!(net.stop(node, Signal::TERM).success()));
+        is_early.then_some(slot)
+    });
+    net.wait_for_slot(slot + 1);
+    assert_eq!([2, 3, 4].map(|node| held(&net, node, slot)), [Some(1); 3]);
+}
+
 /// Node 1 takes a vote and is stopped within these milliseconds of a slot.
 fn stop_between_two_waves(slot_ms: u64, between: std::ops::Range<u64>, signal: Signal) {
     let mut net = without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms, ..Shape::default() });

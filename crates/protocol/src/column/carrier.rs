@@ -178,6 +178,10 @@ impl Carrier {
         self.has_acks || self.unconfirmed != self.loose
     }
 
+    pub(super) fn unconfirmed(&self) -> &Seats {
+        &self.unconfirmed
+    }
+
     pub(super) fn lacks_receipt(&self) -> bool {
         !self.unconfirmed.is_empty()
     }

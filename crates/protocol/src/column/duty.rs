@@ -274,6 +274,31 @@ impl<P: Point> Duty<P> {
         self.carry_at = self.carrier.next_due();
     }
 
+    /// Rule 20: we will not be there to send our own again, should their gatherers have been lost.
+    pub(super) fn leave(&mut self) {
+        if !self.carrier.unshown().is_empty() {
+            self.carrier.doubt(true, WITNESSES);
+            self.carry_at = self.carrier.next_due();
+        }
+    }
+
+    /// Rule 5: a merger shows its own votes to itself, and would not notice that all its pushes of them were lost.
+    pub(super) fn offer_unconfirmed(&self, scene: &Scene, io: &mut Io<P>) {
+        if !self.i_merge || !self.carrier.lacks_receipt() {
+            return;
+        }
+        for tally in self.pool.tallies() {
+            let seats = tally.total().seats.intersection(self.carrier.unconfirmed());
+            if seats.is_empty() {
+                continue;
+            }
+            let offer = Item::Offer(Subject { committee: self.committee, value: tally.value.name(), seats });
+            for node in scene.place.column(self.committee).filter(|node| io.peers.is_live(*node)) {
+                io.outbox.put(Peer::Node(node), scene.slot(), &offer, Turn::Repair);
+            }
+        }
+    }
+
     /// Whether a merger has pushed us a sum.
     pub(super) fn has_pushed(&self, node: NodeId) -> bool {
         self.used.get(&Peer::Node(node)).is_some_and(|used| used.merges > 0)

@@ -258,8 +258,8 @@ impl<P: Point> SlotState<P> {
             _ if is_sum => self.take_sum(waiting, io),
             _ => self.enqueue(waiting, io),
         }?;
-        // What found no room is not acknowledged, so that it is sent again.
-        if let Some(first) = carried {
+        // What found no room, or may not leave us any more, is not acknowledged, so that it is sent again.
+        if let Some(first) = carried.filter(|_| !io.is_leaving) {
             io.outbox.put(peer, self.scene.slot(), &Item::Got(committee, first), Turn::Reply);
         }
         Ok(())

@@ -68,12 +68,17 @@ impl<P: Point> SlotState<P> {
             .timers
             .cells
             .unwrap_or_else(|| self.cells.cells_due(&progress, &self.arrivals, &scene.times));
+        // Rule 20.
+        let due = if io.is_leaving && self.cells.has_news() { io.now } else { due };
         let is_second = |duty: &Duty<P>| {
             let first = place.topology.mergers(place.row, duty.committee).next();
             first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
         };
-        let quiet_until =
-            if self.merged().all(is_second) { self.arrivals.streaming_until(&scene.times) } else { Time(0) };
+        let quiet_until = if self.merged().all(is_second) && !io.is_leaving {
+            self.arrivals.streaming_until(&scene.times)
+        } else {
+            Time(0)
+        };
         let lane = if self.cells.is_urgent() { Lane::Gather } else { Lane::Late };
         if let Some(later) = self.queue.wait_for(&[lane], due, &mut self.timers.cells, 3 * SLACK, io.now) {
             return later;
@@ -129,6 +134,8 @@ impl<P: Point> SlotState<P> {
             true => self.totals.totals_due(&self.scene.times),
             false => self.first_totals_due(io),
         });
+        let due =
+            if io.is_leaving && (self.totals.has_grown() || !self.totals.has_sent()) { io.now } else { due };
         let lane = if self.totals.is_urgent() || !self.totals.has_sent() { Lane::Column } else { Lane::Late };
         if let Some(later) = self.queue.wait_for(&[lane], due, &mut self.timers.totals, SLACK, io.now) {
             return later;

@@ -331,6 +331,11 @@ impl<P: Point> Strategy<P> for Column<P> {
                     state.latecomers.note_proven(committee, &seats, &state.scene, &mut self.io);
                 }
             }
+            Input::AggregatorsWait => self.io.has_late_waves = false,
+            Input::Leaving => {
+                self.io.is_leaving = true;
+                self.slots.values_mut().flat_map(|state| &mut state.duties).for_each(|duty| duty.leave());
+            }
             Input::LinkUp(guest @ Peer::Guest(_)) => drop(self.io.linked_guests.insert(guest)),
             Input::LinkUp(_) => {}
             Input::LinkDown(peer) => drop(self.io.linked_guests.remove(&peer)),

@@ -111,6 +111,11 @@ impl Times {
         if now < self.deadline { self.deadline } else { self.end }
     }
 
+    /// Every late vote leaves at once.
+    pub(super) fn drop_late_waves(&mut self) {
+        self.late_waves = [self.third; 4];
+    }
+
     /// While a fault is mended, the first late wave waits for the deadline.
     pub(super) fn mend(&mut self) {
         (self.is_mending, self.late_waves[0]) = (true, self.deadline);

@@ -31,6 +31,11 @@ impl Waves {
         self.urgent_at.or(self.late_at).or(self.held_until).is_some()
     }
 
+    /// Whether any have come since the last wave.
+    pub(super) fn has_news(&self) -> bool {
+        self.urgent_at.or(self.late_at).is_some()
+    }
+
     pub(super) fn is_urgent(&self) -> bool {
         self.urgent_at.is_some()
     }

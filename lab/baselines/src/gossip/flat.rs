@@ -128,6 +128,7 @@ impl<P: Point> Strategy<P> for Flat<P> {
                 self.pool.calendar.add_slot(view);
             }
             Input::Estranged(_) | Input::VotedElsewhere(..) | Input::Latecomers(..) => {}
+            Input::AggregatorsWait | Input::Leaving => {}
             Input::Joined(node) => self.pool.peers.me = Some(node),
             Input::Value(value) => self.pool.calendar.add_value(value),
             Input::LinkUp(peer) => {

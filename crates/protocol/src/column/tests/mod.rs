@@ -18,6 +18,7 @@ mod forwards;
 mod holding;
 mod hostile;
 mod late;
+mod leaving;
 mod memory;
 mod mending;
 mod orphans;

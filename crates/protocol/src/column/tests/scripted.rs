@@ -181,6 +181,10 @@ impl Node {
         self.put(self.now, Input::Submit(seat.into(), message(seats(seat..seat + 1)), Origin::Api));
     }
 
+    pub(super) fn tell(&mut self, input: Input<Sum>) {
+        self.put(self.now, input);
+    }
+
     /// A client posts a batch.
     pub(super) fn submit_batch(&mut self, run: Range<u16>) {
         let Item::Votes(_, _, form, _) = batch(run.clone(), Delivery::Urgent) else { unreachable!() };

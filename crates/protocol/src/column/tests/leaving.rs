@@ -1,0 +1,73 @@
+//! Votes that would wait at one node, when it stops, when nobody has heard it, or when aggregators wait for them.
+
+use super::scripted::Size::{Large, Small};
+use super::scripted::{FOLLOWER, MERGER, Node, request, sum};
+use super::*;
+use crate::wire::Delivery::{Urgent, Wave};
+use crate::{Input, Origin};
+
+const TWIN: u32 = 7;
+
+#[test]
+fn a_merger_that_stops_hands_on_what_it_has_acknowledged_and_acknowledges_no_more() {
+    let mut merger = Node::without(Small, MERGER, []);
+    merger.hear(11, [request(WantKind::Follow, seats(0..Small.seats()))]);
+    merger.hear(FOLLOWER, [sum(200..201, Urgent)]);
+    merger.run_for(100);
+    assert!(merger.given(200).is_empty() && merger.who_got(|it| matches!(it, Item::Got(..))) == [FOLLOWER]);
+    merger.tell(Input::Leaving);
+    merger.hear(FOLLOWER, [sum(201..202, Urgent)]);
+    merger.run_for(100);
+    for seat in [200, 201] {
+        assert!(merger.given(seat).is_superset(&[0, TWIN, 11].into()), "{:?}", merger.given(seat));
+    }
+    assert!(merger.who_got(|item| matches!(item, Item::Got(_, Seat(201)))).is_empty());
+}
+
+#[test]
+fn a_source_that_stops_gives_more_gatherers_what_no_sum_has_shown() {
+    let mut source = Node::without(Small, FOLLOWER, []);
+    source.submit(200);
+    source.run_for(100);
+    assert_eq!(source.given(200), [MERGER, TWIN].into());
+    source.tell(Input::Leaving);
+    source.run_for(50);
+    assert_eq!(source.given(200).difference(&[MERGER, TWIN].into()).count(), 2);
+}
+
+#[test]
+fn after_the_deadline_a_merger_offers_its_own_votes_until_a_peer_has_shown_them() {
+    let mut merger = Node::without(Small, MERGER, []);
+    let offers =
+        |node: &Node| node.who_got(|item| matches!(item, Item::Offer(it) if it.seats == seats(200..201)));
+    merger.submit(200);
+    merger.peers_hold = Some(0);
+    merger.run_until(2600);
+    assert!(offers(&merger).is_empty());
+    merger.run_until(3200);
+    assert!(offers(&merger).contains(&TWIN));
+    merger.hear(TWIN, [sum(200..202, Wave)]);
+    merger.run_for(20);
+    merger.run_until(3900);
+    assert!(offers(&merger).is_empty());
+}
+
+#[test]
+fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
+    for (size, millis) in [Small, Large].into_iter().flat_map(|size| [1400, 1700, 2500].map(|it| (size, it)))
+    {
+        for are_waiting in [false, true] {
+            let mut source = Node::without(size, FOLLOWER, []);
+            if are_waiting {
+                source.tell(Input::AggregatorsWait);
+            }
+            source.run_until(millis);
+            let vote = message(seats(200..201));
+            let origin =
+                Origin::Signer { asked_at: at(millis), point: Sum::from_bytes(&vote.signature).unwrap() };
+            source.tell(Input::Submit(0, vote, origin));
+            source.run_for(20);
+            assert_eq!(source.given(200).is_empty(), !are_waiting, "{size:?} at {millis}");
+        }
+    }
+}
