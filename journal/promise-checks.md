@@ -16,6 +16,38 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## Fourteen runs at `3a45ba5`
+
+That code has the mends of bugs 180, 316, 329 to 332 and 355 to 359. The release build, four runs at a time on seven cores, under a load of 44 to 166 on 32. Each was played once, on a fresh seed.
+The other runs were not played, so the list does not have these results.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 340445968 | PASS |  |
+| confirmed | 177118667 | PASS |  |
+| honest | 174474305 | PASS |  |
+| keys | 35108328 | PASS |  |
+| leaps | 717394587 | PASS |  |
+| operators | 135474719 | PASS |  |
+| overlaps | 279208548 | PASS |  |
+| pauses | 98512533 | PASS |  |
+| plain | 729662819 | PASS |  |
+| rest | 342053534 | PASS |  |
+| restarts | 135072725 | FAIL | `steady_nodes_tell_who_voted` 10 and 0 of 974; `steady_nodes_tell_outcomes` 10 and 0 of 487; `steady_nodes_witness` 1 and 0 of 484 |
+| shared-keys | 283165616 | FAIL | `packed_forms_agree` 1 and 0 of 174 |
+| small | 761357575 | PASS |  |
+| unseen | 278212836 | PASS |  |
+
+- **P49 and P50 broke in a new way.** A node restarted on its own disk at 0.92 of slot 9, and counted its 400 timely votes again. Its signer was barred in slot 10, and all ten steady nodes gave a 503 for that slot in place of "did not vote".
+  Probably [bug 180](bugs/180-denied-while-behind.md)'s mend took the restored votes for late ones, and awaited their keys.
+- **P121.** A steady builder said `witnessed: false` of slot 32, in which another node took a vote at 3,995 ms. That was not traced.
+- **P9** failed by a fault of the audit, which is not mended. It takes the slot for ended, but that node's clock was 4 s slow, and it gained votes in the 25 ms between the two readings.
+
+## A fresh clone at `a71e6dc`
+
+With no test vectors beside it, on two cores of a busy machine, both of the README's commands passed at the first try. `devnet` took 14 min 37 s to build.
+The tests took 15 min 19 s to build and about as long to run: 1,332 passed, and 55 are left to CI. Every Rust test that the known issues name is among them.
+
 ## The whole check at `a71e6dc`
 
 The code is that of `b8a4739`. The release build, eight runs at a time on seven cores, **under a load of up to 491 on 32.** Those cores were hardly ever idle, the host took up to 16% of their time, and the first two tries of `rest` shared them.

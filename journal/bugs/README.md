@@ -33,6 +33,7 @@ last section says what they found. The file of a bug that is still open says so 
 | 320 to 339 | what a node answers and keeps across a stop or a restart, streams behind a proxy, and `doctor` |
 | 340 to 359 | signers apart, external feeds and vouches; 340 and 344 are risks of slashing |
 | 360 to 379 | the operator's commands, and how a signer apart posts its votes and stops; 365 to 369 are votes that are lost or late beside a beacon chain |
+| 400 to 419 | votes that mergers lose or delay, and the slots that a restart keeps |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.
