@@ -19,7 +19,7 @@ info:
     `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node`. Every other path under `beacon`, `builder`,
     `config`, `events` and `validator` goes to its beacon node, and needs the right to write. If that is slow or fails on `duties/attester`,
     the node answers from its own committees, and to `liveness` it adds the votes that it has counted, also before a restart.
-    If it has votes of that epoch whose committees it no longer has, an answer that would hold a `false` is a 503.
+    If it has votes of that epoch whose committees it no longer has, or a stop cut that validator's slot short, an answer that would hold a `false` is a 503.
 
     A signer's Remote Signing API, for blocks, has a port of its own and is described in `signing-api.yaml`.
 

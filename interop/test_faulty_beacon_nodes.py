@@ -1354,6 +1354,22 @@ def test_356_a_restarted_node_denies_no_vote_that_it_had_counted(rig):
 
 
 @story
+def test_356_nor_one_of_the_slot_that_its_stop_cut_short(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = calling_live(lambda *_: False)
+    rig.node(only, keys="8")
+    wait_for("the vote", lambda: only.votes(9), seconds=16 * SECONDS)
+    rig.started["a"].kill()
+    rig.until(10)
+    node = rig.node(only, keys=None)
+    wait_for("the saved slots", lambda: node.get("/sealcast/v1/aggregates/7").ok)
+    while rig.now() < 12:
+        reply = node.post("/eth/v1/validator/liveness/2", ["8"])
+        assert reply.status_code == 503 or reply.json()["data"][0]["is_live"]
+        time.sleep(0.1)
+
+
+@story
 def test_358_a_refused_item_does_not_hide_that_no_beacon_node_has_the_others(rig):
     [only] = rig.beacon_nodes("main")
     node = rig.node(only, keys="0,8,16,24")

@@ -43,5 +43,7 @@ We did not use a proof, as was planned. It is no sooner, and would leave a doubt
 **What that costs.** A key whose last vote was that late is watched for two epochs more. Nothing is sent while votes are in time, and else as much as for unchecked votes. The word is an offer under a value of its own.
 The release before takes it for votes on a fork: it doubts those keys for longer, may ask for the votes, and may call them delivered.
 
+The promise check then found that votes which are counted again after a restart late in a slot made their keys latecomers, so that every node refused to say that they had not voted in the next (measured, once). Those are now left out, which has no test but that check.
+
 **What is left** is the first such vote of a key, or the first after its node has restarted. A watch of one epoch can pass on it, and one of two cannot, unless the key was silent in the other.
 That has [no fix](no-fix.md#where-no-node-can-know) in a node that answers as the slot ends. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it.

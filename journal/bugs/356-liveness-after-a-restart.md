@@ -11,3 +11,6 @@
 **Test.** The `test_356_` story in `interop/`. The tester's case says `true` for the running epoch, and gives a 503 for the last.
 
 **Cost.** After a restart, `liveness` of the epoch before is as a rule a 503, so a doppelganger check can take an epoch longer.
+
+**Attacked,** by a tester who did not write the fix. The votes of the slot in which the node had stopped were still denied, since no aggregates are saved of that (measured, 3 of 3).
+Now a `false` is a 503 too if the validator's duty lies in a slot that a stop may have cut short. The test is the second `test_356_` story, and the tester's case gives a 503.

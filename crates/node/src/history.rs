@@ -1,13 +1,13 @@
 //! Best aggregates as builders take them, and those of the last slots.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bls::Signature;
 use chain::Assignment;
-use protocol::{Aggregate, Committee, CommitteeIndex, SignatureBytes, SlotView, Value};
+use protocol::{Aggregate, Committee, CommitteeIndex, Point, SignatureBytes, SlotView, Value};
 use ssz::Decode;
-use types::{Bitlist, Hash256, NodeId, Seats, Slot, Spec};
+use types::{Bitlist, Hash256, NodeId, Seats, Slot, Spec, ValidatorIndex};
 
 use crate::doubts::Doubts;
 
@@ -33,6 +33,10 @@ pub struct Best {
 }
 
 impl Best {
+    fn is_like(&self, other: &Self) -> bool {
+        (self.committee, self.value.root) == (other.committee, other.value.root)
+    }
+
     pub(crate) fn all(view: &SlotView, aggregates: Vec<Aggregate<Signature>>) -> Arc<[Best]> {
         let best = |Aggregate { committee, value, seats, point }: Aggregate<Signature>| {
             Some(Best {
@@ -46,17 +50,30 @@ impl Best {
     }
 }
 
-/// How many votes these aggregates hold.
-fn votes_in(aggregates: &[Best]) -> usize {
-    aggregates.iter().map(|best| best.bits.count()).sum()
+/// The most that two aggregates of one duty and value make: their sum if they are disjoint, and else the fuller.
+fn joined(ours: &Best, other: &Best) -> Best {
+    let sum = || {
+        let is_apart =
+            ours.bits.len() == other.bits.len() && !other.bits.positions().any(|at| ours.bits.get(at));
+        let [one, two] = [ours, other].map(|it| <Signature as Point>::from_bytes(&it.signature));
+        let point = one?.plus(&two?);
+        let bits =
+            Bitlist::from_positions(ours.bits.len(), ours.bits.positions().chain(other.bits.positions()));
+        (is_apart && !point.is_identity()).then(|| Best {
+            bits,
+            signature: Point::to_bytes(&point),
+            ..ours.clone()
+        })
+    };
+    if ours.bits.covers(&other.bits) {
+        return ours.clone();
+    }
+    sum().unwrap_or_else(|| if other.bits.count() > ours.bits.count() { other } else { ours }.clone())
 }
 
 /// Whether `all` holds each vote of `part`.
 fn holds_all(all: &[Best], part: &[Best]) -> bool {
-    part.iter().all(|part| {
-        let same = all.iter().find(|it| (it.committee, it.value.root) == (part.committee, part.value.root));
-        same.is_some_and(|it| it.bits.covers(&part.bits))
-    })
+    part.iter().all(|part| all.iter().any(|it| it.is_like(part) && it.bits.covers(&part.bits)))
 }
 
 /// Most aggregates are nearly complete, so this starts from all ones and clears the absent.
@@ -182,6 +199,8 @@ pub(crate) struct History {
     dropped: Option<(Slot, u64)>,
     /// Final aggregates of earlier lives, oldest first. They give way as this life's come.
     restored: VecDeque<(Slot, Ended)>,
+    /// The clients' votes that earlier lives have counted in their last slots.
+    pub(crate) taken_before: BTreeSet<(Slot, ValidatorIndex)>,
     pub(crate) doubts: Doubts,
 }
 
@@ -210,26 +229,33 @@ impl History {
         if self.slots.len() > self.room() {
             self.dropped = self.slots.pop_front().map(|(slot, _, number)| (slot, number));
         }
-        self.make_room();
+        self.make_room(slot);
     }
 
     /// Under a wrong clock, a slot ends that an earlier life has ended too. Where that life had other votes, this one has
-    /// not seen the slot, and the fuller result stands. Returns whether that is the earlier one. This life's bits are of
-    /// the `committees` with that digest.
-    pub(crate) fn reconcile(&self, slot: Slot, committees: Option<Hash256>, held: &mut Held) -> bool {
-        let Some(earlier) = self.restored(slot).filter(|it| it.committees == committees) else {
-            return false;
-        };
+    /// not seen the slot, and takes them in. It then gives what is to be written down. This life's bits are of the
+    /// `committees` with that digest.
+    pub(crate) fn reconcile(
+        &self,
+        slot: Slot,
+        committees: Option<Hash256>,
+        held: &mut Held,
+    ) -> Option<Ended> {
+        let earlier = self.restored(slot).filter(|it| it.committees == committees)?;
         if held.standing != Standing::Missed && holds_all(&held.aggregates, &earlier.aggregates) {
-            return false;
+            return None;
         }
-        let is_fuller = votes_in(&earlier.aggregates) >= votes_in(&held.aggregates);
-        if is_fuller {
-            *held = Held::new(earlier.aggregates, Standing::Final);
-        } else if held.standing == Standing::Witnessed {
-            held.standing = Standing::Final;
+        let mut all = held.aggregates.to_vec();
+        for other in earlier.aggregates.iter() {
+            match all.iter_mut().find(|it| it.is_like(other)) {
+                Some(ours) => *ours = joined(ours, other),
+                None => all.push(other.clone()),
+            }
         }
-        is_fuller
+        all.sort_by_key(|it| it.committee);
+        let is_witnessed = earlier.is_witnessed && holds_all(&earlier.aggregates, &held.aggregates);
+        (held.aggregates, held.standing) = (all.into(), Standing::Final);
+        Some(Ended { aggregates: held.aggregates.clone(), committees, is_witnessed })
     }
 
     /// A wrong clock had ended the slot before any peer was in it. It runs again, with the votes that it had.
@@ -239,12 +265,25 @@ impl History {
 
     pub(crate) fn restore(&mut self, slots: Vec<(Slot, Ended)>) {
         self.restored = slots.into();
-        self.make_room();
+        self.make_room(self.slots.back().map_or(Slot(0), |(slot, ..)| *slot));
     }
 
-    fn make_room(&mut self) {
-        let excess = (self.slots.len() + self.restored.len()).saturating_sub(self.room());
-        self.restored.drain(..excess);
+    /// Those after the `latest` that has ended stay, since under a slow clock this life is yet to run them again.
+    fn make_room(&mut self, latest: Slot) {
+        let mut excess = (self.slots.len() + self.restored.len()).saturating_sub(self.room());
+        self.restored.retain(|(slot, _)| {
+            let gives_way = excess > 0 && *slot <= latest;
+            excess -= usize::from(gives_way);
+            !gives_way
+        });
+    }
+
+    /// Whether an earlier life may have ended in this slot, with votes of which it has saved no aggregates.
+    pub(crate) fn may_be_cut_short(&self, slot: Slot) -> bool {
+        let has_votes =
+            self.taken_before.range((slot, ValidatorIndex(0))..).next().is_some_and(|it| it.0 == slot);
+        let was_begun = slot.checked_sub(1).is_some_and(|before| self.restored(before).is_some());
+        (has_votes || was_begun) && self.restored(slot).is_none()
     }
 
     pub(crate) fn restored(&self, slot: Slot) -> Option<Ended> {
@@ -303,6 +342,46 @@ mod tests {
         let held = Held::new(Arc::new([]), Standing::Witnessed);
         (0..3 * 72).for_each(|slot| history.record(Slot(slot), held.clone()));
         assert!((0..3 * 72).filter(|slot| history.get(Slot(*slot)).is_some()).eq(72..3 * 72));
+    }
+
+    /// An aggregate of these validators' votes in a committee of eight.
+    fn of(committee: CommitteeIndex, voters: &[usize]) -> Best {
+        let sign =
+            |voter: &usize| bls::SecretKey::interop(*voter as u32).sign(&bls::Message::hash(Hash256::ZERO));
+        let sum = voters.iter().map(sign).fold(<Signature as Point>::identity(), |all, it| all.plus(&it));
+        let (value, bits) =
+            (Value::new(Default::default()), Bitlist::from_positions(8, voters.iter().copied()));
+        Best { committee, value, bits, signature: Point::to_bytes(&sum) }
+    }
+
+    fn saved(aggregates: &[Best]) -> Ended {
+        Ended { aggregates: aggregates.into(), committees: None, is_witnessed: true }
+    }
+
+    #[test]
+    fn two_lives_of_one_slot_keep_all_votes_that_can_be_joined() {
+        let mut history = History::default();
+        history.restore(vec![(Slot(5), saved(&[of(0, &[0, 1, 2]), of(1, &[3]), of(3, &[0, 1, 2])]))]);
+        let mut held = Held::new([of(0, &[6]), of(2, &[7]), of(3, &[2, 3])].into(), Standing::Witnessed);
+        let ended = history.reconcile(Slot(5), None, &mut held).unwrap();
+        assert_eq!(*held.aggregates, [of(0, &[0, 1, 2, 6]), of(1, &[3]), of(2, &[7]), of(3, &[0, 1, 2])]);
+        assert_eq!((held.standing, ended.is_witnessed), (Standing::Final, false));
+        assert_eq!(ended.aggregates, held.aggregates);
+    }
+
+    #[test]
+    fn a_life_that_begins_before_all_saved_slots_drops_none_before_it_has_run_it() {
+        let (mut history, ended) = (History::default(), saved(&[of(0, &[1])]));
+        history.restore((100..164).map(|slot| (Slot(slot), ended.clone())).collect());
+        for slot in (20..300).map(Slot) {
+            let mut held = Held::new(Arc::new([]), Standing::Witnessed);
+            assert_eq!(
+                history.reconcile(slot, None, &mut held),
+                (100..164).contains(&slot.0).then(|| ended.clone())
+            );
+            history.record(slot, held);
+        }
+        assert!(history.restored.is_empty());
     }
 
     #[test]

@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::info;
+use types::ValidatorIndex;
 
 use crate::Handle;
 use crate::recent::{KeptVote, Left, PATIENCE};
@@ -29,7 +30,14 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         }
     };
     let Left { mut votes, slots } = left.unwrap_or_default();
-    node.0.history.lock().restore(slots);
+    let confirmed = votes.iter().filter(|vote| !vote.is_refused());
+    let voters = confirmed.flat_map(|vote| vote.validators().map(|it| (vote.data.slot, ValidatorIndex(it))));
+    let voters = voters.collect();
+    {
+        let mut history = node.0.history.lock();
+        history.taken_before = voters;
+        history.restore(slots);
+    }
     // A single keeps no batch out, and two batches that share a key fit only if its single is there before them.
     // A batch that was refused may be what lets a confirmed one fit, but must not take its place.
     votes.sort_by_key(|vote| (!vote.is_single(), vote.is_refused()));

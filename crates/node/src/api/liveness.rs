@@ -79,6 +79,13 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         }
     }
     is_any_unread |= committees.is_none() && held.values().any(|it| !it.aggregates.is_empty());
+    let slots = || Slot::range(api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1));
+    // Of a slot that a stop cut short, no aggregates are left.
+    let is_unseen = |slot: &Slot| held.get(slot).is_none_or(|it| it.clone().served().is_none());
+    let cut_short = Vec::from_iter(
+        slots().filter(is_unseen).filter(|it| api.node.0.history.lock().may_be_cut_short(*it)),
+    );
+    is_any_unread |= committees.is_none() && !cut_short.is_empty();
     api.slow_read(move |api| {
         let unread = |error| {
             ApiError::unavailable(format!("the beacon node's answer is no list of liveness: {error}"))
@@ -86,11 +93,16 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         let mut listed = serde_json::from_slice::<Answer>(&answer).map_err(unread)?.data;
         if let Some(committees) = &committees {
             let is_counted = counted_in(api, &held, committees);
-            listed.iter_mut().for_each(|it| it.is_live |= it.index.0.try_into().is_ok_and(&is_counted));
+            for it in &mut listed {
+                let Ok(validator) = ValidatorIndex::try_from(it.index.0) else { continue };
+                it.is_live |= is_counted(validator);
+                let duty = committees.assignment(validator).filter(|_| !it.is_live);
+                is_any_unread |= duty.is_some_and(|duty| cut_short.contains(&duty.slot));
+            }
         }
         if is_any_unread && listed.iter().any(|it| !it.is_live) {
             return Err(ApiError::unavailable(format!(
-                "this node has votes of epoch {epoch} that the beacon node may lack, and cannot tell whose they are, \
+                "this node has had votes of epoch {epoch} that the beacon node may lack, and cannot tell whose they are, \
                  as after a restart; ask another node, or about a later epoch"
             )));
         }

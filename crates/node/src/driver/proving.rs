@@ -164,7 +164,9 @@ impl Driver {
     ) {
         let latecomers = &mut self.proofs.latecomers;
         keep_unheard(latecomers, self.handle.chain().spec(), ended, counted);
-        latecomers.extend(self.publisher.latecomers(ended).map(|validator| (validator, ended.slot)));
+        // What is counted again after a restart may well have come in time.
+        let is_new = |it: &_| !self.handle.0.history.lock().taken_before.contains(&(ended.slot, *it));
+        latecomers.extend(self.publisher.latecomers(ended).filter(is_new).map(|it| (it, ended.slot)));
         if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !latecomers.is_empty()) {
             for (committee, seats) in seats_in(&next, latecomers) {
                 self.core.handle(now, Input::Latecomers(next.slot, committee, seats));

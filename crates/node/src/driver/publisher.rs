@@ -405,12 +405,14 @@ impl Publisher {
         let estranged = self.estranged.first();
         let mut held = Held { aggregates: aggregates.clone(), standing, unheard, estranged, unchecked };
         let committees = self.handle.beacon_chain().and_then(|chain| chain.digest_of(view.slot));
-        let is_written = self.handle.0.history.lock().reconcile(view.slot, committees, &mut held);
+        let reconciled = self.handle.0.history.lock().reconcile(view.slot, committees, &mut held);
         let is_witnessed = is_witnessed && held.standing != Standing::Final;
         self.handle.0.history.lock().record(view.slot, held);
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
-        if attended.is_final && !may_be_to_come && !is_written {
+        if let Some(ended) = reconciled {
+            self.handle.recent().keep_slot(view.slot, ended);
+        } else if attended.is_final && !may_be_to_come {
             let is_witnessed = is_witnessed && estranged.is_none();
             let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed };
             self.handle.recent().keep_slot(view.slot, ended);
