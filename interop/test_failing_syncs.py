@@ -83,6 +83,27 @@ def test_the_keymanager_api_starts_and_changes_nothing_until_its_folder_is_synce
     assert synced >= {str(it.resolve()) for it in [keystores, *[keystores.parent] * (not has_key)]}
 
 
+def assert_the_password_was_synced_first(log, password, keystores):
+    synced = re.findall(r"sync\(\d+<([^>]*)>", log.read_text())
+    first_keystore = next(at for at, it in enumerate(synced) if it.startswith(f"{keystores.resolve()}/"))
+    assert {str(password.resolve()), str(password.resolve().parent)} <= set(synced[:first_keystore]), synced
+
+
+def test_377_keys_new_syncs_the_password_before_any_keystore(tmp_path):
+    (password := tmp_path / "secrets/password").parent.mkdir()
+    password.write_text("hush")
+    command = [SEALCAST, "keys", "new", "--kdf", "pbkdf2", "--password-file", password]
+    subprocess.run(["strace", "-f", "-y", "-o", "syncs", "-e", f"trace={SYNCS}", *command], cwd=tmp_path, check=True)
+    assert_the_password_was_synced_first(tmp_path / "syncs", password, tmp_path / "keystores")
+
+
+def test_377_so_does_the_keymanager_api(tmp_path):
+    signer = Signer(tmp_path)
+    with signer.running("password") as process, traced(process, tmp_path / "syncs"):
+        assert signer.add()["data"] == [{"status": "imported"}]
+    assert_the_password_was_synced_first(tmp_path / "syncs", tmp_path / "password", signer.state / "keystores")
+
+
 def test_a_node_with_a_chain_of_its_own_syncs_its_folders_before_it_confirms_a_change(tmp_path):
     file = tmp_path / "network.toml"
     sealcast("network", "new", file, "--interop", 8)

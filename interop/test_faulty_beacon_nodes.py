@@ -1187,6 +1187,71 @@ def test_313_a_signer_apart_asks_the_time_before_it_signs_for_a_client(rig):
 
 
 @story
+def test_313_a_vote_that_the_record_has_does_not_wait_for_a_node_that_hangs(rig):
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    rig.signer(rig.node(only, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+    [vote, *_] = wait_for("a vote", lambda: only.votes(6), seconds=10 * SECONDS)
+    rig.started["a"].send_signal(signal.SIGSTOP)
+
+    def timed(value):
+        time.sleep(0.2)
+        began = time.monotonic()
+        status = have_signed(api, int(vote["attester_index"]), "ATTESTATION", attestation=value).status_code
+        return status, time.monotonic() - began
+
+    repeats = [timed(vote["data"]) for _ in range(10)]
+    status, took = timed(vote["data"] | {"beacon_block_root": root("another")})
+    rig.started["a"].send_signal(signal.SIGCONT)
+    assert {it for it, _ in repeats} == {200} and min(it for _, it in repeats) < SECONDS / 4, repeats
+    assert status == 412 and took >= SECONDS / 4, "any other vote waits for the time"
+
+
+class SilentFront(Front):
+    """It does not tell its news, but gives this status after so many seconds."""
+
+    def answer(self, request):
+        if request.path != SYNCING or not self.has_news:
+            return super().answer(request)
+        status, seconds = self.has_news
+        time.sleep(seconds)
+        request.reply(status, {}, b"{}")
+
+
+def signer_that_signs_in_slot_6(rig, behind):
+    """Gives what `behind` has made of its node, and a way to ask for a key's block or vote."""
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    only.fault = lambda path, query, _: path == VALUE and int(query["slot"]) >= 6 and refuse(503)
+    rig.signer(front := behind(rig.node(only, keys=None)), flags=["--signing-api", f"127.0.0.1:{port}"])
+    header = {"slot": "6", "proposer_index": "0", "parent_root": root(), "state_root": root(), "body_root": root()}
+    subjects = {"BLOCK_V2": {"beacon_block": {"version": "ELECTRA", "block_header": header}}, "ATTESTATION": {"attestation": only.value(6)}}
+    ask = lambda key, kind="BLOCK_V2": have_signed(api, key, kind, **subjects[kind]).status_code
+    rig.until(6.1)
+    wait_for("a first block", lambda: ask(0) == 200)
+    return front, ask
+
+
+@story
+def test_313_a_signer_apart_signs_nothing_new_for_a_client_while_no_node_tells_it_the_time(rig):
+    front, ask = signer_that_signs_in_slot_6(rig, lambda node: rig.enter_context(SilentFront(rig, node)))
+    for silence in (503, 0), (502, 0), (504, SECONDS):
+        front.has_news = silence
+        time.sleep(0.2)
+        assert [ask(24, "ATTESTATION"), ask(1), ask(0)] == [412, 412, 200], silence
+    front.has_news = False
+    wait_for("the block", lambda: ask(1) == 200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node may have learnt of a later time")
+@story
+def test_known_issue_313_a_client_gets_its_block_in_the_slot_in_which_the_signers_only_node_dies(rig):
+    _, ask = signer_that_signs_in_slot_6(rig, lambda node: node)
+    rig.started["a"].kill()
+    rig.started["a"].wait()
+    time.sleep(0.2)
+    assert ask(1) == 200
+
+
+@story
 def test_314_a_clients_vote_does_not_end_the_aggregators_wait_for_the_signers_own(rig):
     [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
     only.fault = lambda path, query, _: path == VALUE and query["slot"] == "6" and rig.until(6.82)
@@ -1215,6 +1280,17 @@ def test_314_a_signer_apart_publishes_a_slots_aggregates_after_its_only_node_was
 @story
 def test_314_it_does_so_though_the_duties_of_four_later_slots_have_come(rig):
     assert_aggregated_after_a_pause_of_the_node(rig, 4, until=8.05)
+
+
+@story
+def test_376_a_slow_beacon_node_costs_no_slot_its_aggregates(rig):
+    """It takes 0.6 of a slot to give an aggregate, and as long to take one."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: "/aggregate_" in path and time.sleep(0.6 * SECONDS)
+    rig.node(only)
+    rig.until(11.5)
+    missing = set(range(4, 9)) - {int(it["aggregate"]["data"]["slot"]) for it in only.aggregates}
+    assert not missing, f"slots {missing} have no aggregate"
 
 
 @story

@@ -33,9 +33,9 @@ class Signer:
         self.api.http.headers["Authorization"] = f"Bearer {TOKEN}"
 
     @contextlib.contextmanager
-    def running(self):
+    def running(self, passwords="state/passwords"):
         flags = ["--network", self.folder / "network.toml", "--data-dir", self.state, "--api", f"127.0.0.1:{self.api_port}"]
-        flags += ["--keystores", self.state / "keystores", "--password-file", self.state / "passwords"]
+        flags += ["--keystores", self.state / "keystores", "--password-file", self.folder / passwords]
         flags += ["--keymanager-api", f"127.0.0.1:{self.port}", "--keymanager-token-file", self.folder / "token"]
         with subprocess.Popen([SEALCAST, "node", *flags]) as process:
             try:

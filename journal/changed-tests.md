@@ -376,3 +376,12 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 | what changed | why | verdict |
 | --- | --- | --- |
 | As epochs 1 to 6 begin, the story also asserts that the spare has the first beacon node's chain up to the epoch before | A Lodestar [dropped a block](beside-a-chain.md#the-failed-run-traced), and that showed only as votes that Sealcast seemed to have lost | One assertion is added and nothing else changed, so that run still fails. No second reader yet |
+
+## With the last mends of bugs 311 and 313, and bug 377
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| In `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked`, the second import after the removal must fail, where it had to succeed. The lock, and all history at the next start, are asserted as before | A removal may be the end of a move to another file system | Not read yet |
+| `known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again` has its limit of half the patience again, and takes its node from a helper | The limit had been doubled for no need | Not read yet |
+| `a_block_outlives_the_rewriting_of_a_record_whose_disk_failed` cuts the file to nothing, where it removed it. No assertion changed, and all must still be written from memory | After a removal nothing new is signed until a restart | Not read yet |
+| `Signer.running` in `interop/test_keymanager.py` can be given another password file | A new test needs one. The default is as before | Not read yet |

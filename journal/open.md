@@ -23,7 +23,8 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
 - **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
 - **[A key's first vote in a slot's last moments](bugs/180-denied-while-behind.md)** (180) can be denied by a node that it did not reach. That has [no fix](bugs/no-fix.md#where-no-node-can-know) in a node that answers at once.
-- **[A builder that is wrongly taken for a bridge](bugs/347-a-builder-drowns-as-a-false-go-between.md)** (347), and **[a signer apart whose nodes all hang](bugs/313-a-clients-vote-by-an-old-time.md)** (313), are late. A fix of each was undone, and another is left to try.
+- **[A builder that is wrongly taken for a bridge](bugs/347-a-builder-drowns-as-a-false-go-between.md)** (347) is late. A fix was undone, and another is left to try.
+- **[A signer apart whose nodes are silent](bugs/313-a-clients-vote-by-an-old-time.md)** (313) signs nothing new for a client, and one that has not been told the true time yet can **vote twice**. [A copy of a running signer's folder](bugs/311-a-moved-folder-is-not-a-removed-one.md) (311) is an old disk. None of these has a fix.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
 - **[A long line of nodes, a merge behind a builder, a builder that never reached the roster, and more singles or totals than the strangers' share holds](bugs/no-fix.md)** (49, 54, 240, 72), which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
@@ -37,7 +38,6 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
 - Signers that all restart together wait for a chain that waits for them, until they are vouched for ([bug 244](bugs/244-upgrading-together.md)).
 - A signer that starts with a slow clock and no record is safe only once a beacon node whose clock is right has answered ([bug 231](bugs/231-a-quick-answer-hides-a-late-one.md)).
-- No test shows what the fixes of bugs 311 and 313 do not cover: a data folder that is moved across file systems under a running signer, and a time that a node learns in the last 100 ms before a vote.
 - No test needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).

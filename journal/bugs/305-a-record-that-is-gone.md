@@ -9,7 +9,7 @@ A restore that replaces the files did the same. The folder's lock was gone too.
 
 **Fix.** After each write, and before anything is confirmed or released, it checks that folder and file are still the ones at their paths. If not, the write has failed, as on a full disk.
 
-- If there is no record at the path, the next write makes and locks the folder, and writes the whole record from memory. Since [311](311-a-moved-folder-is-not-a-removed-one.md), that is not done if it was only moved.
+- If there is no record at the path, the next write makes and locks the folder, and writes the whole record from memory. Since [311](311-a-moved-folder-is-not-a-removed-one.md), that is not done if it was only moved, and nothing new is signed after it until a restart.
 - If another record is there, it may hold what this signer does not know of. That is left alone, and nothing new is signed until a restart. The error says so.
 
 **Tests.** `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked` and `a_signer_whose_record_is_replaced_confirms_nothing_and_leaves_the_other_alone` fail without the fix. In the tester's case the key now stays silent (measured).

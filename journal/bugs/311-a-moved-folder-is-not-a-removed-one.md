@@ -12,6 +12,10 @@
 
 **Cost.** A move costs all votes until then. So does a removal of a record that has a second name, as in a backup made of hard links.
 
-**Not covered.** A move to another file system is a copy and a removal. The copy is an old disk, like any backup of a running signer.
+**Second fix.** A move to another file system is a copy and a removal, and the same key signed below its history when started on the copy (measured). The signer cannot tell that from a plain removal.
+So after any removal it still writes the record anew, in case there is no copy, but confirms and signs nothing new until it is restarted. The import is then refused (measured), and
+`a_signer_whose_folder_has_gone_to_another_file_system_confirms_nothing_more` fails without the fix. **It costs** all votes from a removal to the restart. Nobody else has attacked it yet.
+
+**Still open.** What is confirmed between the copy and the removal is not in the copy. That has [no fix](no-fix.md#a-copy-of-a-running-signers-folder).
 
 **Attacked.** A tester moved, hard-linked and removed the folder, its `signer` folder and the record under a running node in seven ways, and reran the first case, whose import was refused. Votes stopped while the record was away and resumed once it was back or removed; but a node makes a new `data/recent`, so a plain `mv` of the whole folder back puts it inside that. The message now names the `signer` folder.

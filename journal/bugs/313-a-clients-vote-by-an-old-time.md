@@ -1,6 +1,6 @@
 # 313. A signer apart signed for a client by a time that its node had since corrected
 
-**Fixed,** at a cost that is still open: see the end.
+**Fixed** as far as a signer can tell, at a cost: see the end.
 
 **Who found it.** A tester who attacked the fix of [340](340-time-read-before-the-head.md), on real processes.
 
@@ -14,7 +14,7 @@
 
 **Cost.** One round trip to the nodes before a client's vote or block, and ten requests a second to each while clients ask. A spare node that hangs adds 100 ms to every 100 ms of signing. If all hang, it adds a quarter of a slot to every 100 ms.
 
-**Not covered.** What a node has learnt in the last 100 ms or so, or does not answer in that time. The signer then goes by the last answers that it has.
+**Not covered.** What a node has learnt in the last 100 ms or so, or keeps to itself while another answers. That has [no fix](no-fix.md#a-time-that-a-node-has-not-told-yet), and two expected failures show it.
 
 **Attacked.** A tester found that a lone node which hung was waited for again after every 100 ms of signing. Of 400 requests of a client, 160 were answered by two-thirds slot, where all had been (measured).
 We then left nodes that all hang alone for a slot. The same case had 344 of 400 in time, and the rest just after.
@@ -22,4 +22,16 @@ We then left nodes that all hang alone for a slot. The same case had 344 of 400 
 **Attacked again.** At `0b66e304` that mend brought the bug back for the rest of that slot, since a node that is back is asked only eight times a slot. A tester paused the only node for 4 s while a client asked, and ran the first case after it.
 The client got a **second vote** in 3 of 3 runs, and in none of 3 before the mend. Without the pause, or the request during it, the vote was refused (all measured).
 
-**So that mend is undone,** and a client is slowed while all nodes hang. `known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again` shows it. Left to try: leave them alone only until any of them has answered again. No test holds the case with the pause, so run it against any new mend.
+**So that mend is undone.** `a_node_that_hung_and_is_back_is_asked_the_time_before_the_next_signature` fails with it.
+
+**A third mend failed too.** It left them alone only until any had answered again, and held in the case with the pause. But with the link to the node cut from 5.6 s to 11.6 s, the client got a **second vote** at 11.0 s
+in 3 of 3 runs, and in none of 3 without it (measured). `a_node_that_still_hangs_is_waited_for_since_it_may_come_back_with_the_true_time` fails with it.
+
+**What was kept.** With that link cut until 13 s, the first fix voted twice as well, since it signed once its wait was over (measured). So:
+
+- Nothing new is signed for a client unless some node has answered. A 503 is no answer, for the signer's own vote after a slow head either. That case is now refused (measured).
+- A vote that the record has is given with no question, since the time has no say in it. With the only node hung, all of the tester's 400 requests are answered by 0.43 of the slot, where 116 were by two-thirds (measured).
+
+Each has a `test_313_` story that fails without it. Nobody else has attacked them yet.
+
+**Their cost.** In the slot in which its last node falls silent, a client loses its block, and its votes if the signer has cast none. In later slots it always did. Two expected failures show that, and the waits.

@@ -32,7 +32,8 @@ last section says what they found. The file of a bug that is still open says so 
 | 310 to 319 | found by attacking the fixes of 300 to 308, 340 and 344; 310 to 313 are risks of slashing |
 | 320 to 339 | what a node answers and keeps across a stop or a restart, streams behind a proxy, and `doctor` |
 | 340 to 359 | signers apart, external feeds and vouches; 340 and 344 are risks of slashing |
-| 360 to 379 | the operator's commands, and how a signer apart posts its votes and stops; 365 to 369 are votes that are lost or late beside a beacon chain |
+| 360 to 374 | the operator's commands, and how a signer apart posts its votes and stops; 365 to 369 are votes that are lost or late beside a beacon chain |
+| 375 to 389 | imports, passwords, an empty record and slow aggregates; 375 and 378 are risks of slashing |
 | 400 to 419 | votes that mergers lose or delay, and the slots that a restart keeps |
 
 The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.

@@ -60,6 +60,12 @@ The test is `known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heal
 [Bug 50](50-clock-that-was-ahead.md). A node's clock leaps past the end of a slot in which it has exchanged votes, and then comes back. In one run the leap was wrong. In the other it was right, and the step back is wrong.
 The clock reads the same in both, and the slot's aggregates have been served as final. To go on would, in the second, count votes after the end. The test is `known_issue_50_a_slot_that_a_leap_of_the_clock_cut_short_goes_on`.
 
+### A copy of a running signer's folder
+
+[Bug 311](311-a-moved-folder-is-not-a-removed-one.md). Someone reads the record. In one run that is a backup, and the signer must go on. In the other it is the first half of a move to another file system.
+Until the removal, the folder is the same in both, and `mv` heeds no lock. So whatever the signer confirms meanwhile is not in the copy. From the removal on it confirms nothing.
+The test is `known_issue_311_what_is_confirmed_during_a_move_to_another_file_system_arrives_there`.
+
 ### What a node that is cut off serves
 
 [Bug 95](95-ready-while-cut-off.md). In one run a node is cut off. In the other, all its peers have crashed, and what it holds is the whole slot. It hears nothing in both, and in both the delivery promise owes its readers every vote that reached it.
@@ -114,6 +120,16 @@ Only an answer to something that this life has said bounds a delay, and nothing 
 but it would silence the validators of every chain client that is written to [today's calls](../../docs/guides/chain-team.md), and was not built.
 
 The harm ends with the first post that comes as its slot begins, or once the signer's clock is right.
+
+### A time that a node has not told yet
+
+Bug [313](313-a-clients-vote-by-an-old-time.md). A signer apart has heard only slow clocks, and has lost its record. In one past all is as it seems. In the other, a node has since heard from a right clock.
+
+- **That node has only just answered.** It can learn the time as its answer leaves, so no rule closes the gap. We built one that asks anew for every signature, which narrows it from 100 ms to a round trip.
+  Beside a spare that hangs, 4 to 17 of a client's 400 requests were then answered by two-thirds slot, where all had been (measured). And had the right clock spoken a moment later, the vote would be that of [bug 231](231-a-quick-answer-hides-a-late-one.md) under any rule.
+- **It is silent, and another answers.** It sends what a dead spare sends. To wait for it would let any one dead node silence the signer for good.
+- **All are silent.** Here the signer refuses, so in the first past a client loses its vote or block. Nor can it stop waiting for nodes that hang: it would either sign by the old time, which we built and which voted twice,
+  or refuse what a node that is about to come back would have let it sign.
 
 ### An export that covers keys which have left
 

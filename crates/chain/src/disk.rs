@@ -32,6 +32,13 @@ pub fn sync_above(folder: &Path) -> io::Result<()> {
     folder.ancestors().take_while(is_inner).try_for_each(sync_parent)
 }
 
+/// Syncs a file that someone else wrote, and its name. A pipe, or one that is gone or not ours to sync, is left alone.
+pub fn sync_given_file(path: &Path) -> io::Result<()> {
+    let Some(path) = path.canonicalize().ok().filter(|path| path.is_file()) else { return Ok(()) };
+    [&path, folder_of(&path)].into_iter().try_for_each(sync_if_ours)?;
+    sync_above(folder_of(&path))
+}
+
 /// The folder that holds `path`; `.` for a bare name.
 pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
@@ -56,10 +63,18 @@ fn make(path: &Path, mode: u32, sync_parent: &mut impl FnMut(&Path) -> io::Resul
 }
 
 fn sync_parent(folder: &Path) -> io::Result<()> {
-    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
-    match File::open(folder.join("..")).and_then(|parent| parent.sync_all()) {
-        // Such a parent is not ours to sync, as where the folder is a volume in a read-only container.
-        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) => Ok(()),
+    sync_if_ours(&folder.join(".."))
+}
+
+fn sync_if_ours(path: &Path) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    match File::open(path).and_then(|it| it.sync_all()) {
+        // It is not ours to sync, as with the parent of a volume in a read-only container.
+        Err(error)
+            if matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem | Unsupported) =>
+        {
+            Ok(())
+        }
         outcome => outcome,
     }
 }

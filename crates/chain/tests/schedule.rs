@@ -64,6 +64,15 @@ fn only_changes_that_are_still_to_come_may_be_edited() {
 }
 
 #[test]
+fn a_change_is_taken_wherever_its_file_says_that_the_key_table_lies() {
+    let (schedule, mut new) = (RosterSchedule::new(parse("").unwrap()), parse(&join(10)).unwrap());
+    new.registry.keys = "/shared/network.keys".into();
+    assert_eq!(schedule.update(new.clone(), 5), Ok(vec![10]));
+    new.registry.keys_digest.0[0] ^= 1;
+    assert!(schedule.update(new, 5).is_err());
+}
+
+#[test]
 fn each_mistake_in_a_change_is_named() {
     let entry = |id, peer| format!("[[change]]\nepoch = 3\n{}", node("change.node", id, peer, ""));
     for (changes, expected) in [

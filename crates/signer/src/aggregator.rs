@@ -3,11 +3,14 @@
 //! The signer inside a node and the one apart differ only in their [`Gateway`].
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::{join, join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
 use tracing::{debug, info, warn};
 use types::{AttestationData, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
 
@@ -70,31 +73,41 @@ pub struct Aggregator<'a, G> {
 impl<G: Gateway> Aggregator<'_, G> {
     /// Never returns. Failures are logged.
     pub async fn run(&self) -> Infallible {
-        self.resume(&mut None).await
+        self.resume(&mut BTreeSet::new()).await
     }
 
-    /// The same for one that may be dropped. `in_hand` is the slot that it was then at work on, and the next takes that up.
-    pub(crate) async fn resume(&self, in_hand: &mut Option<Slot>) -> Infallible {
+    /// The same for one that may be dropped. `in_hand` has the slots that it was then at work on, and the next takes those up.
+    pub(crate) async fn resume(&self, in_hand: &mut BTreeSet<Slot>) -> Infallible {
         join(self.keep_subscribing(), self.keep_aggregating(in_hand)).await.0
     }
 
-    async fn keep_aggregating(&self, in_hand: &mut Option<Slot>) -> Infallible {
-        self.make_up_for_absence(*in_hand).await;
-        let mut done = None;
+    /// No slot waits for an earlier one, which a slow beacon node can hold up for longer than a slot.
+    async fn keep_aggregating(&self, in_hand: &mut BTreeSet<Slot>) -> Infallible {
+        in_hand.retain(|slot| self.is_recent(*slot));
+        let mut at_work = FuturesUnordered::from_iter(in_hand.iter().map(|slot| self.work_on(*slot, true)));
+        let mut begun = in_hand.last().copied();
+        for slot in self.missed_in_absence().await {
+            if in_hand.insert(slot) {
+                at_work.push(self.work_on(slot, false));
+            }
+        }
         loop {
-            let is_first = done.is_none();
-            let slot = match in_hand.filter(|slot| self.is_recent(*slot)) {
-                Some(slot) => *done.insert(slot),
-                None => self.next_due(&mut done, |slot| self.spec.aggregates_due(slot)).await,
+            let is_first = begun.is_none();
+            let mut due = pin!(self.next_due(&mut begun, |slot| self.spec.aggregates_due(slot)));
+            let slot = loop {
+                tokio::select! {
+                    slot = &mut due => break slot,
+                    Some(finished) = at_work.next() => in_hand.retain(|slot| *slot != finished),
+                }
             };
-            *in_hand = Some(slot);
-            self.wait_for_own_turn(slot).await;
-            self.take_turn(slot, is_first).await;
-            *in_hand = None;
+            if in_hand.insert(slot) {
+                at_work.push(self.work_on(slot, is_first));
+            }
         }
     }
 
-    async fn take_turn(&self, slot: Slot, is_first: bool) {
+    async fn work_on(&self, slot: Slot, is_first: bool) -> Slot {
+        self.wait_for_own_turn(slot).await;
         match self.aggregate(slot, is_first).await {
             Ok(()) => _ = self.signer.ask(move |signer| signer.note_aggregated(slot)).await,
             Err(error) => {
@@ -105,19 +118,14 @@ impl<G: Gateway> Aggregator<'_, G> {
                 );
             }
         }
+        slot
     }
 
-    /// Aggregates the slots in which the signer voted, and that ended while it had no node.
-    async fn make_up_for_absence(&self, in_hand: Option<Slot>) {
-        for slot in self.signer.ask(|signer| signer.unaggregated()).await.unwrap_or_default() {
-            if Some(slot) != in_hand
-                && self.has_ended(slot)
-                && self.is_recent(slot)
-                && self.gateway.is_preferred()
-            {
-                self.take_turn(slot, false).await;
-            }
-        }
+    /// The slots in which the signer voted, and that ended while it had no node.
+    async fn missed_in_absence(&self) -> Vec<Slot> {
+        let mut slots = self.signer.ask(|signer| signer.unaggregated()).await.unwrap_or_default();
+        slots.retain(|slot| self.has_ended(*slot) && self.is_recent(*slot) && self.gateway.is_preferred());
+        slots
     }
 
     fn has_ended(&self, slot: Slot) -> bool {

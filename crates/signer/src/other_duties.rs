@@ -5,6 +5,7 @@
 
 use std::iter::once_with;
 
+use ssz::Encode;
 use types::{AttestationData, FeedKind, Hash256, PublicKeyBytes, Slot};
 
 use crate::horizon::{Basis, Horizon};
@@ -23,6 +24,7 @@ impl<S: Scheme> Signer<S> {
         let bars = |horizon: &mut Horizon| horizon.bars_block(slot);
         let too_new = self.arrivals.barred(bars).into_iter().find(|(_, keys)| keys.contains(key));
         let barred = bars(&mut self.horizon).or(too_new.map(|(why, _)| why));
+        let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
         self.record.claim_block(key, slot, root, barred)?;
         let (signing, mut released) = (once_with(|| self.keyring.sign_root(key, root)), None);
         self.record.release(&[Row::Blocks(slot)], signing, |signature| released = signature)?;
@@ -42,6 +44,25 @@ impl<S: Scheme> Signer<S> {
             && Some(data.slot.saturating_add(1)) >= self.horizon.current()
             && !self.has_cast(data.slot);
         self.vote_on(if is_unaided { Basis::Client } else { Basis::OwnFeed }, &[validator], data).remove(0)
+    }
+
+    /// The same, but only if the record has that very vote. No horizon has a say in that, so it needs no word on the time.
+    pub(crate) fn repeat_vote(
+        &mut self,
+        key: &PublicKeyBytes,
+        data: &AttestationData,
+    ) -> Option<Result<S::Signature, Refusal>> {
+        let (id, value) = (self.held(key).ok()?, data.as_ssz_bytes());
+        let is_held = self.record.votes(data.slot).any(|(held, keys)| held == value && keys.contains(id));
+        is_held.then(|| self.sign_vote(key, data))
+    }
+
+    /// Runs `job`, which may sign nothing new unless the feed `has_answered` a question on the time.
+    pub(crate) fn if_told_the_time<T>(&mut self, has_answered: bool, job: impl FnOnce(&mut Self) -> T) -> T {
+        self.is_feed_silent = !has_answered;
+        let outcome = job(self);
+        self.is_feed_silent = false;
+        outcome
     }
 
     /// Signs with no record. The caller must have made `root` itself, in a domain that cannot be slashed.

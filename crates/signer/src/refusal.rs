@@ -15,8 +15,10 @@ pub enum Refusal {
     /// Voting only on duty is what lets a restart bar slots, and not whole epochs, where committees cannot change.
     #[error("the validator has no duty in this slot that the signer knows of")]
     NoDuty,
-    /// The clock or the chain feed has not come this far.
-    #[error("the slot has not come yet, by this signer's clock or by its chain feed")]
+    /// The clock or the chain feed has not come this far, or no node says how far that is.
+    #[error(
+        "the slot has not come yet, by this signer's clock or by its chain feed, or none of its nodes answers"
+    )]
     NotYet,
     /// The slot is before the restart horizon.
     #[error(

@@ -75,6 +75,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) noted: Stop,
     /// Whether keys have come or gone since the host was last told.
     pub(crate) keys_changed: bool,
+    /// Whether the feed may know of a later time than it has told. Only for the length of a client's request.
+    pub(crate) is_feed_silent: bool,
     pub(crate) plans: BTreeMap<Slot, Plan<S>>,
     pub(crate) selection_proofs: SelectionProofs,
     /// The keys that are known to be in another signer too, and how many of them the log has told of.
@@ -123,6 +125,7 @@ impl<S: Scheme> Signer<S> {
             vouched: KeySet::new(),
             noted: Stop::default(),
             keys_changed: false,
+            is_feed_silent: false,
             plans: BTreeMap::new(),
             selection_proofs: SelectionProofs::default(),
             shared: KeySet::new(),
@@ -297,6 +300,7 @@ impl<S: Scheme> Signer<S> {
         } else {
             self.horizon.bars_vote(data.slot, data.source.epoch, basis)
         };
+        let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
         let span = Span { source: data.source.epoch, target: data.target.epoch };
         let mut off_duty = match basis {
             Basis::OwnFeed => {

@@ -57,7 +57,13 @@ pub fn give(data_dir: &Path) -> Result<Vouched> {
         }
         std::thread::sleep(LOOK_EVERY / 10);
     }
-    remove(&request)?;
+    if !remove(&request)? {
+        bail!(
+            "the signer on {} has taken the vouch and not answered, so it may be in force until that signer stops; \
+             see its log, and check that its disk works",
+            data_dir.display()
+        );
+    }
     bail!(
         "no signer answers on {}; start it first, let it open its keystores, and check that its disk works",
         data_dir.display()

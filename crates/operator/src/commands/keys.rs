@@ -219,6 +219,9 @@ impl Folder {
                 path.display()
             );
         }
+        // It may have been written a moment ago, and keystores that outlast it are lost.
+        chain::disk::sync_given_file(&self.password_file)
+            .with_context(|| format!("cannot sync password file {file}"))?;
         Ok(password)
     }
 

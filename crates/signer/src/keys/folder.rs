@@ -2,7 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -19,7 +19,7 @@ use crate::record_dir;
 /// Keeps other signers from a folder of keystores for as long as it lives. The lock on the record does not, since
 /// they may have another data folder.
 pub struct KeystoresLock {
-    _folder: File,
+    folder: Arc<File>,
 }
 
 impl KeystoresLock {
@@ -32,7 +32,7 @@ impl KeystoresLock {
         }
         let Ok(folder) = File::open(dir) else { return Ok(None) };
         match folder.try_lock() {
-            Ok(()) => Ok(Some(KeystoresLock { _folder: folder })),
+            Ok(()) => Ok(Some(KeystoresLock { folder: folder.into() })),
             Err(TryLockError::WouldBlock) => Err(blame(dir)(
                 "another signer is using these keystores, and two could get them slashed: stop it first. \
                  If `sealcast keys export-history` has them, start no signer on keys that are leaving",
@@ -70,6 +70,7 @@ pub(crate) enum NotAdded {
 
 pub(crate) struct Folder {
     dir: PathBuf,
+    lock: Weak<File>,
     passwords: Arc<Passwords>,
     password_file: PathBuf,
     /// From a folder of passwords, those with which the keystores were opened or stored.
@@ -79,6 +80,7 @@ pub(crate) struct Folder {
     opened: Vec<Opened>,
     /// Whether all that the start found is known to be durable.
     is_synced: bool,
+    is_password_synced: bool,
     /// How many keys the start took from the cache.
     pub(crate) from_cache: usize,
 }
@@ -122,6 +124,7 @@ impl Folder {
         });
         let folder = Folder {
             dir: dir.into(),
+            lock: Weak::new(),
             passwords: passwords.into(),
             password_file,
             own_passwords,
@@ -129,6 +132,7 @@ impl Folder {
             keeps_cache,
             opened: opened.collect(),
             is_synced: false,
+            is_password_synced: false,
             from_cache,
         };
         if !is_current {
@@ -142,6 +146,15 @@ impl Folder {
             "opened the keystores"
         );
         Ok(folder)
+    }
+
+    pub(crate) fn under(self, lock: Option<&KeystoresLock>) -> Self {
+        Folder { lock: lock.map_or_else(Weak::new, |lock| Arc::downgrade(&lock.folder)), ..self }
+    }
+
+    /// A share in the signer's lock, for a change that may outlast the signer. Take it before asking that anything.
+    pub(crate) fn keep_locked(&self) -> Option<KeystoresLock> {
+        self.lock.upgrade().map(|folder| KeystoresLock { folder })
     }
 
     /// Makes durable what an earlier life stored or removed just before it was killed, so that we may confirm it.
@@ -202,7 +215,11 @@ impl Folder {
         let (path, password_file) =
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
         let was_there = path.exists() || self.opened.iter().any(|it| it.key.name() == key.name());
-        let write = || {
+        let mut write = || {
+            if !self.is_password_synced {
+                chain::disk::sync_given_file(&self.password_file).map_err(blame(&self.password_file))?;
+                self.is_password_synced = true;
+            }
             // A folder with no key may itself be new.
             if self.opened.is_empty() {
                 chain::disk::sync_above(&self.dir).map_err(blame(&self.dir))?;

@@ -17,7 +17,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashSet;
 use strum::VariantNames;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 use types::{Epoch, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
@@ -143,6 +143,7 @@ impl HeldKeys {
         history: Option<Interchange>,
         watch_from: impl FnOnce() -> Option<Epoch>,
     ) -> Result<Vec<Status>, Failure> {
+        let _lock = self.folder.as_ref().and_then(Folder::keep_locked);
         self.folder.iter().try_for_each(Folder::check_password).map_err(Failure::Password)?;
         let imported = signer.call(move |signer| match history {
             Some(history) => signer.import(&history),
@@ -190,7 +191,17 @@ impl HeldKeys {
                 let state = admit(key, watch_from, &mut ready);
                 self.held.insert(name, Held { state, is_fixed: false, is_in_doubt: false, derivation_path });
             }
-            signer.call(move |signer| signer.add_keys(ready))??;
+            // They are imported whatever comes of this. Whoever is told otherwise would run them elsewhere too.
+            let names = Vec::from_iter(ready.iter().map(Key::name));
+            if !matches!(signer.call(move |signer| signer.add_keys(ready)), Ok(Ok(()))) {
+                warn!(
+                    "the signer is stopping or cannot write, so the imported keys sign from its next start"
+                );
+                for name in names {
+                    let withhold = |held: &mut Held| (held.state, held.is_in_doubt) = (State::Withheld, true);
+                    self.held.entry(name.0).and_modify(withhold);
+                }
+            }
             folder.refresh_cache();
         }
         self.count();
@@ -203,6 +214,7 @@ impl HeldKeys {
         signer: &Mailbox,
         keys: &[PublicKeyBytes],
     ) -> Result<(Vec<Status>, Interchange), Failure> {
+        let _lock = self.folder.as_ref().and_then(Folder::keep_locked);
         let is_fixed = |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|held| held.is_fixed);
         let leaving: Vec<_> = keys.iter().copied().filter(|key| !is_fixed(key)).collect();
         let folder = self.folder.as_mut().expect("the API runs only with a folder");

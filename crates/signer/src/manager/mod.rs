@@ -96,7 +96,8 @@ fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<(Fold
         made.with_context(|| format!("cannot make folder {}", dir.display()))?;
     }
     let lock = KeystoresLock::take(dir, data_dir)?;
-    let mut folder = Folder::open(dir, passwords, record_dir(data_dir).join(CACHE_FILE), settings.key_cache)?;
+    let cache_file = record_dir(data_dir).join(CACHE_FILE);
+    let mut folder = Folder::open(dir, passwords, cache_file, settings.key_cache)?.under(lock.as_ref());
     ensure!(
         has_api || !folder.opened().is_empty(),
         blame(dir)("it holds no keystore: add some with `sealcast keys`")

@@ -157,6 +157,22 @@ fn an_import_that_failed_is_not_there_at_the_next_start() {
 }
 
 #[test]
+fn an_import_that_outlasts_its_signer_keeps_the_folder_locked_and_says_what_it_has_stored() {
+    let machine = Machine::new();
+    let Life { mut keys, service, _lock } = machine.start("data").unwrap();
+    let newcomer = keys.folder().unwrap().opener()(&machine.keystore, Password::new("hush")).unwrap();
+    let (signer, mut was_locked) = (service.mailbox().clone(), false);
+    let stop = || {
+        drop((service, _lock));
+        was_locked = machine.start("other").is_err_and(|error| error.to_string().contains("another signer"));
+        None
+    };
+    assert_eq!(keys.import(&signer, vec![Ok(newcomer)], None, stop).unwrap(), [Status::Imported]);
+    assert!(was_locked);
+    assert_eq!(machine.start("data").unwrap().holds(), (1, 1));
+}
+
+#[test]
 fn a_change_that_cannot_be_taken_back_is_listed_and_does_not_sign_until_it_is_made_again() {
     let machine = Machine::new();
     let mut life = machine.start("data").unwrap();

@@ -17,6 +17,8 @@ use super::store::{Changes, RecordError, Row, Store};
 
 /// The record's name inside the signer's folder.
 pub const RECORD_FILE: &str = "signing-record.redb";
+/// Its name while it is being made.
+const DRAFT_FILE: &str = "signing-record.draft";
 /// The record is read once, at the start, so the cache needs room only for one step's pages.
 const CACHE_BYTES: usize = 1 << 20;
 /// The progress that redb's repair reports only when the last commit fails its checksums.
@@ -60,6 +62,8 @@ pub struct FileStore {
     file: Option<File>,
     /// Whether it is we who have taken the name from that file.
     is_set_aside: bool,
+    /// Whether the record has been removed in this life. That is how a move to another file system ends.
+    was_removed: bool,
     /// Declared after the database, so that it is released after that has closed.
     folder: File,
     /// Those that had the folder's name before. One that was only moved must not serve a second signer.
@@ -124,6 +128,7 @@ impl FileStore {
             database: None,
             file: None,
             is_set_aside: false,
+            was_removed: false,
             folder,
             earlier_folders: Vec::new(),
         })
@@ -154,13 +159,17 @@ impl FileStore {
     fn check_place(&self) -> io::Result<()> {
         let record = self.file.as_ref().map_or(Ok(None), |file| is_at(file, &self.path()))?;
         match (is_at(&self.folder, &self.dir)?, record) {
+            (Some(true), Some(true)) if self.was_removed => Err(io::Error::other(
+                "it was removed, or moved to another file system, while the signer ran, so restart the signer",
+            )),
             (Some(true), Some(true)) => Ok(()),
             _ => Err(io::Error::other("it was removed, moved or replaced while the signer ran")),
         }
     }
 
-    /// A record that is gone is made anew, and the write after a failure is of every row. One that has taken its place may
-    /// hold what this life does not know of. One that was moved may serve the next life, and would lack what a new one held.
+    /// A record that has taken the place of ours may hold what this life does not know of. One that was moved may serve the next
+    /// life, and would lack what a new one held. So may the copy of one that is gone. That is made anew in case there is no
+    /// copy, since the write after a failure is of every row, but no later write is confirmed.
     fn take_place(&mut self) -> io::Result<()> {
         if let Some(file) = &self.file {
             match is_at(file, &self.path())? {
@@ -177,6 +186,7 @@ impl FileStore {
                     ));
                 }
                 None => {
+                    self.was_removed = true;
                     tracing::warn!(record = %self.path().display(), "the signing record was removed; making it anew")
                 }
             }
@@ -190,12 +200,19 @@ impl FileStore {
 
     fn open(&mut self) -> Result<Database, redb::Error> {
         self.take_place()?;
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(self.path())?;
+        let is_new =
+            self.path().symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        // A new one gets its name only once it is whole, so a record that is not whole has been damaged.
+        let path = if is_new { self.dir.join(DRAFT_FILE) } else { self.path() };
+        let file = File::options().read(true).write(true).create(is_new).truncate(is_new).open(&path)?;
         // A synced file is still lost with the power if its name is not.
-        self.folder.sync_all()?;
-        let is_new = file.metadata()?.len() == 0;
         if is_new {
             chain::disk::sync_above(&self.dir)?;
+        } else {
+            self.folder.sync_all()?;
+            if file.metadata()?.len() == 0 {
+                return Err(redb::Error::Corrupted("it is empty".into()));
+            }
         }
         let mut builder = Database::builder();
         // Without the check, redb verifies its checksums only after a crash.
@@ -213,19 +230,23 @@ impl FileStore {
             });
         }
         // Not a clone, which would share the database's lock and could keep it past a failure.
-        let handle = File::options().write(true).open(self.path())?;
+        let handle = File::options().write(true).open(&path)?;
         let opened = match &self.mount {
             Some(mount) => mount(&builder, file),
             None => builder.create_with_backend(redb::backends::FileBackend::new(file)).map_err(Into::into),
         };
         if is_new && opened.is_err() {
-            // Half a database would be taken for a damaged one at the next try.
-            let _ = handle.set_len(0);
+            let _ = fs::remove_file(&path);
         }
-        if is_new || opened.is_ok() {
-            (self.file, self.is_set_aside) = (Some(handle), false);
+        let database = opened?;
+        if is_new {
+            fs::rename(&path, self.path())?;
         }
-        opened
+        (self.file, self.is_set_aside) = (Some(handle), false);
+        if is_new {
+            self.folder.sync_all()?;
+        }
+        Ok(database)
     }
 
     fn close(&mut self) {

@@ -1,5 +1,6 @@
 //! The signer's connection to one node: reading the chain from it, and giving it votes.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -80,7 +81,7 @@ impl Follower {
     }
 
     async fn keep_connected(&self, mut outbox: Receiver<Arc<Parcel>>) -> Infallible {
-        let (mut reported, mut aggregating) = (String::new(), None);
+        let (mut reported, mut aggregating) = (String::new(), BTreeSet::new());
         let _shown_from_the_start = self.metrics.refused_by(self.node.url.as_str());
         self.metrics.connected(self.node.url.as_str()).set(0);
         loop {
@@ -106,7 +107,7 @@ impl Follower {
         &self,
         outbox: &mut Receiver<Arc<Parcel>>,
         reported: &mut String,
-        aggregating: &mut Option<Slot>,
+        aggregating: &mut BTreeSet<Slot>,
     ) -> Result<Infallible> {
         self.node.greet(&self.spec).await?;
         let mut notices = pin!(self.node.notices().await?);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -27,29 +27,32 @@ pub(super) struct Witnesses {
     pub monotonic: Clock,
     /// How long to wait for the first answer.
     pub patience: Duration,
-    /// When they had last been asked.
-    pub asked: Mutex<Option<Instant>>,
+    /// When they had last been asked, and whether any answered.
+    pub asked: Mutex<Option<(Instant, bool)>>,
 }
 
 impl Witnesses {
     /// Asks all, unless that has just been done. Once one has answered, one that hangs holds up a block only briefly.
-    pub(super) async fn ask(&self) {
+    /// False if none answers: they may have learnt of a later time since they last did.
+    pub(super) async fn ask(&self) -> bool {
         let mut asked = self.asked.lock().await;
-        if asked.is_some_and(|at| at.elapsed() < TIME_KEEPS) {
-            return;
+        if let Some((_, has_answer)) = asked.filter(|(at, _)| at.elapsed() < TIME_KEEPS) {
+            return has_answer;
         }
         let (knowledge, monotonic) = (&*self.knowledge, &self.monotonic);
         let mut answers = FuturesUnordered::new();
         for (rank, node) in self.nodes.iter().enumerate() {
             answers.push(async move { Witness { node, rank, knowledge, monotonic }.ask().await });
         }
-        let mut until = Instant::now() + self.patience;
+        let (mut until, mut has_answer) = (Instant::now() + self.patience, self.nodes.is_empty());
         while let Ok(Some(answer)) = timeout_at(until, answers.next()).await {
+            has_answer |= answer.is_ok();
             if let Ok(true) = answer {
                 until = until.min(Instant::now() + TIME_KEEPS);
             }
         }
-        *asked = Some(Instant::now());
+        *asked = Some((Instant::now(), has_answer));
+        has_answer
     }
 }
 
@@ -77,7 +80,7 @@ impl Witness<'_> {
     /// False if the node gives no bounds.
     pub(super) async fn ask(&self) -> Result<bool> {
         let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
-        let bounds = self.node.chain_slot().await?.and_then(|(_, bounds)| bounds);
+        let (_, bounds) = self.node.chain_slot().await?.context("it is busy")?;
         Ok(bounds.map(|bounds| self.note(&bounds, key_changes, asked_at)).is_some())
     }
 
@@ -96,6 +99,7 @@ mod tests {
     use axum::{Json, Router};
     use serde_json::json;
     use tokio::net::TcpListener;
+    use tokio::sync::watch;
     use tokio::time::sleep;
 
     use super::super::client::TIME_BOUNDS;
@@ -128,23 +132,99 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    #[should_panic(expected = "it waits again")]
-    async fn known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again() {
-        let (port, patience) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Duration::from_secs(1));
+    const PATIENCE: Duration = Duration::from_secs(1);
+
+    /// A lone node, which holds every question for as long as it has no later bound to tell.
+    async fn lone_node() -> (watch::Sender<Option<u64>>, Witnesses) {
+        let (port, (node, latest_ms)) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), watch::channel(None));
         let url = format!("http://{}", port.local_addr().unwrap());
+        let answer = async move || {
+            let ms = latest_ms.clone().wait_for(Option::is_some).await.ok().and_then(|ms| *ms).unwrap_or(0);
+            ([(TIME_BOUNDS, format!("0-{ms}"))], Json(json!({ "data": { "head_slot": "1" } })))
+        };
+        tokio::spawn(axum::serve(port, Router::new().fallback(answer)).into_future());
+        let began = Instant::now();
         let witnesses = Witnesses {
             nodes: vec![Client::new(&url, None, None, Duration::from_secs(600)).unwrap()],
             knowledge: Arc::new(Knowledge::new(&[])),
-            monotonic: Arc::new(Duration::default),
-            patience,
+            monotonic: Arc::new(move || began.elapsed()),
+            patience: PATIENCE,
             asked: Mutex::default(),
         };
+        (node, witnesses)
+    }
+
+    /// The same, after a client's request has waited for it in vain. From then on no load can use up the patience.
+    async fn lone_node_that_hung() -> (watch::Sender<Option<u64>>, Witnesses) {
+        let (node, witnesses) = lone_node().await;
         witnesses.ask().await;
         sleep(2 * TIME_KEEPS).await;
+        (node, Witnesses { patience: 60 * PATIENCE, ..witnesses })
+    }
+
+    fn own_witness(witnesses: &Witnesses) -> Witness<'_> {
+        let Witnesses { nodes, knowledge, monotonic, .. } = witnesses;
+        Witness { node: &nodes[0], rank: 0, knowledge, monotonic }
+    }
+
+    fn assert_has_heard(witnesses: &Witnesses, ms: u64) {
+        let latest = witnesses.knowledge.latest().first().map(|it| it.time);
+        assert_eq!(latest, Some(Duration::from_millis(ms)), "it would sign by an old time");
+    }
+
+    #[tokio::test]
+    async fn a_node_that_hung_and_is_back_is_asked_the_time_before_the_next_signature() {
+        let (node, witnesses) = lone_node_that_hung().await;
+        node.send_replace(Some(1000));
+        own_witness(&witnesses).ask().await.unwrap();
+        node.send_replace(Some(9000));
+        witnesses.ask().await;
+        assert_has_heard(&witnesses, 9000);
+    }
+
+    /// No rule passes both this and the next. Not to wait is to sign by an old time, or to refuse.
+    #[tokio::test]
+    async fn a_node_that_still_hangs_is_waited_for_since_it_may_come_back_with_the_true_time() {
+        let (node, witnesses) = lone_node_that_hung().await;
+        tokio::spawn(async move {
+            sleep(PATIENCE * 3 / 4).await;
+            node.send_replace(Some(9000));
+        });
+        witnesses.ask().await;
+        assert_has_heard(&witnesses, 9000);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it waits again")]
+    async fn known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again() {
+        let (_node, witnesses) = lone_node().await;
+        witnesses.ask().await;
+        sleep(2 * TIME_KEEPS).await;
+        // Not `timeout`, which a stalled machine would let an overdue wait pass.
         let began = Instant::now();
         witnesses.ask().await;
-        assert!(began.elapsed() < patience, "it waits again");
+        assert!(began.elapsed() < PATIENCE / 2, "it waits again");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it would sign by an old time")]
+    async fn known_issue_313_what_a_node_has_only_just_learnt_of_the_time_counts() {
+        let (node, witnesses) = lone_node_that_hung().await;
+        for ms in 1..100 {
+            node.send_replace(Some(ms));
+            witnesses.ask().await;
+            assert_has_heard(&witnesses, ms);
+        }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it would sign by an old time")]
+    async fn known_issue_313_what_a_node_has_learnt_counts_though_only_another_answers() {
+        let ((_silent, first), (slow, second)) = (lone_node().await, lone_node_that_hung().await);
+        slow.send_replace(Some(1000));
+        let witnesses = Witnesses { nodes: [first.nodes, second.nodes].concat(), ..second };
+        assert!(!witnesses.ask().await, "it would sign by an old time");
     }
 
     #[tokio::test]

@@ -13,14 +13,14 @@ use bls::Signature;
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
-use types::{PublicKeyBytes, Slot, Spec};
+use types::{AttestationData, PublicKeyBytes, Slot, Spec};
 
 use super::request::{Kind, Request, Subject};
 use crate::service::{Busy, Mailbox};
 use crate::{CLOCK_MARGIN, Clock, Refusal, Signer};
 
-/// Brings the signer's bounds on the time up to date. One inside a node reads them itself.
-pub(super) type AskTime = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+/// Brings the signer's bounds on the time up to date, or gives false. One inside a node reads them itself.
+pub(super) type AskTime = Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Requests of one lane in the signer's queue. Each takes about a millisecond, which a block may have to wait.
@@ -96,16 +96,30 @@ impl Dispatcher {
             }
             Subject::Vote(data) => {
                 let slot = data.slot;
-                let vote = move |signer: &mut Signer, may_wait| {
-                    (!(may_wait && signer.is_yet_to_vote(slot))).then(|| signer.sign_vote(&key, &data))
+                let answer = match self.repeat(key, data.clone()).await? {
+                    Some(answer) => answer,
+                    None => {
+                        self.in_turn(slot, move |signer, may_wait| {
+                            (!(may_wait && signer.is_yet_to_vote(slot)))
+                                .then(|| signer.sign_vote(&key, &data))
+                        })
+                        .await?
+                    }
                 };
-                let answer = self.in_turn(slot, vote).await?;
                 while answer.is_ok() && (self.is_sending)() && self.may_wait_for(slot) {
                     sleep(LOOK_EVERY).await;
                 }
                 Ok(answer)
             }
         }
+    }
+
+    /// A vote that the record has does not wait for nodes to tell the time, since they may hang.
+    async fn repeat(&self, key: PublicKeyBytes, data: AttestationData) -> Result<Option<Answer>, Busy> {
+        if self.ask_time.is_none() {
+            return Ok(None);
+        }
+        self.signer.ask(move |signer| signer.repeat_vote(&key, &data)).await
     }
 
     /// Repeats `attempt` until it answers, which it must once it is told that it may not wait.
@@ -115,11 +129,13 @@ impl Dispatcher {
         attempt: impl FnOnce(&mut Signer, bool) -> Option<Answer> + Clone + Send + 'static,
     ) -> Result<Answer, Busy> {
         loop {
-            if let Some(ask_time) = &self.ask_time {
-                ask_time().await;
-            }
+            let has_answered = match &self.ask_time {
+                Some(ask_time) => ask_time().await,
+                None => true,
+            };
             let (attempt, may_wait) = (attempt.clone(), self.may_wait_for(slot));
-            match self.signer.ask(move |signer| attempt(signer, may_wait)).await? {
+            let attempt = move |signer: &mut Signer| attempt(signer, may_wait);
+            match self.signer.ask(move |signer| signer.if_told_the_time(has_answered, attempt)).await? {
                 Some(answer) => return Ok(answer),
                 None => sleep(LOOK_EVERY).await,
             }

@@ -72,7 +72,7 @@ impl SigningApi {
         Ok(SigningApi { listener, signs_exits, spec, clock, requests, without_client, ask_time: None })
     }
 
-    /// Has this awaited before each try at a vote or a block.
+    /// Has this awaited before each try at a new vote or a block.
     pub(crate) fn asking_the_time(self, ask_time: AskTime) -> Self {
         SigningApi { ask_time: Some(ask_time), ..self }
     }

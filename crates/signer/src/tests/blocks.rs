@@ -85,7 +85,7 @@ fn a_block_outlives_the_rewriting_of_a_record_whose_disk_failed() {
     rig.enter(&mut signer, Slot(6));
     rig.disk_ops.store(0, Relaxed);
     assert!(matches!(propose(&mut signer, 6, 1), Err(Refusal::Disk(_))));
-    fs::remove_file(rig.file()).unwrap();
+    fs::write(rig.file(), "").unwrap();
     rig.disk_ops.store(u64::MAX, Relaxed);
     assert_eq!(propose(&mut signer, 6, 2), Err(Refusal::DoubleBlock), "the claim may have reached the disk");
     propose(&mut signer, 6, 1).unwrap();

@@ -124,6 +124,18 @@ fn a_record_that_could_not_be_made_is_not_taken_for_a_damaged_one() {
 }
 
 #[test]
+fn a_record_that_has_been_cut_to_nothing_is_a_damaged_one() {
+    let rig = Rig::new();
+    rig.start().import(&history(&rig, 1000)).unwrap();
+    fs::write(rig.file(), "").unwrap();
+    let opened = Record::open(rig.dir.path(), rig.spec.genesis_validators_root).map(drop);
+    assert!(matches!(opened, Err(RecordError::Damaged(..))), "{opened:?}");
+    let mut signer = rig.start();
+    signer.import(&history(&rig, 1)).unwrap();
+    assert_eq!((set_aside(&rig), signer.vouch().unwrap().covered), (1, 0));
+}
+
+#[test]
 fn a_disk_that_damages_every_record_does_not_fill_up_with_them() {
     let rig = Rig::new();
     for round in 0..20 {
@@ -144,7 +156,7 @@ fn a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_loc
         signer.import(&history(&rig, 1000)).unwrap();
         remove(&rig);
         assert!(signer.import(&history(&rig, 2000)).is_err(), "case {case}: no start would find it");
-        signer.import(&history(&rig, 500)).unwrap();
+        assert!(signer.import(&history(&rig, 500)).is_err(), "case {case}: a copy would lack it");
         assert!(matches!(FileStore::lock(rig.dir.path()), Err(RecordError::Locked(_))));
         let held = json!(signer.record.export());
         drop(signer);
@@ -168,6 +180,36 @@ fn a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back() {
     let held = json!(signer.record.export());
     drop(signer);
     assert_eq!(json!(rig.start().record.export()), held);
+}
+
+/// Moves the folder as between file systems, by a copy and a removal, and starts the next life on the copy.
+fn assert_a_copy_has_all_that_was_confirmed(imports_before_the_removal: usize) {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.import(&history(&rig, 1000)).unwrap();
+    let (copy, mut confirmed) = (fs::read(rig.file()).unwrap(), json!(signer.record.export()));
+    for attempt in 0..4 {
+        if attempt == imports_before_the_removal {
+            fs::remove_dir_all(rig.dir.path()).unwrap();
+        }
+        if signer.import(&history(&rig, 2000)).is_ok() {
+            confirmed = json!(signer.record.export());
+        }
+    }
+    drop(signer);
+    fs::write(rig.file(), copy).unwrap();
+    assert_eq!(json!(rig.start().record.export()), confirmed, "the copy lacks an import");
+}
+
+#[test]
+fn a_signer_whose_folder_has_gone_to_another_file_system_confirms_nothing_more() {
+    assert_a_copy_has_all_that_was_confirmed(0);
+}
+
+#[test]
+#[should_panic(expected = "the copy lacks an import")]
+fn known_issue_311_what_is_confirmed_during_a_move_to_another_file_system_arrives_there() {
+    assert_a_copy_has_all_that_was_confirmed(1);
 }
 
 /// The file as a kill leaves it after a write, and where in it that write's row is.

@@ -135,3 +135,21 @@ fn a_stopped_signers_export_covers_all_until_now() {
     };
     assert_eq!([sources(false), sources(true)], [["8", "8"], ["4", "8"]]);
 }
+
+/// As on a full disk, the signer takes the request and cannot write its answer.
+#[test]
+fn a_vouch_that_was_taken_and_not_answered_is_not_said_to_have_failed() {
+    let data_dir = TempDir::new().unwrap();
+    let folder = record_dir(data_dir.path());
+    fs::create_dir(&folder).unwrap();
+    let (error, was_taken) = std::thread::scope(|scope| {
+        let giving = scope.spawn(|| crate::vouch::give(data_dir.path()).unwrap_err().to_string());
+        let mut was_taken = false;
+        while !giving.is_finished() {
+            was_taken |= fs::remove_file(folder.join("vouch")).is_ok();
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        (giving.join().unwrap(), was_taken)
+    });
+    assert_eq!(error.contains("may be in force"), was_taken, "{error}");
+}

@@ -1,0 +1,15 @@
+# 377. Keystores were confirmed before their password was on the disk
+
+**Who found it.** A tester of the operator's tools, on ext4.
+
+**How it showed.** The guide's first steps write a random password, and make keys under it. After a power cut 10 s later, keystores and deposits were whole, and the password's file was empty. **The keys were lost** (2 of 2, measured).
+
+**Cause.** That file was only read.
+
+**Fix.** `keys new`, `keys import` and the Keymanager API sync it, and the folders above it, before they store a keystore. A pipe, or a file that cannot be synced as in a read-only volume, is left alone.
+
+**Tests.** The two `test_377_` tests in `interop/` fail without the fix. In the tester's case the keystores open (measured).
+
+**Cost.** A few syncs for each command, and for a signer's first import.
+
+**Attacked.** Not yet.
