@@ -276,7 +276,7 @@ paths:
     get:
       tags: [Duties]
       summary: Committees' members, in bitlist order
-      description: A slot whose aggregates are kept is listed with the committees that those are of, even if a reorg has since changed the chain's.
+      description: A slot whose aggregates are kept is listed with the committees that those are of, even if a reorg has since changed the chain's. While a reorg's committees are unread, a slot that has neither ended nor counted a vote gets a 503.
       parameters:
         - {name: epoch, in: query, description: "By default that of `slot`, or the current one.", schema: *uint}
         - {name: slot, in: query, schema: *uint}
@@ -500,14 +500,15 @@ paths:
       summary: Whether this node has counted a vote of each validator in the epoch
       description: |
         Of a slot that has ended, it says `false` only if it *witnessed* that: it ran from the slot's start, never stood still
-        from one-third slot on, had a head, and kept hearing roster peers (unless the roster has no other node). Over two thirds
+        from one-third slot on, had a head and the chain's committees, and kept hearing roster peers (unless the roster has no other node). Over two thirds
         of the roster must have been in reach, and over half of the row of the validator's operator. Of the running slot it says
         so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
         if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too if a peer has shown more votes
         than it got, while a roster node runs with another network file, release or committees, and for a validator of whom a peer sent a vote, or word
         of one, that it could not count. After a vote for an unknown head it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator
         is counted. Beside a beacon chain the
-        request is relayed, and the node itself never says `false`.
+        request is relayed, and the node itself never says `false`. If votes are not handed over, it passes on the beacon node's
+        `false` only where these rules would let it say so too.
       parameters: [*epoch]
       requestBody:
         required: true
@@ -722,7 +723,7 @@ paths:
     get:
       tags: [Watching]
       summary: Whether the node is ready
-      description: A 503 says that no validator can vote here, because no beacon node is usable, the chain has gone silent, or the node is stopping.
+      description: A 503 says that no validator can vote here, because no beacon node is usable, the chain has gone silent, or the node is stopping. A reorg's committees that have been unread for a slot make it a 503 too, or a 206 if votes are handed over, since a client's then still reach the beacon node.
       parameters: [{name: syncing_status, in: query, description: A status to give in place of 206., schema: *uint}]
       responses:
         "200":

@@ -51,13 +51,13 @@ class Rig(Programs):
             entry = ["--peer-id", sealcast("identity", "new", self.folder / f"{name}.key"), "--address", f"/ip4/127.0.0.1/udp/{self.ports.pop()}"]
             sealcast("network", "add-node", file, "--before-start", *entry)
 
-    def node(self, *beacon_nodes, name="a", keys=ALL):
+    def node(self, *beacon_nodes, name="a", keys=ALL, more=()):
         """Makes the network file first, if there is none."""
         if not (self.folder / "network.toml").exists():
             self.network(beacon_nodes[0])
         flags = ["--identity", f"{name}.key", "--data-dir", name, "--api", f"127.0.0.1:{(port := self.ports.pop())}"]
         flags += ["--beacon-node", ",".join(it.url for it in beacon_nodes), *(["--interop-keys", keys] if keys else [])]
-        self.start(name, SEALCAST, "node", *flags)
+        self.start(name, SEALCAST, "node", *flags, *more)
         wait_for("the node", lambda: Node(port).get("/eth/v1/node/version").ok)
         return Node(port)
 

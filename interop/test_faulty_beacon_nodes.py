@@ -21,6 +21,7 @@ from oracle import public_key, spec
 
 AT_ONCE, STORIES = 12, {}
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
+COMMITTEES = "/eth/v1/beacon/states/head/committees"
 
 
 def story(tell):
@@ -148,7 +149,7 @@ def test_92_the_committees_of_every_kept_slot_are_listed(rig):
 @story
 def test_26_a_post_of_votes_is_answered_before_any_committees_are_read(rig):
     [only] = rig.beacon_nodes("main")
-    only.fault = lambda path, *_: path.endswith("/committees") and refuse(500)
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "2" and refuse(500)
     node = rig.node(only, keys=None)
     rig.until(0.2)
     assert node.post(SINGLES, [unsigned_vote(only, int(rig.now()))]).status_code == 400
@@ -1427,6 +1428,58 @@ def test_356_a_restarted_node_denies_no_vote_that_it_had_counted(rig):
     # It reads no epoch that has ended, so on a slow machine it may never be able to tell.
     wait_for("an answer", lambda: ask(2, "0").ok or rig.now() >= 12, seconds=4 * SECONDS)
     assert rig.now() >= 12 or [ask(2, it).json()["data"][0]["is_live"] for it in "01"] == [True, False]
+
+
+def unread_committees_after_a_reorg(rig, more=()):
+    """Once the node has epoch 2, a reorg changes it, and the beacon node will not list its new committees."""
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only, keys="0,8,16,24", more=more)
+    wait_for("the committees", lambda: node.get(f"{COMMITTEES}?epoch=2").ok, seconds=8 * SECONDS)
+    rig.until(8)
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "2" and refuse(500)
+    only.shuffling = lambda epoch: int(epoch == 2)
+    return only, node
+
+
+@story
+def test_317_a_node_answers_nothing_by_committees_that_a_reorg_has_replaced(rig):
+    only, node = unread_committees_after_a_reorg(rig)
+    fate = lambda validator: node.data(f"/sealcast/v1/votes/9?id={validator}")[0]
+    rig.until(10.5)
+    assert node.get(f"{COMMITTEES}?slot=11").status_code == 503
+    assert not any(node.get(f"/sealcast/v1/aggregates/{slot}").json().get("witnessed") for slot in (9, 10))
+    # By the old committees, 8 to 15 had a duty in that slot. By the chain's, 0 to 7 had.
+    assert [fate(it)["outcome"] for it in (1, 9)] == ["unknown"] * 2
+    assert fate(8)["reason"] == "no_head"
+    wait_for("its health", lambda: node.get("/eth/v1/node/health").status_code == 206)
+    assert not node.data(SYNCING)["is_syncing"], "a client's votes still reach the beacon node"
+    only.fault = lambda *_: None
+    wait_for("its health", lambda: node.get("/eth/v1/node/health").status_code == 200)
+    assert fate(1)["outcome"] == "unknown"
+
+
+@story
+def test_317_a_node_that_hands_no_vote_over_is_unwell_while_it_lacks_the_committees(rig):
+    _, node = unread_committees_after_a_reorg(rig, ["--no-hand-over"])
+    wait_for("its health", lambda: node.get("/eth/v1/node/health").status_code == 503 and node.data(SYNCING)["is_syncing"])
+
+
+@story
+def test_319_a_node_denies_no_vote_that_went_over_sealcast_alone_while_it_was_paused(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = calling_live(lambda *_: False)
+    rig.network(only, "ab")
+    paused, _ = (rig.node(only, name=name, keys=keys, more=["--no-hand-over"]) for name, keys in [("a", None), ("b", "8")])
+    ask = lambda epoch, index: paused.post(f"/eth/v1/validator/liveness/{epoch}", [index])
+    rig.until(4.3)
+    rig.started["a"].send_signal(signal.SIGSTOP)
+    rig.until(7.2)
+    rig.started["a"].send_signal(signal.SIGCONT)
+    rig.until(8.5)
+    reply = ask(1, "8")
+    assert reply.status_code == 503 or reply.json()["data"][0]["is_live"]
+    is_denied = lambda reply: reply.ok and not reply.json()["data"][0]["is_live"]
+    wait_for("a no, of an epoch that it has seen", lambda: rig.now() > 12 and is_denied(ask(int(rig.now()) // 4 - 1, "17")), seconds=24 * SECONDS)
 
 
 @story

@@ -28,8 +28,8 @@ last section says what they found. The file of a bug that is still open says so 
 | 280 to 282 | found by attacking the fixes of 230 to 233 and of 203; 280 and 281 are risks of slashing |
 | 290 to 292 | found by attacking the fixes of 270 to 273; 290 and 291 are risks of slashing |
 | 300 to 304 | found by attacking the fixes of 290 to 292; 300 and 301 are risks of slashing |
-| 305 to 309 | the signer: a record that is removed or whose disk is full, late aggregates, and a client's votes in an outage |
-| 310 to 319 | found by attacking the fixes of 300 to 308, 340 and 344; 310 to 313 are risks of slashing |
+| 305 to 309 | the signer: a record that is removed or whose disk is full, late aggregates, and a client's votes in an outage; 309 is a missed fee recipient |
+| 310 to 319 | found by attacking the fixes of 300 to 308, 340 and 344; 310 to 313 and 319 are risks of slashing; 317 to 319 came from a test beside faulty beacon nodes |
 | 320 to 339 | what a node answers and keeps across a stop or a restart, streams behind a proxy, and `doctor` |
 | 340 to 359 | signers apart, external feeds and vouches; 340 and 344 are risks of slashing |
 | 360 to 374 | the operator's commands, and how a signer apart posts its votes and stops; 365 to 369 are votes that are lost or late beside a beacon chain |

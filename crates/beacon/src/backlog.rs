@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use crate::client::{Post, SETTINGS};
 
-/// An epoch's aggregates for all of Ethereum's committees take 2.5 MB. Beyond either bound, the oldest are dropped.
+/// An epoch's aggregates for all of Ethereum's committees take 2.5 MB. Beyond either bound, the oldest are dropped. Each
+/// path has the bounds to itself, and its newest post always stays.
 const MAX_BYTES: usize = 8 << 20;
 const MAX_POSTS: usize = 2048;
 
@@ -27,6 +28,8 @@ struct Entry {
     state: State,
     /// An earlier setting was under way beside it, and may have been applied last.
     may_be_undone: bool,
+    /// When a replay of it last failed, and for how long it rests after that.
+    rest: Option<(Instant, Duration)>,
 }
 
 pub(crate) struct Backlog {
@@ -45,12 +48,33 @@ impl Backlog {
     pub(crate) fn push(&mut self, post: Post, is_offered: bool) -> u64 {
         let state = if is_offered { State::Offered } else { State::Missed };
         self.pushed += 1;
-        self.entries.insert(self.pushed, Entry { at: Instant::now(), post, state, may_be_undone: false });
-        let mut bytes: usize = self.entries.values().map(|entry| entry.post.body.len()).sum();
-        while bytes > MAX_BYTES || self.entries.len() > MAX_POSTS {
-            bytes -= self.entries.pop_first().map_or(0, |(_, entry)| entry.post.body.len());
-        }
+        let path = post.path;
+        let entry = Entry { at: Instant::now(), post, state, may_be_undone: false, rest: None };
+        self.entries.insert(self.pushed, entry);
+        let of_path = self.entries.values().filter(|entry| entry.post.path == path);
+        let (mut posts, mut bytes) =
+            of_path.fold((0, 0), |(posts, bytes), entry| (posts + 1, bytes + entry.post.body.len()));
+        self.entries.retain(|_, Entry { post, .. }| {
+            let is_dropped = post.path == path && posts > 1 && (bytes > MAX_BYTES || posts > MAX_POSTS);
+            if is_dropped {
+                (posts, bytes) = (posts - 1, bytes - post.body.len());
+            }
+            !is_dropped
+        });
         self.pushed
+    }
+
+    #[cfg(test)]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// A replay of this post has failed. It rests for `first`, and twice as long each time, so that one that will never
+    /// be taken costs only a few tries.
+    pub(crate) fn put_off(&mut self, number: u64, first: Duration) {
+        if let Some(Entry { rest, .. }) = self.entries.get_mut(&number) {
+            *rest = Some((Instant::now(), rest.map_or(first, |(_, last)| 2 * last)));
+        }
     }
 
     /// Nothing is sending this post any more.
@@ -90,7 +114,8 @@ impl Backlog {
         let missed = self
             .entries
             .iter_mut()
-            .filter(|(number, entry)| entry.state == State::Missed && !failed.contains(number));
+            .filter(|(number, entry)| entry.state == State::Missed && !failed.contains(number))
+            .filter(|(_, entry)| entry.rest.is_none_or(|(since, length)| since.elapsed() >= length));
         let (number, entry) = missed.min_by_key(|(number, entry)| {
             if SETTINGS.contains(&entry.post.path) { **number } else { u64::MAX - **number }
         })?;
@@ -127,6 +152,27 @@ mod tests {
         assert_eq!(kept(Duration::ZERO, &[1]), [0; 0]);
         assert_eq!(kept(Duration::MAX, &[2, MAX_BYTES - 2, 1]), [1, MAX_BYTES - 2]);
         assert_eq!(kept(Duration::MAX, &[0; MAX_POSTS + 1]).len(), MAX_POSTS);
+    }
+
+    #[test]
+    fn a_post_that_rests_holds_up_no_other() {
+        let mut backlog = Backlog::new(Duration::MAX);
+        let [_, newest] = [1, 2].map(|size| backlog.push(post("", size), false));
+        backlog.put_off(newest, Duration::from_secs(3600));
+        assert_eq!(replayed(&mut backlog), [1]);
+        backlog.put_off(newest, Duration::from_secs(3600));
+        assert_eq!(backlog.entries[&newest].rest.unwrap().1, Duration::from_secs(7200));
+    }
+
+    /// Bug 309.
+    #[test]
+    fn posts_of_one_kind_push_out_none_of_another() {
+        let mut backlog = Backlog::new(Duration::MAX);
+        backlog.push(post(SETTINGS[0], 7), false);
+        backlog.push(post(SETTINGS[1], MAX_BYTES + 1), false);
+        (0..=MAX_POSTS).for_each(|_| _ = backlog.push(post("", 1), false));
+        let sizes = replayed(&mut backlog);
+        assert_eq!((&sizes[..2], sizes.len()), (&[7, MAX_BYTES + 1][..], MAX_POSTS + 2));
     }
 
     #[test]

@@ -65,6 +65,8 @@ struct State {
     epochs: BTreeMap<Epoch, EpochInfo>,
     /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
     doubts: BTreeMap<Epoch, Hash256>,
+    /// When each of them came into doubt, by the monotonic clock.
+    doubted_since: BTreeMap<Epoch, Duration>,
     /// The last epoch whose committees a reorg may have changed without their being read again.
     outdated: Option<Epoch>,
     slots: BTreeMap<Slot, Reports>,
@@ -413,8 +415,11 @@ impl BeaconFeed {
 
     fn raise_doubt(&self, state: &mut State, epoch: Epoch, root: Hash256) {
         if state.epochs.get(&epoch).is_some_and(|held| held.seed != root)
-            && state.doubts.insert(epoch, root) != Some(root)
+            && state.doubts.get(&epoch) != Some(&root)
         {
+            state.doubted_since.retain(|epoch, _| state.doubts.contains_key(epoch));
+            state.doubted_since.entry(epoch).or_insert(self.monotonic());
+            state.doubts.insert(epoch, root);
             self.new_doubt.notify_one();
         }
     }
@@ -431,6 +436,13 @@ impl BeaconFeed {
     /// Whether a vote in `slot` must wait, because its committees may be wrong and have not been read again.
     pub fn awaits_committees(&self, slot: Slot) -> bool {
         self.doubt(self.spec.epoch_of(slot)).is_some()
+    }
+
+    /// For how long that has been so.
+    pub fn has_awaited_committees(&self, slot: Slot) -> Duration {
+        let (state, epoch) = (self.state.read(), self.spec.epoch_of(slot));
+        let since = state.doubted_since.get(&epoch).filter(|_| state.doubts.contains_key(&epoch));
+        since.map_or(Duration::ZERO, |since| self.monotonic().saturating_sub(*since))
     }
 
     /// Whether the committees that it gave for `epoch`, and no longer keeps, may be those of another fork.

@@ -39,6 +39,8 @@ pub(crate) enum Standing {
 
 /// The part of a slot that the followed node has to take a block, before the others are offered it too.
 const BLOCK_DIVISOR: u32 = 8;
+/// The part of a slot for which a missed post rests when its replay has first failed.
+const REST_DIVISOR: u32 = 8;
 
 /// Another program's request.
 #[derive(Clone, Copy)]
@@ -215,17 +217,21 @@ impl Pool {
     fn replay(&self, rank: usize) {
         let (backlog, standings) = (self.backlogs[rank].clone(), self.standings.subscribe());
         let Some(mut next) = backlog.lock().replay_next() else { return };
-        let node = self.nodes[rank].clone();
+        let (node, first_rest) = (self.nodes[rank].clone(), self.slot / REST_DIVISOR);
         tokio::spawn(async move {
             let mut failed = Vec::new();
             loop {
-                // Other posts it may well have from its peers by now, but an older setting may have undone this one.
-                let is_setting = SETTINGS.contains(&next.1.path);
-                let is_unread =
-                    node.publish(next.1).await.is_err_and(|it| NotTaken::of(&node, &it).status.is_none());
-                failed.extend((is_setting && is_unread).then_some(next.0));
+                // A refusal is final, except that a node refuses aggregates for a block that it still lacks.
+                let path = next.1.path;
+                let may_pass = |error| path == AGGREGATES || NotTaken::of(&node, &error).status.is_none();
+                let has_failed = node.publish(next.1).await.is_err_and(may_pass);
+                failed.extend(has_failed.then_some(next.0));
                 let is_usable = standings.borrow()[rank] == Usable;
                 let mut backlog = backlog.lock();
+                // A setting cannot rest, since an older one may have undone it.
+                if has_failed && !SETTINGS.contains(&path) {
+                    backlog.put_off(next.0, first_rest);
+                }
                 backlog.settle(next.0, !is_usable || failed.contains(&next.0));
                 let Some(later) = is_usable.then(|| backlog.replay_next_but(&failed)).flatten() else {
                     return;
@@ -572,8 +578,42 @@ fn is_asked(all: &[Standing], rank: usize, lowest: Standing) -> bool {
 #[cfg(test)]
 mod tests {
     use futures::poll;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
 
     use super::*;
+
+    /// How often a missed post is offered to a node that comes back, answers with these statuses, and then takes it.
+    async fn offers(path: &'static str, statuses: &'static [u16]) -> usize {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", port.local_addr().unwrap());
+        let (count, offered) = watch::channel(0);
+        tokio::spawn(async move {
+            for status in statuses.iter().chain(std::iter::repeat(&200)) {
+                let (mut stream, _) = port.accept().await.unwrap();
+                _ = stream.read_u8().await;
+                count.send_modify(|count| *count += 1);
+                let reply = format!("HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+                _ = stream.write_all(reply.as_bytes()).await;
+                _ = stream.read_to_end(&mut Vec::new()).await;
+            }
+        });
+        let spec = Spec { slot_ms: 80, slots_per_epoch: 8192, ..Spec::ethereum(1) };
+        let pool = Pool::new(vec![BeaconNode::new(&url, Duration::from_secs(600)).unwrap()], &spec);
+        drop(pool.broadcast(path, HeaderMap::new(), Bytes::new()));
+        while !pool.backlogs[0].lock().is_empty() {
+            pool.set_standing(0, Usable);
+            sleep(Duration::from_millis(5)).await;
+        }
+        *offered.borrow()
+    }
+
+    /// Bug 318.
+    #[tokio::test]
+    async fn a_missed_post_is_offered_again_until_it_is_taken_or_refused_for_good() {
+        assert_eq!(offers(AGGREGATES, &[503, 429, 400]).await, 4);
+        assert_eq!(offers(SUBSCRIPTIONS, &[503, 400]).await, 2);
+    }
 
     #[tokio::test]
     async fn a_node_that_was_left_for_a_better_one_is_asked_again_when_it_is_the_best() {

@@ -148,6 +148,12 @@ impl BeaconChain {
         self.prepared(slot).is_some_and(|held| self.differs(&held))
     }
 
+    /// The same, or a reorg has put them in doubt.
+    pub(crate) fn may_be_reshuffled(&self, slot: Slot) -> bool {
+        // In this order, committees that are read meanwhile are not missed.
+        self.feed.awaits_committees(slot) || self.is_reshuffled(slot)
+    }
+
     /// Ends only if every beacon node is on another chain.
     pub(crate) async fn follow<F: Future>(
         self,

@@ -34,10 +34,13 @@ pub(crate) fn beacon_nodes(node: &Handle, is_trusted: bool) -> Vec<BeaconNodeHea
     pool.states().into_iter().enumerate().map(describe).collect()
 }
 
+fn hands_over(node: &Handle) -> bool {
+    node.beacon_chain().is_some_and(|chain| chain.hands_over)
+}
+
 /// Whether a vote that is cast here gets anywhere: to the beacon nodes, or to a peer. That needs no catching up.
 pub(crate) fn takes_votes(node: &Handle) -> bool {
-    let hands_over = node.beacon_chain().is_some_and(|chain| chain.hands_over);
-    node.pulse().is_some_and(|pulse| hands_over || pulse.is_in_touch) && trouble(node, false).is_none()
+    node.pulse().is_some_and(|pulse| hands_over(node) || pulse.is_in_touch) && stoppage(node, false).is_none()
 }
 
 /// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot. All by which it is
@@ -51,6 +54,21 @@ pub(crate) fn out_of_step(node: &Handle) -> Option<f64> {
 
 /// None while the node has a chain to vote on, or is only catching up with its peers.
 pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
+    stoppage(node, is_trusted).or_else(|| unread_committees(node))
+}
+
+/// After an ordinary reorg they are read well within a slot.
+fn unread_committees(node: &Handle) -> Option<Trouble> {
+    let waited = node.beacon_chain()?.feed.has_awaited_committees(node.current_slot()?);
+    (waited > node.chain().spec().slot_duration()).then(|| {
+        "the committees have not been read since a reorg, so this node may count no vote and its own signer signs none; \
+         its log has the beacon node's answer"
+            .into()
+    })
+}
+
+/// Trouble in which not even a client's vote gets anywhere. One that is handed over needs no committees here.
+pub(crate) fn stoppage(node: &Handle, is_trusted: bool) -> Option<Trouble> {
     if node.0.is_leaving.load(Ordering::SeqCst) {
         return Some(
             "this node is stopping, so no validator can vote here; use another, or wait until it is back"
@@ -64,6 +82,9 @@ pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
             "no beacon node is usable ({}), so no validator can vote here; mend one, or add another with --beacon-node",
             names.join(", ")
         ));
+    }
+    if let Some(unread) = unread_committees(node).filter(|_| !hands_over(node)) {
+        return Some(unread);
     }
     let (spec, feed, slot) = (node.chain().spec(), node.chain().feed(), node.current_slot()?);
     let mut recent = slot.checked_sub(SILENT_SLOTS.into())?.through(slot);

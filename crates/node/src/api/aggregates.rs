@@ -144,7 +144,10 @@ async fn held(api: &Api, slot: Slot, committee: Option<CommitteeIndex>) -> ApiRe
     let is_recent = api.slot().since(slot).is_some_and(|age| age <= kept as u64);
     let held = held.or_else(restored);
     let witnessed = match held.as_ref().map(|held| held.standing) {
-        Some(Standing::Running) => api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing),
+        Some(Standing::Running) => {
+            api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing)
+                && !api.node.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(slot))
+        }
         standing => standing == Some(Standing::Witnessed),
     } && held.as_ref().is_some_and(|held| held.estranged.is_none());
     match held {

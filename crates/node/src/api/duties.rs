@@ -127,6 +127,10 @@ pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResul
         )));
     }
     index.map(|index| committee_index(&api, index)).transpose()?;
+    let (now, first) = (api.slot(), api.spec().first_slot(epoch));
+    let is_in_doubt = api.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(first));
+    // A slot keeps its committees once it has counted a vote, or has ended.
+    let keeps_running = is_in_doubt && api.node.held(now).await?.is_some_and(|it| !it.aggregates.is_empty());
     api.slow_read(move |api| {
         // Aggregates are kept for longer than a beacon chain's feed keeps their epoch.
         let chains = if epoch < api.epoch() { draw(api, epoch) } else { Ok(draw(api, epoch)?) };
@@ -134,6 +138,12 @@ pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResul
         let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
         for at in Slot::range(slots).filter(|at| slot.is_none_or(|slot| slot == *at)) {
             let prepared = api.node.beacon_chain().and_then(|chain| chain.prepared_with(at));
+            if is_in_doubt && !(prepared.is_some() && (at < now || at == now && keeps_running)) {
+                return Err(ApiError::unavailable(format!(
+                    "a reorg may have changed the committees of slot {at}, and this node has yet to read them; ask \
+                     again, or ask another node"
+                )));
+            }
             let Some(committees) = prepared.or_else(|| chains.as_ref().ok().cloned()) else {
                 return Err(chains.expect_err("it has no committees"));
             };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::State;
-use chain::Committees;
+use chain::{Assignment, Committees, Registry};
 use serde::{Deserialize, Serialize};
 use types::{Epoch, Slot, ValidatorIndex};
 
@@ -61,14 +61,64 @@ fn counted_in(
     }
 }
 
+/// How much the node saw when it was asked.
+struct Sight {
+    now: Slot,
+    /// By a clock that is behind, slots seem still to come that are over for everybody else.
+    is_behind: bool,
+    is_witnessing: bool,
+}
+
+impl Sight {
+    fn of(api: &Api, now: Slot) -> Self {
+        let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
+        let is_witnessing = api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing) && !is_behind;
+        Self { now, is_behind, is_witnessing }
+    }
+
+    fn is_to_come(&self, api: &Api, slot: Slot) -> bool {
+        !self.is_behind && (slot > self.now || api.node.current_slot().is_none())
+    }
+
+    /// Fails unless a vote for this duty would be in `held`, had it been cast on Sealcast.
+    fn would_have_seen(
+        &self,
+        api: &Api,
+        held: &BTreeMap<Slot, Held>,
+        registry: &Registry,
+        validator: ValidatorIndex,
+        duty: Assignment,
+    ) -> ApiResult<()> {
+        let operators =
+            api.node.schedule().operators_of(validator, api.node.chain().feed().as_ref(), registry);
+        let is_doubted = api.node.0.history.lock().doubts.contains(validator, duty.slot)
+            || api.node.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(duty.slot));
+        match held
+            .get(&duty.slot)
+            .filter(|held| !is_doubted && !operators.iter().any(|it| held.may_lack(duty, *it)))
+        {
+            Some(Held { standing: Standing::Witnessed, .. }) => Ok(()),
+            Some(Held { standing: Standing::Running, .. }) if self.is_witnessing => Ok(()),
+            _ if self.is_to_come(api, duty.slot) => Ok(()),
+            _ => Err(ApiError::unavailable(format!(
+                "this node did not see all of slot {}, could not reach enough of the network or check all votes in it, \
+                 or no longer keeps it; ask another node, or about a later epoch",
+                duty.slot
+            ))),
+        }
+    }
+}
+
 /// A beacon node's answer, in which those are live too whose votes only this node has.
 pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult {
     #[derive(Deserialize)]
     struct Answer {
         data: Vec<Liveness>,
     }
-    let committees = api.epoch_info(epoch).ok().and_then(|info| info.committees);
+    let (info, sight) = (api.epoch_info(epoch).ok(), Sight::of(&api, api.slot()));
+    let committees = info.as_ref().and_then(|info| info.committees.clone());
     let (mut held, mut is_any_unread) = (held_in(&api, epoch).await?, false);
+    let of_this_life = held.clone();
     for (slot, earlier) in of_earlier_lives(&api, epoch) {
         match api.node.restored(slot) {
             Some(restored) if held.get(&slot).is_none_or(|it| it.aggregates.is_empty()) => {
@@ -106,6 +156,24 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
                  as after a restart; ask another node, or about a later epoch"
             )));
         }
+        // Where votes are not handed over, the beacon node's "no" says nothing of those that were cast on Sealcast.
+        if api.node.beacon_chain().is_some_and(|chain| !chain.hands_over) {
+            for validator in listed.iter().filter(|it| !it.is_live).filter_map(|it| it.index.0.try_into().ok()) {
+                match committees.as_ref().zip(info.as_ref()) {
+                    Some((committees, info)) => {
+                        let Some(duty) = committees.assignment(validator) else { continue };
+                        sight.would_have_seen(api, &of_this_life, &info.registry, validator, duty)?;
+                    }
+                    None if epoch > api.epoch() => {}
+                    None => {
+                        return Err(ApiError::unavailable(format!(
+                            "this node lacks the committees of epoch {epoch}, so it cannot tell who voted on Sealcast \
+                             alone; ask another node, or about a later epoch"
+                        )));
+                    }
+                }
+            }
+        }
         Ok(data(listed))
     })
     .await
@@ -117,9 +185,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }
     let (held, earlier) = (held_in(&api, epoch).await?, of_earlier_lives(&api, epoch));
-    // By a clock that is behind, slots seem still to come that are over for everybody else.
-    let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
-    let is_witnessing = api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing) && !is_behind;
+    let sight = Sight::of(&api, now);
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         super::duties::check_length(indices.len())?;
@@ -144,18 +210,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
                     duty.slot
                 )));
             }
-            let operators = api.node.schedule().operators_of(validator, api.node.chain().feed().as_ref(), &registry);
-            let is_doubted = api.node.0.history.lock().doubts.contains(validator, duty.slot);
-            match held.get(&duty.slot).filter(|held| !is_doubted && !operators.iter().any(|it| held.may_lack(duty, *it))) {
-                Some(Held { standing: Standing::Witnessed, .. }) => Ok(false),
-                Some(Held { standing: Standing::Running, .. }) if is_witnessing => Ok(false),
-                _ if !is_behind && (duty.slot > now || api.node.current_slot().is_none()) => Ok(false),
-                _ => Err(ApiError::unavailable(format!(
-                    "this node did not see all of slot {}, could not reach enough of the network or check all votes in it, \
-                     or no longer keeps it; ask another node, or about a later epoch",
-                    duty.slot
-                ))),
-            }
+            sight.would_have_seen(api, &held, &registry, validator, duty).map(|()| false)
         };
         let liveness = |index: Quoted| {
             Ok(Liveness { index, is_live: ValidatorIndex::try_from(index.0).map_or(Ok(false), has_voted)? })

@@ -17,7 +17,7 @@ use super::format::{Query, data};
 use super::quoted::quoted;
 use super::state::Api;
 use crate::Best;
-use crate::health::{Trouble, takes_votes, trouble};
+use crate::health::{Trouble, stoppage, takes_votes, trouble};
 use crate::meaning::meaning;
 
 #[derive(Serialize)]
@@ -67,11 +67,10 @@ pub(super) async fn health(
     let syncing = StatusCode::from_u16(query.optional("syncing_status")?.unwrap_or(206)).ok();
     let syncing = syncing.filter(|code| (200..600).contains(&code.as_u16()));
     let syncing = syncing.ok_or_else(|| ApiError::bad_request("`syncing_status` must be from 200 to 599"))?;
-    if let Some(trouble) = trouble(&api.node, trust.is_granted()) {
+    if let Some(trouble) = stoppage(&api.node, trust.is_granted()) {
         return Err(ApiError::unavailable(trouble));
     }
-    let (code, state) =
-        if api.node.is_ready() { (StatusCode::OK, "ready") } else { (syncing, "catching up") };
+    let (code, state) = if is_well(&api) { (StatusCode::OK, "ready") } else { (syncing, "catching up") };
     Ok((code, Json(json!({ "state": state }))).into_response())
 }
 

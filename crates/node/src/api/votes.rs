@@ -87,8 +87,9 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
         let registry =
             api.epoch_info(api.epoch()).or_else(|error| api.epoch_info(latest.ok_or(error)?))?.registry;
         // Only another node's validator needs a shuffle.
+        let is_in_doubt = api.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot));
         let committees = LazyCell::new(|| {
-            draw(api, api.spec().epoch_of(slot)).ok().map(|it| api.node.committees_in(slot, &it))
+            draw(api, api.spec().epoch_of(slot)).ok().map(|it| (api.node.committees_in(slot, &it), it))
         });
         let operators_of = |validator| {
             api.node.schedule().operators_of(validator, api.node.chain().feed().as_ref(), &registry)
@@ -99,8 +100,12 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 .is_some_and(|held| operators_of(validator).into_iter().any(|it| held.is_beyond_reach(it)))
         };
         let of_anothers = |validator, record: &SlotRecord| {
-            let (held, committees) = held.as_ref().zip(committees.as_ref())?;
+            let (held, (committees, chains)) = held.as_ref().zip(committees.as_ref())?;
             Some(match committees.assignment(validator).filter(|duty| duty.slot == slot) {
+                // A reorg may have given it a duty that the slot was not run with.
+                None if is_in_doubt || chains.assignment(validator).is_some_and(|duty| duty.slot == slot) => {
+                    Fate::NotWitnessed
+                }
                 None => Fate::NoDuty,
                 Some(Assignment { committee, position, .. })
                     if (Place { committee, position }).is_in(&held.aggregates) =>

@@ -50,6 +50,8 @@ struct Running {
     had_overlap: bool,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
     unseated: FxHashSet<ValidatorIndex>,
+    /// Whether it got the reorg's committees too late to be sure of their votes.
+    began_anew_late: bool,
 }
 
 impl Running {
@@ -230,6 +232,7 @@ impl Publisher {
     pub(super) fn reshuffled(&mut self, old: &SlotView) {
         if let Some(running) = self.running.get_mut(&old.slot) {
             running.unseat(old);
+            running.began_anew_late = old.at(LAST_OWED) < self.handle.now();
         }
     }
 
@@ -395,7 +398,10 @@ impl Publisher {
             && self.is_builder_in(view)
             && (running.has_votes_of_fellows || !running.shown.is_within(view, &voted, &running.named));
         let was_served = was_answered && has_quorum && !running.is_behind && !is_starved;
-        let is_witnessed = attended.is_witnessed && had_the_head && is_in_step && was_served;
+        let lacked_committees = running.began_anew_late
+            || self.handle.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(view.slot));
+        let is_witnessed =
+            attended.is_witnessed && had_the_head && !lacked_committees && is_in_step && was_served;
         (self.was_witnessed, self.lacked_quorum) = (is_witnessed, !has_quorum);
         let standing = match attended.is_final {
             true if is_witnessed => Standing::Witnessed,
@@ -428,6 +434,7 @@ impl Publisher {
             is_whole: attended.is_whole,
             is_witnessed,
             had_head: head.is_some(),
+            lacked_committees,
             is_unjustified: head.is_some_and(|head| head.source.epoch < head.target.epoch.saturating_sub(1)),
             expects_receipts,
         };

@@ -60,6 +60,9 @@ pub(crate) enum Fate {
     #[strum(serialize = "not_witnessed")]
     MayVoteApart,
     NoHead,
+    /// There was a head, but not the committees to vote for it in.
+    #[strum(serialize = "no_head")]
+    NoCommittees,
     NotSigned(signer::Refusal),
     NotSeen,
     NoDuty,
@@ -94,6 +97,7 @@ impl Fate {
                     Self::NoVote
                 }
             }
+            (Stage::Due, Some(end)) if end.lacked_committees => Self::NoCommittees,
             (Stage::Due, Some(_)) => Self::SignerLate,
             (Stage::Counted, Some(end)) if end.was_stalled => Self::Stalled,
             (Stage::Counted, Some(end)) if end.peers == 0 && receipt.is_none() => Self::NoPeers,
@@ -130,7 +134,7 @@ impl Fate {
             Self::NotMerged | Self::Unconfirmed => Outcome::LeftOut,
             Self::SignersRefused(_) | Self::NotInBlock | Self::NotHandedOver => Outcome::LeftOut,
             Self::ClientsRefused(_) => Outcome::Refused,
-            Self::SignerLate | Self::NoHead | Self::NotSigned(_) => Outcome::NotSigned,
+            Self::SignerLate | Self::NoHead | Self::NoCommittees | Self::NotSigned(_) => Outcome::NotSigned,
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
             Self::MayVoteApart => Outcome::Unknown,
             Self::NotSeen => Outcome::NotSeen,
@@ -250,6 +254,10 @@ impl fmt::Display for Fate {
                 "the signer had not voted when the slot ended; look for a slow disk, a late head or a lack of CPU"
             }
             Self::NoHead => "the chain gave this node nothing to vote for; check the chain's feed",
+            Self::NoCommittees => {
+                "a reorg put the slot's committees in doubt, and this node did not get the new ones in time; if this \
+                 repeats, its log says why"
+            }
             Self::NotSeen => {
                 "no vote was submitted here, and none came from a peer; check that its signer runs, and ask the \
                  node that it uses"
@@ -259,8 +267,8 @@ impl fmt::Display for Fate {
                 "this node started during the slot, and the vote may have left before that; ask another node"
             }
             Self::NotWitnessed => {
-                "this node stood still, had no head or not the voters', or could not reach enough of the network in \
-                 that slot, so it may have missed the vote; ask another node"
+                "this node stood still, had no head or not the voters' head or committees, or could not reach enough of \
+                 the network in that slot, so it may have missed the vote; ask another node"
             }
             Self::NotKept => "this node was not running in that slot, or no longer keeps it; ask another node",
             Self::NotSigned(why) => return write!(f, "the signer did not sign: {why}"),

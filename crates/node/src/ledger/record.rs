@@ -86,6 +86,8 @@ pub(crate) struct SlotEnd {
     pub(crate) is_witnessed: bool,
     /// Whether the chain gave a value to vote for.
     pub(crate) had_head: bool,
+    /// Whether a reorg had replaced its committees or put them in doubt, and it did not get the new ones in time.
+    pub(crate) lacked_committees: bool,
     /// Whether that value's source was from before the previous epoch.
     pub(crate) is_unjustified: bool,
     /// False if the roster has no other node, or the core gives no receipts.

@@ -13,6 +13,7 @@ const HEALTHY: SlotEnd = SlotEnd {
     was_stalled: false,
     is_whole: true,
     is_witnessed: true,
+    lacked_committees: false,
     had_head: true,
     is_unjustified: false,
     expects_receipts: true,

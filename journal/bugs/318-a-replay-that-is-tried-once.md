@@ -1,0 +1,13 @@
+# 318. Missed aggregates were replayed once, and dropped on any failure
+
+**Who found it.** A tester of clients and beacon nodes, on real processes.
+
+**How it showed.** With `--batches --no-hand-over`, the only beacon node was down for three slots. For 0.3 slot after that it answered 503, or still lacked the block. The missed aggregate was offered once, and its 8 votes reached no block (measured).
+
+**Cause.** Only fee recipients and registrations were kept after a failed replay. The beacon node was thought to have the rest from its peers, which is not so of votes that only Sealcast has.
+
+**Fix.** A missed post stays missed until it is taken, is refused for good, or is an epoch old. No refusal of aggregates is for good, since a beacon node refuses those for a block that it lacks. After a failure a post rests for an eighth of a slot, and twice as long each time, while the others go on.
+
+**Tests.** `a_missed_post_is_offered_again_until_it_is_taken_or_refused_for_good` and `a_post_that_rests_holds_up_no_other`. In both of the tester's cases the second offer is taken, within half a slot.
+
+**Cost.** A missed post that will never be taken is sent up to nine times in an epoch of 32 slots (calculated), and not once.

@@ -1,0 +1,15 @@
+# 319. Beside a beacon chain, `liveness` denied votes of slots that the node had not seen
+
+**Who found it.** A tester of clients and beacon nodes, by reading. It was then shown on real processes.
+
+**How it showed.** Two nodes ran with `--no-hand-over`, and one was paused for three slots. It then said `false` of a validator that had the duty at the other in that time (measured). A client's doppelganger check would start that key a second time.
+
+**Cause.** [Bugs 167](167-liveness-without-own-votes.md) and [356](356-liveness-after-a-restart.md) added the votes that the node has to the beacon node's answer. Where it had none because it had not been there, the beacon node's `false` was passed on, though that may never hear of such a vote.
+
+**Fix.** A node that hands no votes over passes on a `false` only where it would say so on any other chain: it witnessed the duty's slot, or that is still to come. Otherwise the answer is a 503.
+
+A node that hands votes over still passes on the beacon node's word for slots that it did not see. That is what a stock client would be told, and a client must be able to start there while Sealcast's roster is out of reach. It can be wrong of a vote that another operator batched and no aggregator published.
+
+**Test.** The `test_319_` story in `interop/`.
+
+**Cost.** With `--no-hand-over`, a doppelganger check waits for an epoch whose duties the node has witnessed. It does not pass while a third of the roster is out of reach.
