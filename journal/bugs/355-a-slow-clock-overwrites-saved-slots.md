@@ -14,8 +14,9 @@ A saved result also stands for a slot that this life has missed. And `liveness` 
 
 **Cost.** For the rest of that life such a slot says `"witnessed": false`. While the wrong clock shows it as running, it is served as it stands, like any running slot.
 
-**Attacked,** by a tester who did not write the fix, on real processes. It broke the first form twice (measured).
+**Attacked,** by a tester who did not write the fix, on real processes. It broke the first form three times (measured).
+- A watch took the node's own votes of the earlier life for another signer's, and its keys stopped signing. A saved vote is now a doubt that the watch waits out, and no sighting. The first test asks for that too.
 - One life's whole result won, so the votes that only the other had confirmed were dropped. Now each committee and value is joined by itself: two aggregates are added if they are disjoint, and else the fuller stays. That test is `two_lives_of_one_slot_keep_all_votes_that_can_be_joined`.
 - With a clock over 64 slots behind, each saved slot gave way just before the node ran it again. Now none gives way until it has been passed, and each is written again then. That test is `a_life_that_begins_before_all_saved_slots_drops_none_before_it_has_run_it`.
 
-The tester's scripts for both now keep every vote. Two aggregates that overlap in part cannot be joined, and a lone node cannot know of slots that it no longer keeps.
+The tester's scripts now keep every vote, and its watch passes. Two aggregates that overlap in part cannot be joined, and a lone node cannot know of slots that it no longer keeps.

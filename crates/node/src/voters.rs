@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use beacon::attesters;
-use chain::{Committees, Registry};
+use chain::{Assignment, Committees, Registry};
 use rustc_hash::FxHashMap;
 use signer::manager::{Blind, Lookout};
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
@@ -153,11 +153,17 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
         let committees = node.committees_in(slot, &chains);
         let has_voted = |validator: &&ValidatorIndex| {
             let duty = committees.assignment(**validator).filter(|duty| duty.slot == slot);
-            duty.is_some_and(|duty| Place::from(duty).is_in(&held.aggregates))
+            duty.is_some_and(|duty| Place::from(duty).is_in(&held.aggregates) && !is_from_before(node, duty))
         };
         voters.extend(validators.keys().filter(has_voted));
     }
     voters.into_iter().collect()
+}
+
+/// Whether an earlier life has saved this vote. Then a wrong clock has had its slot run twice, and the vote may be the
+/// watching signer's own.
+fn is_from_before(node: &Handle, duty: Assignment) -> bool {
+    node.0.history.lock().restored(duty.slot).is_some_and(|it| Place::from(duty).is_in(&it.aggregates))
 }
 
 /// It may shuffle too. A doubt in any slot goes before what the node is blind to.
@@ -196,6 +202,10 @@ fn could_see(
                 )));
             }
             let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);
+            ensure!(
+                !duty.is_some_and(|duty| is_from_before(node, duty)),
+                "validator {validator} voted in slot {slot} before this node restarted, so one of the two clocks was wrong"
+            );
             ensure!(
                 !duty.is_some_and(|duty| held.unchecked.contains(duty)),
                 "in slot {slot} a peer had a vote of validator {validator} that it or this node could not count, or expected a \

@@ -464,6 +464,9 @@ fn a_life_under_a_slow_clock_neither_overwrites_nor_denies_what_an_earlier_one_h
         wait_for("its second end", || has_ended(slot + 1));
         assert_eq!(held(&net, 0, slot), Some(1));
         assert_not_denied();
+        // A signer that watches for its key must neither take that vote for another's, nor pass.
+        let key = PublicKeyBytes::from(&SecretKey::interop(2).public_key());
+        assert_eq!(net.post(0, &format!("/sealcast/v1/voted/{slot}"), None, &json!([key])).unwrap().0, 503);
     });
     with_hooks(&net.configs[0], life(0), || {
         assert_eq!(wait_for("the saved slot", || held(&net, 0, slot)), 1);
