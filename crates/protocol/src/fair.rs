@@ -58,14 +58,12 @@ impl<T> FairQueue<T> {
         line
     }
 
-    /// Drops one of the few items before a sender's newest, if `is_stale` holds of it.
-    pub fn drop_stale(&mut self, sender: Source, is_stale: impl Fn(&T) -> bool) {
-        if let Some(line) = self.lines.get_mut(&sender)
-            && let Some(stale) = line.iter().rev().skip(1).take(8).position(is_stale)
-        {
-            line.remove(line.len() - 2 - stale);
-            self.len -= 1;
-        }
+    /// Takes out one of the few items before a sender's newest, if `is_stale` holds of it.
+    pub fn drop_stale(&mut self, sender: Source, is_stale: impl Fn(&T) -> bool) -> Option<T> {
+        let line = self.lines.get_mut(&sender)?;
+        let stale = line.iter().rev().skip(1).take(8).position(is_stale)?;
+        self.len -= 1;
+        line.remove(line.len() - 2 - stale)
     }
 
     /// How many items are waiting.

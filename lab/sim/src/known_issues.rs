@@ -109,6 +109,11 @@ fn overlapping_batches_are_cut_by_whoever_can() {
     assert_keeps(Delivered, [case!("52-rival-batches-one-way"), small(142644)]);
 }
 
+#[test]
+fn a_lost_mergers_cells_are_taken_apart() {
+    assert_keeps(Delivered, [4001483, 4002570, 4003357].map(small));
+}
+
 /// This part of bug 52 is mended.
 #[test]
 fn announced_batches_that_overlap_survive_a_split() {

@@ -23,6 +23,7 @@ use super::place::{ENOUGH_MERGERS, WITNESSES};
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
 use super::quotas::TINY_COMMITTEE;
+use super::remnants::Remnants;
 use super::rivals::Rivals;
 use super::server::{Needs, Stock};
 use super::shelf::Shelf;
@@ -34,6 +35,9 @@ use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
 /// In a larger committee, answers are too dear to be asked for twice.
 const FEW_SEATS: usize = 2048;
+
+/// About a large batch. Each node of a row may be asked for its part of such a piece.
+const SMALL_PIECE: usize = 64;
 
 /// What a peer has used of its quotas.
 #[derive(Debug, Default)]
@@ -58,6 +62,7 @@ pub(super) struct Duty<P> {
     pub(super) links: Links,
     pub(super) fetch: Fetch,
     pub(super) shelf: Shelf,
+    pub(super) remnants: Remnants,
     pub(super) rivals: Rivals,
     pub(super) splits: Splits,
     pub(super) used: FxHashMap<Peer, Used>,
@@ -90,6 +95,7 @@ impl<P: Point> Duty<P> {
             links: Links::default(),
             fetch: Fetch::default(),
             shelf: Shelf::default(),
+            remnants: Remnants::default(),
             rivals: Rivals::default(),
             splits: Splits::default(),
             used: FxHashMap::default(),
@@ -204,6 +210,21 @@ impl<P: Point> Duty<P> {
         if self.walk.is_stalled() && self.walk.is_in_doubt() && io.now < scene.times.deadline {
             self.walk.step(self.rest(scene), &mut self.asks, scene, io);
         }
+    }
+
+    /// Rule 4: what can still be had from sums that do not fit. A live sender can be asked for one that does, but a merger
+    /// that has not given it by the last call may have restarted.
+    pub(super) fn salvage(&mut self, scene: &Scene, io: &Io<P>) -> Vec<Waiting> {
+        let is_lost = |from| matches!(from, Source::Peer(Peer::Node(node)) if io.peers.is_lost(node));
+        let is_given_up =
+            |it: &Waiting| is_lost(it.from) || (it.route == Route::Column && io.now >= scene.times.last_call);
+        // A part of an answer is one only if it too was asked for.
+        let is_in_turn = |it: &Waiting| {
+            matches!(it.from, Source::Peer(peer) if it.route == Route::Column
+                || self.asks.covers_rest(peer, &it.message.seats)
+                || self.asks.covers_piece(peer, &it.message.seats))
+        };
+        self.remnants.salvage(&self.pool, is_given_up).into_iter().filter(is_in_turn).collect()
     }
 
     /// Rule 13: an original that crosses our pieces may have lost its source, and then only the other signer can split.
@@ -579,16 +600,29 @@ impl<P: Point> Duty<P> {
     /// A sum whose sender is lost cannot be made again to fit, and may hold owed votes. So what is in its way is cut.
     fn make_room(&mut self, scene: &Scene, io: &mut Io<P>) {
         let is_lost = |from| matches!(from, Source::Peer(Peer::Node(node)) if io.peers.is_lost(node));
-        let mut shared = Seats::new();
+        let (mut shared, mut orphaned) = (Seats::new(), Seats::new());
         for it in self
             .shelf
             .crossing()
             .filter(|it| is_lost(it.from) && !it.message.seats.is_subset(self.pool.seen()))
         {
-            let in_the_way = self.pool.in_the_way(&it.message);
-            in_the_way.for_each(|piece| shared.add(&piece.seats.intersection(&it.message.seats)));
+            for piece in self.pool.in_the_way(&it.message) {
+                shared.add(&piece.seats.intersection(&it.message.seats));
+                if self.i_merge && is_lost(piece.from) && piece.seats.len() <= SMALL_PIECE {
+                    orphaned.add(&piece.seats);
+                }
+            }
         }
         self.ask_givers(&shared, true, scene, io);
+        // If its giver is lost too, only a source has a part of it, and a key's second signer may be in any row.
+        self.fetch.seek_of_giver(&orphaned);
+        let row = scene.place.topology.members(scene.place.row).iter().filter(|_| !orphaned.is_empty());
+        for node in row.filter(|it| !scene.place.is_me(**it)) {
+            if !io.peers.is_silent(*node) {
+                let peer = Peer::Node(*node);
+                self.asks.ask_pieces(peer, self.committee, self.asks.unasked(peer, &orphaned), scene, io);
+            }
+        }
     }
 
     /// Follows the claims that are due, and opens the subtrees whose pieces are needed. Answers are `stuck` on some votes,

@@ -43,6 +43,7 @@ mod pool;
 mod queue;
 mod quotas;
 mod readiness;
+mod remnants;
 mod repeats;
 mod richest;
 mod rivals;

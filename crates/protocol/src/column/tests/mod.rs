@@ -28,6 +28,7 @@ mod peers;
 mod place;
 mod pool;
 mod queue;
+mod remnants;
 mod scripted;
 mod server;
 mod shelf;
