@@ -385,3 +385,10 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 | `known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again` has its limit of half the patience again, and takes its node from a helper | The limit had been doubled for no need | Not read yet |
 | `a_block_outlives_the_rewriting_of_a_record_whose_disk_failed` cuts the file to nothing, where it removed it. No assertion changed, and all must still be written from memory | After a removal nothing new is signed until a restart | Not read yet |
 | `Signer.running` in `interop/test_keymanager.py` can be given another password file | A new test needs one. The default is as before | Not read yet |
+
+## Moved by the mend of bug 348
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| The expected failure of bug 347 has three seeds of `347-builder-among-go-betweens` in place of `box-128-thin` on its own seed | That seed has no miss now, and the bug is not mended. In the new case builders miss for the same cause: they do not if nobody asks them for cover | Not read yet |
+| The expected failure of bug 55 has seed 19 of `box-128-thin` for seed 13 | Seed 13 has no late miss now, and the bug is not mended. Of seeds 11 to 24, only 19 and 24 show it, and 24 breaks `delivered` too | Not read yet |

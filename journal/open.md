@@ -8,7 +8,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 
 - **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, more with two bridges in a row, and most where batches overlap.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52) of equivocators, beyond a one-way cut.
-- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, or with thousands of votes, or that reach only another builder. One that is the only bridge fails now and then in a small network, and always in a large one.
+- **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, or with thousands of votes, or that reach only another builder. One that is the only bridge fails now and then in a small network, where [its links can run out of answers](bugs/348-a-builders-links-run-out-of-answers.md) (348), and always in a large one.
 - **[Many builders that no node has named](bugs/72-builders-starve-each-other.md)** (72), with many heads or late votes. Left to trace: why the transport still drops some of what is paced.
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).

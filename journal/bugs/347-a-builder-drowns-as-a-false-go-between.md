@@ -1,6 +1,6 @@
 # 347. A builder that was wrongly taken for a bridge missed its own totals
 
-**Open.** The one fix that was built caused worse misses, and was undone. The two below were not tried.
+**Open.** Two fixes were built. Each caused misses elsewhere, and was undone.
 
 **Found by** the simulated `box-128-thin`, on its own seed, once the mend of [bug 346](346-a-carried-rival-keeps-out-every-sum.md) had moved that. The fix of [bug 54](54-builders-carry-nothing.md) brought it in. It was not shown on real processes.
 
@@ -10,7 +10,12 @@
 
 **What failed.** A node that knew of more than eight go-betweens on the roster asked a builder only from the last call on. That seed then had no miss. But a tester let two of 14 real nodes reach the rest only through a builder, and cut one link among those twelve, which makes ten of them go-betweens.
 With round trips of 180 to 200 ms, 9 of 24 slots had misses, for 1 of 16 without that rule (measured).
+`go_betweens_of_another_cut_do_not_make_votes_cross_a_builder_late` fails with that rule.
 
-**Left to try.** Wait only if the roster's go-betweens name every node that we have lost. Or have a builder that is behind with its own totals gather nothing.
+The second rule waited only if over eight of the roster's go-betweens were as likely to help: they had named a node that we have lost, or the builder had not. In a split of 48 nodes that 20 of them bridge, four seeds had 4 misses for 22, most of them a builder's.
+But of 350 drawn splits that only builders bridge, with a second cut elsewhere, 33 broke delivery for 28, and 7 lost votes for good for 5 (all simulated).
 
-**Test,** which is expected to fail: `known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time`. Four other seeds, of ten slots each, have no miss, but they end as the skew begins, and this miss came under it. So how often it happens is not known.
+**Left to try.** Wait only if the roster's go-betweens name every node that we have lost, though each names so few that this may seldom hold. Or have a builder that is behind with its own totals gather nothing.
+
+**Test,** which is expected to fail: `known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time`. It has that split of 48 nodes, in which builders miss on three seeds of four, and on none if nobody asks them for cover.
+The seed of `box-128-thin` has no miss since the fix of [bug 348](348-a-builders-links-run-out-of-answers.md), which only moved it. Eight other seeds, of six skewed slots each, had none before that fix either. With that fix, a builder is 40 ms late on one of 14 seeds of ten slots, 24, on which it was not before. That was not traced.

@@ -29,7 +29,7 @@ A tester cut 2 to 4 builders off from 1 to 24 real nodes, and no vote was missed
 - Builders that no node has made known to each other: [no fix](no-fix.md) if one has never reached the roster. `known_issue_54_a_builder_that_never_reached_the_roster_meets_another`.
   The same befalls one that restarts behind the cut, one that every node names beside one that none does, and any whose places 17 strangers took first.
 - Only originals that a builder was given pass, and only while it is cut off itself. One that reaches nobody but a builder which still reaches the roster gets nothing from it (8 of 8 slots, measured).
-  The other holds merges, which it may not pass on. Left to try: have it fetch originals, as it does for the roster. `known_issue_54_a_builder_behind_another_gets_the_votes` shows it.
+  The other holds merges, which it may not pass on. Left to try: have it fetch originals, as it does for the roster. That was not built, since any stranger could then have a builder check every original of a healthy network, which makes it late ([bug 347](347-a-builder-drowns-as-a-false-go-between.md)). `known_issue_54_a_builder_behind_another_gets_the_votes` shows it.
 - Unnamed builders share only what the strangers' share holds: four share 1,000 singles in time, but eight lose over a third of 2,000 (measured).
 
 **Attacked.** A tester ran 32 split slots on 4 and 6 real nodes, with 1 or 6 builders as the only link, and none missed. But only four strangers were heard as go-betweens, and those that had been one a slot before took the places: with 8 builders,
@@ -37,4 +37,4 @@ A tester cut 2 to 4 builders off from 1 to 24 real nodes, and no vote was missed
 
 A second tester reran that script, which is whole in 21 of 21 slots with 8 and 16 builders (measured).
 
-A third let two of 14 real nodes, in rows of four, reach the rest only through a builder, with round trips of 120 ms. The two ended without some singles in 11 of 16 slots, with and without the rule that was tried for [bug 347](347-a-builder-drowns-as-a-false-go-between.md) (measured). That was not traced.
+A third let two of 14 real nodes, in rows of four, reach the rest only through a builder, with round trips of 120 ms. The two ended without some singles in 11 of 16 slots, with and without the rule that was tried for [bug 347](347-a-builder-drowns-as-a-false-go-between.md) (measured). That was [bug 348](348-a-builders-links-run-out-of-answers.md), and tracing it found [349](349-a-whole-column-behind-a-builder.md).

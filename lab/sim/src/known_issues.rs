@@ -190,16 +190,19 @@ fn known_issue_54_a_merge_crosses_a_builder() {
 fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
     assert_keeps(
         LateDelivered,
-        [Scenario { seed: 13, slots: 10, ..case!("../../../scenarios/box-128-thin") }],
+        [Scenario { seed: 19, slots: 10, ..case!("../../../scenarios/box-128-thin") }],
     );
 }
 
-/// Its links are lossy and its clocks skewed, but it has no split.
+/// The roster's go-betweens would do.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time() {
-    assert_keeps(Delivered, [case!("../../../scenarios/box-128-thin")]);
+    assert_keeps(
+        Delivered,
+        [2, 3, 4].map(|seed| Scenario { seed, ..case!("347-builder-among-go-betweens") }),
+    );
 }
 
 #[test]

@@ -178,7 +178,9 @@ impl<P: Point> SlotState<P> {
     ) -> Result<Route, Refusal> {
         let (scene, committee) = (&self.scene, message.committee);
         let duty = &mut self.duties[usize::from(committee)];
-        let is_asked_for = delivery.is_answer() && duty.asks.take_answer(peer, &message.seats);
+        // A link that has had all its answers pushes the rest of what a builder gathers.
+        let is_answer = delivery.is_answer() || duty.links.would_carry(Source::Peer(peer), message);
+        let is_asked_for = is_answer && duty.asks.take_answer(peer, &message.seats);
         let is_in_column = duty.i_merge && scene.place.merger_for(peer, committee).is_some();
         if message.form != Form::Merge {
             return Ok(match delivery {

@@ -33,13 +33,24 @@ impl<P: Point> Duty<P> {
                 .difference(self.pool.seen())
                 .difference(self.holding.coming()),
             None => {
-                self.links.wanted_by_followers().difference(&self.links.carried.get_or_insert_default().0)
+                self.links.carried.get_or_insert_default();
+                self.carry_singles();
+                self.links.uncarried().unwrap_or_default()
             }
         };
         if kind == WantKind::Gather { &mut self.links.gathered } else { &mut self.links.followed }
             .insert(peer);
         let want = Want { committee: self.committee, kind, wanted, loose: Seats::new() };
         self.asks.ask(peer, want, scene, io);
+    }
+
+    /// As a builder, carries each wanted piece of one vote, which is a single however we came by it. A link has one answer
+    /// too few for a committee of singles, so the last can only be what is left of a sum, and can only be pushed on.
+    pub(super) fn carry_singles(&mut self) {
+        let Some(mut wanted) = self.links.uncarried() else { return };
+        wanted.remove(self.carrier.held_back());
+        let pieces = self.pool.touching(&wanted).filter(|(_, piece)| piece.seats.len() == 1);
+        pieces.filter_map(|(tally, piece)| tally.original(piece)).for_each(|it| self.links.carry(&it));
     }
 
     /// Whether we deal with go-betweens for the column. In a large network only the first merger of each region does,
@@ -91,13 +102,15 @@ impl<P: Point> Duty<P> {
             is_small && 3 * column().filter(|node| io.peers.may_answer(*node)).count() <= column().count();
         // A go-between has few followers in a large network, and each costs it whole totals.
         let first = if is_small { FOLLOWED + self.links.more } else { 1 + self.links.more / (2 * FOLLOWED) };
+        // A short column can be lost whole before so many are silent that it is trouble.
+        let has_no_column = is_small && column().all(|node| io.peers.is_lost(node)) && bridge.is_cut_off(io);
         let count = match () {
             () if is_head && bridge.is_cut_off(io) => first,
             () if bridge.is_between() && are_few && is_small => {
                 ranking.retain(|it| is_chained || bridge.has_complained(*it));
                 FOLLOWED
             }
-            () if is_troubled && (is_stranded || column().all(is_no_merger)) => {
+            () if has_no_column || (is_troubled && (is_stranded || column().all(is_no_merger))) => {
                 first.min(1 + self.links.more)
             }
             () => 0,

@@ -54,6 +54,11 @@ impl Links {
         self.followers.values().fold(Seats::new(), |all, (wanted, _)| all.union(wanted))
     }
 
+    /// What we have yet to gather for them, if we are a builder that gathers.
+    pub(super) fn uncarried(&self) -> Option<Seats> {
+        self.carried.as_ref().map(|(seats, _)| self.wanted_by_followers().difference(seats))
+    }
+
     /// Whether, as a builder, we have asked for this original in order to pass it on.
     pub(super) fn would_carry(&self, from: Source, message: &Message) -> bool {
         let is_new = |(seats, _): &(Seats, _)| message.form != Form::Merge && !message.seats.is_subset(seats);
