@@ -112,6 +112,7 @@ paths:
         - The slot is running, and the node is catching up from a start in it, or from standing still past one-third slot.
           If it began 2 s before two-thirds slot and ran at that moment, it answers from then on, with peers or none.
         - The slot has ended, and the node began later than that, or stood still across two-thirds slot and did not catch up.
+          A node that began later does answer if it has counted again the votes that it had written down of that slot, and has caught up.
         - It is past two-thirds slot, and the node's chain has given it no value for the slot, or gave the first in the slot's last eighth.
         - The slot ended before the node's last start, and a reorg has changed its committees, or they have yet to be read.
       parameters:

@@ -119,6 +119,8 @@ pub(crate) struct Shared {
     pub(crate) ledger: Ledger,
     /// Whether votes that an earlier life confirmed may still have to be counted again.
     pub(crate) is_restoring: AtomicBool,
+    /// The slot of which it has taken back all such votes, if there were any.
+    pub(crate) resumed: Mutex<Option<Slot>>,
     /// Whether it has been told to stop.
     pub(crate) is_leaving: AtomicBool,
     /// The last slot in which a client has waited in vain for a peer to take its vote.
@@ -181,6 +183,7 @@ impl Handle {
             history,
             ledger: Ledger::default(),
             is_restoring: AtomicBool::new(true),
+            resumed: Mutex::default(),
             is_leaving: AtomicBool::default(),
             unanswered_in: Mutex::default(),
             pulse: Mutex::default(),

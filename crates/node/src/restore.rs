@@ -112,6 +112,9 @@ async fn submit(
     }
     if counted > 0 {
         info!(slot = view.slot.0, messages = counted, "counted again what was sent before the restart");
+        if later.iter().all(|vote| vote.data.slot != view.slot || vote.is_refused()) {
+            *node.0.resumed.lock() = Some(view.slot);
+        }
     }
     later
 }

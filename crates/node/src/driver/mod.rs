@@ -402,6 +402,7 @@ impl Driver {
             Output::SlotOver(view, aggregates) => {
                 self.slots.ended(view.slot, aggregates.is_empty());
                 let is_alone = other_nodes(&view, self.handle.node_id()) == 0;
+                self.handle.0.resumed.lock().inspect(|slot| self.attendance.resumed(*slot));
                 let mut attended = self.attendance.ended(view.slot, is_alone);
                 attended.is_final &= !self.slots.is_headless(view.slot, now);
                 let peers = self.core.peers(now);

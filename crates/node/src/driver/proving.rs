@@ -169,6 +169,7 @@ impl Driver {
         latecomers.extend(self.publisher.latecomers(ended).filter(is_new).map(|it| (it, ended.slot)));
         if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !latecomers.is_empty()) {
             for (committee, seats) in seats_in(&next, latecomers) {
+                self.publisher.awaits_own(next.slot, committee, &seats);
                 self.core.handle(now, Input::Latecomers(next.slot, committee, seats));
             }
         }

@@ -46,6 +46,8 @@ struct Running {
     has_votes_of_fellows: bool,
     /// The votes that entered the network here after three quarters of the slot.
     late: BTreeMap<CommitteeIndex, Seats>,
+    /// Those that we await only because their last vote came late to this node.
+    own_latecomers: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a batch was refused as an overlap, and so may yet be counted with no client waiting for it.
     had_overlap: bool,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
@@ -206,6 +208,12 @@ impl Publisher {
         }
     }
 
+    pub(super) fn awaits_own(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
+        if let Some(running) = self.running.get_mut(&slot) {
+            running.own_latecomers.entry(committee).or_default().add(seats);
+        }
+    }
+
     /// Those whose votes entered the network here after three quarters of this running slot.
     pub(super) fn latecomers(&self, view: &SlotView) -> impl Iterator<Item = ValidatorIndex> {
         self.running.get(&view.slot).into_iter().flat_map(|running| validators(view, &running.late))
@@ -331,7 +339,15 @@ impl Publisher {
     /// Writes down a client's message that the core has checked only after its reply, and by which another may now fit.
     fn keep_piece(&self, event: &Event) {
         let had_overlap = |slot| self.running.get(&slot).is_some_and(|running| running.had_overlap);
+        let is_alone =
+            |slot| self.handle.view(slot).is_some_and(|it| other_nodes(&it, self.handle.node_id()) == 0);
         let message = match event {
+            // No peer could give it back to the next life, which may serve this slot as final.
+            Event::Accepted { from: Source::Peer(Peer::Guest(_)), message, .. }
+                if is_alone(message.slot()) =>
+            {
+                message
+            }
             Event::Kept { from: Source::Api, message } => message,
             Event::Accepted { from: Source::Api, message, .. }
                 if message.form != Form::Single && had_overlap(message.slot()) =>
@@ -440,11 +456,11 @@ impl Publisher {
         };
         self.own_votes.slot_over(&self.handle.0.ledger, view);
         self.own_votes.forget_up_to(view.slot);
+        let elsewhere = only_unchecked(&only_unchecked(&running.sent, &voted), &running.own_latecomers);
+        let elsewhere = FxHashSet::from_iter(validators(view, &elsewhere));
         let history = self.handle.0.history.lock();
-        self.handle
-            .0
-            .ledger
-            .doubt(view.slot, estranged.is_some(), |it| history.doubts.contains(it, view.slot));
+        let may_vote_apart = |it| elsewhere.contains(&it) || history.doubts.contains(it, view.slot);
+        self.handle.0.ledger.doubt(view.slot, estranged.is_some(), may_vote_apart);
         drop(history);
         let record = self.handle.0.ledger.close(view.slot, end, aggregates);
         let left_out = record.commonest(Fate::may_be_left_out);
@@ -527,6 +543,27 @@ mod tests {
         publisher.event(Time(1), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
         publisher.verdict(0, &Verdict::Counted);
         assert!(node.0.ledger.are_confirmed(Slot(0), ValidatorIndex::all(1)));
+    }
+
+    #[test]
+    fn an_own_validator_that_is_awaited_at_another_node_is_not_said_to_have_missed_its_duty() {
+        let topology = Topology::new([(NodeId(0), None::<&str>)], Shape { row_size: 4, mergers: 2 });
+        let (members, homes) =
+            (Vec::from_iter(ValidatorIndex::all(3)), Homes::new(topology.into(), vec![None; 3]));
+        let view =
+            SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members]);
+        let (view, (_folder, node)) = (Arc::new(view), Handle::idle());
+        let mut publisher = Publisher::new(node.clone(), mpsc::channel(1).0, true);
+        publisher.slot_prepared(Slot(0), vec![view.clone()]);
+        node.0.ledger.update(Slot(0), members.iter().map(|it| (*it, Default::default())), |_| ());
+        publisher.awaited(Slot(0), 0, &Seats::from(Seat(0)..Seat(2)));
+        publisher.awaits_own(Slot(0), 0, &Seats::one(Seat(1)));
+        publisher.slot_over(view.end(), &view, Vec::new(), Attended::default(), &[]);
+        let record = node.0.ledger.slot(Slot(0)).unwrap();
+        assert_eq!(
+            Vec::from_iter(members.iter().map(|it| record.votes[it].may_vote_apart)),
+            [true, false, false]
+        );
     }
 
     #[test]

@@ -211,7 +211,8 @@ impl fmt::Display for Fate {
             }
             Self::MayVoteApart => {
                 "no vote was counted for this duty, but the key may be voting on another fork, or at a node with another \
-                 network file or release; run `sealcast doctor`, and start no second signer until the first is stopped"
+                 network file or release, or at another node too late or in a batch that overlaps; run \
+                 `sealcast doctor`, and start no second signer until the first is stopped"
             }
             Self::OnlyRefused(why) => {
                 return write!(f, "the only vote for this duty was refused: {}", meaning(*why));

@@ -552,6 +552,37 @@ fn a_message_that_is_pushed_again_counts_as_one_forward() {
     assert!(count("forwards") <= count("own_votes"));
 }
 
+/// One vote comes through the builder, of which the roster's only node has no other copy.
+#[test]
+fn a_lone_node_that_restarts_in_mid_slot_keeps_that_slots_confirmed_votes_after_its_end() {
+    let mut net = without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, slot_ms: 6000 });
+    (0..2).for_each(|node| net.start(node));
+    wait_until_it_writes(&net, 0);
+    // A busy machine may let the slot run out, and then the node owes nothing of it.
+    let slot = loop {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        let share =
+            |net: &Testnet| (unix_time() - net.network.spec.slot_start(Slot(slot))).as_secs_f64() / 6.0;
+        vote(&net, 1, 0);
+        wait_for("mid-slot", || (share(&net) > 0.4).then_some(()));
+        let is_brought = held(&net, 0, slot) == Some(1);
+        vote(&net, 0, 1);
+        net.stop(1, Signal::KILL);
+        net.stop(0, Signal::KILL);
+        net.start(0);
+        wait_for("its votes", || (held(&net, 0, slot) >= Some(1) || share(&net) > 0.8).then_some(()));
+        if is_brought && share(&net) < 0.8 {
+            break slot;
+        }
+        assert!(slot < 30, "it never came back in time");
+        net.start(1);
+    };
+    net.wait_for_slot(slot + 1);
+    wait_for("the slot's end", || net.metric(0, "sealcast_slot").filter(|ended| *ended >= slot as f64));
+    assert_eq!(held(&net, 0, slot), Some(2));
+}
+
 /// The second life has no keys, as while its keystores are being opened.
 #[test]
 fn a_lone_node_that_restarts_serves_its_signers_votes_without_that_signer_and_denies_none() {

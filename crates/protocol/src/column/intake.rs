@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use types::Seats;
 
-use super::digests::Likeness;
+use super::digests::{Likeness, is_reply};
 use super::duty::Duty;
 use super::io::Io;
 use super::outbox::Turn;
@@ -116,7 +116,8 @@ impl<P: Point> SlotState<P> {
             return Err(Refusal::Malformed);
         }
         if self.digests.awaits(peer, salt) {
-            self.richest.note(salt, &marks, &self.scene, io.now);
+            let ours = self.duties.iter().map(|duty| duty.holding.history(true).now());
+            self.richest.note(salt, &marks, ours, &self.scene, io.now);
         }
         let is_by_committee = marks.len() == self.duties.len();
         for (committee, mark) in (0..).zip(&marks).filter(|_| is_by_committee) {
@@ -159,6 +160,11 @@ impl<P: Point> SlotState<P> {
         let is_informed = is_ready && (!self.values.is_empty() || self.parked.is_empty());
         let may_agree = || is_informed && self.duties.iter().all(|duty| duty.is_all_in_digest(salt));
         let likeness = self.digests.take((peer, salt, marks), held, may_agree, &self.scene, io)?;
+        if !is_reply(salt) {
+            for word in [&mut self.unchecked, &mut self.latecomers] {
+                word.reply(peer, self.duties.iter().map(|it| it.pool.seen()), &self.scene, io);
+            }
+        }
         if likeness != Likeness::Unknown {
             self.confirm_all(peer, salt, io);
         }

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use types::Seats;
+
 use super::bridge::Bridge;
 use super::digests::Digests;
 use super::duty::Duty;
@@ -162,16 +164,18 @@ impl<P: Point> SlotState<P> {
     pub(super) fn is_behind(&self) -> bool {
         let known =
             self.duties.iter().map(|duty| self.unchecked.count_with(duty.committee, duty.pool.seen()));
-        self.richest.is_above(known, true)
+        self.richest.is_above(known)
     }
 
     /// Whether one has shown more by the last wave than we have been sent, so that we may deny nobody's vote.
     pub(super) fn may_lack_votes(&self) -> bool {
-        let sent = self
-            .duties
-            .iter()
-            .map(|duty| self.unchecked.count_as_shown(duty.committee, duty.pool.seen(), &self.richest));
-        self.richest.is_above(sent, false)
+        self.duties.iter().any(|duty| {
+            let pieces = duty.pool.since(0).filter(|(_, it)| !matches!(it.from, Source::Peer(Peer::Node(_))));
+            let mut entered = Seats::new();
+            pieces.for_each(|(_, it)| entered.add(&it.seats));
+            let (ours, unchecked) = ((duty.pool.seen(), &entered), self.unchecked.sets(duty.committee));
+            self.richest.may_hold_more(duty.committee.into(), ours, duty.holding.history(true), unchecked)
+        })
     }
 
     /// The duties of the committees that we merge.

@@ -4,15 +4,19 @@
 //! column, and from each merger to those who have asked it. It waits for the deadline, when most have been counted after all.
 //!
 //! A vote of a slot's last moments outruns any word of it. So word of *latecomers*, whose last vote was late and whose
-//! next has not come, goes the same way ahead of it.
+//! next has not come, goes the same way ahead of it. Originals that cut across what is counted are told of as latecomers
+//! are, since they too leave no doubt of later slots.
+//!
+//! A merger may die with the word, or restart and forget who has asked it. So each tells its whole row, and any node that
+//! has the word adds it to its replies to digests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use types::{Seats, Slot};
 
 use super::io::{Io, Scene};
 use super::outbox::Turn;
-use super::richest::Richest;
+use super::quotas::GUESTS;
 use super::server::Server;
 use super::times::NEVER;
 use crate::wire::{Item, Subject};
@@ -38,6 +42,8 @@ pub(super) struct Unchecked {
     /// Whether a roster node runs that we cannot hear, so that anyone may have voted there.
     has_estranged: bool,
     told_at: Time,
+    /// Those whose digests have been answered with the word since then.
+    replied: BTreeSet<Peer>,
 }
 
 impl Unchecked {
@@ -82,6 +88,20 @@ impl Unchecked {
         }
     }
 
+    /// These are in originals that we have set aside and not counted, and no sum may ever hold them.
+    pub(super) fn note_crossed<P>(
+        &mut self,
+        committee: CommitteeIndex,
+        seats: Seats,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        if !seats.is_empty() && self.seats.get(&committee).is_none_or(|it| !seats.is_subset(&it.1)) {
+            self.add(committee, &seats, true);
+            io.emit(self.output(scene.slot(), committee, seats, false));
+        }
+    }
+
     fn output<P>(&self, slot: Slot, committee: CommitteeIndex, seats: Seats, is_named: bool) -> Output<P> {
         match self.word {
             LATECOMERS => Output::Awaited(slot, committee, seats),
@@ -107,13 +127,9 @@ impl Unchecked {
         self.seats.get(&committee).map_or(seen.len(), |(all, _)| all.union(seen).len())
     }
 
-    /// The same of a peer's count. Unchecked seats that it has not counted would hide as many votes that we lack, so
-    /// they are added only if its hash shows that it has counted just them: all, or those that came with a value's name.
-    pub(super) fn count_as_shown(&self, committee: CommitteeIndex, seen: &Seats, richest: &Richest) -> usize {
-        let unchecked =
-            self.seats.get(&committee).map(|(all, _)| all).into_iter().chain(self.named.get(&committee));
-        let shown = unchecked.map(|it| it.union(seen)).find(|it| richest.has_shown(committee.into(), it));
-        shown.map_or(seen.len(), |it| it.len())
+    /// Those that a peer may have counted: all, or those that came with a value's name.
+    pub(super) fn sets(&self, committee: CommitteeIndex) -> impl Iterator<Item = &Seats> {
+        self.seats.get(&committee).map(|(all, _)| all).into_iter().chain(self.named.get(&committee))
     }
 
     /// `seen` gives each committee's counted seats. Returns when it is next due.
@@ -139,9 +155,24 @@ impl Unchecked {
             if std::mem::replace(&mut self.told_at, now) == Time(0) && self.word == LATECOMERS {
                 (0..).zip(seen.clone()).for_each(|(committee, seen)| self.forget(committee, seen));
             }
+            self.replied.clear();
             (0..).zip(seen).for_each(|(committee, seen)| self.tell(committee, seen, server, scene, io));
         }
         next_after(now)
+    }
+
+    /// A peer's digest has been answered. It gets the word too, once for each telling.
+    pub(super) fn reply<'a, P>(
+        &mut self,
+        to: Peer,
+        seen: impl Iterator<Item = &'a Seats>,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        let has_room = || self.replied.iter().filter(|it| it.is_stranger()).count() < GUESTS;
+        if self.told_at > Time(0) && (!to.is_stranger() || has_room()) && self.replied.insert(to) {
+            (0..).zip(seen).for_each(|(committee, seen)| self.tell_all(to, committee, seen, scene, io));
+        }
     }
 
     fn forget(&mut self, committee: CommitteeIndex, seen: &Seats) {
@@ -165,22 +196,37 @@ impl Unchecked {
         scene: &Scene,
         io: &mut Io<P>,
     ) {
-        let (all, from_sources) = self.seats.get(&committee).cloned().unwrap_or_default();
-        // A latecomer's vote that has come since the first word may be too late for those who wait for that word.
-        let seen = if self.word == LATECOMERS { &seen.difference(&all) } else { seen };
-        let mut offer = |to, seats: &Seats| self.offer(to, committee, &seats.difference(seen), scene, io);
+        let place = &scene.place;
         if let Some(proven) = self.proven.get(&committee) {
-            mergers_of_row(committee, scene).for_each(|to| offer(to, proven));
+            let untold = self.open(proven, seen);
+            mergers_of_row(committee, scene).for_each(|to| self.offer(to, committee, &untold, scene, io));
         }
-        if scene.place.i_merge(committee) {
-            scene.place.column(committee).for_each(|node| offer(Peer::Node(node), &from_sources));
-        }
-        for to in server.askers(committee) {
-            match self.has_estranged && scene.place.row_of(to).is_none() {
-                true => offer(to, &scene.committee(committee).all()),
-                false => offer(to, &all),
+        let mut followers = Vec::from_iter(server.askers(committee));
+        if place.i_merge(committee) {
+            if let Some((_, from_sources)) = self.seats.get(&committee) {
+                let untold = self.open(from_sources, seen);
+                place
+                    .column(committee)
+                    .for_each(|to| self.offer(Peer::Node(to), committee, &untold, scene, io));
             }
+            let row = place.topology.members(place.row).iter().filter(|it| !place.is_me(**it));
+            let others = Vec::from_iter(row.map(|it| Peer::Node(*it)).filter(|it| !followers.contains(it)));
+            followers.extend(others);
         }
+        followers.into_iter().for_each(|to| self.tell_all(to, committee, seen, scene, io));
+    }
+
+    fn tell_all<P>(&self, to: Peer, committee: CommitteeIndex, seen: &Seats, scene: &Scene, io: &mut Io<P>) {
+        if self.has_estranged && scene.place.row_of(to).is_none() {
+            self.offer(to, committee, &scene.committee(committee).all().difference(seen), scene, io);
+        } else if let Some((all, _)) = self.seats.get(&committee) {
+            self.offer(to, committee, &self.open(all, seen), scene, io);
+        }
+    }
+
+    /// A latecomer's vote that has come since the first word may be too late for those who wait for that word.
+    fn open(&self, seats: &Seats, seen: &Seats) -> Seats {
+        if self.word == LATECOMERS { seats.clone() } else { seats.difference(seen) }
     }
 }
 

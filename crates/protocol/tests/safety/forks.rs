@@ -153,3 +153,57 @@ fn every_node_counts_a_latecomers_vote_or_awaits_it_and_none_is_told_of_one_that
         }
     }
 }
+
+#[test]
+fn every_node_is_told_of_a_small_fork_though_a_merger_dies_or_restarts_after_its_total() {
+    for (lost, is_back) in (0..NODES).filter(|at| at % 8 < 4).flat_map(|at| [(at, false), (at, true)]) {
+        let mut world = network(lost as u64, false, &[20]);
+        world.run_until(world.at(1, 500));
+        (1..NODES).for_each(|at| world.vote(at));
+        let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 1));
+        let seats = |committee| world.own_seats(0, &view, committee).pop().unwrap_or_default();
+        let seats = Vec::from_iter((0..world.plan.committees).map(seats));
+        for (committee, seats) in (0..).zip(&seats).filter(|it| !it.1.is_empty()) {
+            world.submit(20, world.keys.original(&view, committee, &value, seats.clone()), true);
+        }
+        world.run_until(world.at(1, 2700));
+        if is_back {
+            world.restart(lost);
+        } else {
+            world.part(&[lost], &Vec::from_iter((0..ALL).filter(|at| *at != lost)));
+        }
+        world.run_until(world.at(2, 0));
+        for at in (0..ALL).filter(|at| ![20, lost].contains(at)) {
+            assert_eq!(unchecked(&world, at), seats, "node {at}, without node {lost}, back: {is_back}");
+            assert_eq!(world.nodes[at].behind_in, [], "node {at} can still deny the others");
+        }
+    }
+}
+
+#[test]
+fn every_node_counts_or_awaits_the_votes_of_batches_that_overlap_and_are_not_split() {
+    for (seed, millis) in (0..12).flat_map(|seed| [800, 2800].map(|millis| (seed, millis))) {
+        let mut world = network(seed, false, &[]);
+        world.nodes.iter_mut().for_each(|node| node.is_split_ignored = true);
+        world.run_until(world.at(1, 500));
+        (1..NODES).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, millis));
+        let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
+        let own = |committee| (committee, world.own_seats(0, &view, committee).pop().unwrap_or_default());
+        let (committee, seats) = (0..world.plan.committees).map(own).max_by_key(|it| it.1.len()).unwrap();
+        let seats = Vec::from_iter(seats.iter());
+        for (through, batch) in [(7 + seed as usize, &seats[..3]), (31, &seats[2..4])] {
+            let batch = batch.iter().copied().collect();
+            world.submit(through, world.keys.original(&view, committee, &value, batch), false);
+        }
+        world.run_until(world.at(1, 3999));
+        let voted: Seats = seats[..4].iter().copied().collect();
+        // The driver of a source knows of the other batch from the sum that it cannot count.
+        for at in (0..ALL).filter(|at| ![7 + seed as usize, 31].contains(at)) {
+            let awaited = world.nodes[at].awaited.get(&(slot, committee)).cloned().unwrap_or_default();
+            let known = world.held(at, slot, committee).union(&awaited);
+            assert!(voted.is_subset(&known) && awaited.is_subset(&voted), "node {at}, {seed}, {millis} ms");
+            assert!(world.nodes[at].unchecked.is_empty(), "it leaves no doubt of later slots");
+        }
+    }
+}

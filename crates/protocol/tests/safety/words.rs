@@ -110,6 +110,28 @@ fn votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote() {
     assert!(knows_that_it_is_behind(offer([9; 32])), "they hid a missing vote");
 }
 
+/// Node 3 casts its own votes at 0.92. Those of node 0 are fewer, and may be kept from it.
+#[test]
+fn a_nodes_own_late_votes_hide_no_missing_vote() {
+    for (seed, is_starved) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut world = World::new(Plan { seed, nodes: 4, ..Plan::default() });
+        world.run_until(world.at(1, 500));
+        (1..3).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, 2200));
+        world.loses = Box::new(move |_, to, frame| {
+            is_starved && to == 3 && frame.items.iter().any(|it| matches!(it, Item::Votes(..)))
+        });
+        let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
+        let seat = world.own_seats(0, &view, 0)[0].first().unwrap();
+        world.submit(0, world.keys.original(&view, 0, &value, types::Seats::one(seat)), true);
+        world.run_until(world.at(1, 3680));
+        world.vote(3);
+        world.run_until(world.at(2, 10));
+        assert_eq!(world.nodes[3].behind_in.contains(&slot), is_starved, "seed {seed}");
+        assert!((0..3).all(|at| world.nodes[at].behind_in.is_empty()), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind() {
     for millis in [200, 350, 500, 1000] {

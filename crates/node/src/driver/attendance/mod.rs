@@ -6,6 +6,8 @@
 //!   A slot that is owed is served from two thirds on in any case, peers or none.
 //! - An ended slot is *final* if it was owed: the process began 2 s before its two thirds, and was not away across that
 //!   moment, or caught up afterwards. It must have had a value in time to count votes. That is decided once, at its end.
+//!   One with a later start is final too if the node has *resumed* it, with the votes that its last life wrote down, and
+//!   has caught up. Those may be nowhere else.
 //! - It was *witnessed* if the node ran from its start, was never away from one third on, had a value to count, and
 //!   kept hearing roster peers. Only then may the node say that somebody did not vote, and only if enough of the
 //!   roster was in its [reach](super::reach).
@@ -68,6 +70,7 @@ struct Sight {
     /// The node began in it, and did so too late to be owed it.
     began_in_it: bool,
     began_too_late: bool,
+    is_resumed: bool,
     /// While it catches up: the earliest that it can be done.
     behind: Option<Instant>,
     missed_deadline: bool,
@@ -173,6 +176,7 @@ impl Attendance {
             view: view.clone(),
             began_in_it,
             began_too_late: began_in_it && !self.now.places(self.born, view.two_thirds() - RESTART_GRACE),
+            is_resumed: false,
             behind: None,
             missed_deadline: false,
             has_gap: false,
@@ -192,6 +196,11 @@ impl Attendance {
         if let Some(sight) = self.slots.get_mut(&slot) {
             sight.value_at.get_or_insert(self.now.time);
         }
+    }
+
+    /// What the last life wrote down of this slot is counted again.
+    pub(super) fn resumed(&mut self, slot: Slot) {
+        self.slots.entry(slot).and_modify(|sight| sight.is_resumed = true);
     }
 
     /// A frame has come from a roster peer.
@@ -277,7 +286,7 @@ impl Attendance {
         Attended {
             is_whole: !sight.began_in_it,
             is_final: (had_value || could_count)
-                && !sight.began_too_late
+                && (!sight.began_too_late || (sight.is_resumed && sight.behind.is_none()))
                 && (!sight.missed_deadline || sight.behind.is_none()),
             is_witnessed: !sight.began_in_it && !sight.has_gap && had_value && was_in_touch,
         }

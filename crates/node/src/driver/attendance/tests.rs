@@ -136,6 +136,18 @@ fn a_slot_with_a_start_in_it_is_final_only_if_it_was_owed() {
 }
 
 #[test]
+fn a_slot_that_is_resumed_after_a_late_start_is_final_only_if_the_node_has_caught_up() {
+    for (born, is_ready, is_final) in
+        [(1200, true, true), (3000, true, true), (1200, false, false), (3800, true, false)]
+    {
+        let mut story = Story::begun(born);
+        story.core_is_ready = is_ready;
+        story.attendance.resumed(SLOT);
+        assert_eq!(story.end(), Attended { is_whole: false, is_final, is_witnessed: false }, "{born}");
+    }
+}
+
+#[test]
 fn a_slot_is_witnessed_only_with_peers_from_one_third_to_its_end() {
     for (from, to, verdict) in
         [(-1000, 1300, WITNESSED), (-1000, 4000, FINAL), (1400, 4000, FINAL), (1400, 3900, FINAL)]

@@ -1,0 +1,15 @@
+# 337. A node's own late vote hid a missing one, which it then denied
+
+**Found by** a tester of [bug 331](331-doubts-hide-missing-votes.md)'s fix, on real processes.
+
+**How it showed.** From mid-slot a roster node got no datagram over 150 bytes, and so lacked a vote that its peers held. A client voted there at 0.92. The node then denied the other vote, with `witnessed: true`, in 6 of 6 slots (measured).
+
+**Cause.** Peers' counts as of nine tenths were compared with the node's count at the end.
+
+**Fix.** Votes that entered the network at this node are left out of its count, unless its digests held them when that reply came. A reply with just as many votes as the node ends with must have the same hash. A reply whose hash fits a set that the node has held is harmless.
+
+**Test.** `a_nodes_own_late_votes_hide_no_missing_vote`, which fails without it. The tester's script now gives a 503 in 6 of 6 slots (measured).
+
+**Cost.** No traffic. On eight nodes and a builder, with votes at random times until 0.75 or 0.97 of the slot and in one run with a node down, an idle validator got a plain "no" in 478 of 480 answers, for all 480 before (measured, one run of each, on a busy machine).
+
+**Not covered.** A digest has a count and a hash. So a node that gets others' later votes from its peers, and never an earlier one, can still take its higher count for enough. Not attacked by a second tester when this was written.

@@ -1,0 +1,13 @@
+# 338. A node said `missed` of its own validator, which it knew to vote late elsewhere
+
+**Found by** a tester of the fixes of bugs 180 and 316, on real processes.
+
+**How it showed.** A validator's client sent its vote to another node than its operator's, at 0.985 of every slot. The operator's `liveness` gave a 503, but its `votes` said `missed` and "check that its signer runs", in all 225 answers (measured).
+
+**Cause.** For its own validators a node asked only whether they were in doubt for another fork, and not whether they were awaited, or in a message that it could not count.
+
+**Fix.** Those are `unknown` too. A validator whose last late vote came to this very node is still called `missed`, since that is where its next would come.
+
+**Test.** `an_own_validator_that_is_awaited_at_another_node_is_not_said_to_have_missed_its_duty`. The tester's script now says `unknown` in all 72 answers (measured, one run).
+
+**Cost.** For two epochs after a late vote at another node, such a validator's missed duty is `unknown`. It still counts in the metric of missed duties.
