@@ -149,7 +149,7 @@ def test_92_the_committees_of_every_kept_slot_are_listed(rig):
 @story
 def test_26_a_post_of_votes_is_answered_before_any_committees_are_read(rig):
     [only] = rig.beacon_nodes("main")
-    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "2" and refuse(500)
+    only.fault = lambda path, *_: path.endswith("/committees") and refuse(500)
     node = rig.node(only, keys=None)
     rig.until(0.2)
     assert node.post(SINGLES, [unsigned_vote(only, int(rig.now()))]).status_code == 400
@@ -1480,6 +1480,33 @@ def test_319_a_node_denies_no_vote_that_went_over_sealcast_alone_while_it_was_pa
     assert reply.status_code == 503 or reply.json()["data"][0]["is_live"]
     is_denied = lambda reply: reply.ok and not reply.json()["data"][0]["is_live"]
     wait_for("a no, of an epoch that it has seen", lambda: rig.now() > 12 and is_denied(ask(int(rig.now()) // 4 - 1, "17")), seconds=24 * SECONDS)
+
+
+@story
+def test_319_a_node_denies_no_vote_by_committees_that_a_reorg_has_put_in_doubt(rig):
+    only, node = unread_committees_after_a_reorg(rig, more=["--no-hand-over"])
+    fault, denying = only.fault, calling_live(lambda *_: False)
+    only.fault = lambda *request: denying(*request) or fault(*request)
+    wait_for("the doubt", lambda: node.get(f"{COMMITTEES}?slot=11").status_code == 503, seconds=4 * SECONDS)
+    assert node.post("/eth/v1/validator/liveness/2", ["25"]).status_code == 503
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes on the beacon node's word")
+@story
+def test_known_issue_319_a_node_that_hands_over_denies_no_vote_that_another_kept_on_sealcast(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = calling_live(lambda *_: False)
+    rig.network(only, "ab")
+    paused = rig.node(only, keys=None)
+    rig.node(only, name="b", keys="8", more=["--no-hand-over"])
+    wait_for("the committees", lambda: paused.get(f"{COMMITTEES}?epoch=1").ok, seconds=8 * SECONDS)
+    rig.started["a"].send_signal(signal.SIGSTOP)
+    rig.until(7.2)
+    rig.started["a"].send_signal(signal.SIGCONT)
+    for _ in range(20):
+        reply = paused.post("/eth/v1/validator/liveness/1", ["8"])
+        assert reply.status_code == 503 or reply.json()["data"][0]["is_live"]
+        time.sleep(SECONDS / 10)
 
 
 @story

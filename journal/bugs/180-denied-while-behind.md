@@ -45,5 +45,8 @@ The release before takes it for votes on a fork: it doubts those keys for longer
 
 The promise check then found that votes which are counted again after a restart late in a slot made their keys latecomers, so that every node refused to say that they had not voted in the next (measured, once). Those are now left out, which has no test but that check.
 
+A tester of the mend found that the word was lost if the key's node stood still for the whole slot before its duty: it was given only to the slot after one that had just ended (measured, 8 of 8). A slot that is prepared after its start now gets it too, and the proofs of [bug 93](93-votes-that-cannot-be-checked.md) with it.
+The test is `a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot`.
+
 **What is left** is the first such vote of a key, or the first after its node has restarted. A watch of one epoch can pass on it, and one of two cannot, unless the key was silent in the other.
 That has [no fix](no-fix.md#where-no-node-can-know) in a node that answers as the slot ends. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it.

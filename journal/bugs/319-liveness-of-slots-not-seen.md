@@ -1,5 +1,7 @@
 # 319. Beside a beacon chain, `liveness` denied votes of slots that the node had not seen
 
+**Open** for a node that hands votes over.
+
 **Who found it.** A tester of clients and beacon nodes, by reading. It was then shown on real processes.
 
 **How it showed.** Two nodes ran with `--no-hand-over`, and one was paused for three slots. It then said `false` of a validator that had the duty at the other in that time (measured). A client's doppelganger check would start that key a second time.
@@ -8,8 +10,12 @@
 
 **Fix.** A node that hands no votes over passes on a `false` only where it would say so on any other chain: it witnessed the duty's slot, or that is still to come. Otherwise the answer is a 503.
 
-A node that hands votes over still passes on the beacon node's word for slots that it did not see. That is what a stock client would be told, and a client must be able to start there while Sealcast's roster is out of reach. It can be wrong of a vote that another operator batched and no aggregator published.
+A node that hands votes over still passes on the beacon node's word for slots that it did not see. That is what a stock client would be told, and a client must be able to start there while Sealcast's roster is out of reach. It can be wrong of a vote that another operator batched and no aggregator published. Refusing there too would keep every client of such a node from starting while a third of the roster is down, for the sake of a vote that no stock client would be told of either.
+`test_known_issue_319_a_node_that_hands_over_denies_no_vote_that_another_kept_on_sealcast` shows it.
 
 **Test.** The `test_319_` story in `interop/`.
 
 **Cost.** With `--no-hand-over`, a doppelganger check waits for an epoch whose duties the node has witnessed. It does not pass while a third of the roster is out of reach.
+
+**Attacked,** by a tester who did not write the fix. While a reorg's committees were unread, the node still denied a vote because by the old ones its duty was to come (measured). Committees that are in doubt now count as lacking, which the second `test_319_` story shows.
+The tester also found that the fix's commit had taken the fault out of bug 26's story by mistake. That is put back.

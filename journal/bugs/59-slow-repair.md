@@ -47,5 +47,9 @@ Copies to only four witnesses halved them, but give up the margin against hostil
 **What is left.** Most remaining misses are of followers whose two near mergers are both hostile: on a quarter of a core their rounds come 300 ms apart, and too few fit.
 Seed 156's shape had no miss in 70 fresh seeds before these mends. In one (7055), a node never counted some of its client's late singles, which is not traced.
 
+**Saved seed 534** has one vote 132 ms late at one node, at the first round's prices, since the fixes of bugs 348 and 404. They only moved it: of 140 other seeds of its shape, 9 missed before them and 10 do.
+A follower had counted a sum of 25 votes from an attacker, and every honest piece with the missing vote cut across that. The witnesses that could cut it were hostile or cut off, and the one signer in reach that could was not the seat's operator.
+We had a troubled merger ask its whole row for such votes. That passes the seed, but 8 of 100 fresh ones missed with it as without, so it was not kept. The seed is now an expected failure at those prices.
+
 **Tests,** which are expected to fail: `known_issue_59_128_nodes_deliver_under_attack` and `known_issue_59_small_networks_repair_in_time`, in `lab/sim/src/known_issues.rs`.
 Both are simulated. `.ci/run boxes` runs the real nodes. It needs 32 quiet cores and does not fail every time, so it is not one of CI's steps.

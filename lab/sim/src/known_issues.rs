@@ -183,15 +183,12 @@ fn known_issue_54_a_merge_crosses_a_builder() {
     assert_eq!(misses, 0, "the votes of the dead did not cross\n{report}");
 }
 
-/// It has no fault and no attack.
+/// It has no crash and no attack, and its clocks are skewed for half of it. A miss there would fail this test.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`late_delivered` is broken")]
 fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
-    assert_keeps(
-        LateDelivered,
-        [Scenario { seed: 19, slots: 10, ..case!("../../../scenarios/box-128-thin") }],
-    );
+    assert_keeps(LateDelivered, [case!("../../../scenarios/box-128-thin")]);
 }
 
 /// The roster's go-betweens would do.
@@ -251,6 +248,14 @@ fn known_issue_59_small_networks_repair_in_time() {
         201521, 201576,
     ];
     assert_keeps(Delivered, seeds.map(small));
+}
+
+/// A saved seed, in which one node gets one vote late at these prices. Its shape does so on about one seed in twelve.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_59_seed_534_is_delivered_at_the_first_rounds_prices() {
+    assert!(!any_breaks(&Options::first_round(), Delivered, [small(534)]), "`delivered` is broken");
 }
 
 /// This part of bug 60 is mended.

@@ -157,9 +157,11 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
             )));
         }
         // Where votes are not handed over, the beacon node's "no" says nothing of those that were cast on Sealcast.
-        if api.node.beacon_chain().is_some_and(|chain| !chain.hands_over) {
+        if let Some(chain) = api.node.beacon_chain().filter(|chain| !chain.hands_over) {
+            // Committees that are in doubt do not show whose duty is still to come.
+            let is_in_doubt = epoch <= api.epoch() && chain.feed.awaits_committees(api.spec().first_slot(epoch));
             for validator in listed.iter().filter(|it| !it.is_live).filter_map(|it| it.index.0.try_into().ok()) {
-                match committees.as_ref().zip(info.as_ref()) {
+                match committees.as_ref().zip(info.as_ref()).filter(|_| !is_in_doubt) {
                     Some((committees, info)) => {
                         let Some(duty) = committees.assignment(validator) else { continue };
                         sight.would_have_seen(api, &of_this_life, &info.registry, validator, duty)?;

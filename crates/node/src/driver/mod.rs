@@ -330,6 +330,10 @@ impl Driver {
         self.learn_values(now);
         self.publisher.slot_prepared(view.slot, self.slots.views());
         self.publisher.goes_on_with(view.slot, &self.counted_in(&view));
+        // After a stall, the slot before has ended without it, or was never run.
+        if now >= view.start {
+            self.carry_into(&view, now);
+        }
     }
 
     /// Nothing, unless the core runs the slot.
@@ -408,8 +412,11 @@ impl Driver {
                 let peers = self.core.peers(now);
                 self.one_way.slot_ended(self.attendance.has_heard_within(view.length * 2 / 3), &peers);
                 self.prove_votes(&view, now, now);
-                self.carry_proofs_over(&view, &aggregates, now);
-                self.carry_latecomers_over(&view, &aggregates, now);
+                self.carry_proofs_over(&view, &aggregates);
+                self.carry_latecomers_over(&view, &aggregates);
+                if let Some(next) = self.handle.view(view.slot + 1) {
+                    self.carry_into(&next, now);
+                }
                 self.publisher.slot_over(now, &view, aggregates, attended, &peers);
                 if self.publisher.estranged.first().is_some() {
                     self.core.handle(now, Input::Estranged(view.slot + 1));

@@ -139,40 +139,30 @@ impl Driver {
     }
 
     /// A proof may have come too late for its own slot, or of a validator that had no seat in it here.
-    pub(super) fn carry_proofs_over(
-        &mut self,
-        ended: &Arc<SlotView>,
-        counted: &[Aggregate<Signature>],
-        now: Time,
-    ) {
+    pub(super) fn carry_proofs_over(&mut self, ended: &Arc<SlotView>, counted: &[Aggregate<Signature>]) {
         let proven = &mut self.proofs.proven;
         keep_unheard(proven, self.handle.chain().spec(), ended, counted);
-        if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !proven.is_empty()) {
-            for (committee, seats) in seats_in(&next, proven) {
-                self.core.handle(now, Input::VotedElsewhere(next.slot, committee, seats));
-            }
-        }
         self.proofs.last_ended = Some((ended.clone(), counted.to_vec()));
     }
 
+    /// Gives the core what has been carried over, for a slot that is beginning or has begun.
+    pub(super) fn carry_into(&mut self, view: &SlotView, now: Time) {
+        for (committee, seats) in seats_in(view, &self.proofs.proven) {
+            self.core.handle(now, Input::VotedElsewhere(view.slot, committee, seats));
+        }
+        for (committee, seats) in seats_in(view, &self.proofs.latecomers) {
+            self.publisher.awaits_own(view.slot, committee, &seats);
+            self.core.handle(now, Input::Latecomers(view.slot, committee, seats));
+        }
+    }
+
     /// No word of a vote in a slot's last moments can be in time. So all nodes are told beforehand who may cast one.
-    pub(super) fn carry_latecomers_over(
-        &mut self,
-        ended: &SlotView,
-        counted: &[Aggregate<Signature>],
-        now: Time,
-    ) {
+    pub(super) fn carry_latecomers_over(&mut self, ended: &SlotView, counted: &[Aggregate<Signature>]) {
         let latecomers = &mut self.proofs.latecomers;
         keep_unheard(latecomers, self.handle.chain().spec(), ended, counted);
         // What is counted again after a restart may well have come in time.
         let is_new = |it: &_| !self.handle.0.history.lock().taken_before.contains(&(ended.slot, *it));
         latecomers.extend(self.publisher.latecomers(ended).filter(is_new).map(|it| (it, ended.slot)));
-        if let Some(next) = self.handle.view(ended.slot + 1).filter(|_| !latecomers.is_empty()) {
-            for (committee, seats) in seats_in(&next, latecomers) {
-                self.publisher.awaits_own(next.slot, committee, &seats);
-                self.core.handle(now, Input::Latecomers(next.slot, committee, seats));
-            }
-        }
     }
 }
 
@@ -197,5 +187,6 @@ fn seats_in<'a>(
         let seated = members.iter().enumerate().filter(|(_, member)| validators.contains_key(member));
         seated.map(|(seat, _)| Seat::from_index(seat)).collect::<Seats>()
     };
-    (0..).zip(view.committees.iter().map(move |it| of(it.validators()))).filter(|it| !it.1.is_empty())
+    let committees = view.committees.iter().filter(|_| !validators.is_empty());
+    (0..).zip(committees.map(move |it| of(it.validators()))).filter(|it| !it.1.is_empty())
 }

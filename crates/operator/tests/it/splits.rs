@@ -533,6 +533,25 @@ fn a_key_that_voted_late_is_not_denied_in_its_next_slot_and_is_soon_after() {
     assert_eq!(has_voted(&net, slot, 0), [Some(false); 3]);
 }
 
+#[test]
+#[ignore = "long"]
+fn a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot() {
+    let mut net =
+        without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms: 4000, ..Shape::default() });
+    (0..2).for_each(|node| net.start(node));
+    let slot = wait_for("a witnessed slot after a late vote and a pause", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        std::thread::sleep(Duration::from_millis(3050));
+        post_vote(&net, 0, 0, slot).filter(|it| it.0 == 200)?;
+        net.signal(0, Signal::STOP);
+        net.wait_for_slot(slot + 2);
+        net.signal(0, Signal::CONT);
+        (has_voted(&net, slot + 2, 7) == [Some(false); 3]).then_some(slot + 2)
+    });
+    assert_eq!(has_voted(&net, slot, 0), [None; 3], "it would have denied a vote of the last moments");
+}
+
 /// The test plays a builder that is cut off from the roster. Its share lets only validator 0's vote through.
 #[test]
 fn a_builder_that_is_given_votes_by_a_fellow_denies_none_in_that_slot() {

@@ -22,7 +22,7 @@ use super::pace::{Dose, MUCH, Pace};
 use super::place::{ENOUGH_MERGERS, WITNESSES};
 use super::pool::Pool;
 use super::queue::{Route, Waiting};
-use super::quotas::TINY_COMMITTEE;
+use super::quotas::{ECHOES_PER_DUTY, TINY_COMMITTEE, spend};
 use super::remnants::Remnants;
 use super::rivals::Rivals;
 use super::server::{Needs, Stock};
@@ -46,6 +46,7 @@ pub(super) struct Used {
     pub(super) seats: usize,
     pub(super) notes: usize,
     pub(super) overlaps: usize,
+    echoes: usize,
 }
 
 pub(super) struct Duty<P> {
@@ -320,6 +321,19 @@ impl<P: Point> Duty<P> {
             for node in scene.place.column(self.committee).filter(|node| io.peers.is_live(*node)) {
                 io.outbox.put(Peer::Node(node), scene.slot(), &offer, Turn::Repair);
             }
+        }
+    }
+
+    /// A merger that offers what we hold may be waiting for a receipt. Our own offer is one.
+    pub(super) fn echo(&mut self, peer: Peer, offered: &Subject, scene: &Scene, io: &mut Io<P>) {
+        if self.i_merge
+            && io.now >= scene.times.deadline
+            && scene.place.merger_for(peer, self.committee).is_some()
+            && offered.seats.is_subset(self.pool.seen())
+            && offered.seats.is_disjoint(self.carrier.loose())
+            && spend(&mut self.used.entry(peer).or_default().echoes, ECHOES_PER_DUTY)
+        {
+            io.outbox.put(peer, scene.slot(), &Item::Offer(offered.clone()), Turn::Repair);
         }
     }
 

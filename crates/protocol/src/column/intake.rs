@@ -67,6 +67,7 @@ impl<P: Point> SlotState<P> {
                 }
                 if !is_word {
                     duty.offered(peer, seats, &self.scene, io);
+                    duty.echo(peer, subject, &self.scene, io);
                     self.confirm(peer, committee, seats, io);
                 }
                 Ok(())

@@ -37,6 +37,9 @@ pub(super) const CROSSING_PER_SENDER: usize = 8;
 /// Merges from one sender for one duty that are kept although they were not counted, and sums that are made of those.
 pub(super) const REMNANTS_PER_SENDER: usize = 16;
 
+/// Offers of one peer for one duty that are offered back to it. Without an end, two mergers could go on doing so.
+pub(super) const ECHOES_PER_DUTY: usize = 2;
+
 /// Checks for one duty of such messages, so that they can be joined with another sender's.
 pub(super) const JOINS_PER_DUTY: usize = 4;
 

@@ -53,6 +53,19 @@ fn after_the_deadline_a_merger_offers_its_own_votes_until_a_peer_has_shown_them(
 }
 
 #[test]
+fn after_the_deadline_a_merger_says_twice_at_most_that_it_holds_what_another_offers() {
+    let mut merger = Node::without(Small, TWIN, []);
+    let Item::Votes(subject, ..) = sum(200..202, Wave) else { unreachable!() };
+    merger.hear(MERGER, [sum(200..202, Wave)]);
+    for (millis, echoes) in [(2000, 0), (2800, 1), (2900, 1), (3000, 0)] {
+        merger.run_until(millis);
+        merger.hear(MERGER, [Item::Offer(subject.clone())]);
+        merger.run_for(20);
+        assert_eq!(merger.who_got(|item| *item == Item::Offer(subject.clone())).len(), echoes, "at {millis}");
+    }
+}
+
+#[test]
 fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
     for (size, millis) in [Small, Large].into_iter().flat_map(|size| [1400, 1700, 2500].map(|it| (size, it)))
     {

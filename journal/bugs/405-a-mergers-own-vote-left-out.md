@@ -1,0 +1,13 @@
+# 405. A merger called its own vote left out, though every node held it
+
+**Who found it.** A tester of the core, on real processes.
+
+**How it showed.** With one merger to a row, a client sent a batch to that merger and then to a spare node. The merger said `left_out` and raised its alert in 3 of 20 slots, with no fault and no lost vote (measured).
+
+**Cause.** A merger asks for no sum of its own votes. With no twin, only a digest that happened to match gave it a receipt.
+
+**Fix.** Rule 5. After the deadline it offers such votes to its column ([bug 401](401-a-merger-that-nobody-heard.md)), and a merger that holds them now offers them back, which is a receipt.
+
+**Test.** `after_the_deadline_a_merger_says_twice_at_most_that_it_holds_what_another_offers`.
+
+**Cost.** Up to two small items for each merger and duty, and none while no offer is made after the deadline.
