@@ -116,6 +116,18 @@ From both Lodestars' debug logs and the taps (measured). **A direct client would
 
 The test's guard against a stuck spare missed this, since the spare went on with a rival block. It now [also stops](changed-tests.md#a-split-in-real_chainpy) if the spare lacks a block of the first one's chain.
 
+### The last runs
+These are all the runs since (measured), on four to six cores that builds at the lowest priority shared. The machine's load was up to 300. `real_shares.py` was not played.
+
+| test | code | result |
+| --- | --- | --- |
+| `real_blocks.py` | `a71e6dc`, release | **3 of 18 failed,** all about the sync committee: 64 and 53 of 75 blocks had all of it. Lodestar's client skipped 11 slots, each after the beacon node had stalled for 0.5 to 1 s at two-thirds slot. In the one that was read, it was making its mock payload. The other incomplete blocks were not traced. The tests of blocks and votes passed. |
+| `real_chain.py` | with the fixes of bugs 365 to 368, debug | Passed. All 12,281 votes were gathered, and are in blocks. |
+| `real_blocks.py` | `ecf2072`, debug | Passed. 73 of 75 blocks have the whole sync committee, each way round. |
+| `real_outage.py`, `real_validators.py` | the same | Passed. |
+| `real_guides.py` | the same | **1 of 4 failed.** Vero started in the slot in which the node had, asked for that epoch's `liveness`, got the 503 that a node owes for a slot that it has not seen whole, and exited. The guide now waits for the next epoch. That test passed with each of two wordings of the wait. |
+| `real_restarts.py` | the same | **1 of 4 failed, though no vote was lost.** The test demands that a kill loses some, and this node was back within the slot in which it had voted, which costs none. The test is left as it is. |
+
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the
 status, so the node now takes 5 s to refuse.

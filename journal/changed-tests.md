@@ -400,3 +400,9 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 | Saved seed 534 must still keep every promise at the quiet prices. At the first round's it is an expected failure of `delivered` alone | It has one miss there, which is traced and has beaten an attempt ([bug 59](bugs/59-slow-repair.md)). The two fixes that moved it end losses for good | |
 | Bug 55's expected failure has the whole of `box-128-thin` on its own seed again, in place of ten slots of a chosen seed | None of 16 such seeds shows it now, and the whole does. Any miss in it fails the test, so delivery on thin links under skew is demanded again | |
 | `known_issue_94` in `safety/delivery.rs` is not restored | Its votes were late, were confirmed to nobody, and their only node was dead from before the deadline to the end. The promises owe a late vote only among connected nodes | |
+
+## Vero in the validator client's guide
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| The guide's commands, which `test_both_validator_clients` runs, start Vero only once a slot has ended | Vero [exits](beside-a-chain.md#the-last-runs) on the 503 that a node must give for the slot in which it started | The start is up to 4 s later, and the same is demanded. No second reader yet |

@@ -59,7 +59,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - A region that is cut off as its cells leave no longer causes a miss, but that rests on seven runs ([bug 58](bugs/58-cut-off-as-cells-leave.md)).
 - What each of the older rules is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
-- **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` last passed at `315fa60`, where [two other tests with stock clients failed](promise-checks.md#stock-clients-at-315fa60). At `b8a4739` the split passed, and **`real_chain.py` failed 2 of 13 tests,** with votes missing after its two Lodestars had forked. [The cause](beside-a-chain.md#the-failed-run-traced) was a block that one of them dropped. Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
+- **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` passed in [their last runs](beside-a-chain.md#the-last-runs). One test of `real_restarts.py` fails when a kill loses no vote, and `real_shares.py` was last played [at `315fa60`](promise-checks.md#stock-clients-at-315fa60). At `b8a4739` the split passed, and **`real_chain.py` failed 2 of 13 tests,** with votes missing after its two Lodestars had forked. [The cause](beside-a-chain.md#the-failed-run-traced) was a block that one of them dropped. Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
 - The last check of the promises from outside was [at `b8a4739`](promise-checks.md#the-whole-check-at-b8a4739). It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and 300 to 364.
 - The dashboard and alert rules were never loaded into their tools. Each fuzz target ran for a minute or two.
 

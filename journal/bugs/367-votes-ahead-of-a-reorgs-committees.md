@@ -8,6 +8,6 @@
 
 **Fix.** While the running slot's committees are in doubt, a list of singles of which one does not fit them waits for the new ones, until nine tenths of the slot. It is handed to the chain at once, as before. A list that fits does not wait.
 
-**Test.** The `test_367_` story in `interop/` fails without the fix.
+**Test.** The `test_367_` story in `interop/` fails without the fix. In the tester's case all votes are counted, a signer's and a client's (measured).
 
 **Cost.** Good votes in a list with a wrong one wait too. A list that fits the old committees by chance still makes the slot keep them, as in [bug 30](30-bans-after-a-reorg.md).
