@@ -19,3 +19,5 @@ So after any removal it still writes the record anew, in case there is no copy, 
 **Still open.** What is confirmed between the copy and the removal is not in the copy. That has [no fix](no-fix.md#a-copy-of-a-running-signers-folder).
 
 **Attacked.** A tester moved, hard-linked and removed the folder, its `signer` folder and the record under a running node in seven ways, and reran the first case, whose import was refused. Votes stopped while the record was away and resumed once it was back or removed; but a node makes a new `data/recent`, so a plain `mv` of the whole folder back puts it inside that. The message now names the `signer` folder.
+
+**Attacked again.** A tester restarted a signer on its first word of a removed record. Only the next write would have made that anew, so the next life voted below its imported history (measured). A stop now makes that write. The test is `a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop`.

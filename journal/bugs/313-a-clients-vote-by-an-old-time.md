@@ -32,6 +32,9 @@ in 3 of 3 runs, and in none of 3 without it (measured). `a_node_that_still_hangs
 - Nothing new is signed for a client unless some node has answered. A 503 is no answer, for the signer's own vote after a slow head either. That case is now refused (measured).
 - A vote that the record has is given with no question, since the time has no say in it. With the only node hung, all of the tester's 400 requests are answered by 0.43 of the slot, where 116 were by two-thirds (measured).
 
-Each has a `test_313_` story that fails without it. Nobody else has attacked them yet.
+Each has a `test_313_` story that fails without it.
+
+A tester of those found that a node which took over a quarter of a slot to answer counted as silent, so that a client lost every block, and so did a pause of the signer itself (measured). The first answer is now awaited for a slot.
+The test is `a_node_that_is_slow_is_not_taken_for_silent`.
 
 **Their cost.** In the slot in which its last node falls silent, a client loses its block, and its votes if the signer has cast none. In later slots it always did. Two expected failures show that, and the waits.

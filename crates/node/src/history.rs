@@ -242,7 +242,13 @@ impl History {
         held: &mut Held,
     ) -> Option<Ended> {
         let earlier = self.restored(slot).filter(|it| it.committees == committees)?;
-        if held.standing != Standing::Missed && holds_all(&held.aggregates, &earlier.aggregates) {
+        let is_all_saved = holds_all(&earlier.aggregates, &held.aggregates);
+        // A part of a slot that this life has missed does not become its result by what a wrong clock has saved.
+        let stands = match held.standing {
+            Standing::Missed => !is_all_saved,
+            _ => holds_all(&held.aggregates, &earlier.aggregates),
+        };
+        if stands {
             return None;
         }
         let mut all = held.aggregates.to_vec();
@@ -253,7 +259,7 @@ impl History {
             }
         }
         all.sort_by_key(|it| it.committee);
-        let is_witnessed = earlier.is_witnessed && holds_all(&earlier.aggregates, &held.aggregates);
+        let is_witnessed = earlier.is_witnessed && is_all_saved;
         (held.aggregates, held.standing) = (all.into(), Standing::Final);
         Some(Ended { aggregates: held.aggregates.clone(), committees, is_witnessed })
     }
@@ -367,6 +373,17 @@ mod tests {
         assert_eq!(*held.aggregates, [of(0, &[0, 1, 2, 6]), of(1, &[3]), of(2, &[7]), of(3, &[0, 1, 2])]);
         assert_eq!((held.standing, ended.is_witnessed), (Standing::Final, false));
         assert_eq!(ended.aggregates, held.aggregates);
+    }
+
+    #[test]
+    fn a_missed_slot_stays_so_unless_an_earlier_life_has_saved_all_that_came_of_it() {
+        let mut history = History::default();
+        history.restore(vec![(Slot(5), saved(&[of(0, &[0, 1])]))]);
+        for (voters, standing) in [([1], Standing::Final), ([2], Standing::Missed)] {
+            let mut held = Held::new([of(0, &voters)].into(), Standing::Missed);
+            history.reconcile(Slot(5), None, &mut held);
+            assert_eq!(held.standing, standing);
+        }
     }
 
     #[test]

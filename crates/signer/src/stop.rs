@@ -14,9 +14,11 @@ use crate::{RecordError, Scheme, Signer};
 impl<S: Scheme> Signer<S> {
     /// Ends this life. To drop the signer is as safe, and may cost the next life more votes.
     pub fn stop(mut self) {
-        if let Some(slot) = self.horizon.current()
-            && self.note(slot, &KeySet::new())
+        let has_note = self.horizon.current().is_some_and(|slot| self.note(slot, &KeySet::new()));
+        // A record that is found to be gone is made anew only by the next write.
+        if (has_note || self.record.has_failed)
             && let Err(error) = self.record.sync()
+            && has_note
         {
             tracing::warn!(%error, "could not note the stop, so a start in this epoch will sit it out");
         }

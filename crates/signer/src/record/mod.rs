@@ -43,6 +43,8 @@ pub struct Record {
     unsynced: BTreeSet<Row>,
     /// After a failure nothing is assumed about the file, so the next write is of every row.
     rewrite: bool,
+    /// Whether the last write failed.
+    pub(crate) has_failed: bool,
     last_sync: Duration,
     /// The slowest sync that has not been reported yet.
     pub(crate) slowest_sync: Option<Duration>,
@@ -67,6 +69,7 @@ impl Record {
             last_stop: None,
             unsynced: BTreeSet::new(),
             rewrite: false,
+            has_failed: false,
             last_sync: Duration::ZERO,
             slowest_sync: None,
         }
@@ -277,7 +280,7 @@ impl Record {
             }
             outcome => outcome,
         };
-        self.rewrite = outcome.is_err();
+        (self.rewrite, self.has_failed) = (outcome.is_err(), outcome.is_err());
         self.last_sync = outcome?;
         self.slowest_sync = self.slowest_sync.max(Some(self.last_sync));
         self.unsynced.clear();

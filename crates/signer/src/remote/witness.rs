@@ -19,13 +19,15 @@ use crate::{Clock, Latest};
 const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// After longer than this, the time is asked again before a head is voted for, or a client's vote or block is signed.
 pub(super) const TIME_KEEPS: Duration = Duration::from_millis(100);
+/// With no answer at all the client is refused, so the first is awaited so many times as long.
+const FIRST_ANSWER: u32 = 4;
 
 /// All of a signer's nodes, for a client's requests, which come at any moment and need no head.
 pub(super) struct Witnesses {
     pub nodes: Vec<Client>,
     pub knowledge: Arc<Knowledge>,
     pub monotonic: Clock,
-    /// How long to wait for the first answer.
+    /// How long to wait for an answer with bounds, if another has come.
     pub patience: Duration,
     /// When they had last been asked, and whether any answered.
     pub asked: Mutex<Option<(Instant, bool)>>,
@@ -44,11 +46,14 @@ impl Witnesses {
         for (rank, node) in self.nodes.iter().enumerate() {
             answers.push(async move { Witness { node, rank, knowledge, monotonic }.ask().await });
         }
-        let (mut until, mut has_answer) = (Instant::now() + self.patience, self.nodes.is_empty());
+        let began = Instant::now();
+        let (mut until, mut has_answer) = (began + FIRST_ANSWER * self.patience, self.nodes.is_empty());
         while let Ok(Some(answer)) = timeout_at(until, answers.next()).await {
             has_answer |= answer.is_ok();
-            if let Ok(true) = answer {
-                until = until.min(Instant::now() + TIME_KEEPS);
+            match answer {
+                Ok(true) => until = until.min(Instant::now() + TIME_KEEPS),
+                Ok(false) => until = until.min(began + self.patience),
+                Err(_) => {}
             }
         }
         *asked = Some((Instant::now(), has_answer));
@@ -181,6 +186,16 @@ mod tests {
         node.send_replace(Some(9000));
         witnesses.ask().await;
         assert_has_heard(&witnesses, 9000);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_is_slow_is_not_taken_for_silent() {
+        let (node, witnesses) = lone_node().await;
+        tokio::spawn(async move {
+            sleep(PATIENCE * 5 / 4).await;
+            node.send_replace(Some(9000));
+        });
+        assert!(witnesses.ask().await);
     }
 
     /// No rule passes both this and the next. Not to wait is to sign by an old time, or to refuse.

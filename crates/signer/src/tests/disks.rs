@@ -164,6 +164,18 @@ fn a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_loc
     }
 }
 
+#[test]
+fn a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.import(&history(&rig, 1000)).unwrap();
+    fs::remove_file(rig.file()).unwrap();
+    assert!(signer.import(&history(&rig, 2000)).is_err());
+    let held = json!(signer.record.export());
+    signer.stop();
+    assert_eq!(json!(rig.start().record.export()), held);
+}
+
 /// The next life may be started on it.
 #[test]
 fn a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back() {
