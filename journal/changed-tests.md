@@ -398,7 +398,7 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 | what changed | why | verdict |
 | --- | --- | --- |
 | Saved seed 534 must still keep every promise at the quiet prices. At the first round's it is an expected failure of `delivered` alone | It has one miss there, which is traced and has beaten an attempt ([bug 59](bugs/59-slow-repair.md)). The two fixes that moved it end losses for good | |
-| Bug 55's expected failure has the whole of `box-128-thin` on its own seed again, in place of ten slots of a chosen seed | None of 16 such seeds shows it now, and the whole does. Any miss in it fails the test, so delivery on thin links under skew is demanded again | |
+| Bug 55's expected failure has the whole of `box-128-thin` on seeds 4 and 8, in place of ten slots of one seed. That scenario on its own seed must now pass, and seed 9 is a new expected failure of bug 59 | None of 16 seeds shows bug 55 in ten slots now, and 8 of 10 do in the whole. So delivery on thin links under skew is demanded again | |
 | `known_issue_94` in `safety/delivery.rs` is not restored | Its votes were late, were confirmed to nobody, and their only node was dead from before the deadline to the end. The promises owe a late vote only among connected nodes | |
 
 ## Vero in the validator client's guide

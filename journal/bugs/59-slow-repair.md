@@ -47,6 +47,9 @@ Copies to only four witnesses halved them, but give up the margin against hostil
 **What is left.** Most remaining misses are of followers whose two near mergers are both hostile: on a quarter of a core their rounds come 300 ms apart, and too few fit.
 Seed 156's shape had no miss in 70 fresh seeds before these mends. In one (7055), a node never counted some of its client's late singles, which is not traced.
 
+**On thin links.** The whole of `box-128-thin`, whose clocks are skewed in its second half, misses on 2 of 16 seeds at `9857cb7`, and did on 4 at `a71e6dc` (simulated). In seed 9 one node has 62 totals up to 600 ms late as the skew begins. It merges 14 committees, and uses about 510 ms of CPU in a slot, so it is probably short of that.
+It is not traced further, and no fix was tried. `known_issue_59_128_nodes_deliver_on_thin_links` shows it.
+
 **Saved seed 534** has one vote 132 ms late at one node, at the first round's prices, since the fixes of bugs 348 and 404. They only moved it: of 140 other seeds of its shape, 9 missed before them and 10 do.
 A follower had counted a sum of 25 votes from an attacker, and every honest piece with the missing vote cut across that. The witnesses that could cut it were hostile or cut off, and the one signer in reach that could was not the seat's operator.
 We had a troubled merger ask its whole row for such votes. That passes the seed, but 8 of 100 fresh ones missed with it as without, so it was not kept. The seed is now an expected failure at those prices.

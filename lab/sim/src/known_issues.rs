@@ -188,7 +188,10 @@ fn known_issue_54_a_merge_crosses_a_builder() {
 #[ignore = "long"]
 #[should_panic(expected = "`late_delivered` is broken")]
 fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
-    assert_keeps(LateDelivered, [case!("../../../scenarios/box-128-thin")]);
+    assert_keeps(
+        LateDelivered,
+        [4, 8].map(|seed| Scenario { seed, ..case!("../../../scenarios/box-128-thin") }),
+    );
 }
 
 /// The roster's go-betweens would do.
@@ -248,6 +251,14 @@ fn known_issue_59_small_networks_repair_in_time() {
         201521, 201576,
     ];
     assert_keeps(Delivered, seeds.map(small));
+}
+
+/// It has no crash and no attack. About one seed in eight misses, as a rule at one node while some clocks are skewed.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_59_128_nodes_deliver_on_thin_links() {
+    assert_keeps(Delivered, [Scenario { seed: 9, slots: 11, ..case!("../../../scenarios/box-128-thin") }]);
 }
 
 /// A saved seed, in which one node gets one vote late at these prices. Its shape does so on about one seed in twelve.

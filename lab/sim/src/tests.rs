@@ -181,6 +181,7 @@ fn networks_of_128_nodes_keep_the_promises() {
         include_str!("../../../scenarios/box-128.toml"),
         include_str!("../../../scenarios/box-128-burst.toml"),
         include_str!("../../../scenarios/box-128-faults.toml"),
+        include_str!("../../../scenarios/box-128-thin.toml"),
     ] {
         let trial = Trial::run(Scenario::parse(text).unwrap(), &Options::default());
         assert!(passes(&trial), "{trial}");
