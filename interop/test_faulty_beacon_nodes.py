@@ -1384,6 +1384,56 @@ def test_367_votes_by_a_reorgs_duties_are_counted_though_the_node_reads_its_comm
     assert [it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/8")] == ["0xff01"]
 
 
+def bits_taken(beacon_node, slot):
+    return [it["aggregate"]["aggregation_bits"] for it in beacon_node.aggregates if it["aggregate"]["data"]["slot"] == str(slot)]
+
+
+@story
+def test_366_it_does_so_though_the_node_is_back_within_the_slot_and_its_beacon_node_is_not(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only, keys=None)
+    rig.signer(node, flags=["--batches"])
+    rig.until(6)
+    wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
+
+    def fault(*_):
+        if rig.now() < 7.5:
+            raise ConnectionResetError
+
+    only.fault = fault
+    rig.started["a"].kill()
+    rig.started["a"].wait()
+    rig.start("a", *rig.started["a"].args)
+    assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=5 * SECONDS)[0] == "0xff01"
+
+
+@story
+def test_367_a_batch_by_a_reorgs_duties_reaches_the_chain_though_the_node_lacks_its_committees(rig):
+    """Block 8 changes its epoch's committees, and they are listed only once slot 9 is over."""
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: 2 * (epoch == 2 and rig.now() >= 8.1)
+    only.fault = lambda path, *_: rig.until(10) if path.endswith("/committees") and rig.now() >= 8.1 else None
+    rig.signer(rig.node(only, keys=None), keys="8-31", flags=["--batches"])
+    rig.until(10.5)
+    assert sorted({int(it["attester_index"]) for it in only.votes(9)}) == only.members(9)
+
+
+@story
+def test_318_an_aggregate_refused_at_its_first_offer_is_offered_again_after_two_slots(rig):
+    [only], offers = rig.beacon_nodes("main"), []
+
+    def fault(path, _, body):
+        if path == AGGREGATES and body[0]["message"]["aggregate"]["data"]["slot"] == "6":
+            offers.append(rig.now())
+            if offers[-1] < offers[0] + 2.1:
+                refuse(400)
+
+    only.fault = fault
+    rig.node(only, more=["--batches", "--no-hand-over"])
+    rig.until(9)
+    assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=4 * SECONDS)[0] == "0xff01"
+
+
 @story
 def test_369_a_clients_aggregate_that_lacks_the_signers_batch_is_signed_after_the_signers_own_has_left(rig):
     """On a busy machine the wait may run out first."""

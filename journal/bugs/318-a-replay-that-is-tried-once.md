@@ -11,3 +11,5 @@
 **Tests.** `a_missed_post_is_offered_again_until_it_is_taken_or_refused_for_good` and `a_post_that_rests_holds_up_no_other`. In both of the tester's cases the second offer is taken, within half a slot.
 
 **Cost.** A missed post that will never be taken is sent up to nine times in an epoch of 32 slots (calculated), and not once.
+
+**What the attacker of the fix found.** An aggregate that was refused at its first offer counted as arrived, and was dropped after two slots (0 of 8 votes, 2 of 2, measured). It now counts as missed unless another beacon node has taken it, and so is offered until it is an epoch old. The `test_318_` story in `interop/` fails without this. The cost above now also holds for a list that every beacon node refuses, be it only for a duplicate.

@@ -12,3 +12,5 @@ That repeats signatures which the record has, and signs nothing new.
 **Tests.** The two `test_366_` stories in `interop/` fail without the fix. They take the node's disk too, and verify the aggregate with another BLS library.
 
 **Cost.** One more signature for each such committee. The running slot's aggregates wait for those, about an eighth of a slot. Aggregates that the chain refused are offered once more after a reconnection. As ever, a committee in which the signer has no chosen aggregator gets none from it.
+
+**What the attacker of the fix found.** A node that was back within the slot, but without its beacon node, still lost the slot's batched votes (12 of 12, measured): the wait for them ended just before the slot did, so the signer offered no sum. It now offers that sum in the first slot of a connection too. Offering it in every slot was tried and undone: it published an invalid aggregate of a reshuffled slot, and a story of bug 38 failed. A third `test_366_` story fails without this. The cost, in that one slot: after a reshuffle the sum may be invalid, and is refused. And a sum with batched votes that the node lacks goes before the node's larger aggregate, so a signer with one chosen aggregator in that committee leaves the larger one to other signers.

@@ -23,7 +23,7 @@ pub(crate) struct Recipient {
     pub head: watch::Receiver<Slot>,
     /// One that is not is tried again only while no other has taken the list.
     pub is_synced: Box<dyn Fn() -> bool + Send + Sync>,
-    /// Is told, after the last try, whether the node has read the list.
+    /// Is told, after the last try, whether the node has read the list. Aggregates that none has taken count as unread.
     pub on_end: Box<dyn FnOnce(bool) + Send>,
 }
 
@@ -137,7 +137,8 @@ async fn offer(mut to: Recipient, post: Post, slot: Duration, tally: watch::Send
         } else if post.path != AGGREGATES
             || !matches!(timeout_at(began + 2 * slot, to.head.changed()).await, Ok(Ok(())))
         {
-            return (to.on_end)(was_read);
+            let is_settled = was_read && (post.path != AGGREGATES || tally.borrow().is_taken);
+            return (to.on_end)(is_settled);
         }
     }
 }

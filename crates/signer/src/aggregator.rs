@@ -239,10 +239,11 @@ impl<G: Gateway> Aggregator<'_, G> {
         }
         let mut offered: Vec<_> = join_all(first).await.into_iter().flatten().collect();
         offered.extend(gathered);
-        // A node that has lost our votes takes them back only until their slot ends.
-        let is_over = self.has_ended(slot);
+        // A node that has lost our votes may not have taken them back in time. Any other leaves out those that a reorg
+        // has made invalid.
+        let may_be_lost = is_first || self.has_ended(slot);
         let sign = move |signer: &mut Signer| {
-            if is_over {
+            if may_be_lost {
                 let committees = Vec::from_iter(duties.iter().map(|(committee, _)| *committee));
                 offered.extend(signer.own_sums(slot, &committees, &offered));
             }

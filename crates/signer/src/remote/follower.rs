@@ -18,7 +18,9 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::{info, warn};
-use types::{AttestationData, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
+use types::{
+    AttestationData, BatchAttestation, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation,
+};
 
 use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, SINGLES};
 use super::gateway::{Gateways, Way};
@@ -363,18 +365,31 @@ impl Follower {
                 WireAttestation::Single(single) => singles.push((single.data.slot, single)),
             }
         }
-        let singles = singles.chunks(ITEMS_AT_ONCE).map(|some| self.post(SINGLES, some.to_vec()));
+        let singles = singles.chunks(ITEMS_AT_ONCE).map(|some| self.post(SINGLES, some.to_vec(), |_| ()));
         let singles = futures::future::try_join_all(singles);
-        let (memberships, batches, singles) =
-            tokio::try_join!(self.post(MEMBERSHIPS, memberships), self.post(BATCHES, batches), singles)?;
+        let memberships = self.post(MEMBERSHIPS, memberships, |_| ());
+        let batches = self.post(BATCHES, batches, |batch| self.split(batch));
+        let (memberships, batches, singles) = tokio::try_join!(memberships, batches, singles)?;
         if memberships && batches && !singles.contains(&false) {
             parcels.iter().for_each(|parcel| parcel.taken.store(true, Relaxed));
         }
         Ok(())
     }
 
+    /// For a batch that does not fit the node's committees, which may be a reorg behind. Singles wait for the new ones,
+    /// and are handed to the chain in any case.
+    fn split(&self, batch: &BatchAttestation) {
+        let slot = batch.data.slot;
+        let _ = self.signer.split(slot, self.knowledge.members_of(self.spec.epoch_of(slot), batch));
+    }
+
     /// Offers items until each is counted, refused for good, or past its slot. False if any was refused.
-    async fn post<T: Serialize>(&self, path: &str, mut items: Vec<(Slot, &T)>) -> Result<bool> {
+    async fn post<T: Serialize>(
+        &self,
+        path: &str,
+        mut items: Vec<(Slot, &T)>,
+        on_malformed: impl Fn(&T),
+    ) -> Result<bool> {
         let mut all_taken = true;
         loop {
             items.retain(|(slot, _)| Some(*slot) >= self.current_slot());
@@ -392,6 +407,9 @@ impl Follower {
                     } else if !wanted.is_empty() {
                         let _ = self.signer.split(slot, wanted);
                     } else {
+                        if failure.reason == "malformed" {
+                            on_malformed(item);
+                        }
                         self.metrics.refused_by(self.node.url.as_str()).inc();
                         refused = Some(failure.message);
                     }

@@ -10,7 +10,9 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::Sender;
 use tokio::sync::{Notify, oneshot};
 use tracing::{info, warn};
-use types::{AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation};
+use types::{
+    AttestationData, BatchAttestation, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation,
+};
 
 use super::client::Announcement;
 use super::metrics::Metrics;
@@ -153,6 +155,17 @@ impl Knowledge {
 
     pub(super) fn dependent_root(&self, epoch: Epoch) -> Option<Hash256> {
         self.lock().duties.get(&epoch)?.dependent_root
+    }
+
+    /// Our validators in a batch, by the duties held now.
+    pub(super) fn members_of(&self, epoch: Epoch, batch: &BatchAttestation) -> Vec<ValidatorIndex> {
+        let known = self.lock();
+        let listed = known.duties.get(&epoch).into_iter().flat_map(|held| &held.listed);
+        let is_member = |(slot, duty): &&(Slot, Duty)| {
+            (*slot, u64::from(duty.committee)) == (batch.data.slot, batch.committee_index)
+                && batch.aggregation_bits.get(duty.position as usize)
+        };
+        listed.filter(is_member).map(|(_, duty)| duty.validator).collect()
     }
 
     pub(super) fn key_changes(&self) -> u64 {
