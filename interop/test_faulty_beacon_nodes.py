@@ -1418,6 +1418,17 @@ def test_367_a_batch_by_a_reorgs_duties_reaches_the_chain_though_the_node_lacks_
     assert sorted({int(it["attester_index"]) for it in only.votes(9)}) == only.members(9)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node without the slot's committees counts no vote")
+@story
+def test_known_issue_367_so_it_does_through_a_node_that_hands_no_vote_over(rig):
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: 2 * (epoch == 2 and rig.now() >= 8.1)
+    only.fault = lambda path, *_: rig.until(11) if path.endswith("/committees") and rig.now() >= 8.1 else None
+    rig.signer(rig.node(only, keys=None, more=["--no-hand-over"]), keys="8-31", flags=["--batches"])
+    rig.until(12)
+    assert only.votes(9) or bits_taken(only, 9)
+
+
 @story
 def test_318_an_aggregate_refused_at_its_first_offer_is_offered_again_after_two_slots(rig):
     [only], offers = rig.beacon_nodes("main"), []

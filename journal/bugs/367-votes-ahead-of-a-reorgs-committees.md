@@ -12,4 +12,4 @@
 
 **Cost.** Good votes in a list with a wrong one wait too. A list that fits the old committees by chance still makes the slot keep them, as in [bug 30](30-bans-after-a-reorg.md).
 
-**What the attacker of the fix found.** It mended singles only. A signer apart's batch by the new duties was still refused as `malformed`, and its votes reached nobody, even with hand-over on (5 of 5, measured). The signer now sends the members of a batch that is refused so as singles, which repeat its record. They are handed over at once, and wait for the committees as above. A second `test_367_` story fails without this. The cost: all the signer's nodes get those singles, even if another has counted the batch. With `--no-hand-over`, votes are still lost if the node has no committees for the whole slot, in which it calls itself unwell (bug 317).
+**What the attacker of the fix found.** It mended singles only. A signer apart's batch by the new duties was still refused as `malformed`, and its votes reached nobody, even with hand-over on (5 of 5, measured). The signer now sends the members of a batch that is refused so as singles, which repeat its record. They are handed over at once, and wait for the committees as above. A second `test_367_` story fails without this. The cost: all the signer's nodes get those singles, even if another has counted the batch. With `--no-hand-over`, votes are still lost if the node has no committees for the whole slot: the `test_known_issue_367_` story shows that, and is expected to fail.
