@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use sealcast_protocol::wire::{Delivery, Item};
-use sealcast_protocol::{Form, Message, Peer, Shape, Verdict};
+use sealcast_protocol::{Form, Input, Message, Peer, Shape, Verdict};
 use types::{NodeId, Seat, Seats, ValidatorIndex};
 
 use crate::world::{MS, Plan, World, votes};
@@ -457,4 +457,31 @@ fn votes_of_tiny_committees_cross_a_bridge() {
     };
     assert_eq!(delivered(8), 48);
     assert_eq!(delivered(3), 48, "the one link ran out of answers");
+}
+
+/// In a network's first slot, with round trips of 360 ms, singles trickle in while both mergers of the only row stop
+/// and start again. Returns how many of five other nodes lack one at the deadline.
+fn late_after_a_restart_of_both_mergers(is_orderly: bool) -> usize {
+    let plan = Plan { nodes: 8, validators: 64, committees: 1, delay: 180 * MS, ..Plan::default() };
+    let mut world = World::new(plan);
+    let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
+    for seat in 0..64 {
+        world.run_until(world.at(0, 20 * (u64::from(seat) + 1)));
+        match seat {
+            24 if is_orderly => (0..2).for_each(|at| world.turn(at, Some(Input::Leaving))),
+            32 => (0..2).for_each(|at| world.restart(at)),
+            _ => {}
+        }
+        let single = world.keys.original(&view, 0, &value, Seats::one(Seat(seat)));
+        world.submit(3 + usize::from(seat) % 5, single, false);
+    }
+    world.run_until(world.at(0, 2666));
+    (3..8).filter(|at| world.count(*at, view.slot) < 64).count()
+}
+
+#[test]
+#[should_panic(expected = "its followers were late")]
+fn known_issue_400_the_early_total_of_a_merger_that_stops_makes_no_follower_late() {
+    assert_eq!(late_after_a_restart_of_both_mergers(false), 0);
+    assert_eq!(late_after_a_restart_of_both_mergers(true), 0, "its followers were late");
 }
