@@ -347,7 +347,7 @@ A reader who wrote neither judged them from the diff and the saved reports of th
 
 ## A last reading of the lines that tests lost since `6c3294c`
 
-Another reader, who changed none of them, read the diffs of 15 files and ran nothing. Twelve are as strict or stricter. These three are not, and are yet to be mended.
+Another reader, who changed none of them, read the diffs of 15 files and ran nothing. Twelve are as strict or stricter. These three are not. The sections below say what became of the first two.
 
 | what changed | verdict |
 | --- | --- |
@@ -359,50 +359,64 @@ Another reader, who changed none of them, read the diffs of 15 files and ran not
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| `a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied` has one network again, and allows no denial in its first four witnessed slots. Neither it nor the two tests that share its steps skips a late vote any more. Its slots, and those of `known_issue_93_...`, last 6 s for 1 s | The reader above found it looser. In 1 s a proof has 260 ms, which a busy machine can take | To be read |
-| The test of validators with no operator ends by mending the file, and demands a plain "no" for one with an operator and one without | The same. Its old control, a "no" while the file differs, is what bug 93's later rule forbids | To be read |
-| `known_issue_329_...` must pass. It has 3 restarts for up to 20, and slots of 6 s | The 20 were tries to get one denial, and without the fix the first gives it (measured, one run). No denial is allowed | To be read |
-| `known_issue_331_...` must pass, and is otherwise the same | Bug 331 | To be read |
-| `known_issue_330_...` is replaced by a test that tells the writer that the core has used the piece, and by one of a real node with a flood and a kill | It demanded that an unchecked piece is written after any number of others, beside a limit on that number. No writer can tell it from those | To be read |
+| `a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied` has one network again, and allows no denial in its first four witnessed slots. Neither it nor the two tests that share its steps skips a late vote any more. Its slots, and those of `known_issue_93_...`, last 6 s for 1 s | The reader above found it looser. In 1 s a proof has 260 ms, which a busy machine can take | **Stricter in what it asserts, looser in timing.** 6 s is over the default 4 s, so it no longer shows that a proof is in time in a slot of either length. On real processes none of 50 such answers was a denial at 1 s, nor of 24 at 4 s (measured), so no failure is known to hide there. The reader asked for 4 s, which was not done. `known_issue_93_...` is as strict |
+| The test of validators with no operator ends by mending the file, and demands a plain "no" for one with an operator and one without | The same. Its old control, a "no" while the file differs, is what bug 93's later rule forbids | **Stricter.** It keeps every assertion, and has a control again |
+| `known_issue_329_...` must pass. It has 3 restarts for up to 20, and slots of 6 s | The 20 were tries to get one denial, and without the fix the first gives it (measured, one run). No denial is allowed | **As strict in what it asserts, looser in count and timing.** It still tells the fix from its absence: the old program denied 11 of 11 keys in the first slot that was read, and the new one none in slots of 2 s (measured) |
+| `known_issue_331_...` must pass, and is otherwise the same | Bug 331 | **As strict,** and it must now pass |
+| `known_issue_330_...` is replaced by a test that tells the writer that the core has used the piece, and by one of a real node with a flood and a kill | It demanded that an unchecked piece is written after any number of others, beside a limit on that number. No writer can tell it from those | **As strict for what users see.** The first alone is weaker, since it tells the writer itself. It keeps the limit of 50, and the second covers the wiring |
 
 ## With bug 316
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| Two tests of a node with another network file, in `splits.rs`, found a slot that node 1 had seen whole by `witnessed` in `/sealcast/v1/slots`. They now find it by what node 1 says of its own idle validator, and demand that `witnessed` is false | That flag was true while a roster node was known to be running apart, which is the bug | |
+| Two tests of a node with another network file, in `splits.rs`, found a slot that node 1 had seen whole by `witnessed` in `/sealcast/v1/slots`. They now find it by what node 1 says of its own idle validator, and demand that `witnessed` is false | That flag was true while a roster node was known to be running apart, which is the bug | **Stricter.** The same slots are chosen, and the same answers withheld. They now also forbid `witnessed` on both paths, and `missed`. If the message that they look for changes, they fail |
 
 ## A split in `real_chain.py`
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| As epochs 1 to 6 begin, the story also asserts that the spare has the first beacon node's chain up to the epoch before | A Lodestar [dropped a block](beside-a-chain.md#the-failed-run-traced), and that showed only as votes that Sealcast seemed to have lost | One assertion is added and nothing else changed, so that run still fails. No second reader yet |
+| As epochs 1 to 6 begin, the story also asserts that the spare has the first beacon node's chain up to the epoch before | A Lodestar [dropped a block](beside-a-chain.md#the-failed-run-traced), and that showed only as votes that Sealcast seemed to have lost | **Stricter.** One assertion is added and nothing removed, so that run still fails |
 
 ## With the last mends of bugs 311 and 313, and bug 377
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| In `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked`, the second import after the removal must fail, where it had to succeed. The lock, and all history at the next start, are asserted as before | A removal may be the end of a move to another file system | Not read yet |
-| `known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again` has its limit of half the patience again, and takes its node from a helper | The limit had been doubled for no need | Not read yet |
-| `a_block_outlives_the_rewriting_of_a_record_whose_disk_failed` cuts the file to nothing, where it removed it. No assertion changed, and all must still be written from memory | After a removal nothing new is signed until a restart | Not read yet |
-| `Signer.running` in `interop/test_keymanager.py` can be given another password file | A new test needs one. The default is as before | Not read yet |
+| In `a_record_that_is_taken_from_under_a_signer_is_written_anew_and_its_folder_locked`, the second import after the removal must fail, where it had to succeed. The lock, and all history at the next start, are asserted as before | A removal may be the end of a move to another file system | **As strict.** One assertion is reversed, as the new rule demands. The lock and the equal export still show that all was written anew |
+| `known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again` has its limit of half the patience again, and takes its node from a shared function | The limit had been doubled for no need | **Stricter:** half the patience for all of it. The node still never answers, and the reason of the failure is the same |
+| `a_block_outlives_the_rewriting_of_a_record_whose_disk_failed` cuts the file to nothing, where it removed it. No assertion changed, and all must still be written from memory | After a removal nothing new is signed until a restart | **As strict.** The file keeps no byte, so the refusal after the restart can come only from the rewrite. A removed record is left to the first row's test |
+| `Signer.running` in `interop/test_keymanager.py` can be given another password file | A new test needs one. The default is as before | **As strict.** The default is the old path |
 
 ## Moved by the mend of bug 348
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| The expected failure of bug 347 has three seeds of `347-builder-among-go-betweens` in place of `box-128-thin` on its own seed | That seed has no miss now, and the bug is not mended. In the new case builders miss for the same cause: they do not if nobody asks them for cover | Not read yet |
-| The expected failure of bug 55 has seed 19 of `box-128-thin` for seed 13 | Seed 13 has no late miss now, and the bug is not mended. Of seeds 11 to 24, only 19 and 24 show it, and 24 breaks `delivered` too | Not read yet |
+| The expected failure of bug 347 has three seeds of `347-builder-among-go-betweens` in place of `box-128-thin` on its own seed | That seed has no miss now, and the bug is not mended. In the new case builders miss for the same cause: they do not if nobody asks them for cover | **As strict in form, but another claim:** the old case had no split, and the new has one. Nothing asserts that the misses are builders'. The old case must now pass (see below). Seed 24 shows the old claim, and no test has it |
+| The expected failure of bug 55 has seed 19 of `box-128-thin` for seed 13 | Seed 13 has no late miss now, and the bug is not mended. Of seeds 11 to 24, only 19 and 24 show it, and 24 breaks `delivered` too | **As strict** as an expected failure, but a changed seed, chosen because it fails. It has since been replaced (see below) |
 
 ## With the last changes to the core
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| Saved seed 534 must still keep every promise at the quiet prices. At the first round's it is an expected failure of `delivered` alone | It has one miss there, which is traced and has beaten an attempt ([bug 59](bugs/59-slow-repair.md)). The two fixes that moved it end losses for good | |
-| Bug 55's expected failure has the whole of `box-128-thin` on seeds 4 and 8, in place of ten slots of one seed. That scenario on its own seed must now pass, and seed 9 is a new expected failure of bug 59 | None of 16 seeds shows bug 55 in ten slots now, and 8 of 10 do in the whole. So delivery on thin links under skew is demanded again | |
-| `known_issue_94` in `safety/delivery.rs` is not restored | Its votes were late, were confirmed to nobody, and their only node was dead from before the deadline to the end. The promises owe a late vote only among connected nodes | |
+| Saved seed 534 must still keep every promise at the quiet prices. At the first round's it is an expected failure of `delivered` | It has one miss there, which is traced and has beaten an attempt ([bug 59](bugs/59-slow-repair.md)). The two fixes that moved it end losses for good | **Looser.** A saved seed that passed at both prices is now excused at one. That test allows any number of misses, and `late_spread` too, so it would not notice the seed growing worse. The reason is sound: the miss is traced, an attempt failed, its shape misses about as often as before, and the bugs whose fixes moved it lost votes for good |
+| Bug 55's expected failure has the whole of `box-128-thin` on seeds 4 and 8, in place of ten slots of one seed. That scenario on its own seed must now pass, and seed 9 is a new expected failure of bug 59 | None of 16 seeds shows bug 55 in ten slots now, and 8 of 10 do in the whole. So delivery on thin links under skew is demanded again | **Stricter** for the scenario's own seed, which was excused and must now keep `delivered`. Seed 9 is one more admitted failure, and was in no test before. Bug 55's test is **as strict in form, but another claim,** on seeds chosen because they fail: it now has a fault, the skew. No test demands late votes of the ten slots that have none, so that case could come back unnoticed |
+| `known_issue_94` in `safety/delivery.rs` is not restored | Its votes were late, were confirmed to nobody, and their only node was dead from before the deadline to the end. The promises owe a late vote only among connected nodes | **Looser** than before it was replaced, for a sound reason. That node died at 2.3 s of 4, and a node is connected only if it is up until two-thirds slot, so no promise owes those votes. They are still lost, as the operator's guide says |
 
 ## Vero in the validator client's guide
 
 | what changed | why | verdict |
 | --- | --- | --- |
-| The guide's commands, which `test_both_validator_clients` runs, start Vero only once a slot has ended | Vero [exits](beside-a-chain.md#the-last-runs) on the 503 that a node must give for the slot in which it started | The start is up to 4 s later, and the same is demanded. No second reader yet |
+| The guide's commands, which `test_both_validator_clients` runs, start Vero only once a slot has ended | Vero [exits](beside-a-chain.md#the-last-runs) on the 503 that a node must give for the slot in which it started | **Looser in timing.** It no longer starts Vero in the node's first slot, where Vero exits on a 503. That answer is right, and the test runs what the guide tells a user to do. Every assertion is the same |
+
+## Changes since `a71e6dc` that had no row
+
+A last reader, who changed none of them, read every line that a test has lost since then, and ran nothing. The verdicts from "the last mends of bugs 180 and 329 to 332" on are that reader's or an earlier tester's, and none is the author's.
+
+| what changed | why | verdict |
+| --- | --- | --- |
+| The audit's new clause `slow_duties_cost_no_vote` failed in its first draft, whose only beacon node took three slots over each answer about duties. It now has a spare. A second clause has none, and a delay of 1.2 slots | The guide promises only the committees that the node holds | **Looser than the draft:** its fault and timing were changed after it had failed. The draft did demand more than P128 says. But the votes that it lost are [still lost](bugs/155-signer-apart-waits-for-duties.md), and no test has that case |
+| `test_26_a_post_of_votes_...` had its fault only in epoch 2, for a time | A mistake | It was **looser,** and no longer tested bug 26. The old line is back |
+| `Rig.node` in `interop/` takes more flags. The audit's beacon node can be given another status and a delay, and `started` in `spares.py` is split in two | New tests need them | As strict. The defaults are as before |
+| `with_an_island` in `splits.rs` is given the slot's length, and `is_witnessed` there also reads the aggregates' flag | Bugs 329 and 316 | As strict. The older island keeps its 1 s |
+| The flood in `recent/tests.rs` is a function of its own, and `write_votes` is given a kind for a flag. Test rigs know the core's new inputs, outputs and fields | The code changed | As strict. No assertion changed |
+
+Of the three looser rows of the reading before these, the small fork's test is mended. `a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes` has the same form, and still needs only one of four networks to be free of denials.

@@ -10,12 +10,14 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52) of equivocators, beyond a one-way cut.
 - **[Builders](bugs/54-builders-carry-nothing.md)** (54) that are cut off together before they have met, or with thousands of votes, or that reach only another builder. One that is the only bridge fails now and then in a small network, where [its links can run out of answers](bugs/348-a-builders-links-run-out-of-answers.md) (348), and always in a large one.
 - **[Many builders that no node has named](bugs/72-builders-starve-each-other.md)** (72), with many heads or late votes. Left to trace: why the transport still drops some of what is paced.
-- **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
+- **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault, and often on thin links with skewed clocks. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
-- **[128 real nodes under faults and attacks, and some small random networks](bugs/59-slow-repair.md)** (59).
+- **[128 nodes under faults and attacks or on thin links, and some small random networks](bugs/59-slow-repair.md)** (59), saved seed 534 among them.
+- **[An orderly restart of all of a row's mergers](bugs/400-orderly-stops-of-both-mergers.md)** (400) can make their followers late, mostly in a young network with long round trips.
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
-- **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees.
+- **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees, or that [cannot read the new ones all slot](bugs/367-votes-ahead-of-a-reorgs-committees.md) and hands no votes over (367).
+- **[A beacon node's "not live"](bugs/319-liveness-of-slots-not-seen.md)** (319) is passed on for slots that a node which hands votes over did not see, and can be wrong.
 - **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars or as a split heals (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
 - **[An external chain whose posts are all late](bugs/150-first-report-read-late.md)** (150) can make a signer with a slow clock and no record **vote twice**. No signer can tell.
 - **[The head's parent](bugs/163-head-after-a-restart-or-reorg.md)** (163) on an external chain, which no node can know.
@@ -23,13 +25,14 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
 - **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
 - **[A key's first vote in a slot's last moments](bugs/180-denied-while-behind.md)** (180) can be denied by a node that it did not reach. That has [no fix](bugs/no-fix.md#where-no-node-can-know) in a node that answers at once.
-- **[A builder that is wrongly taken for a bridge](bugs/347-a-builder-drowns-as-a-false-go-between.md)** (347) is late. A fix was undone, and another is left to try.
+- **[A builder that is wrongly taken for a bridge](bugs/347-a-builder-drowns-as-a-false-go-between.md)** (347) is late. Two fixes were undone, and two more are left to try.
 - **[A signer apart whose nodes are silent](bugs/313-a-clients-vote-by-an-old-time.md)** (313) signs nothing new for a client, and one that has not been told the true time yet can **vote twice**. [A copy of a running signer's folder](bugs/311-a-moved-folder-is-not-a-removed-one.md) (311) is an old disk. None of these has a fix.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
 - **[A long line of nodes, a merge behind a builder, a builder that never reached the roster, and more singles or totals than the strangers' share holds](bugs/no-fix.md)** (49, 54, 240, 72), which no protocol can mend.
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
+- **With no test:** a lone beacon node that is very slow with duties (155), and what the fixes of bugs 330, 335 to 337, 355 and 365 leave. The README lists them.
 
 ## Weak
 
@@ -38,7 +41,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
 - Signers that all restart together wait for a chain that waits for them, until they are vouched for ([bug 244](bugs/244-upgrading-together.md)).
 - A signer that starts with a slow clock and no record is safe only once a beacon node whose clock is right has answered ([bug 231](bugs/231-a-quick-answer-hides-a-late-one.md)).
-- No test needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
+- No test of real nodes needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).
 - The audit once saw six checks of repeated messages, which must cost none, and the cause was never found ([audit](audit.md), finding 13).
@@ -60,7 +63,8 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - What each of the older rules is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
 - **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` passed in [their last runs](beside-a-chain.md#the-last-runs). One test of `real_restarts.py` fails when a kill loses no vote, and `real_shares.py` was last played [at `315fa60`](promise-checks.md#stock-clients-at-315fa60). At `b8a4739` the split passed, and **`real_chain.py` failed 2 of 13 tests,** with votes missing after its two Lodestars had forked. [The cause](beside-a-chain.md#the-failed-run-traced) was a block that one of them dropped. Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
-- The last check of the promises from outside was [at `b8a4739`](promise-checks.md#the-whole-check-at-b8a4739). It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and 300 to 364.
+- [promise-checks](promise-checks.md) has each check of the promises from outside, the last one first. It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and most from 300 on.
+- **Nobody but their authors has attacked** the fix of bug 405, or the last mends of bugs 180, 311, 313, 318, 319, 355, 366 and 367. Those of 335, 349, 357, 359 and 380 met one case each. No fix from 400 on met a hostile peer on real nodes.
 - The dashboard and alert rules were never loaded into their tools. Each fuzz target ran for a minute or two.
 
 ## The three changes most likely to shorten the slot

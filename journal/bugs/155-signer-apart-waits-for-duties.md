@@ -15,3 +15,6 @@ That holds for stock clients too. The beacon node still comes first, since a cli
 **Cost.** If the feed has lost the event of a reorg and the beacon node is slow, a client gets the old duties, under their own `dependent_root`, until the feed's next check.
 
 **Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). When duties got a 429 the node gave those that it held, and after a reorg beside a slow beacon node it gave the new ones. A signer whose first node could get no duties cast 104 of 104 votes through its second.
+
+**What is left.** The node holds an epoch's committees only once a beacon node has answered about it. In the promise check, the only one took three slots over each answer about duties, and **no vote was cast from the next epoch on,** for as long as that lasted (measured, one run).
+With a spare, or with 1.2 slots for each answer, none is lost. No fix was tried, and no test has that case.

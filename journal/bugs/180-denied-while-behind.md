@@ -43,10 +43,14 @@ We did not use a proof, as was planned. It is no sooner, and would leave a doubt
 **What that costs.** A key whose last vote was that late is watched for two epochs more. Nothing is sent while votes are in time, and else as much as for unchecked votes. The word is an offer under a value of its own.
 The release before takes it for votes on a fork: it doubts those keys for longer, may ask for the votes, and may call them delivered.
 
-The promise check then found that votes which are counted again after a restart late in a slot made their keys latecomers, so that every node refused to say that they had not voted in the next (measured, once). Those are now left out, which has no test but that check.
+The promise check then found that votes which are counted again after a restart late in a slot made their keys latecomers, so that every node refused to say that they had not voted in the next (measured, once). Those are now left out, which has no test but that check, and was not attacked.
 
 A tester of the mend found that the word was lost if the key's node stood still for the whole slot before its duty: it was given only to the slot after one that had just ended (measured, 8 of 8). A slot that is prepared after its start now gets it too, and the proofs of [bug 93](93-votes-that-cannot-be-checked.md) with it.
-The test is `a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot`.
+The test is `a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot`. **Nobody has attacked that last mend.**
+
+**Attacked** before it, by the same tester (measured, as a rule one run each). Keys voted at 0.87 to 0.99 of each slot through their own node, another or a builder, on 8 to 16 nodes with up to 190 ms one way, a slow clock or 2% loss.
+In 4 s slots none was denied from its second vote on, idle keys got their "no", and watches held a late key and passed it five slots after it stopped. In slots of 1 or 2 s with 100 to 190 ms one way, **1 to 4% of such answers were still denials,** nearly all in a network's first slots with votes.
+A key that votes so late through a builder is proven and not awaited, so a watch waits 64 slots for it. Its own operator called an awaited key `missed`, which is [bug 338](338-missed-while-awaited.md).
 
 **What is left** is the first such vote of a key, or the first after its node has restarted. A watch of one epoch can pass on it, and one of two cannot, unless the key was silent in the other.
 That has [no fix](no-fix.md#where-no-node-can-know) in a node that answers as the slot ends. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it.

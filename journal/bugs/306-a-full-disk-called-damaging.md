@@ -11,3 +11,5 @@
 **Test.** `a_write_that_a_full_disk_cut_short_is_not_called_damage_by_the_signer_that_saw_it_fail` fails without the fix. In the tester's case the running signer gives no such warning (measured).
 
 **Cost.** None.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). The disk was filled and freed three times under a running signer, and once that stopped its writes. It spoke of no damage, and voted again once there was room. A restart on the full disk still gives the warning.

@@ -11,3 +11,5 @@
 **Test.** `posts_of_one_kind_push_out_none_of_another`.
 
 **Cost.** A backlog can hold five times as much: 40 MB, or 80 MB if every kind's last post is as large as the API allows (calculated). The backlogs of several beacon nodes share those bytes.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). A spare missed two fee recipients, a registration of 9 MB and 2,100 subscriptions. On its return it got both recipients in order, and the registration. The old program gave it none of them.

@@ -1,5 +1,7 @@
 # 311. A folder that was moved from under a signer lacked a confirmed import
 
+**Open** for what is confirmed in the midst of a move to another file system.
+
 **Who found it.** A tester who attacked the fix of [305](305-a-record-that-is-gone.md), which brought it in, on real processes.
 
 **How it showed.** `data_dir` was moved under a running signer. That made a new one, and confirmed a key with its history. Started on the moved folder, the key **signed below its history** (2 of 2, measured).
@@ -14,10 +16,12 @@
 
 **Second fix.** A move to another file system is a copy and a removal, and the same key signed below its history when started on the copy (measured). The signer cannot tell that from a plain removal.
 So after any removal it still writes the record anew, in case there is no copy, but confirms and signs nothing new until it is restarted. The import is then refused (measured), and
-`a_signer_whose_folder_has_gone_to_another_file_system_confirms_nothing_more` fails without the fix. **It costs** all votes from a removal to the restart. Nobody else has attacked it yet.
+`a_signer_whose_folder_has_gone_to_another_file_system_confirms_nothing_more` fails without the fix. **It costs** all votes from a removal to the restart.
 
 **Still open.** What is confirmed between the copy and the removal is not in the copy. That has [no fix](no-fix.md#a-copy-of-a-running-signers-folder).
 
 **Attacked.** A tester moved, hard-linked and removed the folder, its `signer` folder and the record under a running node in seven ways, and reran the first case, whose import was refused. Votes stopped while the record was away and resumed once it was back or removed; but a node makes a new `data/recent`, so a plain `mv` of the whole folder back puts it inside that. The message now names the `signer` folder.
 
-**Attacked again.** A tester restarted a signer on its first word of a removed record. Only the next write would have made that anew, so the next life voted below its imported history (measured). A stop now makes that write. The test is `a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop`.
+**Attacked again.** A tester removed the record, and moved the folder to another file system, under a running signer. Votes and imports were refused until a restart, and the new record and the copy each had the confirmed history that was checked (measured).
+But the tester also restarted a signer on its first word of a removed record. Only the next write would have made that anew, so the next life voted below its imported history (measured). A stop now makes that write. The test is `a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop`.
+**Nobody has attacked that last mend.** A signer that stops before any write has shown it the removal still leaves no record ([bug 305](305-a-record-that-is-gone.md)).

@@ -34,7 +34,8 @@ in 3 of 3 runs, and in none of 3 without it (measured). `a_node_that_still_hangs
 
 Each has a `test_313_` story that fails without it.
 
-A tester of those found that a node which took over a quarter of a slot to answer counted as silent, so that a client lost every block, and so did a pause of the signer itself (measured). The first answer is now awaited for a slot.
-The test is `a_node_that_is_slow_is_not_taken_for_silent`.
+A tester of those saw a client get every block and vote beside a flooded node, thousands of idle connections, a dead beacon node, and a dead or hung first node. Six runs of conflicting requests under pauses, kills and lost records gave no slashable pair in 1,275 votes and 464 blocks (measured). All clocks were right: the cases with a slow one were not run again.
+But the tester found that a node which took over a quarter of a slot to answer counted as silent, so that a client lost every block, and so did a pause of the signer itself (measured). The first answer is now awaited for a slot.
+The test is `a_node_that_is_slow_is_not_taken_for_silent`. **Nobody has attacked that last mend.**
 
 **Their cost.** In the slot in which its last node falls silent, a client loses its block, and its votes if the signer has cast none. In later slots it always did. Two expected failures show that, and the waits.

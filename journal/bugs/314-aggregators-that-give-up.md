@@ -15,4 +15,6 @@
 
 **Cost.** In an outage of the signer's beacon nodes, its aggregates leave at the slot's end even if a client has voted. If a connection breaks just as aggregates are published, they may be published twice, which cannot be slashed.
 
-**Attacked.** A tester reran both first cases, which published all 8 votes, and paused, killed and restarted the first of two nodes at six points: all 24 slots were aggregated in full. If the only node is killed before the aggregates leave and is back only after the slot's end, that slot's batched votes were still not published (5 of 5, as before the fix). That is [bug 366](366-votes-that-died-with-the-node.md).
+**Attacked.** A tester reran both first cases, which published all 8 votes, and paused, killed and restarted the first of two nodes at six points: all 24 slots were aggregated in full. If the only node is killed before the aggregates leave and is back only after the slot's end, that slot's batched votes were still not published (5 of 5, as before the fix). That was [bug 366](366-votes-that-died-with-the-node.md), which is mended.
+
+A later tester paused the only node of a batching signer apart at half a slot, for 1.8 to 2.5 slots. All six slots were aggregated in full, with valid signatures (measured). A client's vote in a stall was not run again.

@@ -13,6 +13,8 @@ In one the signer had cast the stuck node's value, which no block can take. In t
 
 **Cost.** There is no last resort while a spare on another fork shows a higher source.
 
-**Not covered.** If the chain justifies in the very slot for which there is only the stuck node's value, nothing shows that its source is old. That is [bug 365](365-a-last-resort-as-the-chain-justifies.md).
+**Not covered.** If the chain justifies in the very slot for which there is only the stuck node's value, nothing shows that its source is old. Since [bug 365](365-a-last-resort-as-the-chain-justifies.md), a client that asks by 0.6 of that slot comes first.
 
 **Attacked.** A tester reran the first case: the client's vote was signed in all five slots in which the stuck node's source was behind. On a chain that did not justify, the last resort was still cast in 4 of 4 slots; a spare on another fork was only read.
+
+A later tester put a stuck first beacon node beside a spare that refused four slots' values, with the source right and with it old. Every slot was voted and aggregated (measured). A client's rival vote was not run again.

@@ -14,3 +14,7 @@ Its operator might well have started those keys a second time. Its `liveness` di
 **Test.** `nothing_is_denied_of_the_validators_of_a_node_that_runs_with_another_network_file`, which now asks for all that. The tester's case says `unknown`, and `witnessed` is false.
 
 **Cost.** One roster node with a stale file makes every node's `witnessed` false until it is mended.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). The first case says `unknown`, and `witnessed` is false on both paths at an operator, at a roster node with no validators and at a builder.
+An own key that was awaited at another node was still called `missed`. That is [bug 338](338-missed-while-awaited.md).
+Another tester found that an ordinary reorg's slot is now often not witnessed, though all its votes were counted: 6 of 6 in one run on several nodes, for none before. That is probably this rule.

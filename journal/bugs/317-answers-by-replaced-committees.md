@@ -13,3 +13,6 @@ Where votes are handed over, `node/health` answers 206 instead, and `node/syncin
 **Tests.** The two `test_317_` stories in `interop/`. The tester's case now says `unknown` twice, `witnessed: false`, 503 and 206. The rule for committees that come after three quarters of the slot has no test.
 
 **Cost.** `committees` fails for as long as a reorg's take to read. A slot that ends in that time counts for no watch.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). The first case says `unknown`, not witnessed, 503 and 206. With ordinary reorgs and slow beacon nodes, `node/health` was never a 503.
+But `liveness` still denied a vote whose duty by the old committees was to come. [Bug 319](319-liveness-of-slots-not-seen.md) has that mend.

@@ -24,3 +24,6 @@ and idle keys were known again in the first slot after the heal. A healthy netwo
 **What that costs.** Little goes to a node that is down, since a proof waits for the answer to a hello: four hellos a second to each that was chosen. One that answers hellos and no frame is sent up to 32 KiB twice a slot by each node that chose it (calculated).
 The larger side now learns that the rest runs with another file, so its own watches wait until that is mended.
 In a large roster a node tries only a sample, and chooses among the dead too, so the first proof can take some slots. That is [a stranger whose proofs do not arrive](no-fix.md#where-no-node-can-know). No large roster was run.
+
+**Attacked again,** by a tester who did not write that mend, on real processes (measured). Islands of 7 to 21 nodes ran beside 1 to 3 with an older file, some with dead nodes to waste proofs on. In seven runs of 18 slots no vote was denied and no watch passed, where the old program signed with 10 keys twice.
+With one of six nodes dead and two strangers proving 200 keys a slot, a node used 1.4% of a core for 1.2%, and idle keys got 50 of 50 plain answers. Forged proofs were not tried.

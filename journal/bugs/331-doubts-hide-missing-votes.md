@@ -24,3 +24,6 @@ The builder's rule was only read, and no small fork was run.
 and `votes_that_could_not_be_counted_stand_only_for_themselves`.
 
 **What that costs.** A slot is not witnessed if the richest peer has counted only a part of those votes. On eight nodes and two builders, with stray heads that three nodes each knew, 0, 2 and 12 of 100 answers were a 503 with no, one and two such heads in every slot, for none before (measured, one run).
+
+**Attacked again,** by a tester who did not write that mend, on real processes (measured). This bug's fault gave a 503 in 6 of 6 slots, and a drawn run with unknown heads, splits and roster changes denied only the votes of a cut-off minority ([bug 1](01-did-not-vote.md)).
+But one late vote of the node's own hid the missing one. That is [bug 337](337-own-late-vote-hides-another.md).

@@ -15,3 +15,6 @@
 **Not built.** Proofs to the fellows would need the same share as the votes, and a sum of them would be a forward with no new vote.
 
 **Not covered.** The roster still denies those votes. To it their source is cut off, which is [bug 1](01-did-not-vote.md).
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). A builder with 1,500 singles was cut off from the roster, also with all but 30 of them known already. Its three fellows gave a 503 in 27 of 27 answers, and with no cut a 200 in 9 of 9.
+All the votes reached them, so this did not exceed the share. Healthy builders gave a plain "no" in all but one answer, also while another builder took votes.

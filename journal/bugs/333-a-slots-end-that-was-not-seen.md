@@ -14,3 +14,6 @@ The tester's scripts now give a 503 in all 8 slots with that clock, and in all 9
 **Cost.** The reading of the clock is too high by the delay one way. So in slots under 4 s, a node whose clock is nearly 250 ms ahead and whose peers are far witnesses nothing until that clock is put right. A busy machine witnesses fewer short slots.
 
 **Not covered.** What is within those limits widens the last moments of [bug 180](180-denied-while-behind.md).
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). A node whose clock was 0.9 s ahead gave a 503 in 8 of 8 slots. One that was 0.24 s ahead witnessed all 8, and had the vote.
+The rule for stalls was read, and met only one drawn run with pauses and steps of the clock, which was clean.

@@ -12,4 +12,4 @@
 
 **Cost.** While such a batch stays out, as many frames as for a latecomer. With none, nothing is sent. The wire format is the same.
 
-**Not attacked** by a second tester when this was written.
+**Attacked,** by a tester who did not write the fix, on real processes (measured). In the runs of [bug 404](404-a-lost-mergers-cells.md), two slots ended with the nodes divided between two batches that overlap. All 38 questions about votes that a node lacked got a 503.

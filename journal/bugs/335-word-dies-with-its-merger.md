@@ -13,4 +13,6 @@ We did not have each follower ask its suppliers at the end of every slot, since 
 
 **Cost.** While a committee has such votes, its mergers send about twice the frames for them, and replies to digests of the last quarter carry them too (calculated). With none, nothing is sent. A hostile roster peer's word now spreads from any node, and not only from a merger.
 
-**Not covered.** If all of a row's mergers are lost, its nodes have the word only from the random peers that reply to their digests. That is likely and not certain. Not attacked by a second tester when this was written.
+**Not covered.** If all of a row's mergers are lost, its nodes have the word only from the random peers that reply to their digests. That is likely and not certain.
+
+**Hardly attacked.** A tester who did not write the fix played one drawn run of 20 slots on real processes, with forked feeds, stops, pauses and steps of the clock, and no vote was denied (measured). Nobody but its author has aimed a merger's death at a small fork.

@@ -11,3 +11,5 @@
 **Test.** `an_own_validator_that_is_awaited_at_another_node_is_not_said_to_have_missed_its_duty`. The tester's script now says `unknown` in all 72 answers (measured, one run).
 
 **Cost.** For two epochs after a late vote at another node, such a validator's missed duty is `unknown`. It still counts in the metric of missed duties.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). Keys voted at 0.985 of each slot at another node. From their second vote on, none of 640 answers said `missed`, `not_seen` or "not live". An idle key kept its plain "no" in 90 of 90.

@@ -18,4 +18,5 @@ But of 350 drawn splits that only builders bridge, with a second cut elsewhere, 
 **Left to try.** Wait only if the roster's go-betweens name every node that we have lost, though each names so few that this may seldom hold. Or have a builder that is behind with its own totals gather nothing.
 
 **Test,** which is expected to fail: `known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time`. It has that split of 48 nodes, in which builders miss on three seeds of four, and on none if nobody asks them for cover.
-The seed of `box-128-thin` has no miss since the fix of [bug 348](348-a-builders-links-run-out-of-answers.md), which only moved it. Eight other seeds, of six skewed slots each, had none before that fix either. With that fix, a builder is 40 ms late on one of 14 seeds of ten slots, 24, on which it was not before. That was not traced.
+The seed of `box-128-thin` has no miss since the fix of [bug 348](348-a-builders-links-run-out-of-answers.md), which only moved it. Eight other seeds, of six skewed slots each, had none before that fix either. With that fix, a builder is 40 ms late on one of 14 seeds of ten slots, 24, on which it was not before. That was not traced, and no test has it.
+The file's own seed must now pass, in `networks_of_128_nodes_keep_the_promises`.

@@ -28,4 +28,4 @@ With a second cut as well, those figures are 100 and 28, and 80 and 5, of 350.
 
 Left to try: have a builder ask the sources for what it holds only in a sum, and name each cut that it finds. Both add to the load of bug 347.
 
-**Not attacked yet.**
+**Attacked,** by a tester who did not write the fix, on real processes (measured). Two of 8, two of 14 and four of 8 nodes reached the rest only through a builder, with singles for two values. There was no miss, denial or ban in 30 slots. Lost frames and hostile peers were not tried.

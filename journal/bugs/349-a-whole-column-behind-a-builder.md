@@ -12,4 +12,4 @@
 
 **Cost.** Such nodes also ask the roster's go-betweens. Of 350 drawn splits that a roster node or nothing bridges, none fails, where one did (simulated).
 
-**Not attacked yet.**
+**Hardly attacked.** A tester who did not write the fix put a committee's two mergers behind a builder, in one row of real nodes. None of 10 slots had a miss (measured). That was one run, and the old program was not run beside it.

@@ -20,3 +20,7 @@ A saved result also stands for a slot that this life has missed. And `liveness` 
 - With a clock over 64 slots behind, each saved slot gave way just before the node ran it again. Now none gives way until it has been passed, and each is written again then. That test is `a_life_that_begins_before_all_saved_slots_drops_none_before_it_has_run_it`.
 
 The tester's scripts now keep every vote, and its watch passes. Two aggregates that overlap in part cannot be joined, and a lone node cannot know of slots that it no longer keeps.
+
+**Attacked again,** by another tester (measured). Two lives' votes under a slow and under a fast clock were joined, and outlasted a third life, unwitnessed. A watch after such a restart passed in both cases. A clock over 64 slots behind was not run again.
+
+After that, one more rule was changed: a slot that this life has missed stays so, unless the earlier life has saved all that came of it. The test is `a_missed_slot_stays_so_unless_an_earlier_life_has_saved_all_that_came_of_it`. **Nobody has attacked that last mend.**

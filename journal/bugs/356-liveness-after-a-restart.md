@@ -14,3 +14,5 @@
 
 **Attacked,** by a tester who did not write the fix. The votes of the slot in which the node had stopped were still denied, since no aggregates are saved of that (measured, 3 of 3).
 Now a `false` is a 503 too if the validator's duty lies in a slot that a stop may have cut short. The test is the second `test_356_` story, and the tester's case gives a 503.
+
+**Attacked again,** by a tester who did not write that mend, on real processes (measured). The node was killed or stopped after a batch, with the signer inside and apart, with and without hand-over, and was back in that slot or the next. In 5 of 5 runs it said `true` or gave a 503 for that epoch, and said `false` again of later ones.

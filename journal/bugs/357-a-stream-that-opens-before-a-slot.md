@@ -11,3 +11,5 @@
 **Test.** `a_stream_that_opens_just_before_a_slot_is_told_what_that_has_already`. The tester's five streams have all the votes.
 
 **Cost.** One more look at the aggregates for each new stream.
+
+**Hardly attacked.** A tester who did not write the fix read it, and ran the first case, whose five streams have all the votes (measured). No other case was tried.

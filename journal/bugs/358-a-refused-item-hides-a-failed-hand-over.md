@@ -11,3 +11,5 @@
 **Test.** The `test_358_` story in `interop/`. The tester's case lists all nine.
 
 **Cost.** A list that is partly refused now waits for the beacon node, as a good one does.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). Eight replies of a beacon node were tried, with the refused item first or last, and seven gave the right list. A 500 whose body names only the refused item is taken to mean that the others were taken. No beacon node is known to send that, and it is not mended.

@@ -11,3 +11,5 @@
 **Test.** `a_node_that_has_no_head_of_the_last_epoch_does_not_guess_its_checkpoint`. The tester's case gives a 503.
 
 **Cost.** On an external chain that path has no answer for the rest of the epoch of a start. The Vero that we run does not ask it.
+
+**Hardly attacked.** A tester who did not write the fix read it, and ran the first case, which gives a 503 (measured). No other case was tried.

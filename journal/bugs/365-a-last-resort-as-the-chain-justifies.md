@@ -11,3 +11,6 @@
 **Tests.** `test_365_a_client_has_its_turn_before_a_last_resort_whose_source_may_be_old` in `interop/` fails without the fix. A second story shows that the last resort is still cast and aggregated, and a unit test of the feed has the times.
 
 **Cost.** Such a vote, and the answer to a client that asks our node for it, come 0.14 of a slot later. From Gloas on that is after aggregates are due, so only aggregators that have waited for it too take it. A client that asks later than 0.6 is still refused.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). The last resort came at 0.60 of the slot only in an epoch's first slot, or when nothing had shown its source, and was aggregated each time, batched or not.
+A client that asked our node at one-third slot had its answer at 0.60. One that waits only a quarter of a slot has given up by then (calculated).

@@ -13,4 +13,5 @@ That repeats signatures which the record has, and signs nothing new.
 
 **Cost.** One more signature for each such committee. The running slot's aggregates wait for those, about an eighth of a slot. Aggregates that the chain refused are offered once more after a reconnection. As ever, a committee in which the signer has no chosen aggregator gets none from it.
 
-**What the attacker of the fix found.** A node that was back within the slot, but without its beacon node, still lost the slot's batched votes (12 of 12, measured): the wait for them ended just before the slot did, so the signer offered no sum. It now offers that sum in the first slot of a connection too. Offering it in every slot was tried and undone: it published an invalid aggregate of a reshuffled slot, and a story of bug 38 failed. A third `test_366_` story fails without this. The cost, in that one slot: after a reshuffle the sum may be invalid, and is refused. And a sum with batched votes that the node lacks goes before the node's larger aggregate, so a signer with one chosen aggregator in that committee leaves the larger one to other signers.
+**Attacked,** by a tester who did not write the fix, on real processes (measured). The node came back from 0.55 to 4.4 slots after the slot began, and of two killed nodes either or both did. Every slot was published.
+But a node that was back within the slot, but without its beacon node, still lost the slot's batched votes (12 of 12, measured): the wait for them ended just before the slot did, so the signer offered no sum. It now offers that sum in the first slot of a connection too. Offering it in every slot was tried and undone: it published an invalid aggregate of a reshuffled slot, and a story of bug 38 failed. A third `test_366_` story fails without this. The cost, in that one slot: after a reshuffle the sum may be invalid, and is refused. And a sum with batched votes that the node lacks goes before the node's larger aggregate, so a signer with one chosen aggregator in that committee leaves the larger one to other signers. **Nobody has attacked that last mend.**

@@ -11,3 +11,5 @@
 **Test.** `a_date_that_was_kept_for_a_second_does_not_hold_back_the_slot_nor_does_a_fast_clock_open_it` fails without the fix. In the tester's case no signature of 20 waited over 10 ms (measured).
 
 **Cost.** A beacon node's clock that was ahead by under two seconds, and is put back, looks the same. If ours is fast too, a slot opens that much early, as it did before the correction.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). With a kept `Date`, 1 of 60 block signatures waited, for 0.96 s, and it was the first of its run. With a beacon node's clock put ahead by 0.5 or 3 slots, or behind by 2, and then back, blocks, votes and the reported slot were as with the old program.

@@ -11,3 +11,5 @@
 **Test.** The `test_369_` story in `interop/` fails without the fix. In the tester's case the batch is published in 10 of 10 slots (measured).
 
 **Cost.** Such a client's aggregates are later by as long as the signer's take, and so can be those that queue behind them. Nothing changes without `--batches`. If the signer's take longer than that wait, the client's still come first.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). The batch was published first, with the signer inside and apart. Fifty waiting aggregates were all signed by 0.69 of the slot, and held up no block. Absurd slots and short bitlists caused no panic.

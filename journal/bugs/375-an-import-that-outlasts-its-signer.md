@@ -13,4 +13,4 @@ Whoever believes that reply runs the keys elsewhere too, which risks slashing.
 
 **Cost.** A second signer cannot start on those keystores until the change has ended.
 
-**Attacked.** Not yet.
+**Attacked,** by a tester who did not write the fix, on real processes (measured). A SIGTERM came during 16 imports and 8 deletions of 60 keys. Every 200 was true after the restart, and every 500 had changed nothing. Six imports got no reply and were stored, as the guide allows.

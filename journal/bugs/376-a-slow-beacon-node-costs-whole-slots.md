@@ -12,4 +12,4 @@
 
 **Cost.** A slow beacon node can have the requests of two slots at once.
 
-**Attacked.** Not yet.
+**Attacked,** by a tester who did not write the fix, on real processes (measured). With a beacon node that took 0.65 or 1.3 slots, with cut links and with killed nodes, every slot with votes got its full aggregate. The old program skipped up to half. Retries and fail-overs publish the same aggregate up to four times, as before.

@@ -12,4 +12,4 @@
 
 **Cost.** A few syncs for each command, and for a signer's first import.
 
-**Attacked.** Not yet.
+**Attacked,** by a tester who did not write the fix, on real processes (measured). The first case keeps its keys after the power cut. `keys new` also takes a password from a pipe, standard input, a link, a bind mount, ramfs, procfs, a read-only volume and a folder that it cannot list.

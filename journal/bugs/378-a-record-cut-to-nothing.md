@@ -12,4 +12,5 @@
 
 **Cost.** One rename, and no more syncs. An empty file that an older release left is reported as damage once. A link in the record's place must lead to a file.
 
-**Attacked.** Not yet.
+**Attacked,** by a tester who did not write the fix, on real processes (measured). 122 first imports met a kill or a full disk at each write, sync and rename, with and without a power cut. No confirmed import was lost, no draft outlived the next command, and no record was called damaged.
+An empty record was set aside on a full disk too, and the vouch was refused. A draft that another user has left was not tried.

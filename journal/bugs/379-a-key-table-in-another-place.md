@@ -12,4 +12,4 @@
 
 **Cost.** None. The next start goes by the new file's path.
 
-**Attacked.** Not yet.
+**Attacked,** by a tester who did not write the fix, on real processes (measured). A running node took a change whose file named a table that does not exist, and refused one with another digest until the right file came. No vote was lost. By reading, a wrong path shows only at the next start, and nothing warns of it before.

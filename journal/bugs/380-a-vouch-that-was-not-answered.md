@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Attacked.** Not yet.
+**Hardly attacked.** A tester who did not write the fix ran the first case. The command says that the vouch may be in force, and the log shows that it is (2 of 2, measured). No other case was tried.

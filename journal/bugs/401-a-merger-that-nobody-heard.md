@@ -12,3 +12,5 @@ A cut in both directions was mended in time.
 **Test.** `after_the_deadline_a_merger_offers_its_own_votes_until_a_peer_has_shown_them`. The tester's script now loses none in 22 slots, with heals from 0.6 to 0.8.
 
 **Cost.** None while peers show a merger's votes. Otherwise one offer to each merger of the column in each round.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). All that one node sent was dropped until 0.4 to 0.8 of the slot, with singles and batches. No confirmed vote was lacking or denied in 16 of 16 slots.

@@ -11,3 +11,5 @@
 **Test.** `two_long_epochs_outlast_a_restart`.
 
 **Cost.** More files, on chains with over 32 slots to an epoch.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). With 64 slots to an epoch, all 99 slots were served before and after a restart. An upgrade from a folder of 64 files was only read.

@@ -15,3 +15,6 @@ All are one sender's, so a false result is rightly laid on it. Rule 11: in a sma
 **Cost.** Up to 256 unchecked sums are kept for each duty, and up to 16 more checks are made for each sender and duty. Nothing is checked or sent while all sums fit.
 
 **What failed.** At first a live sender's answers were given up at the last call too. Under a censor that cost checks of padded totals, and one seed missed. And a part of an answer was counted although it held no vote that had been asked for, which the checker refused.
+
+**Attacked,** by a tester who did not write the fix, on real processes (measured). Batches overlapped while a row's mergers were killed, stopped, restarted or cut off near one-third slot. In 87 such slots nobody was banned, and no aggregate was false.
+It cannot be seen from outside whether the new rule ran. Hostile peers were not tried.

@@ -11,3 +11,5 @@
 **Test.** `after_the_deadline_a_merger_says_twice_at_most_that_it_holds_what_another_offers`.
 
 **Cost.** Up to two small items for each merger and duty, and none while no offer is made after the deadline.
+
+**Not attacked.** Nobody but its author has tested this fix.

@@ -8,7 +8,7 @@ And where builders are the only link between two sides of the roster, no vote cr
 **Cause.** A builder knows only the roster's addresses, so it cannot call another builder. It sends on only what its own clients gave it, and nobody asks it for the rest.
 
 **Fix, for a bridge.** In a small network a builder can now be a go-between (rule 17). Troubled nodes also complain to the guests that they have heard from, and ask one that reaches both sides for what they lack. It asks the other side for those
-votes as originals, with their proofs, checks them, and answers with them. It sends no merge, and pushes nothing. Of 24 drawn splits that only a builder bridges, all missed before; of 60, 9 do now (simulated). The test is `votes_cross_a_builder`.
+votes as originals, with their proofs, checks them, and answers with them. It sends no merge, and pushes nothing. Of 24 drawn splits that only a builder bridges, all missed before; of 60, 9 did then. With the fixes of bugs [348](348-a-builders-links-run-out-of-answers.md) and [349](349-a-whole-column-behind-a-builder.md), 20 of 300 others do, for 73 without (all simulated). The test is `votes_cross_a_builder`.
 
 **Cost.** A troubled node sends each of up to 32 guests four complaints. Any stranger can say that it is a go-between, so 32 are heard in a slot. A node that has lost a peer then gives them its first-hand originals, within their allowance.
 
@@ -37,4 +37,4 @@ A tester cut 2 to 4 builders off from 1 to 24 real nodes, and no vote was missed
 
 A second tester reran that script, which is whole in 21 of 21 slots with 8 and 16 builders (measured).
 
-A third let two of 14 real nodes, in rows of four, reach the rest only through a builder, with round trips of 120 ms. The two ended without some singles in 11 of 16 slots, with and without the rule that was tried for [bug 347](347-a-builder-drowns-as-a-false-go-between.md) (measured). That was [bug 348](348-a-builders-links-run-out-of-answers.md), and tracing it found [349](349-a-whole-column-behind-a-builder.md).
+A third let two of 14 real nodes, in rows of four, reach the rest only through a builder, with round trips of 120 ms. The two ended without some singles in 11 of 16 slots, with and without the rule that was tried for [bug 347](347-a-builder-drowns-as-a-false-go-between.md) (measured). That was [bug 348](348-a-builders-links-run-out-of-answers.md), and tracing it found [349](349-a-whole-column-behind-a-builder.md). That script now loses no vote in 16 slots (measured).

@@ -1,6 +1,6 @@
 # 55. Late votes miss many nodes with no fault
 
-**Open,** but now rare. The review of `2a7fa1c` found it. Figures are simulated, at that commit unless they say otherwise.
+**Open.** It is now rare, but for thin links with skewed clocks. The review of `2a7fa1c` found it. Figures are simulated, at that commit unless they say otherwise.
 
 **How it shows.** A vote that comes by three-quarters slot must be at every connected node by the end. In `box-128-thin`, which has no fault, 10,200 of 166,400 nodes and duties ended the slot without one, and so did some node in 1 of 20 small random networks.
 Those runs passed, because the checker asked only that one other node had the vote.
@@ -24,6 +24,7 @@ And a sum waited for a far merger's turn even past the slot's end. What is hurri
 
 **What is left.** Before these two mends, 38 of 2,471 fresh small networks broke the clause, and 37 of them had an attacker. With them, 33 of the 38 still do. Mostly a censor or an attacker's overlapping batches hold the votes up, as in bugs 60 and 61, whose attempts failed.
 The one without has half its nodes lose their disks as a one-way cut begins, with round trips of 359 ms. `box-128-thin` still breaks it at the three nodes of its smallest row, each of which merges 16 committees on a fifth of a core.
+At `9857cb7`, its first ten slots, which have no fault, broke the clause on none of 16 seeds. The whole, whose clocks are skewed from then on, did on 8 of 10. The first test below has two of those.
 
 **Tests,** which are expected to fail: `known_issue_55_a_late_vote_is_at_every_node_by_the_end` and `known_issue_55_a_late_vote_is_at_every_node_of_a_random_network`, in `lab/sim/src/known_issues.rs`.
 Seed 1700035 of `fuzz_fair` passes now, as `a_late_single_reaches_a_builder_among_hostile_nodes`.

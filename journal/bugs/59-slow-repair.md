@@ -47,6 +47,8 @@ Copies to only four witnesses halved them, but give up the margin against hostil
 **What is left.** Most remaining misses are of followers whose two near mergers are both hostile: on a quarter of a core their rounds come 300 ms apart, and too few fit.
 Seed 156's shape had no miss in 70 fresh seeds before these mends. In one (7055), a node never counted some of its client's late singles, which is not traced.
 
+**In 10,000 fresh small networks,** at `5d2422a`, six missed, and in five a vote never came (simulated). Seeds 4001483, 4002570 and 4003357 were [bug 404](404-a-lost-mergers-cells.md), and pass now. Seeds 4005000, 4008151 and 4009757 are not traced, and that sweep was not run again.
+
 **On thin links.** The whole of `box-128-thin`, whose clocks are skewed in its second half, misses on 2 of 16 seeds at `9857cb7`, and did on 4 at `a71e6dc` (simulated). In seed 9 one node has 62 totals up to 600 ms late as the skew begins. It merges 14 committees, and uses about 510 ms of CPU in a slot, so it is probably short of that.
 It is not traced further, and no fix was tried. `known_issue_59_128_nodes_deliver_on_thin_links` shows it.
 
@@ -54,5 +56,5 @@ It is not traced further, and no fix was tried. `known_issue_59_128_nodes_delive
 A follower had counted a sum of 25 votes from an attacker, and every honest piece with the missing vote cut across that. The witnesses that could cut it were hostile or cut off, and the one signer in reach that could was not the seat's operator.
 We had a troubled merger ask its whole row for such votes. That passes the seed, but 8 of 100 fresh ones missed with it as without, so it was not kept. The seed is now an expected failure at those prices.
 
-**Tests,** which are expected to fail: `known_issue_59_128_nodes_deliver_under_attack` and `known_issue_59_small_networks_repair_in_time`, in `lab/sim/src/known_issues.rs`.
-Both are simulated. `.ci/run boxes` runs the real nodes. It needs 32 quiet cores and does not fail every time, so it is not one of CI's steps.
+**Tests,** which are expected to fail: `known_issue_59_128_nodes_deliver_under_attack`, `known_issue_59_128_nodes_deliver_on_thin_links`, `known_issue_59_small_networks_repair_in_time` and `known_issue_59_seed_534_is_delivered_at_the_first_rounds_prices`, in `lab/sim/src/known_issues.rs`.
+All are simulated. `.ci/run boxes` runs the real nodes. It needs 32 quiet cores and does not fail every time, so it is not one of CI's steps.

@@ -7,7 +7,8 @@
 **Cause.** Late votes wait at their source for a wave, and the node stopped at once.
 
 **Fix.** A node that is told to stop ends its signer, answers further votes with a 503, and goes on until a roster peer has confirmed each vote that it took. It gives up at the slot's end, after 5 s or a third of a slot, whichever is longer, or if it is cut off, and
-then logs how many were left. Beside a beacon chain it does not wait for votes that a beacon node has taken, nor for its own signer's, which must be back within the slot.
+then logs how many were left. Beside a beacon chain it does not wait for votes that a beacon node has taken, nor for its own signer's singles if those are handed over, since that signer must be back within the slot ([bug 402](402-late-votes-miss-the-aggregators.md)).
+It also hands on what it has gathered for others ([bug 400](400-orderly-stops-of-both-mergers.md)).
 We did not send the wave early: where the node merges its own votes, they would wait again as a sum.
 
 **Test.** `a_late_vote_that_was_confirmed_outlives_an_orderly_stop`. The tester's script now finds all 16 votes at every other node in each case.
@@ -33,6 +34,7 @@ Only a network of twelve rows or more holds it until its wave, before the deadli
 **Cost.** A late vote's reply takes a round trip, and in a large network up to 1.1 s of a 4 s slot (calculated). Clients' late votes can make a wave of cells and totals in each round, where they made four in a slot.
 With 2,560 clients' singles, of which 30% trickle in late, a node among 128 sends 115 kB in the slot for 50, and one among nine 220 kB for 183 (simulated).
 If the peers have just been lost, one reply waits until 500 ms after the deadline, or after it came. A node that no peer answers still confirms by its disk alone, as it does on a roster of one.
-The embedded signer's late votes wait as before: nobody is told that they are saved. Only they still need an orderly stop's wait, so no test now fails without that wait.
+The embedded signer's late votes wait as before: nobody is told that they are saved. Only they still need an orderly stop's wait, so no test of real nodes now fails without that wait.
+If their node is killed before their wave and stays down, they are lost. No promise owes them, since that node is connected to none, and no test has that case.
 
 **Attacked again.** A new tester killed a node as soon as it had confirmed late votes, 25 times, in small networks and one of twelve rows. Every other node ended with them. Replies took under 20 ms, and up to 0.67 s in the large one (measured).

@@ -31,10 +31,10 @@ last section says what they found. The file of a bug that is still open says so 
 | 305 to 309 | the signer: a record that is removed or whose disk is full, late aggregates, and a client's votes in an outage; 309 is a missed fee recipient |
 | 310 to 319 | found by attacking the fixes of 300 to 308, 340 and 344; 310 to 313 and 319 are risks of slashing; 317 to 319 came from a test beside faulty beacon nodes |
 | 320 to 339 | what a node answers and keeps across a stop or a restart, streams behind a proxy, and `doctor` |
-| 340 to 359 | signers apart, external feeds and vouches; 340 and 344 are risks of slashing |
-| 360 to 374 | the operator's commands, and how a signer apart posts its votes and stops; 365 to 369 are votes that are lost or late beside a beacon chain |
-| 375 to 389 | imports, passwords, an empty record and slow aggregates; 375 and 378 are risks of slashing |
-| 400 to 419 | votes that mergers lose or delay, and the slots that a restart keeps |
+| 340 to 359 | signers apart, external feeds and vouches; 340 and 344 are risks of slashing; 346 to 349 are of builders and bridges, and 355 to 359 of what a node keeps and answers |
+| 360 to 369 | the operator's commands, and how a signer apart posts its votes and stops; 365 to 369 are votes that are lost or late beside a beacon chain |
+| 375 to 380 | imports, passwords, an empty record and slow aggregates; 375 and 378 are risks of slashing |
+| 400 to 405 | votes that mergers lose, delay or call left out, and the slots that a restart keeps |
 
-The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail.
+The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.
