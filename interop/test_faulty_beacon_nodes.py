@@ -739,6 +739,16 @@ def test_155_slow_checks_of_the_epochs_that_are_held_do_not_make_the_next_late(r
     rig.assert_all_voted(only, range(8, 10))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reading an epoch takes two such answers, which is longer than the epoch")
+@story
+def test_known_issue_155_votes_go_on_beside_a_lone_beacon_node_that_takes_three_slots_over_duties(rig):
+    """It is slow from slot 3 on. Epoch 2 cannot be read before slot 10, nor epoch 3 before slot 16, however the machine runs."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: "/duties/" in path and rig.now() >= 3 and time.sleep(3 * SECONDS)
+    rig.node(only)
+    rig.assert_all_voted(only, range(12, 16))
+
+
 @story
 def test_151_a_signer_apart_votes_for_the_blocks_that_its_first_node_is_stuck_without(rig):
     """The first has not seen the block that decides the duties of epoch 2."""
@@ -1333,6 +1343,17 @@ def test_365_with_no_client_that_last_resort_is_still_cast_and_aggregated(rig):
     stuck, spare = rivals_as_the_chain_justifies(rig)
     rig.signer(rig.node(stuck, spare, keys=None))
     assert_aggregated(rig, spare, 8)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last resort has been cast at 0.6 of the slot")
+@story
+def test_known_issue_365_a_client_that_asks_late_in_the_slot_still_gets_its_right_vote(rig):
+    """A busy machine may hold up the last resort until the client has asked, so all three slots must do."""
+    (stuck, spare), port = rivals_as_the_chain_justifies(rig), rig.ports.pop()
+    rig.signer(rig.node(stuck, spare, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+    for slot in (8, 12, 16):
+        rig.until(slot + 0.9)
+        assert (reply := have_signed(Node(port), spare.members(slot)[0], "ATTESTATION", attestation=spare.value(slot))).ok, reply.text
 
 
 def assert_aggregated_after_a_kill_of_the_node(rig, back_at):

@@ -17,6 +17,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees, or that [cannot read the new ones all slot](bugs/367-votes-ahead-of-a-reorgs-committees.md) and hands no votes over (367).
+- **[A lone beacon node that is very slow with duties](bugs/155-signer-apart-waits-for-duties.md)** (155) stops all votes, and [a stuck one's value](bugs/365-a-last-resort-as-the-chain-justifies.md) keeps out a client's right vote that is asked for after 0.6 of the slot (365).
 - **[A beacon node's "not live"](bugs/319-liveness-of-slots-not-seen.md)** (319) is passed on for slots that a node which hands votes over did not see, and can be wrong.
 - **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars or as a split heals (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
 - **[An external chain whose posts are all late](bugs/150-first-report-read-late.md)** (150) can make a signer with a slow clock and no record **vote twice**. No signer can tell.
@@ -32,7 +33,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
-- **With no test:** a lone beacon node that is very slow with duties (155), and what the fixes of bugs 330, 335 to 337, 355 and 365 leave. The README lists them.
+- **With no test:** what the fixes of bugs 330, 335 to 337 and 355 leave. The README lists them.
 
 ## Weak
 

@@ -17,4 +17,5 @@ That holds for stock clients too. The beacon node still comes first, since a cli
 **Attacked**, by a tester who did not write the fix, on real processes beside made-up beacon nodes (measured, as a rule one run of each case). When duties got a 429 the node gave those that it held, and after a reorg beside a slow beacon node it gave the new ones. A signer whose first node could get no duties cast 104 of 104 votes through its second.
 
 **What is left.** The node holds an epoch's committees only once a beacon node has answered about it. In the promise check, the only one took three slots over each answer about duties, and **no vote was cast from the next epoch on,** for as long as that lasted (measured, one run).
-With a spare, or with 1.2 slots for each answer, none is lost. No fix was tried, and no test has that case.
+With a spare, or with 1.2 slots for each answer, none is lost. By reading, the feed needs two such answers for each epoch, one after the other, and so falls behind where an epoch has only four slots. No fix was tried.
+`test_known_issue_155_votes_go_on_beside_a_lone_beacon_node_that_takes_three_slots_over_duties` in `interop/` shows it, and is expected to fail.

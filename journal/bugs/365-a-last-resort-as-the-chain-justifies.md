@@ -14,3 +14,6 @@
 
 **Attacked,** by a tester who did not write the fix, on real processes (measured). The last resort came at 0.60 of the slot only in an epoch's first slot, or when nothing had shown its source, and was aggregated each time, batched or not.
 A client that asked our node at one-third slot had its answer at 0.60. One that waits only a quarter of a slot has given up by then (calculated).
+
+**What is left.** A client that asks after 0.6 of the slot is refused with `double_vote`, since the last resort has been cast. If no beacon node gives a value, the same request is signed (both measured, three runs).
+`test_known_issue_365_a_client_that_asks_late_in_the_slot_still_gets_its_right_vote` in `interop/` shows it, and is expected to fail.
