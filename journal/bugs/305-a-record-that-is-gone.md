@@ -16,6 +16,6 @@ A restore that replaces the files did the same. The folder's lock was gone too.
 
 **Cost.** Four `stat` calls for each sync. A removal fails one write, and may cost that slot's votes. A replacement costs all votes until the restart, where they were cast with no record.
 
-**Not covered.** A record that is removed after the signer's last write, or whose bytes are overwritten in place, is an empty, old or damaged disk at the next start.
+**Not covered.** A record that is removed after the signer's last write, or whose bytes are overwritten in place, is an empty, old or damaged disk at the next start. An orderly stop that has nothing to write does not look for it, as the expected failure `known_issue_305_a_record_that_is_removed_after_the_last_write_is_written_anew_by_a_stop` shows. No fix was tried.
 
 **Attacked.** By a tester who did not write the fix, on real processes beside made-up beacon nodes (measured). With the folder or file removed, replaced, swapped or overwritten in place under a running node (one run each), no key signed below a confirmed import. An overlay file system behind a link raised no false alarm. A folder that was moved, and then started on, lacked a confirmed import. See bug [311](311-a-moved-folder-is-not-a-removed-one.md).

@@ -34,4 +34,4 @@ By reading, a refused batch can still take a peer's rival's place if it also sha
 `the_piece_by_which_a_batch_fitted_outlives_a_kill_however_many_false_ones_came_before_it` fails without this. Each such message makes a new piece, so a committee and value add at most one for each seat to the disk.
 
 **Attacked again,** by a tester who did not write that mend, on real processes (measured). One and three nodes got drawn overlapping batches, with and without 120 made-up pieces, and were killed and started within the slot. None of 360 committees lost a confirmed vote.
-Another tester saw once that a node took a client's batch about 20 ms after its start, before it had counted again a confirmed one that overlaps it. The confirmed one stayed out of its aggregate, and was not denied. The old program does the same. That is not mended, and has no test.
+Another tester saw once that a node took a client's batch about 20 ms after its start, before it had counted again a confirmed one that overlaps it. The confirmed one stayed out of its aggregate, and was not denied. The old program does the same. That is not mended. The expected failure `known_issue_330_a_rival_in_a_restarts_first_moments_keeps_out_no_confirmed_batch` shows it on a lone core, and its control has the rival come second. The test stands in for the node's restoring, so a fix there must be given to it too.

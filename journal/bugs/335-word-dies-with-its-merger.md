@@ -14,5 +14,7 @@ We did not have each follower ask its suppliers at the end of every slot, since 
 **Cost.** While a committee has such votes, its mergers send about twice the frames for them, and replies to digests of the last quarter carry them too (calculated). With none, nothing is sent. A hostile roster peer's word now spreads from any node, and not only from a merger.
 
 **Not covered.** If all of a row's mergers are lost, its nodes have the word only from the random peers that reply to their digests. That is likely and not certain.
+The expected failure `known_issue_335_no_node_denies_a_vote_on_a_small_fork_though_a_row_loses_all_its_mergers` shows it on whole cores: in one row of 32 with round trips of 200 ms, 3 nodes in 2 of 20 runs end with neither word nor doubt, and none if one merger is left.
+It did not show with round trips of 10 ms, nor in 1,600 runs with rows of eight (all simulated). No fix was tried.
 
 **Hardly attacked.** A tester who did not write the fix played one drawn run of 20 slots on real processes, with forked feeds, stops, pauses and steps of the clock, and no vote was denied (measured). Nobody but its author has aimed a merger's death at a small fork.

@@ -13,6 +13,7 @@
 **Cost.** No traffic. On eight nodes and a builder, with votes at random times until 0.75 or 0.97 of the slot and in one run with a node down, an idle validator got a plain "no" in 478 of 480 answers, for all 480 before (measured, one run of each, on a busy machine).
 
 **Not covered.** A digest has a count and a hash. So a node that gets others' later votes from its peers, and never an earlier one, can still take its higher count for enough.
+The expected failure `known_issue_337_the_later_votes_of_others_hide_no_missing_vote` shows it on four whole cores, of which one is sent no frame that holds a certain vote. With another node's votes cast at 0.78 to 0.95 of the slot, it ends with no doubt in 32 of 32 runs, and without them in none of 4 (simulated). No fix was tried.
 
 **Attacked,** by a tester who did not write the fix, on real processes (measured). An idle key got a plain "no" in 304 of 304 answers with votes until 0.88 of the slot, also with a node down, two values or votes sent twice. With votes until 0.97 of 2 s it did in 479 of 480, and on the old program in 239 of 240.
-Watches passed. Votes from 0.93 on are still denied at times ([bug 180](180-denied-while-behind.md)). The case that is not covered was not tried, and has no test.
+Watches passed. Votes from 0.93 on are still denied at times ([bug 180](180-denied-while-behind.md)). The case that is not covered was not tried on real processes.

@@ -19,7 +19,7 @@ A saved result also stands for a slot that this life has missed. And `liveness` 
 - One life's whole result won, so the votes that only the other had confirmed were dropped. Now each committee and value is joined by itself: two aggregates are added if they are disjoint, and else the fuller stays. That test is `two_lives_of_one_slot_keep_all_votes_that_can_be_joined`.
 - With a clock over 64 slots behind, each saved slot gave way just before the node ran it again. Now none gives way until it has been passed, and each is written again then. That test is `a_life_that_begins_before_all_saved_slots_drops_none_before_it_has_run_it`.
 
-The tester's scripts now keep every vote, and its watch passes. Two aggregates that overlap in part cannot be joined, and a lone node cannot know of slots that it no longer keeps.
+The tester's scripts now keep every vote, and its watch passes. Two aggregates that overlap in part cannot be joined, and a lone node cannot know of slots that it no longer keeps. The expected failure `known_issue_355_two_lives_whose_aggregates_overlap_in_part_keep_all_votes` shows the first.
 
 **Attacked again,** by another tester (measured). Two lives' votes under a slow and under a fast clock were joined, and outlasted a third life, unwitnessed. A watch after such a restart passed in both cases. A clock over 64 slots behind was not run again.
 

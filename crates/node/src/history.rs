@@ -375,6 +375,18 @@ mod tests {
         assert_eq!(ended.aggregates, held.aggregates);
     }
 
+    /// The test above has the same lives with no voter in common.
+    #[test]
+    #[should_panic(expected = "a vote that one life had counted is gone")]
+    fn known_issue_355_two_lives_whose_aggregates_overlap_in_part_keep_all_votes() {
+        let (mut history, lives) = (History::default(), [of(0, &[0, 1, 2]), of(0, &[2, 6])]);
+        history.restore(vec![(Slot(5), saved(&lives[..1]))]);
+        let mut held = Held::new(lives[1..].into(), Standing::Witnessed);
+        history.reconcile(Slot(5), None, &mut held).unwrap();
+        assert!(holds_all(&held.aggregates, &lives[..1]), "the fuller stays");
+        assert!(holds_all(&held.aggregates, &lives), "a vote that one life had counted is gone");
+    }
+
     #[test]
     fn a_missed_slot_stays_so_unless_an_earlier_life_has_saved_all_that_came_of_it() {
         let mut history = History::default();

@@ -7,7 +7,7 @@ use sealcast_protocol::wire::{Item, Subject};
 use sealcast_protocol::{Input, Shape};
 use types::Seats;
 
-use crate::world::{Plan, World};
+use crate::world::{MS, Plan, World};
 
 const NODES: usize = 32;
 const ALL: usize = NODES + 2;
@@ -178,6 +178,48 @@ fn every_node_is_told_of_a_small_fork_though_a_merger_dies_or_restarts_after_its
             assert_eq!(world.nodes[at].behind_in, [], "node {at} can still deny the others");
         }
     }
+}
+
+/// One row, with round trips of 200 ms. A vote on a small fork enters at node 20, and so many of its mergers are cut off
+/// after two thirds. Returns the seeds and nodes that end with neither word of it nor a doubt.
+fn untold_without_mergers(lost: usize) -> Vec<(u64, usize)> {
+    let mut untold = Vec::new();
+    for seed in 0..20 {
+        let plan =
+            Plan { seed, nodes: NODES as u32, builders: 2, are_builders_named: false, ..Plan::default() };
+        let shape = Shape { row_size: NODES as _, mergers: 2 };
+        let mut world = World::new(Plan { shape, validators: 640, values: 2, delay: 100 * MS, ..plan });
+        (0..ALL).filter(|at| *at != 20).for_each(|at| world.nodes[at].values = 1);
+        world.run_until(world.at(1, 500));
+        (1..NODES).for_each(|at| world.vote(at));
+        let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 1));
+        let own = |committee| (committee, world.own_seats(0, &view, committee).pop().unwrap_or_default());
+        let (committee, seats) = (0..world.plan.committees).map(own).max_by_key(|it| it.1.len()).unwrap();
+        world.submit(20, world.keys.original(&view, committee, &value, seats.clone()), true);
+        world.run_until(world.at(1, 2700));
+        let row = view.committees[usize::from(committee)].common_home(&seats).unwrap();
+        let lost = Vec::from_iter(view.topology().mergers(row, committee).take(lost).map(|it| it.index()));
+        let rest = Vec::from_iter((0..ALL).filter(|at| !lost.contains(at)));
+        world.part(&lost, &rest);
+        world.run_until(world.at(2, 10));
+        let would_deny = |at: &usize| {
+            let is_told = seats.is_subset(&unchecked(&world, *at)[usize::from(committee)]);
+            *at != 20 && !is_told && !world.nodes[*at].behind_in.contains(&slot)
+        };
+        untold.extend(rest.into_iter().filter(would_deny).map(|at| (seed, at)));
+    }
+    untold
+}
+
+#[test]
+fn no_node_denies_a_vote_on_a_small_fork_while_each_row_has_a_merger_left() {
+    assert_eq!(untold_without_mergers(1), []);
+}
+
+#[test]
+#[should_panic(expected = "nodes would deny the vote")]
+fn known_issue_335_no_node_denies_a_vote_on_a_small_fork_though_a_row_loses_all_its_mergers() {
+    assert_eq!(untold_without_mergers(2), [], "nodes would deny the vote");
 }
 
 #[test]

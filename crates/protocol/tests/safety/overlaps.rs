@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use sealcast_protocol::Shape;
+use sealcast_protocol::{Shape, Verdict};
 use types::Seats;
 
 use crate::world::{Plan, World};
@@ -129,4 +129,39 @@ fn singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_large_netwo
 fn known_issue_49_singles_inside_overlapping_batches_cross_every_bridge() {
     let missed = [(12, 2), (24, 2)].map(|(nodes, row_size)| seeds_that_miss(0..20, nodes, row_size, true));
     assert!(missed.iter().all(Vec::is_empty), "singles did not cross: {missed:?}");
+}
+
+/// A lone node confirms a batch, and restarts. It submits that batch again at 1,050 ms, as `node::restore` does, and a
+/// client posts one that overlaps it at `rival_at`.
+fn assert_a_confirmed_batch_outlives_a_restart(rival_at: u64) {
+    let mut world = World::new(Plan { nodes: 1, ..Plan::default() });
+    let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let seats = Vec::from_iter(world.own_seats(0, &view, 0)[0].iter());
+    let of = |places: Range<usize>| Seats::from_iter(seats[places].iter().copied());
+    world.nodes[0].is_split_ignored = true;
+    world.run_until(world.at(1, 400));
+    let ticket = world.submit(0, world.keys.original(&view, 0, &value, of(0..3)), false);
+    world.run_until(world.at(1, 1000));
+    assert!(world.nodes[0].verdicts.contains(&(ticket, Verdict::Counted)));
+    world.restart(0);
+    world.nodes[0].is_split_ignored = true;
+    let mut posts = [(1050, 0..3), (rival_at, 2..5)];
+    posts.sort_by_key(|it| it.0);
+    for (millis, places) in posts {
+        world.run_until(world.at(1, millis));
+        world.submit(0, world.keys.original(&view, 0, &value, of(places)), false);
+    }
+    world.run_until(world.at(2, 10));
+    assert!(of(0..3).is_subset(&world.held(0, view.slot, 0)), "the confirmed batch stays out");
+}
+
+#[test]
+fn a_confirmed_batch_that_is_counted_again_keeps_its_place_against_a_rival() {
+    assert_a_confirmed_batch_outlives_a_restart(1080);
+}
+
+#[test]
+#[should_panic(expected = "the confirmed batch stays out")]
+fn known_issue_330_a_rival_in_a_restarts_first_moments_keeps_out_no_confirmed_batch() {
+    assert_a_confirmed_batch_outlives_a_restart(1020);
 }

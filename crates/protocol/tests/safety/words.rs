@@ -132,6 +132,89 @@ fn a_nodes_own_late_votes_hide_no_missing_vote() {
     }
 }
 
+/// Node 3 is sent no frame that holds one vote of node 0. Node 2 may cast all of its own at `later`. Returns whether
+/// node 3 ends the slot with neither that vote nor a doubt.
+fn denies_a_vote_that_was_kept_from_it(seed: u64, later: Option<u64>) -> bool {
+    let mut world = World::new(Plan { seed, nodes: 4, ..Plan::default() });
+    let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let vote = types::Seats::one(world.own_seats(0, &view, 0)[0].first().unwrap());
+    let kept = vote.clone();
+    let holds_it = move |item: &Item| matches!(item, Item::Votes(it, ..) if it.committee == 0 && kept.is_subset(&it.seats));
+    world.loses = Box::new(move |_, to, frame| to == 3 && frame.items.iter().any(&holds_it));
+    world.run_until(world.at(1, 500));
+    [1, 3].into_iter().for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 2200));
+    world.submit(0, world.keys.original(&view, 0, &value, vote.clone()), true);
+    if let Some(millis) = later {
+        world.run_until(world.at(1, millis));
+        world.vote(2);
+    }
+    world.run_until(world.at(2, 10));
+    assert!((0..3).all(|at| vote.is_subset(&world.held(at, slot, 0))), "its peers hold the vote");
+    assert_eq!(world.count(3, slot), 450 + later.map_or(0, |_| 225), "it has all others, at {later:?}");
+    let node = &world.nodes[3];
+    let mut doubts = [&node.unchecked, &node.awaited].into_iter().filter_map(|it| it.get(&(slot, 0)));
+    !vote.is_subset(&world.held(3, slot, 0))
+        && !node.behind_in.contains(&slot)
+        && !doubts.any(|it| vote.is_subset(it))
+}
+
+#[test]
+fn a_node_does_not_deny_the_last_vote_if_that_is_kept_from_it() {
+    assert!(!(0..4).any(|seed| denies_a_vote_that_was_kept_from_it(seed, None)));
+}
+
+#[test]
+#[should_panic(expected = "later votes hid the gap")]
+fn known_issue_337_the_later_votes_of_others_hide_no_missing_vote() {
+    let cases = (0..4).flat_map(|seed| (3100..3900).step_by(100).map(move |millis| (seed, millis)));
+    let denied = Vec::from_iter(cases.filter(|it| denies_a_vote_that_was_kept_from_it(it.0, Some(it.1))));
+    assert_eq!(denied, [], "later votes hid the gap, with these seeds and times");
+}
+
+/// Nodes 0 to 2 confirm votes, and a builder brings those of node 3. The first so many nodes restart, and count again what
+/// they had confirmed. Such a node serves the slot as final if it has become ready.
+fn assert_a_resumed_slot_is_whole(restarted: usize) {
+    for (seed, millis) in (0..4).flat_map(|seed| [1200, 2000, 2800].map(|millis| (seed, millis))) {
+        let mut world = World::new(Plan { seed, nodes: 4, builders: 1, ..Plan::default() });
+        let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
+        let post = |world: &mut World, operator: usize| {
+            for committee in 0..world.plan.committees {
+                for seats in world.own_seats(operator, &view, committee) {
+                    let through = if operator == 3 { 4 } else { operator };
+                    world.submit(through, world.keys.original(&view, committee, &value, seats), false);
+                }
+            }
+        };
+        world.run_until(world.at(1, 400));
+        (0..4).for_each(|operator| post(&mut world, operator));
+        world.run_until(world.at(1, millis));
+        assert!((0..4).all(|at| millis < 2000 || world.count(at, slot) == 900), "all had served them");
+        let before = world.count(0, slot);
+        (0..restarted).for_each(|at| world.restart(at));
+        (0..restarted.min(3)).for_each(|operator| post(&mut world, operator));
+        world.run_until(world.at(1, 3990));
+        let is_final = is_ready(&world, 0);
+        world.run_until(world.at(2, 10));
+        let after = world.count(0, slot);
+        assert!(
+            !is_final || after >= before,
+            "final with fewer votes than before: {after} of {before}, with seed {seed}, from {millis} ms"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_restarts_by_itself_ends_the_slot_with_all_that_it_had_served() {
+    assert_a_resumed_slot_is_whole(1);
+}
+
+#[test]
+#[should_panic(expected = "final with fewer votes than before")]
+fn known_issue_336_nodes_that_all_restart_end_the_slot_with_all_that_they_had_served() {
+    assert_a_resumed_slot_is_whole(4);
+}
+
 #[test]
 fn a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind() {
     for millis in [200, 350, 500, 1000] {

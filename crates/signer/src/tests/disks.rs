@@ -176,6 +176,19 @@ fn a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop() {
     assert_eq!(json!(rig.start().record.export()), held);
 }
 
+/// As above, but no write finds it gone before the stop.
+#[test]
+#[should_panic(expected = "a confirmed import is gone")]
+fn known_issue_305_a_record_that_is_removed_after_the_last_write_is_written_anew_by_a_stop() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.import(&history(&rig, 1000)).unwrap();
+    fs::remove_file(rig.file()).unwrap();
+    let held = json!(signer.record.export());
+    signer.stop();
+    assert_eq!(json!(rig.start().record.export()), held, "a confirmed import is gone");
+}
+
 /// The next life may be started on it.
 #[test]
 fn a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back() {
