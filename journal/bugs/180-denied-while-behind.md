@@ -46,7 +46,7 @@ The release before takes it for votes on a fork: it doubts those keys for longer
 The promise check then found that votes which are counted again after a restart late in a slot made their keys latecomers, so that every node refused to say that they had not voted in the next (measured, once). Those are now left out, which has no test but that check, and was not attacked.
 
 A tester of the mend found that the word was lost if the key's node stood still for the whole slot before its duty: it was given only to the slot after one that had just ended (measured, 8 of 8). A slot that is prepared after its start now gets it too, and the proofs of [bug 93](93-votes-that-cannot-be-checked.md) with it.
-The test is `a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot`. **Nobody has attacked that last mend.**
+The test is `a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot`.
 
 **Attacked** before it, by the same tester (measured, as a rule one run each). Keys voted at 0.87 to 0.99 of each slot through their own node, another or a builder, on 8 to 16 nodes with up to 190 ms one way, a slow clock or 2% loss.
 In 4 s slots none was denied from its second vote on, idle keys got their "no", and watches held a late key and passed it five slots after it stopped. In slots of 1 or 2 s with 100 to 190 ms one way, **1 to 4% of such answers were still denials,** nearly all in a network's first slots with votes.
@@ -54,3 +54,5 @@ A key that votes so late through a builder is proven and not awaited, so a watch
 
 **What is left** is the first such vote of a key, or the first after its node has restarted. A watch of one epoch can pass on it, and one of two cannot, unless the key was silent in the other.
 That has [no fix](no-fix.md#where-no-node-can-know) in a node that answers as the slot ends. `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied` shows it.
+
+**Attacked** after the last mend, by a tester who did not write it (measured). With the key's node paused for the slot before its duty, no node denied its vote in 8 of 8 duties. Two healthy networks still said a plain `false` of an idle key, in 120 of 120 answers.

@@ -24,4 +24,6 @@ So after any removal it still writes the record anew, in case there is no copy, 
 
 **Attacked again.** A tester removed the record, and moved the folder to another file system, under a running signer. Votes and imports were refused until a restart, and the new record and the copy each had the confirmed history that was checked (measured).
 But the tester also restarted a signer on its first word of a removed record. Only the next write would have made that anew, so the next life voted below its imported history (measured). A stop now makes that write. The test is `a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop`.
-**Nobody has attacked that last mend.** A signer that stops before any write has shown it the removal still leaves no record ([bug 305](305-a-record-that-is-gone.md)).
+A signer that stops before any write has shown it the removal still leaves no record ([bug 305](305-a-record-that-is-gone.md)).
+
+**Attacked** after the last mend, by a tester who did not write it (measured). A signer was stopped after a failed write, with its record removed, replaced, or moved and put back, or its folder removed or moved, also to another file system: the next life had the imported history each time, and a record that had taken the place of its own was not touched. The history is still lost if the disk is full when the record is removed, or, as before the mend, if the file is emptied under the signer, which then still confirms an import and loses that too.

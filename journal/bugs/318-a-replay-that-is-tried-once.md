@@ -13,4 +13,6 @@
 **Cost.** A missed post that will never be taken is sent up to nine times in an epoch of 32 slots (calculated), and not once.
 
 **Attacked,** by a tester who did not write the fix, on real processes (measured). The first case and a longer outage are replayed until they are taken. A spare that refuses everything gets less and less: with about 100 missed subscriptions, 173, 76, 56, 37 and 16 posts a slot.
-But an aggregate that was refused at its first offer counted as arrived, and was dropped after two slots (0 of 8 votes, 2 of 2, measured). It now counts as missed unless another beacon node has taken it, and so is offered until it is an epoch old. The `test_318_` story in `interop/` fails without this. The cost above now also holds for a list that every beacon node refuses, be it only for a duplicate. **Nobody has attacked that last mend.**
+But an aggregate that was refused at its first offer counted as arrived, and was dropped after two slots (0 of 8 votes, 2 of 2, measured). It now counts as missed unless another beacon node has taken it, and so is offered until it is an epoch old. The `test_318_` story in `interop/` fails without this. The cost above now also holds for a list that every beacon node refuses, be it only for a duplicate.
+
+**Attacked** after the last mend, by a tester who did not write it (measured). The case that called for it was run again, and the refused aggregate was taken at its third offer, with all 8 votes. Nothing else was tried.

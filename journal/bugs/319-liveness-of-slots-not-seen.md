@@ -17,5 +17,7 @@ A node that hands votes over still passes on the beacon node's word for slots th
 
 **Cost.** With `--no-hand-over`, a doppelganger check waits for an epoch whose duties the node has witnessed. It does not pass while a third of the roster is out of reach.
 
-**Attacked,** by a tester who did not write the fix. After a kill with `--no-hand-over` the node denied no vote, and said `false` of an idle key from the next epoch on (measured). But while a reorg's committees were unread, the node still denied a vote because by the old ones its duty was to come (measured). Committees that are in doubt now count as lacking, which the second `test_319_` story shows. The tester read that mend, but **nobody has run an attack on it.**
+**Attacked,** by a tester who did not write the fix. After a kill with `--no-hand-over` the node denied no vote, and said `false` of an idle key from the next epoch on (measured). But while a reorg's committees were unread, the node still denied a vote because by the old ones its duty was to come (measured). Committees that are in doubt now count as lacking, which the second `test_319_` story shows.
 The tester also found that the fix's commit had taken the fault out of bug 26's story by mistake. That is put back.
+
+**Attacked** after the last mend, by a tester who did not write it (measured). The reorg's case now gets a 503 throughout. Two healthy nodes without hand-over said a plain `false` of idle keys in 720 of 720 answers, half of them in a run with a reorg whose committees were read at once.

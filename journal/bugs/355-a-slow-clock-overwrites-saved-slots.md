@@ -23,4 +23,6 @@ The tester's scripts now keep every vote, and its watch passes. Two aggregates t
 
 **Attacked again,** by another tester (measured). Two lives' votes under a slow and under a fast clock were joined, and outlasted a third life, unwitnessed. A watch after such a restart passed in both cases. A clock over 64 slots behind was not run again.
 
-After that, one more rule was changed: a slot that this life has missed stays so, unless the earlier life has saved all that came of it. The test is `a_missed_slot_stays_so_unless_an_earlier_life_has_saved_all_that_came_of_it`. **Nobody has attacked that last mend.**
+After that, one more rule was changed: a slot that this life has missed stays so, unless the earlier life has saved all that came of it. The test is `a_missed_slot_stays_so_unless_an_earlier_life_has_saved_all_that_came_of_it`.
+
+**Attacked** after the last mend, by a tester who did not write it (measured). Two lives' votes under a fast and under a slow clock were still joined, and outlasted a third life, unwitnessed (3 of 3). A missed slot, which is what the mend changes, was not brought about.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to two small items for each merger and duty, and none while no offer is made after the deadline.
 
-**Not attacked.** Nobody but its author has tested this fix.
+**Attacked** after the last mend, by a tester who did not write it (measured). The first case now has no `left_out` in 20 slots. But with four nodes, two rows and one merger to a row, singles that a client also sent to a second node were still called `left_out` though every node held them: 26 of 1,728, against 29 before the fix, and 0 of 864 when sent once. That is not traced, and no test shows it.
