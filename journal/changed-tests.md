@@ -420,3 +420,7 @@ A last reader, who changed none of them, read every line that a test has lost si
 | The flood in `recent/tests.rs` is a function of its own, and `write_votes` is given a kind for a flag. Test rigs know the core's new inputs, outputs and fields | The code changed | As strict. No assertion changed |
 
 Of the three looser rows of the reading before these, the small fork's test is mended. `a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes` has the same form, and still needs only one of four networks to be free of denials.
+
+## With the undoing of bug 313's longer wait
+
+`a_node_that_is_slow_is_not_taken_for_silent` came with that mend, and is an expected failure without it. Its node answers after 2.25 times the patience, for 1.25, so that a busy machine cannot let it pass. It has no second reader.

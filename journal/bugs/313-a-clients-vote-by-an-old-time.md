@@ -35,9 +35,11 @@ in 3 of 3 runs, and in none of 3 without it (measured). `a_node_that_still_hangs
 Each has a `test_313_` story that fails without it.
 
 A tester of those saw a client get every block and vote beside a flooded node, thousands of idle connections, a dead beacon node, and a dead or hung first node. Six runs of conflicting requests under pauses, kills and lost records gave no slashable pair in 1,275 votes and 464 blocks (measured). All clocks were right: the cases with a slow one were not run again.
-But the tester found that a node which took over a quarter of a slot to answer counted as silent, so that a client lost every block, and so did a pause of the signer itself (measured). The first answer is now awaited for a slot.
-The test is `a_node_that_is_slow_is_not_taken_for_silent`.
+But the tester found that a node which took over a quarter of a slot to answer counted as silent, so that a client lost every block, and so did a pause of the signer itself (measured). We then awaited the first answer for a slot.
 
 **Their cost.** In the slot in which its last node falls silent, a client loses its block, and its votes if the signer has cast none. In later slots it always did. Two expected failures show that, and the waits.
 
-**Attacked** after the last mend, by a tester who did not write it (measured). The first case with its slow clocks, the cut link and a paused node were all refused, and a node that took 0.3 of a slot to answer cost no block. But an answer counts as fresh when it arrives, however long it was under way: with a round trip of 3.4 s in slots of 12 s, or the signer paused for 3.9 s, a client that asked 0.6 s after the node had learnt the time got a **second vote** (5 of 5, and 0 of 3 before the mend). It takes an earlier request whose question is still under way. The gap is older, since the program before the mend votes twice at 2.6 s, but the mend widens its limit from a quarter of a slot to a slot. No test shows it.
+**Attacked** after the last mend, by a tester who did not write it (measured). The first case with its slow clocks, the cut link and a paused node were all refused, and a node that took 0.3 of a slot to answer cost no block. But an answer counts as fresh when it arrives, however long it was under way: with a round trip of 3.4 s in slots of 12 s, or the signer paused for 3.9 s, a client that asked 0.6 s after the node had learnt the time got a **second vote** (5 of 5, and 0 of 3 before the mend). It takes an earlier request whose question is still under way. The gap is older, since the program before the mend votes twice at 2.6 s, but the mend widens its limit from a quarter of a slot to a slot.
+
+**So that mend is undone too.** A slow node costs a client its blocks again, which `known_issue_313_a_node_that_is_slow_is_not_taken_for_silent` shows. The gap of up to a quarter of a slot has no test of its own beside that of the last 100 ms.
+Left to try, for both: let a request share only an answer whose question left at most 100 ms before that request came.

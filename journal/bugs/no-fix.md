@@ -125,7 +125,7 @@ The harm ends with the first post that comes as its slot begins, or once the sig
 
 Bug [313](313-a-clients-vote-by-an-old-time.md). A signer apart has heard only slow clocks, and has lost its record. In one past all is as it seems. In the other, a node has since heard from a right clock.
 
-- **That node has only just answered.** It can learn the time as its answer leaves, so no rule closes the gap. We built one that asks anew for every signature, which narrows it from 100 ms to a round trip.
+- **That node has only just answered,** or its answer is still under way. It can learn the time as its answer leaves, so no rule closes the gap. We built one that asks anew for every signature, which narrows it from 100 ms to a round trip.
   Beside a spare that hangs, 4 to 17 of a client's 400 requests were then answered by two-thirds slot, where all had been (measured). And had the right clock spoken a moment later, the vote would be that of [bug 231](231-a-quick-answer-hides-a-late-one.md) under any rule.
 - **It is silent, and another answers.** It sends what a dead spare sends. To wait for it would let any one dead node silence the signer for good.
 - **All are silent.** Here the signer refuses, so in the first past a client loses its vote or block. Nor can it stop waiting for nodes that hang: it would either sign by the old time, which we built and which voted twice,
