@@ -38,6 +38,8 @@ With [bug 60's audit](60-censoring-fifth.md) too, in the first slot of `censor` 
 - `box-128-faults` has 2 misses in that same round, as the half split heals. It has none in the other two, and none on three fresh seeds. `2a7fa1c` has none in all six, so they do not show that its earlier misses are mended.
 - `box-128-siege` has one miss in one run, as nodes crash, and sends 388 kB for 94. `box-128-thin` has none.
 
+At `849333f`, `box-128-attacks` has **29, 40 and 12 misses, where `2a7fa1c` has 227 (short of CPU), 14 and 42** (measured). Of those 81, 71 are under `overlap` and 10 under `withhold`. A node sends 402 kB a slot, for 203.
+
 **What it cost.** A healthy slot of 128 nodes has 445 frames for 443. Of 300 fresh small networks one missed, for none: seed 2210255, in which most nodes crash under a censor, and a region never gets six votes of the dead.
 Three of the changes flip it each on its own, and it is not traced to its end.
 
