@@ -1428,6 +1428,32 @@ def test_366_it_does_so_though_the_node_is_back_within_the_slot_and_its_beacon_n
     assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=5 * SECONDS)[0] == "0xff01"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in a connection's first slot it offers the sum of its own votes")
+@story
+def test_known_issue_366_a_signer_apart_publishes_no_invalid_aggregate_if_its_node_restarts_in_a_reshuffled_slot(rig):
+    """Each slot's block comes after the votes and moves every duty. A busy machine may hide that once, so all five must do."""
+    [only], slots, reshuffled = rig.beacon_nodes("main"), (8, 12, 16, 20, 24), set()
+    head, held_back = only.head, lambda: min(set(slots) - reshuffled, default=99)
+    only.head = lambda limit=1e9: head(min(limit, held_back() - 1))
+    only.shuffling = lambda epoch: int(4 * epoch in reshuffled)
+    rig.signer(rig.node(only, keys=None))
+    for slot in slots:
+        while len(only.votes(slot)) < 8:
+            assert rig.now() < slot + 3, "no votes"
+            time.sleep(0.05)
+        reshuffled.add(slot)
+        time.sleep(0.05 * SECONDS)
+        rig.started["a"].kill()
+        rig.started["a"].wait()
+        rig.start("a", *rig.started["a"].args)
+        rig.until(slot + 3)
+        for aggregate in [it["aggregate"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == str(slot)]:
+            bits = bytes.fromhex(aggregate["aggregation_bits"][2:])[0]
+            keys = [public_key(it) for at, it in enumerate(only.members(slot)) if bits >> at & 1]
+            signature = bytes.fromhex(aggregate["signature"][2:])
+            assert bls.FastAggregateVerify(keys, vote_root(aggregate["data"]), signature), f"slot {slot}'s aggregate is invalid"
+
+
 @story
 def test_367_a_batch_by_a_reorgs_duties_reaches_the_chain_though_the_node_lacks_its_committees(rig):
     """Block 8 changes its epoch's committees, and they are listed only once slot 9 is over."""

@@ -1,6 +1,6 @@
 # 311. A folder that was moved from under a signer lacked a confirmed import
 
-**Open** for what is confirmed in the midst of a move to another file system.
+**Open** for what is confirmed in the midst of a move to another file system, and for a record that is emptied in place, or removed on a full disk.
 
 **Who found it.** A tester who attacked the fix of [305](305-a-record-that-is-gone.md), which brought it in, on real processes.
 
@@ -26,4 +26,4 @@ So after any removal it still writes the record anew, in case there is no copy, 
 But the tester also restarted a signer on its first word of a removed record. Only the next write would have made that anew, so the next life voted below its imported history (measured). A stop now makes that write. The test is `a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop`.
 A signer that stops before any write has shown it the removal still leaves no record ([bug 305](305-a-record-that-is-gone.md)).
 
-**Attacked** after the last mend, by a tester who did not write it (measured). A signer was stopped after a failed write, with its record removed, replaced, or moved and put back, or its folder removed or moved, also to another file system: the next life had the imported history each time, and a record that had taken the place of its own was not touched. The history is still lost if the disk is full when the record is removed, or, as before the mend, if the file is emptied under the signer, which then still confirms an import and loses that too.
+**Attacked** after the last mend, by a tester who did not write it (measured). A signer was stopped after a failed write, with its record removed, replaced, or moved and put back, or its folder removed or moved, also to another file system: the next life had the imported history each time, and a record that had taken the place of its own was not touched. The history is still lost if the disk is full when the record is removed, or, as before the mend, if the file is emptied under the signer, which then still confirms an import and loses that too. `known_issue_311_a_record_that_is_emptied_under_a_signer_keeps_what_is_confirmed_afterwards` and `known_issue_311_a_record_that_is_removed_on_a_full_disk_keeps_its_history` show those, and are expected to fail.

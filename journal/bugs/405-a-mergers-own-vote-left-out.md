@@ -1,5 +1,7 @@
 # 405. A merger called its own vote left out, though every node held it
 
+**Open** for singles that are sent to two nodes.
+
 **Who found it.** A tester of the core, on real processes.
 
 **How it showed.** With one merger to a row, a client sent a batch to that merger and then to a spare node. The merger said `left_out` and raised its alert in 3 of 20 slots, with no fault and no lost vote (measured).
@@ -12,4 +14,4 @@
 
 **Cost.** Up to two small items for each merger and duty, and none while no offer is made after the deadline.
 
-**Attacked** after the last mend, by a tester who did not write it (measured). The first case now has no `left_out` in 20 slots. But with four nodes, two rows and one merger to a row, singles that a client also sent to a second node were still called `left_out` though every node held them: 26 of 1,728, against 29 before the fix, and 0 of 864 when sent once. That is not traced, and no test shows it.
+**Attacked** after the last mend, by a tester who did not write it (measured). The first case now has no `left_out` in 20 slots. But with four nodes, two rows and one merger to a row, singles that a client also sent to a second node were still called `left_out` though every node held them: 26 of 1,728, against 29 before the fix, and 0 of 864 when sent once. Among whole cores, the first node then gets no receipt that shows them (simulated); why is not traced. `known_issue_405_singles_that_are_sent_to_two_nodes_are_shown_to_the_first` shows that, and is expected to fail.

@@ -3,8 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use rand::Rng;
 use sealcast_protocol::wire::{Item, Subject};
-use sealcast_protocol::{Input, Output, PeerState, ReceiptKind, Strategy, Time};
+use sealcast_protocol::{Input, Output, PeerState, ReceiptKind, Shape, Strategy, Time};
 
 use crate::world::{MS, Plan, World};
 
@@ -491,5 +492,52 @@ fn known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied() {
             held[at] == 1 || !node.behind_in.is_empty(),
             "node {at} thinks that it saw all, so it would deny the vote"
         );
+    }
+}
+
+/// A node calls a vote of its clients `left_out` unless a peer has shown it. The control sends each vote once.
+#[test]
+#[should_panic(expected = "all hold them, and no peer has shown them")]
+fn known_issue_405_singles_that_are_sent_to_two_nodes_are_shown_to_the_first() {
+    for copies in [1, 2] {
+        let mut world = World::new(Plan {
+            nodes: 4,
+            validators: 96,
+            committees: 2,
+            shape: Shape { row_size: 2, mergers: 1 },
+            slot: 2000 * MS,
+            delay: 30 * MS,
+            ..Plan::default()
+        });
+        for nth in 1..19 {
+            let slot = world.slot(nth);
+            let (view, value) = (world.view(slot), world.value(slot, 0));
+            let (mut singles, mut posts) = (Vec::new(), Vec::new());
+            for (at, committee) in (0..4).flat_map(|at| [(at, 0), (at, 1)]) {
+                for seats in world.own_seats(at, &view, committee) {
+                    singles.extend(seats.iter().map(|seat| (at, committee, types::Seats::one(seat))));
+                }
+            }
+            for (index, copy) in (0..singles.len()).flat_map(|it| (0..copies).map(move |copy| (it, copy))) {
+                posts.push((200 + 140 * copy + world.rng.random_range(0..100), copy, index));
+            }
+            posts.sort_unstable();
+            for (millis, copy, index) in posts {
+                let (first, committee, seat) = &singles[index];
+                world.run_until(world.at(nth, millis));
+                let single = world.keys.original(&view, *committee, &value, seat.clone());
+                world.submit((first + (copy * (1 + nth % 3)) as usize) % 4, single, false);
+            }
+            world.run_until(world.at(nth + 1, 10));
+            assert_eq!([0, 1, 2, 3].map(|at| world.count(at, slot)), [96; 4]);
+            singles.retain(|(first, committee, seat)| {
+                !world.nodes[*first].receipts.iter().any(|it| {
+                    (it.slot, it.committee, it.kind) == (slot, *committee, ReceiptKind::Shown)
+                        && seat.is_subset(&it.seats)
+                })
+            });
+            assert!(copies == 2 || singles.is_empty(), "the control fails: {singles:?}");
+            assert!(singles.is_empty(), "all hold them, and no peer has shown them: {singles:?}");
+        }
     }
 }

@@ -189,6 +189,34 @@ fn known_issue_305_a_record_that_is_removed_after_the_last_write_is_written_anew
     assert_eq!(json!(rig.start().record.export()), held, "a confirmed import is gone");
 }
 
+/// The file keeps its name and its inode, so the signer does not find it gone.
+#[test]
+#[should_panic(expected = "a confirmed import is gone")]
+fn known_issue_311_a_record_that_is_emptied_under_a_signer_keeps_what_is_confirmed_afterwards() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.import(&history(&rig, 1000)).unwrap();
+    fs::write(rig.file(), "").unwrap();
+    let is_confirmed = signer.import(&history(&rig, 2000)).is_ok();
+    let held = json!(signer.record.export());
+    signer.stop();
+    assert!(!is_confirmed || json!(rig.start().record.export()) == held, "a confirmed import is gone");
+}
+
+#[test]
+#[should_panic(expected = "a confirmed import is gone")]
+fn known_issue_311_a_record_that_is_removed_on_a_full_disk_keeps_its_history() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.import(&history(&rig, 1000)).unwrap();
+    fs::remove_file(rig.file()).unwrap();
+    rig.disk_ops.store(0, Relaxed);
+    assert!(signer.import(&history(&rig, 2000)).is_err());
+    signer.stop();
+    rig.disk_ops.store(u64::MAX, Relaxed);
+    assert!(rig.start().record.has_votes(), "a confirmed import is gone");
+}
+
 /// The next life may be started on it.
 #[test]
 fn a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back() {
