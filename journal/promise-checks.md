@@ -16,6 +16,59 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The whole check at `fd87f4c`
+
+This is the last check, and that is the final code. The release build, eight runs at a time on eight cores of their own, under a load of 10 to 28 on 32. The reports name `c744655`, which adds only tests and prose.
+Each of the 33 runs was played once, on a fresh seed, and all finished. No clause was changed. 30 passed and 3 failed.
+In these runs no aggregate was false, no signer signed a conflict, no clause found a confirmed vote lost or a vote falsely denied, no process died or hung, and every plant was caught.
+
+Of 129 promises, 122 hold, 3 are broken (P5, P97 and P100), one is only reported (P36), and 3 were not played. Those keep their old results: P31 and P32 are broken, and P80 is undecided.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 634706767 | PASS |  |
+| beacon | 944143666 | PASS |  |
+| beacons | 127049960 | PASS |  |
+| bridges | 653935651 | PASS |  |
+| builders | 47104892 | PASS |  |
+| changes | 873235911 | PASS |  |
+| confirmed | 305385241 | PASS |  |
+| crashes | 365607283 | PASS |  |
+| doubled | 789580725 | PASS |  |
+| flood | 634723428 | PASS |  |
+| harsh | 747263716 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4 |
+| honest | 109385965 | PASS |  |
+| hostile | 597747805 | PASS |  |
+| keys | 5016941 | PASS |  |
+| lab | 63007703 | PASS |  |
+| last-follower | 505891414 | PASS |  |
+| last-holder | 223169921 | PASS |  |
+| late | 497050290 | PASS |  |
+| leaps | 868928388 | PASS |  |
+| mergers | 851391853 | PASS |  |
+| one-way | 969514206 | PASS |  |
+| operators | 340364665 | PASS |  |
+| overlaps | 40466326 | PASS |  |
+| pauses | 305792329 | PASS |  |
+| plain | 214943375 | PASS |  |
+| rest | 770270706 | PASS |  |
+| restarts | 864708884 | PASS |  |
+| shared-keys | 220143263 | FAIL | `merges_keep_to_turn_and_shape` 1 and 0 of 6 |
+| skew | 107753044 | PASS |  |
+| small | 551826093 | PASS |  |
+| spares | 751176887 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| stops | 630442108 | PASS |  |
+| unseen | 283706568 | PASS |  |
+
+- **P97 and P100** are known issues, bugs [45](bugs/45-clock-a-day-ahead.md) and [32](bugs/32-spare-whose-clock-is-ahead.md). In both, the signers' logs say that a clock which was far ahead has barred them.
+- **P5 is newly broken, and its cause is not proven.** In slot 87 the audit had node 1's identity, and sent node 4 a merge of two valid votes as an answer, though it had heard no request for them. Node 4 served them about 115 ms later, and then the others did.
+  The two merges that it pushed at that moment, out of turn and across subtrees, were refused.
+  As the code reads, `route` in `column/intake.rs` takes such an answer only if the node has asked that peer for one of its seats. The audit excuses a request that it hears, but it had just closed four connections in 0.8 s, and misses what is sent to a closed one.
+  So probably the node did ask, and the fault is the audit's. The record does not have the node's requests, so the promise counts as broken. No test shows this, and no fix was tried.
+- **P121 held,** but nothing has mended what broke it at `849333f`, and that case needs a vote in a slot's last moments.
+- **The one change to the code since `849333f`,** in a signer apart's wait for a slow node ([bug 313](bugs/313-a-clients-vote-by-an-old-time.md)), is in these binaries. But the audit asks for no vote through the Remote Signing API, and so does not try it.
+  Nor does a promise that holds here say anything of [the other faults that it does not play](#what-the-audit-does-not-play), or lift a [known issue](../README.md#known-issues). The core has changed since P31 and P32 were simulated.
+
 ## The whole check at `849333f`
 
 The release build, eight runs at a time on eight cores of their own, under a load of 5 to 22 on 32. The reports name `83ab923`, which adds only tests and prose.

@@ -43,7 +43,7 @@ We did not use a proof, as was planned. It is no sooner, and would leave a doubt
 **What that costs.** A key whose last vote was that late is watched for two epochs more. Nothing is sent while votes are in time, and else as much as for unchecked votes. The word is an offer under a value of its own.
 The release before takes it for votes on a fork: it doubts those keys for longer, may ask for the votes, and may call them delivered.
 
-The promise check then found that votes which are counted again after a restart late in a slot made their keys latecomers, so that every node refused to say that they had not voted in the next (measured, once). Those are now left out, which has no test but that check, and was not attacked. [The last check](../promise-checks.md#the-whole-check-at-849333f) had two such restarts and no refusal. In it a steady builder disowned one slot, in which another node took a vote at 3,987 ms.
+The promise check then found that votes which are counted again after a restart late in a slot made their keys latecomers, so that every node refused to say that they had not voted in the next (measured, once). Those are now left out, which has no test but that check, and was not attacked. [The check at `849333f`](../promise-checks.md#the-whole-check-at-849333f) had two such restarts and no refusal. In it a steady builder disowned one slot, in which another node took a vote at 3,987 ms.
 
 A tester of the mend found that the word was lost if the key's node stood still for the whole slot before its duty: it was given only to the slot after one that had just ended (measured, 8 of 8). A slot that is prepared after its start now gets it too, and the proofs of [bug 93](93-votes-that-cannot-be-checked.md) with it.
 The test is `a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot`.
