@@ -127,6 +127,8 @@ These are all the runs since (measured), on four to six cores that builds at the
 | `real_outage.py`, `real_validators.py` | the same | Passed. |
 | `real_guides.py` | the same | **1 of 4 failed.** Vero started in the slot in which the node had, asked for that epoch's `liveness`, got the 503 that a node owes for a slot that it has not seen whole, and exited. The guide now waits for the next epoch. That test passed with each of two wordings of the wait. |
 | `real_restarts.py` | the same | **1 of 4 failed, though no vote was lost.** The test demands that a kill loses some, and this node was back within the slot in which it had voted, which costs none. The test is left as it is. |
+| `real_chain.py` | `fd87f4c`, release, on six cores of its own | Passed, 13 of 13. |
+| `real_blocks.py` | the same | Passed, 16 of 16. Two more are skipped unless asked for. |
 
 ## Health
 With its beacon node dead, Vero asked for events 3 times in 20 s, where a trial had counted 77,000 in 45 s. It opens a stream again at once whatever the
