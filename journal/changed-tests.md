@@ -423,4 +423,23 @@ Of the three looser rows of the reading before these, the small fork's test is m
 
 ## With the undoing of bug 313's longer wait
 
-`a_node_that_is_slow_is_not_taken_for_silent` came with that mend, and is an expected failure without it. Its node answers after 2.25 times the patience, for 1.25, so that a busy machine cannot let it pass. It has no second reader.
+`a_node_that_is_slow_is_not_taken_for_silent` came with that mend, and is an expected failure without it. Its node answers after 2.25 times the patience, for 1.25, so that a busy machine cannot let it pass. Its second reader's verdict is [below](#a-second-reading-of-twelve-files-and-the-last-expected-failures).
+
+## A second reading of twelve files and the last expected failures
+
+A reader who changed none of them read their diffs since `a71e6dc8`, and the signer's `witness.rs` against `48c6d373`, and ran nothing.
+
+| file | verdict |
+| --- | --- |
+| The operator's `splits.rs` | **Stricter in what it asserts, looser in timing and count.** The small fork allows no denial and skips no late vote, `witnessed` and `missed` are forbidden beside another network file, and bug 329's test must pass. But the tests of a stranger and bug 329's have slots of 6 s for 1 s, so a slow proof now passes, and bug 329's has 3 restarts for 20 |
+| The node's `recent/tests.rs` | **Looser in one test,** and otherwise as strict. The replacement of `known_issue_330_...` must pass, but tells the writer itself that the piece was used. The old claim, for a piece that was never checked, has no test here |
+| `audit/aimed/spares.py` | **As strict.** One function is split in two, with the same arguments |
+| `safety/words.rs` | **Stricter.** Bug 331's test must pass, with the same body. The rest is added |
+| `safety/delivery.rs`, `forks.rs` and `overlaps.rs` | **Stricter.** Each only gains tests, and loses only a line of imports. `delivery.rs` gains only an expected failure, so it is as strict in what must pass |
+| The operator's `answers.rs` | **Stricter.** Four tests are added, and one function is shared |
+| `interop/test_keymanager.py` | **As strict.** The default is the same path |
+| The signer's `blocks.rs` | **As strict, with another fault.** The file is emptied, not removed, and every assertion is the same. It no longer shows a block's claim outliving a removal |
+| The signer's `disks.rs` | **Stricter.** One import that had to succeed must now be refused, by bug 311's rule. The lock and the equal export stay, and the rest is added |
+| `lab/sim/src/tests.rs` | **Looser** for seed 534, which need no longer pass at the first round's prices. **Stricter** for `box-128-thin`, which must pass |
+| `known_issue_313_a_node_that_is_slow_is_not_taken_for_silent` | **Looser.** It had to pass and is now expected to fail, since its mend was undone. Its node answers after 2.25 times the patience, for 1.25, so a mend that waits for a time between the two would go unnoticed. It fails by its own message |
+| The expected failures of `83ab9230`, `1da2170f` and `8c64a3e8` | **Stricter:** no test loses a line. Those in Rust each demand their own message, which no control or earlier step gives. The three in Python (bugs 155, 365 and 366) take any failed assertion, so bug 366's "no votes" would count as its known failure. The control of bug 336 also passes if the restarted node never becomes ready |
