@@ -510,6 +510,8 @@ paths:
         is counted. Beside a beacon chain the
         request is relayed, and the node itself never says `false`. If votes are not handed over, it passes on the beacon node's
         `false` only where these rules would let it say so too.
+
+        If any of the validators is live, the answer is 200 all the same, and leaves out those of whom the node cannot tell.
       parameters: [*epoch]
       requestBody:
         required: true

@@ -24,6 +24,15 @@ struct Liveness {
     is_live: bool,
 }
 
+/// What is known of each validator. With none live, one that is unknown fails the request. With one live, the unknown
+/// are only left out, since an error would hide that one from a client that starts anyway when its time is up.
+fn reply(answers: Vec<(Quoted, ApiResult<bool>)>) -> ApiResult {
+    let is_any_live = answers.iter().any(|(_, is_live)| matches!(is_live, Ok(true)));
+    let listed = answers.into_iter().filter(|(_, is_live)| is_live.is_ok() || !is_any_live);
+    let listed = listed.map(|(index, is_live)| Ok(Liveness { index, is_live: is_live? }));
+    Ok(data(listed.collect::<ApiResult<Vec<_>>>()?))
+}
+
 async fn held_in(api: &Api, epoch: Epoch) -> ApiResult<BTreeMap<Slot, Held>> {
     let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
     let (now, mut held) = (api.slot(), BTreeMap::new());
@@ -140,43 +149,38 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         let unread = |error| {
             ApiError::unavailable(format!("the beacon node's answer is no list of liveness: {error}"))
         };
-        let mut listed = serde_json::from_slice::<Answer>(&answer).map_err(unread)?.data;
-        if let Some(committees) = &committees {
-            let is_counted = counted_in(api, &held, committees);
-            for it in &mut listed {
-                let Ok(validator) = ValidatorIndex::try_from(it.index.0) else { continue };
-                it.is_live |= is_counted(validator);
-                let duty = committees.assignment(validator).filter(|_| !it.is_live);
-                is_any_unread |= duty.is_some_and(|duty| cut_short.contains(&duty.slot));
+        let listed = serde_json::from_slice::<Answer>(&answer).map_err(unread)?.data;
+        let is_counted = committees.as_ref().map(|committees| counted_in(api, &held, committees));
+        let has_voted = |validator| {
+            if is_counted.as_ref().is_some_and(|is_counted| is_counted(validator)) {
+                return Ok(true);
             }
-        }
-        if is_any_unread && listed.iter().any(|it| !it.is_live) {
-            return Err(ApiError::unavailable(format!(
-                "this node has had votes of epoch {epoch} that the beacon node may lack, and cannot tell whose they are, \
-                 as after a restart; ask another node, or about a later epoch"
-            )));
-        }
-        // Where votes are not handed over, the beacon node's "no" says nothing of those that were cast on Sealcast.
-        if let Some(chain) = api.node.beacon_chain().filter(|chain| !chain.hands_over) {
+            let duty = committees.as_ref().and_then(|committees| committees.assignment(validator));
+            if is_any_unread || duty.is_some_and(|duty| cut_short.contains(&duty.slot)) {
+                return Err(ApiError::unavailable(format!(
+                    "this node has had votes of epoch {epoch} that the beacon node may lack, and cannot tell whose they \
+                     are, as after a restart; ask another node, or about a later epoch"
+                )));
+            }
+            // Where votes are not handed over, the beacon node's "no" says nothing of those that were cast on Sealcast.
+            let Some(chain) = api.node.beacon_chain().filter(|chain| !chain.hands_over) else { return Ok(false) };
             // Committees that are in doubt do not show whose duty is still to come.
             let is_in_doubt = epoch <= api.epoch() && chain.feed.awaits_committees(api.spec().first_slot(epoch));
-            for validator in listed.iter().filter(|it| !it.is_live).filter_map(|it| it.index.0.try_into().ok()) {
-                match committees.as_ref().zip(info.as_ref()).filter(|_| !is_in_doubt) {
-                    Some((committees, info)) => {
-                        let Some(duty) = committees.assignment(validator) else { continue };
-                        sight.would_have_seen(api, &of_this_life, &info.registry, validator, duty)?;
-                    }
-                    None if epoch > api.epoch() => {}
-                    None => {
-                        return Err(ApiError::unavailable(format!(
-                            "this node lacks the committees of epoch {epoch}, so it cannot tell who voted on Sealcast \
-                             alone; ask another node, or about a later epoch"
-                        )));
-                    }
+            match (info.as_ref().filter(|_| committees.is_some() && !is_in_doubt), duty) {
+                (Some(info), Some(duty)) => {
+                    sight.would_have_seen(api, &of_this_life, &info.registry, validator, duty).map(|()| false)
                 }
+                (None, _) if epoch <= api.epoch() => Err(ApiError::unavailable(format!(
+                    "this node lacks the committees of epoch {epoch}, so it cannot tell who voted on Sealcast alone; \
+                     ask another node, or about a later epoch"
+                ))),
+                _ => Ok(false),
             }
-        }
-        Ok(data(listed))
+        };
+        let answer = |Liveness { index, is_live }| {
+            (index, ValidatorIndex::try_from(index.0).ok().filter(|_| !is_live).map_or(Ok(is_live), has_voted))
+        };
+        reply(listed.into_iter().map(answer).collect())
     })
     .await
 }
@@ -214,10 +218,8 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
             }
             sight.would_have_seen(api, &held, &registry, validator, duty).map(|()| false)
         };
-        let liveness = |index: Quoted| {
-            Ok(Liveness { index, is_live: ValidatorIndex::try_from(index.0).map_or(Ok(false), has_voted)? })
-        };
-        Ok(data(indices.into_iter().map(liveness).collect::<ApiResult<Vec<_>>>()?))
+        let answer = |index: Quoted| (index, ValidatorIndex::try_from(index.0).map_or(Ok(false), has_voted));
+        reply(indices.into_iter().map(answer).collect())
     })
     .await
 }

@@ -65,6 +65,18 @@ fn a_node_that_a_split_leaves_some_peers_does_not_say_who_did_not_vote() {
 }
 
 #[test]
+fn a_key_that_is_unknown_hides_no_live_one() {
+    // With one of three down, nobody can be called idle.
+    let mut net = network(3);
+    (0..2).for_each(|node| net.start(node));
+    let slot =
+        wait_for("a vote", || net.slot().checked_sub(1).filter(|slot| held(&net, 1, *slot) == Some(1)));
+    let ask = |keys| net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &keys).unwrap();
+    assert_eq!(ask(json!(["3"])).0, 503);
+    assert_eq!(ask(json!(["3", "0"])), (200, json!({"data": [{"index": "0", "is_live": true}]})));
+}
+
+#[test]
 fn a_node_with_one_of_four_down_says_who_did_not_vote_though_nobody_votes() {
     let mut net = network(4);
     (1..4).for_each(|node| net.start(node));
