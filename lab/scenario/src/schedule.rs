@@ -155,6 +155,9 @@ impl Plan {
             }
             NodeSet::Ids(ids) => ids.clone(),
             NodeSet::Set(name) => self.choose(&self.scenario.sets[name], &format!("set {name}"), 0),
+            NodeSet::Committee { index, first } => {
+                self.needed_by(*index).into_iter().take(*first as usize).map(|node| node.0).collect()
+            }
             NodeSet::Largest(count) => {
                 let mut ids: Vec<u32> = (0..self.scenario.operators.nodes).collect();
                 ids.sort_by_key(|id| std::cmp::Reverse(self.operators[*id as usize].size()));

@@ -1,7 +1,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use types::Slot;
+use types::{NodeId, Slot};
 
 use super::*;
 
@@ -43,6 +43,7 @@ fn a_wrong_value_names_its_line() {
         ("[[fault]]\nkind = \"crash\"\n[[fault]]\nkind = \"pause\"\nnodes = { region = \"mars\" }\n", 11),
         ("[[fault]]\nkind = \"crash\"\nms = 3\n", 9),
         ("[protocol]\nmin_batch = 3\nmergres = 3\n", 9),
+        ("[sets]\na = { committee = 64, first = 1 }\n", 8),
         ("[sets]\na = { set = \"a\" }\n", 8),
         ("[expect]\n\"rss_mb.max\" = 1\n\"settle_ms.p98\" = 1\n", 9),
     ] {
@@ -118,4 +119,33 @@ fn overlapping_partitions_all_apply() {
     assert_eq!(plan.cut_until(1, 2, seconds(13)), Some(seconds(24)));
     assert_eq!(plan.cut_until(2, 1, seconds(13)), Some(seconds(20)));
     assert!(!plan.is_cut(2, 3, seconds(13)));
+}
+
+#[test]
+fn a_committee_loses_its_mergers_first_and_then_their_stand_ins() {
+    let struck = |first: usize| {
+        let nodes = format!("nodes = {{ committee = 5, first = {first} }}");
+        let plan = plan(&format!(
+            "[protocol]\nrow_size = 8\n[[fault]]\nkind = \"crash\"\n{nodes}\n[[attack]]\nkind = \"withhold\"\n{nodes}\n"
+        ));
+        assert_eq!(Scenario::parse(&plan.scenario.to_toml()).unwrap(), plan.scenario);
+        assert_eq!(plan.faults[0].nodes, plan.attacks[0].nodes);
+        let homes = plan.homes(check::record::Strategy::Grid);
+        let rank = |node: &u32| homes.topology().rank(NodeId(*node), 5).unwrap();
+        let mut ranks: Vec<_> = plan.faults[0].nodes.iter().map(rank).collect();
+        ranks.sort_unstable();
+        ranks
+    };
+    // Fifty nodes make six rows.
+    assert_eq!(struck(12), [[0; 6], [1; 6]].concat());
+    assert_eq!(struck(14)[12..], [2, 2]);
+    assert_eq!(struck(1000).len(), 50);
+}
+
+#[test]
+fn nodes_are_named_in_exactly_one_way() {
+    for nodes in ["{}", "{ committee = 1 }", "{ share = 0.1, first = 2 }", "{ share = 0.1, largest = 2 }"] {
+        let message = error(&format!("[[fault]]\nkind = \"crash\"\nnodes = {nodes}\n"));
+        assert!(message.contains("line 9") && message.contains("together with `first`"), "{message}");
+    }
 }

@@ -2,29 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A way to choose nodes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum NodeSet {
-    /// This share of the operator nodes, drawn at random.
-    Share(f64),
-    /// All nodes in a region, builders too.
-    Region(String),
-    /// The operators with the most validators.
-    Largest(u32),
-    /// These nodes. Builders are numbered after the operators.
-    Ids(Vec<u32>),
-    /// The builders, if true.
-    Builders(bool),
-    /// A set named under `[sets]`.
-    Set(String),
-}
-
-impl Default for NodeSet {
-    fn default() -> Self {
-        Self::Share(0.0)
-    }
-}
+use super::NodeSet;
 
 /// A `[[fault]]`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -207,6 +207,10 @@ fn node_set(scenario: &Scenario, key: &str, set: &NodeSet, depth: usize) -> Verd
             require(depth < scenario.sets.len(), key, "names sets that name each other in a circle")?;
             node_set(scenario, key, &scenario.sets[name], depth + 1)
         }
+        NodeSet::Committee { index, .. } => {
+            let count = scenario.chain.committees;
+            require(u32::from(*index) < count, key, format!("must name a committee below {count}"))
+        }
         NodeSet::Largest(_) | NodeSet::Builders(_) => Ok(()),
     }
 }

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 /// The sets of prices that are built in, by name. `journal/simulator.md` says how each was made.
-const SETS: [(&str, &str); 3] = [
+const SETS: [(&str, &str); 4] = [
     ("quiet", include_str!("../costs/quiet.toml")),
     ("crowded", include_str!("../costs/crowded.toml")),
+    ("fitted", include_str!("../costs/fitted.toml")),
     ("first-round", include_str!("../costs/first-round.toml")),
 ];
 
