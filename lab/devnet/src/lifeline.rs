@@ -5,13 +5,16 @@
 //! children ask the kernel to kill them as well.
 
 use std::fs::{File, TryLockError};
+use std::io;
 use std::path::Path;
+use std::process::{Child, Command};
+use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 
 /// Set for the launcher's own children.
-pub(super) const CHILD_MARK: &str = "SEALCAST_LAUNCHER_CHILD";
+const CHILD_MARK: &str = "SEALCAST_LAUNCHER_CHILD";
 
 /// How long nodes of an earlier launcher may take to let go of the lock.
 const HANDOVER: Duration = Duration::from_secs(1);
@@ -36,6 +39,27 @@ impl Lifeline {
             }
         }
     }
+}
+
+/// Starts a child of the launcher.
+///
+/// The kernel kills it when the *thread* that started it ends, and an async runtime ends threads that it has no use
+/// for. So all children are started by one thread, which lasts as long as the launcher.
+pub(super) fn spawn(mut command: Command) -> io::Result<Child> {
+    type Order = (Command, mpsc::Sender<io::Result<Child>>);
+    static PARENT: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
+        let (sender, orders) = mpsc::channel::<Order>();
+        std::thread::spawn(move || {
+            for (mut command, reply) in orders {
+                let _ = reply.send(command.spawn());
+            }
+        });
+        sender
+    });
+    command.env(CHILD_MARK, "1");
+    let (reply, started) = mpsc::channel();
+    PARENT.send((command, reply)).map_err(io::Error::other)?;
+    started.recv().map_err(io::Error::other)?
 }
 
 /// The node's end: makes this process end with the launcher.

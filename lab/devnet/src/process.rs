@@ -57,13 +57,9 @@ impl Life {
     pub(super) fn spawn(command: &[String], log: &Path) -> io::Result<Self> {
         let log = File::options().create(true).append(true).open(log)?;
         let at = clock::now();
-        let child = Command::new(&command[0])
-            .args(&command[1..])
-            .env(lifeline::CHILD_MARK, "1")
-            .stdin(Stdio::null())
-            .stdout(log.try_clone()?)
-            .stderr(log)
-            .spawn()?;
+        let mut child = Command::new(&command[0]);
+        child.args(&command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let child = lifeline::spawn(child)?;
         Ok(Self { birth: Birth { pid: child.id(), at, alone_at: at }, child: Some(child), gone: false })
     }
 
@@ -125,5 +121,41 @@ impl Drop for Life {
         if let Some(child) = &mut self.child {
             let _ = child.wait();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The test runs itself as the node, with the launcher's lock in this variable.
+    const LOCK: &str = "SEALCAST_TEST_LOCK";
+
+    #[tokio::test]
+    async fn a_node_outlives_the_thread_that_asked_for_it() {
+        if let Some(lock) = std::env::var_os(LOCK) {
+            lifeline::follow(lock.as_ref()).unwrap();
+            rustix::process::kill_process(rustix::process::getpid(), Signal::STOP).unwrap();
+            return;
+        }
+        let dir = tempfile::tempdir().unwrap();
+        let (lock, log) = (dir.path().join("lock"), dir.path().join("log"));
+        let _held = lifeline::Lifeline::hold(&lock).unwrap();
+        let command = [
+            "env".to_owned(),
+            format!("{LOCK}={}", lock.display()),
+            std::env::current_exe().unwrap().display().to_string(),
+            "a_node_outlives_the_thread_that_asked_for_it".to_owned(),
+        ];
+        let start = move || {
+            let mut life = Life::spawn(&command, &log).unwrap();
+            while life.look() == State::Running {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            assert_eq!(life.look(), State::Stopped);
+            life
+        };
+        let mut life = std::thread::spawn(start).join().unwrap();
+        assert!(!life.wait_for(Duration::from_millis(300), |state| state != State::Stopped).await);
     }
 }
