@@ -107,6 +107,17 @@ impl Costs {
         table.try_into()
     }
 
+    /// With all work on the CPU this many times as dear. Shares and waits stay as they are.
+    pub fn times(&self, factor: f64) -> Self {
+        let table = toml::Table::try_from(self).expect("prices are plain numbers");
+        let scale =
+            |(name, price): (String, toml::Value)| (name, (price.as_float().unwrap_or(0.0) * factor).into());
+        let scaled = toml::Table::from_iter(table.into_iter().map(scale));
+        let Costs { summing_share, crowding, unfairness, sync, boot, .. } = *self;
+        let scaled = scaled.try_into().expect("it has the same keys");
+        Costs { summing_share, crowding, unfairness, sync, boot, ..scaled }
+    }
+
     /// As a TOML file, each to three figures.
     pub fn to_file(&self) -> String {
         let table = toml::Table::try_from(self).expect("prices are plain numbers");
@@ -130,6 +141,14 @@ impl Default for Costs {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_factor_raises_the_price_of_work_and_not_waits_or_shares() {
+        let [quiet, crowded, fitted] = ["quiet", "crowded", "fitted"].map(|name| Costs::named(name).unwrap());
+        let raised = crowded.times(1.25);
+        assert_eq!((raised.check, raised.outside, raised.sync), (fitted.check, fitted.outside, fitted.sync));
+        assert_eq!((quiet.times(3.0).summing_share, quiet.times(1.0)), (quiet.summing_share, quiet.clone()));
+    }
 
     #[test]
     fn a_file_replaces_some_prices_and_may_name_no_others() {

@@ -4,6 +4,7 @@ mod check;
 mod costs;
 mod devnet;
 mod lab_node;
+mod scorecard;
 mod sim;
 
 use std::process::ExitCode;
@@ -14,6 +15,8 @@ pub(crate) enum Command {
     Check(check::Args),
     /// Run a scenario in virtual time, and check the promises
     Sim(sim::Args),
+    /// Simulate the cases by which a change to the core is judged, and print one table
+    Scorecard(::scorecard::Args),
     /// Measure the simulator's prices on this machine, which should be quiet
     Costs(costs::Args),
     /// Run a network of real processes from a scenario, and check every promise
@@ -30,6 +33,7 @@ impl Command {
             Command::Check(args) => check::run(args),
             Command::Costs(args) => costs::run(args),
             Command::Sim(args) => sim::run(args),
+            Command::Scorecard(args) => scorecard::run(&args),
             Command::Devnet(options) => devnet::run(&options),
             Command::LabNode(args) => lab_node::run(&args),
             Command::Operator(command) => command.run(),

@@ -59,6 +59,9 @@ pub(crate) struct Args {
     /// `send = 80` for microseconds a frame. Given again, each is applied to those before
     #[arg(long, value_name = "SET|FILE")]
     costs: Vec<String>,
+    /// Multiply the price of all work on the CPU by this
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = factor)]
+    cost_factor: f64,
     /// Have the nodes share machines, as a devnet's do, in place of each having the scenario's cores
     // Off by default: `sim::Options::machines` says why, and when to turn it on.
     #[arg(long, value_name = "COUNTxCORES", value_parser = machines)]
@@ -74,10 +77,11 @@ enum Size {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    let costs = args.costs.iter().try_fold(Costs::default(), |costs, name| read_costs(&costs, name))?;
     let options = Options {
         strategy: if args.naive { Strategy::Naive } else { Strategy::Grid },
         machines: args.machines,
-        costs: args.costs.iter().try_fold(Costs::default(), |costs, name| read_costs(&costs, name))?,
+        costs: costs.times(args.cost_factor),
         breakdown: args.breakdown,
         only_node: args.of,
         trace: args.trace,
@@ -191,6 +195,12 @@ fn read_costs(before: &Costs, name: &str) -> Result<Costs> {
     }
     let unknown = || format!("--costs {name}: give quiet, crowded, fitted, first-round or a file");
     before.with(&fs::read_to_string(name).with_context(unknown)?).with_context(|| format!("--costs {name}"))
+}
+
+fn factor(text: &str) -> Result<f64> {
+    let factor: f64 = text.parse()?;
+    anyhow::ensure!(factor > 0.0 && factor <= 1000.0, "it must be above 0, and at most 1000");
+    Ok(factor)
 }
 
 fn machines(text: &str) -> Result<Machines> {

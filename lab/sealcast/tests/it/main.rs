@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
 
 mod devnet;
+mod scorecard;
 mod sim;
 #[path = "../../../../crates/operator/tests/it/support.rs"]
 #[allow(dead_code, reason = "the operator's tests use the rest")]
