@@ -36,6 +36,8 @@ pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 const SLOW: Duration = Duration::from_secs(60);
 /// The committees of as many validators as a registry holds take 42 MB.
 const MAX_REPLY_BYTES: usize = 64 << 20;
+/// A head takes about 400.
+const MAX_EVENT_BYTES: usize = 1 << 20;
 /// About 2.5 MB a reply.
 const VALIDATORS_AT_ONCE: u32 = 5000;
 /// Of a refusal, which goes into the log.
@@ -279,8 +281,7 @@ impl BeaconNode {
         // Some beacon nodes send their headers only with the first event, so this must not wait for them.
         let events = futures::stream::once(async move {
             let response = request.send().await.and_then(Response::error_for_status).map_err(unnamed)?;
-            let events = eventsource_stream::EventStream::new(response.bytes_stream().map_err(unnamed));
-            anyhow::Ok(events.map_err(|error| anyhow::anyhow!("its event stream broke: {error}")))
+            anyhow::Ok(https::events(response.bytes_stream().map_err(unnamed), MAX_EVENT_BYTES))
         });
         let heads = events.try_flatten().try_filter(|event| future::ready(event.event == "head"));
         heads.and_then(|event| future::ready(parse(event.data.as_bytes())))
@@ -385,6 +386,14 @@ async fn body_of(mut response: Response) -> Result<Vec<u8>> {
 
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
     serde_json::from_slice(body).context("its reply is not the Beacon API's")
+}
+
+/// Makes an error of a panic in `reading`, ours or a library's. A reply that causes one must cost only the use of that
+/// beacon node, and would cause it again after a restart.
+pub(crate) async fn contained<T>(reading: impl Future<Output = Result<T>>) -> Result<T> {
+    let outcome = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(reading)).await;
+    outcome
+        .unwrap_or_else(|_| bail!("its reply has met a bug in Sealcast; please report the panic in the log"))
 }
 
 /// An error without the address, which may hold a secret.

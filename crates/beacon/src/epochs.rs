@@ -12,7 +12,7 @@ use chain::{Committees, EpochInfo, Feed, Registry, Roster};
 use tracing::{info, warn};
 use types::{Epoch, Hash256, MAX_VALIDATORS, Slot, Spec};
 
-use crate::client::Committee;
+use crate::client::{Committee, contained};
 use crate::{BeaconFeed, BeaconNode, Pool};
 
 /// The shares of a slot at which it asks: before the node prepares the next slot, and before its signer does.
@@ -44,7 +44,7 @@ impl Epochs<'_> {
                 if epoch < current && self.feed.doubt(epoch).is_none() {
                     continue;
                 }
-                let Err(error) = self.refresh(slot, epoch, &on_reshuffle).await else { continue };
+                let Err(error) = contained(self.refresh(slot, epoch, &on_reshuffle)).await else { continue };
                 if self.feed.epoch(epoch).is_none() || self.feed.doubt(epoch).is_some() {
                     is_lacking |= epoch >= current;
                     if warned.replace(slot) != Some(slot) {

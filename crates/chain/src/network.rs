@@ -85,8 +85,7 @@ impl RegistrySection {
 impl Network {
     /// Reads and checks a network file.
     pub fn load(path: &Path) -> Result<Self, NetworkError> {
-        let text =
-            std::fs::read_to_string(path).map_err(|error| NetworkError::Io { path: path.into(), error })?;
+        let text = text::read(path).map_err(|error| NetworkError::Io { path: path.into(), error })?;
         let mut network =
             Self::parse(&text).map_err(|problem| NetworkError::Invalid { path: path.into(), problem })?;
         network.registry.keys = path.parent().unwrap_or(Path::new("")).join(&network.registry.keys);

@@ -48,13 +48,6 @@ impl RosterNode {
 
     /// Fails unless its address can be dialled.
     pub fn check(&self) -> Result<(), String> {
-        if let Some(Protocol::Tcp(port)) = self.address.iter().nth(1) {
-            return Err(format!(
-                "{} is a TCP address, and nodes talk by UDP; write /udp/ for /tcp/ in every address, and let UDP \
-                 port {port} through that node's firewall",
-                self.address
-            ));
-        }
         let unusable =
             || format!("{} is not a host and a UDP port, as /ip4/192.0.2.7/udp/9000 is", self.address);
         check_reachable(&self.host_and_port().ok_or_else(unusable)?)

@@ -4,6 +4,7 @@
 //! client, and Clippy therefore sends every caller here. No client uses a proxy.
 
 mod connections;
+mod events;
 mod names;
 mod pages;
 mod server;
@@ -20,6 +21,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 pub use tokio_rustls::TlsAcceptor;
 
 pub use self::connections::Connection;
+pub use self::events::events;
 pub use self::pages::is_from_a_page;
 pub use self::server::{Server, Trust};
 
@@ -44,9 +46,9 @@ pub fn client_for(url: &Url, ca_file: Option<&Path>) -> Result<ClientBuilder> {
 /// The server's end, from PEM files: a certificate followed by its chain, and its key.
 pub fn acceptor(certificate_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
     let (chain, key_name) = (certificates(certificate_file)?, key_file.display());
-    let pem = std::fs::read(key_file).with_context(|| format!("TLS key file {key_name}"))?;
+    let pem = text::read(key_file).with_context(|| format!("TLS key file {key_name}"))?;
     // The parser's own message may quote the file.
-    let key = PrivateKeyDer::from_pem_slice(&pem)
+    let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
         .map_err(|_| anyhow!("TLS key file {key_name} must hold a private key in PEM, with no passphrase"))?;
     let config = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
@@ -63,8 +65,9 @@ pub fn first_certificate(file: &Path) -> Result<Vec<u8>> {
 }
 
 fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let pem = std::fs::read(file).with_context(|| format!("certificate file {}", file.display()))?;
-    let all: Vec<_> = CertificateDer::pem_slice_iter(&pem).collect::<Result<_, _>>().unwrap_or_default();
+    let pem = text::read(file).with_context(|| format!("certificate file {}", file.display()))?;
+    let all: Vec<_> =
+        CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().unwrap_or_default();
     ensure!(
         !all.is_empty(),
         "{} must hold certificates in PEM, as `-----BEGIN CERTIFICATE-----`",

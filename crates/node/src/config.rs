@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use anyhow::{anyhow, ensure};
+use anyhow::ensure;
 use chain::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -141,15 +141,7 @@ impl Default for ApiConfig {
 impl Config {
     /// Reads a settings file.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        const RETIRED: &str = "unknown field `stranger_handshakes_per_second`";
-        signer::read_settings(path, Self::paths).map_err(|error| match format!("{error:#}").contains(RETIRED) {
-            true => anyhow!(
-                "settings file {}: `stranger_handshakes_per_second` is no longer a setting, as nodes talk by UDP. \
-                 Delete that line; `max_guests` and `stranger_bytes_per_second` bound what strangers cost",
-                path.display()
-            ),
-            false => error,
-        })
+        signer::read_settings(path, Self::paths)
     }
 
     /// The text of a settings file.

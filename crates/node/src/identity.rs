@@ -50,7 +50,8 @@ pub fn save(identity: &Identity, path: &Path) -> anyhow::Result<()> {
 /// Reads an identity file. No error quotes its content.
 pub fn load(path: &Path) -> anyhow::Result<Identity> {
     let fix = format!("`sealcast identity new {}` makes one", path.display());
-    let text = fs::read(path).map_err(|error| anyhow!("identity file {}: {error}; {fix}", path.display()))?;
+    let text =
+        text::read(path).map_err(|error| anyhow!("identity file {}: {error}; {fix}", path.display()))?;
     let mut secret = [0; 32];
     hex::decode_to_slice(text.trim_ascii(), &mut secret).map_err(|_| {
         anyhow!(

@@ -12,6 +12,7 @@ use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
 const VERSION: u64 = 4;
+const BYTE_ORDER_MARK: char = '\u{feff}';
 /// The standard's costs: scrypt's `n` with `r` of 8, and pbkdf2's `c`.
 const STANDARD_COST: u32 = 1 << 18;
 /// Eight times the standard's cost. A file that asks for more would hang us or exhaust memory.
@@ -41,14 +42,21 @@ fn malformed(why: &str) -> KeystoreError {
 pub struct Password(Zeroizing<String>);
 
 impl Password {
-    /// Normalises `text`.
+    /// Normalises `text`. A tool that copies a password file into a request keeps its byte order mark, which is dropped.
     pub fn new(text: &str) -> Self {
+        let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
         Password(Zeroizing::new(text.nfkd().filter(|c| !c.is_control()).collect()))
     }
 
     /// The password in a file.
     pub fn read(path: &Path) -> std::io::Result<Self> {
-        Ok(Self::new(&Zeroizing::new(std::fs::read_to_string(path)?)))
+        let bytes = Zeroizing::new(std::fs::read(path)?);
+        Ok(Self::new(&Zeroizing::new(text::decode(&bytes)?.into_owned())))
+    }
+
+    /// As a program that takes a file's byte order mark for text has read it.
+    fn marked(&self) -> Self {
+        Password(Zeroizing::new(format!("{BYTE_ORDER_MARK}{}", self.as_str())))
     }
 
     /// Whether nothing is left after normalising.
@@ -234,8 +242,9 @@ impl Crypto {
 impl Keystore {
     /// Reads a keystore's JSON.
     pub fn parse(json: &[u8]) -> Result<Self, KeystoreError> {
+        let json = text::decode(json).map_err(|error| KeystoreError::Malformed(error.to_string()))?;
         // serde's own message may quote the input, which could be a password file given by mistake.
-        let value: serde_json::Value = serde_json::from_slice(json)
+        let value: serde_json::Value = serde_json::from_str(&json)
             .map_err(|error| KeystoreError::Malformed(format!("bad JSON on line {}", error.line())))?;
         if value["version"] != VERSION {
             return Err(malformed("its version is not 4"));
@@ -255,10 +264,15 @@ impl Keystore {
         }
     }
 
-    /// The secret key, checked against the public key that the file states.
+    /// The secret key, checked against the public key that the file states. One that was locked with a byte order mark
+    /// before its password opens too, since its owner could not see that.
     pub fn decrypt(&self, password: &Password) -> Result<SecretKey, KeystoreError> {
-        let bytes = self.crypto.open(password)?;
-        let bytes = bytes[..].try_into().map_err(|_| malformed("its secret is not 32 bytes"))?;
+        let bytes = match self.crypto.open(password) {
+            Err(KeystoreError::WrongPassword) => self.crypto.open(&password.marked()),
+            outcome => outcome,
+        }?;
+        let not_one_key = "its secret is not 32 bytes; if it is Prysm's wallet, `validator accounts backup` makes keystores";
+        let bytes = bytes[..].try_into().map_err(|_| malformed(not_one_key))?;
         let secret = SecretKey::from_bytes(bytes).map_err(|_| malformed("its secret is not a BLS key"))?;
         if !self.pubkey.is_empty() && self.public_key() != Some(secret.public_key().into()) {
             return Err(malformed("its pubkey is not its secret's"));
@@ -311,6 +325,16 @@ mod tests {
             let expected = "000000000019d6689c085ae165831e934ff763ae46a2a6c172b3f1b60a8ce26f";
             assert_eq!(hex::encode(&secret.to_bytes()[..]), expected);
         }
+    }
+
+    #[test]
+    fn a_byte_order_mark_enters_no_new_password_and_a_keystore_with_one_still_opens() {
+        let (file, secret) = (tempfile::NamedTempFile::new().unwrap(), SecretKey::interop(7));
+        std::fs::write(&file, "\u{feff}hush\r\n").unwrap();
+        let password = Password::read(file.path()).unwrap();
+        assert_eq!(password.as_str(), "hush");
+        let marked = Keystore::encrypt(&secret, &password.marked(), Stretch::Pbkdf2);
+        assert_eq!(marked.decrypt(&password).unwrap().public_key(), secret.public_key());
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub struct Settings {
     // come from a signer that may still run. See `journal/keys.md`, and `journal/bugs/01-did-not-vote.md` for what it
     // can miss.
     pub watch_epochs: u64,
-    /// Where to serve the standard Keymanager API.
+    /// Where to serve the standard Keymanager API, on loopback.
     // Off by default. With it keys come and go without a restart: beside 20,000 keys, every slot had all its votes
     // meanwhile (measured). It is off because it needs a port and a token, whose holder can delete keys. Turn it on
     // if keys change while the signer runs. See `journal/keys.md`.
@@ -86,7 +86,7 @@ pub fn read_settings<T: DeserializeOwned>(
     paths: fn(&mut T) -> Vec<&mut PathBuf>,
 ) -> anyhow::Result<T> {
     let what = || format!("settings file {}", file.display());
-    let text = std::fs::read_to_string(file).with_context(what)?;
+    let text = text::read(file).with_context(what)?;
     let mut settings = chain::from_toml(&text).map_err(anyhow::Error::msg).with_context(what)?;
     let folder = file.parent().unwrap_or(Path::new(""));
     paths(&mut settings).into_iter().for_each(|path| *path = folder.join(&path));
@@ -95,7 +95,7 @@ pub fn read_settings<T: DeserializeOwned>(
 
 /// Reads a file that holds a bearer token.
 pub fn read_token(path: &Path) -> anyhow::Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("API token file {}", path.display()))?;
+    let text = text::read(path).with_context(|| format!("API token file {}", path.display()))?;
     let token = text.trim();
     anyhow::ensure!(
         !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),

@@ -11,7 +11,7 @@ const EPHEMERAL_PORTS: u16 = 32_768;
 
 /// Reads one host name a line.
 pub(super) fn read_hosts(path: &Path) -> anyhow::Result<Vec<String>> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("--hosts {}", path.display()))?;
+    let text = text::read(path).with_context(|| format!("--hosts {}", path.display()))?;
     let names = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
     let names: Vec<String> = names.map(String::from).collect();
     ensure!(!names.is_empty(), "--hosts {} names no host; write one host name a line", path.display());

@@ -30,7 +30,7 @@ impl Scenario {
     /// Reads and validates a file.
     pub fn load(path: &Path, overrides: &Overrides) -> Result<Self, ScenarioError> {
         let in_file = |error: &dyn std::fmt::Display| ScenarioError(format!("{}: {error}", path.display()));
-        let text = std::fs::read_to_string(path).map_err(|error| in_file(&error))?;
+        let text = text::read(path).map_err(|error| in_file(&error))?;
         Self::parse(&text).map_err(|error| in_file(&error))?.with(overrides)
     }
 

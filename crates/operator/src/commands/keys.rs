@@ -41,7 +41,7 @@ pub(super) struct Source {
     // Off by default: `signer::Settings::watch_epochs` says why, and when to turn it on.
     #[arg(long, value_name = "N")]
     watch_epochs: Option<u64>,
-    /// Serve the standard Keymanager API here, to add and remove keys while running
+    /// Serve the standard Keymanager API here, on loopback, to add and remove keys while running
     // Off by default: `signer::Settings::keymanager_api` says why, and when to turn it on.
     #[arg(long, value_name = "IP:PORT")]
     keymanager_api: Option<SocketAddr>,
@@ -419,8 +419,8 @@ impl History {
 }
 
 fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("{} is not {what}", path.display()))
+    let json = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(&json).with_context(|| format!("{} is not {what}", path.display()))
 }
 
 /// Writes a file that only its owner can read: whole, durably, and never over another.

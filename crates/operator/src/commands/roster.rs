@@ -363,9 +363,8 @@ fn describe_nodes(network: &Network, epoch: Epoch) -> BTreeMap<NodeId, String> {
 }
 
 pub(super) fn read_deposits(path: &Path) -> Result<Vec<Deposit>> {
-    let bytes =
-        std::fs::read(path).with_context(|| format!("cannot read deposits file {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| {
+    let json = text::read(path).with_context(|| format!("cannot read deposits file {}", path.display()))?;
+    serde_json::from_str(&json).with_context(|| {
         format!(r#"{} should be a JSON list of {{"pubkey", "proof_of_possession"}}"#, path.display())
     })
 }

@@ -11,14 +11,14 @@ use tempfile::TempDir;
 use crate::support::{exclusive, refuses, sealcast, unix_time, wait_for};
 
 /// Holds the tests' lock, since deriving a key from a password would take a core from a running network.
-struct Desk {
-    dir: TempDir,
+pub(crate) struct Desk {
+    pub(crate) dir: TempDir,
     _turn: MutexGuard<'static, ()>,
 }
 
 impl Desk {
     /// With one key in `keystores`, and a network of that key alone.
-    fn new() -> (Self, String) {
+    pub(crate) fn new() -> (Self, String) {
         let desk = Desk { _turn: exclusive(), dir: TempDir::new().unwrap() };
         desk.write("password", "open sesame\n");
         desk.write("other", "open barley\n");
@@ -28,17 +28,19 @@ impl Desk {
         (desk, key.trim().into())
     }
 
-    fn write(&self, name: &str, text: &str) {
-        fs::write(self.dir.path().join(name), text).unwrap();
+    pub(crate) fn write(&self, name: &str, content: impl AsRef<[u8]>) {
+        let path = self.dir.path().join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = sealcast();
         command.current_dir(self.dir.path()).args(line.split(' '));
         command
     }
 
-    fn run(&self, line: &str) -> String {
+    pub(crate) fn run(&self, line: &str) -> String {
         let output = self.command(line).output().unwrap();
         assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
@@ -93,9 +95,9 @@ fn history_goes_in_and_comes_out_as_its_highest_marks() {
     };
     let vote = |source: &str, target: &str| json!({"source_epoch": source, "target_epoch": target});
     refuses(&mut desk.command("keys export-history out.json"), &["no signing record"]);
-    desk.write("in.json", &history(root, json!([vote("3", "4"), vote("1", "2")])).to_string());
+    desk.write("in.json", history(root, json!([vote("3", "4"), vote("1", "2")])).to_string());
     desk.run("keys import-history in.json");
-    desk.write("in.json", &history(!root, json!([vote("7", "8")])).to_string());
+    desk.write("in.json", history(!root, json!([vote("7", "8")])).to_string());
     refuses(&mut desk.command("keys import-history in.json"), &["in.json", "genesis_validators_root"]);
     refuses(&mut desk.command("keys import-history deposits.json"), &["deposits.json", "EIP-3076"]);
 
@@ -136,7 +138,7 @@ fn an_export_that_could_leave_a_key_out_fails() {
     let file = format!("keystores/{key}.json");
     let mut keystore: Value = serde_json::from_slice(&fs::read(path(&file)).unwrap()).unwrap();
     keystore.as_object_mut().unwrap().remove("pubkey");
-    desk.write(&file, &keystore.to_string());
+    desk.write(&file, keystore.to_string());
     refuses(&mut desk.command("keys export-history out.json"), &[&key, "states no public key"]);
     desk.run("keys import keystores --keystores named --password-file password");
     fs::remove_dir_all(path("keystores")).unwrap();
@@ -154,7 +156,7 @@ fn an_import_restores_keystores_that_are_damaged() {
         let mut keystore: Value =
             serde_json::from_slice(&fs::read(desk.dir.path().join(&name)).unwrap()).unwrap();
         keystore["crypto"]["cipher"]["message"] = json!("00".repeat(32));
-        desk.write(&name, &keystore.to_string());
+        desk.write(&name, keystore.to_string());
         desk.run("keys import backup --password-file password");
         assert!(
             desk.run(&format!("keys deposits {at}.json --password-file password")).contains("2 deposits")
@@ -183,7 +185,7 @@ fn an_import_names_its_record_and_begins_none_where_no_signer_is_set_up() {
     let path = |name: &str| desk.dir.path().canonicalize().unwrap().join(name);
     let root = chain::Network::load(&path("network.toml")).unwrap().spec.genesis_validators_root;
     let metadata = json!({"interchange_format_version": "5", "genesis_validators_root": root});
-    desk.write("in.json", &json!({"metadata": metadata, "data": []}).to_string());
+    desk.write("in.json", json!({"metadata": metadata, "data": []}).to_string());
     fs::rename(path("keystores"), path("moved")).unwrap();
     refuses(&mut desk.command("keys import-history in.json"), &["no signing record", "--data-dir"]);
     assert!(!path("data").exists());

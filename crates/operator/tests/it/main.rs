@@ -16,7 +16,6 @@ mod keymanager;
 mod keys;
 mod network_file;
 mod node;
-mod old_files;
 mod own_chain;
 mod own_votes;
 mod pools;
@@ -28,6 +27,7 @@ mod splits;
 mod strangers;
 mod support;
 mod testnet;
+mod users_files;
 mod wrong_clock;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_sealcast-operator");

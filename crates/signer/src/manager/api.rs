@@ -1,4 +1,4 @@
-//! The standard Keymanager API, on a port of its own and always behind a token.
+//! The standard Keymanager API, on a loopback port of its own and always behind a token.
 //!
 //! Keystores are opened one at a time, with no lock held, so that a large import neither starves the votes nor holds
 //! up a removal. A change that has begun is finished even if its client goes away.
@@ -21,7 +21,7 @@ use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tracing::{info, warn};
+use tracing::info;
 use types::PublicKeyBytes;
 
 use super::held::{Failure, HeldKeys, Status};
@@ -68,10 +68,13 @@ impl Server {
         );
         let token_file = settings.keymanager_token_file.as_deref();
         let token = read_token(token_file.context("--keymanager-api needs --keymanager-token-file")?)?;
+        ensure!(
+            address.ip().to_canonical().is_loopback(),
+            "--keymanager-api {address} would take keys and their passwords from other machines in plain HTTP; \
+             give 127.0.0.1:{}, and reach it through a tunnel or a proxy with TLS",
+            address.port()
+        );
         let listener = listen_on(address, "--keymanager-api")?;
-        if !address.ip().is_loopback() {
-            warn!(%address, "the Keymanager API is plain HTTP, and keys with their passwords pass through it; keep it on loopback or behind a tunnel");
-        }
         info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the Keymanager API");
         Ok(Some(Server { listener, token }))
     }
@@ -182,7 +185,8 @@ async fn import(State(api): State<Api>, request: Request) -> Reply {
             "there are {keystores} keystores and {passwords} passwords; give one for each"
         )));
     }
-    let parse = |text: String| serde_json::from_str::<Interchange>(&text);
+    let parse =
+        |json: String| anyhow::Ok(serde_json::from_str::<Interchange>(&text::decode(json.as_bytes())?)?);
     let history = blocking(move || slashing_protection.map(parse).transpose()).await?;
     let history = history
         .map_err(|error| bad_request(format!("slashing_protection must be an EIP-3076 file: {error}")))?;

@@ -476,8 +476,7 @@ impl Client {
             |_| anyhow!("its event stream does not open; a proxy in front of it must not buffer replies");
         let response =
             tokio::time::timeout(self.timeout, request).await.map_err(held_back)??.error_for_status()?;
-        let events = eventsource_stream::EventStream::new(response.bytes_stream());
-        Ok(events.err_into().map(|event: Result<eventsource_stream::Event>| {
+        Ok(https::events(response.bytes_stream().err_into(), MAX_REPLY_BYTES).map(|event| {
             let event = event?;
             Ok(match event.event.as_str() {
                 "shared_keys" => Notice::SharedKeys(serde_json::from_str(&event.data)?),

@@ -114,9 +114,7 @@ impl Config {
     }
 
     fn token(&self) -> Result<Option<String>> {
-        let read = |path| {
-            std::fs::read_to_string(path).with_context(|| format!("token file {}", Path::display(path)))
-        };
+        let read = |path| text::read(path).with_context(|| format!("token file {}", Path::display(path)));
         Ok(self.token_file.as_deref().map(read).transpose()?.map(|token| token.trim().into()))
     }
 }

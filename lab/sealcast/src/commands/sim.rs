@@ -194,7 +194,7 @@ fn read_costs(before: &Costs, name: &str) -> Result<Costs> {
         return Ok(set);
     }
     let unknown = || format!("--costs {name}: give quiet, crowded, fitted, first-round or a file");
-    before.with(&fs::read_to_string(name).with_context(unknown)?).with_context(|| format!("--costs {name}"))
+    before.with(&text::read(name.as_ref()).with_context(unknown)?).with_context(|| format!("--costs {name}"))
 }
 
 fn factor(text: &str) -> Result<f64> {

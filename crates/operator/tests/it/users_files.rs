@@ -1,0 +1,76 @@
+//! Files as people, Windows and other tools save them.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::keys::Desk;
+use crate::support::refuses;
+
+const SAVED_AS: [fn(&str) -> Vec<u8>; 3] = [
+    |text| format!("\u{feff}{text}").into(),
+    |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_be_bytes).collect(),
+];
+
+#[test]
+fn every_file_reads_the_same_with_a_byte_order_mark_and_in_utf_16() {
+    let (desk, key) = Desk::new();
+    let path = |name: &str| desk.dir.path().join(name);
+    let root = chain::Network::load(&path("network.toml")).unwrap().spec.genesis_validators_root;
+    let metadata = json!({"interchange_format_version": "5", "genesis_validators_root": root});
+    desk.write("in.json", json!({"metadata": metadata, "data": []}).to_string());
+    desk.write("node.toml", "region = \"north\"\n");
+    desk.write("token", "sesame\n");
+    desk.run("identity new node.key");
+    desk.run("keys import-history in.json");
+    let results = || {
+        ["again.json", "again.toml", "again.keys"].iter().for_each(|name| drop(fs::remove_file(path(name))));
+        desk.run("network new again.toml --deposits deposits.json");
+        desk.run("keys deposits again.json --password-file password");
+        let lines = [
+            "identity show node.key",
+            "keys list --network network.toml",
+            "keys import-history in.json",
+            "node --config node.toml --print-config",
+        ];
+        let written = ["again.json", "again.keys"].map(|name| fs::read(path(name)).unwrap());
+        (lines.map(|line| desk.run(line)), written, signer::read_token(&path("token")).unwrap())
+    };
+    let keystore = format!("keystores/{key}.json");
+    let names =
+        ["password", "deposits.json", "network.toml", "in.json", "node.toml", "node.key", "token", &keystore];
+    let (clean, texts) = (results(), names.map(|name| fs::read_to_string(path(name)).unwrap()));
+    for save in SAVED_AS {
+        names.iter().zip(&texts).for_each(|(name, text)| desk.write(name, save(&text.replace('\n', "\r\n"))));
+        assert_eq!(results(), clean);
+    }
+}
+
+#[test]
+fn an_unknown_setting_and_an_address_that_is_not_udp_are_refused_by_name() {
+    let (desk, _) = Desk::new();
+    let peer = desk.run("identity new node.key");
+    desk.run(format!("network add-node network.toml --address /ip4/127.0.0.1/udp/9 --peer-id {peer}").trim());
+    let good = fs::read_to_string(desk.dir.path().join("network.toml")).unwrap();
+    for (text, words) in [
+        (good.replace("/udp/", "/tcp/"), ["bad.toml", "/tcp/9", "UDP port"]),
+        (
+            good.replace("[protocol]", "[protocol]\nhold_back = false"),
+            ["bad.toml", "`hold_back`", "`row_size`"],
+        ),
+    ] {
+        desk.write("bad.toml", text);
+        refuses(&mut desk.command("network show bad.toml"), &words);
+    }
+    desk.write("node.toml", "[guests]\nhandshakes = 8\n");
+    refuses(&mut desk.command("node --config node.toml"), &["node.toml", "`handshakes`"]);
+}
+
+#[test]
+fn the_keymanager_api_is_refused_off_loopback() {
+    let (desk, _) = Desk::new();
+    desk.write("token", "sesame");
+    let line = "signer --keystores keystores --password-file password --keymanager-token-file token";
+    refuses(&mut desk.command(&format!("{line} --keymanager-api 0.0.0.0:0")), &["plain HTTP", "127.0.0.1"]);
+}
