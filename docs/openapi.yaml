@@ -112,7 +112,7 @@ paths:
         - The slot is running, and the node is catching up from a start in it, or from standing still past one-third slot.
           If it began 2 s before two-thirds slot and ran at that moment, it answers from then on, with peers or none.
         - The slot has ended, and the node began later than that, or stood still across two-thirds slot and did not catch up.
-          A node that began later does answer if it has counted again the votes that it had written down of that slot, and has caught up.
+          A node that began later does answer if it had confirmed or served votes of that slot, has them back, and has caught up.
         - It is past two-thirds slot, and the node's chain has given it no value for the slot, or gave the first in the slot's last eighth.
         - The slot ended before the node's last start, and a reorg has changed its committees, or they have yet to be read.
       parameters:
@@ -133,6 +133,10 @@ paths:
                 properties:
                   witnessed: {type: boolean, description: The same as the header.}
                   data: {type: array, items: {$ref: "#/components/schemas/CommitteeAggregate"}}
+                  overlapping:
+                    description: Only after a restart, and rarely then. Each overlaps in part the entry of `data` for its committee and value, which was served before and stays. SSZ has only `data`.
+                    type: array
+                    items: {$ref: "#/components/schemas/CommitteeAggregate"}
             application/octet-stream: {}
         default: *error
   /sealcast/v1/attestations/{slot}:
@@ -143,7 +147,7 @@ paths:
       parameters: [*slot]
       responses:
         "200":
-          description: One for each value, that with the most votes first.
+          description: One for each value and one for each `overlapping` aggregate, that with the most votes first.
           headers: *witnessed
           content:
             application/json:

@@ -17,7 +17,7 @@ import tap
 from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
 from made_up_chain import root
 from network import SEALCAST, Node, doctor, free_ports, sealcast, wait_for
-from oracle import public_key, spec
+from oracle import public_key, secret_key, spec
 
 AT_ONCE, STORIES = 12, {}
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
@@ -1428,9 +1428,8 @@ def test_366_it_does_so_though_the_node_is_back_within_the_slot_and_its_beacon_n
     assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=5 * SECONDS)[0] == "0xff01"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in a connection's first slot it offers the sum of its own votes")
 @story
-def test_known_issue_366_a_signer_apart_publishes_no_invalid_aggregate_if_its_node_restarts_in_a_reshuffled_slot(rig):
+def test_366_a_signer_apart_publishes_no_invalid_aggregate_if_its_node_restarts_in_a_reshuffled_slot(rig):
     """Each slot's block comes after the votes and moves every duty. A busy machine may hide that once, so all five must do."""
     [only], slots, reshuffled = rig.beacon_nodes("main"), (8, 12, 16, 20, 24), set()
     head, held_back = only.head, lambda: min(set(slots) - reshuffled, default=99)
@@ -1455,6 +1454,27 @@ def test_known_issue_366_a_signer_apart_publishes_no_invalid_aggregate_if_its_no
 
 
 @story
+def test_366_it_places_its_votes_by_the_committee_that_a_reorg_has_given_them(rig):
+    """While the node is down, a reorg turns slot 6's committee round. The signer has its first five members."""
+    [only], is_reshuffled = rig.beacon_nodes("main"), []
+    members, dependent_root = only.members, only.dependent_root
+    only.members = lambda slot: members(slot)[:: -1 if is_reshuffled and slot == 6 else 1]
+    only.dependent_root = lambda epoch: root("turned") if is_reshuffled and epoch == 1 else dependent_root(epoch)
+    node = rig.node(only, keys=None)
+    rig.signer(node, keys="16-20", flags=["--batches"])
+    rig.until(6)
+    wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
+    rig.started["a"].kill()
+    rig.started["a"].wait()
+    is_reshuffled.append(True)
+    rig.until(7.1)
+    rig.start("a", *rig.started["a"].args)
+    assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=4 * SECONDS) == ["0xf801"]
+    [signature] = [it["aggregate"]["signature"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "6"]
+    assert bls.FastAggregateVerify([public_key(it) for it in range(16, 21)], vote_root(only.value(6)), bytes.fromhex(signature[2:]))
+
+
+@story
 def test_367_a_batch_by_a_reorgs_duties_reaches_the_chain_though_the_node_lacks_its_committees(rig):
     """Block 8 changes its epoch's committees, and they are listed only once slot 9 is over."""
     [only] = rig.beacon_nodes("main")
@@ -1465,15 +1485,28 @@ def test_367_a_batch_by_a_reorgs_duties_reaches_the_chain_though_the_node_lacks_
     assert sorted({int(it["attester_index"]) for it in only.votes(9)}) == only.members(9)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node without the slot's committees counts no vote")
 @story
-def test_known_issue_367_so_it_does_through_a_node_that_hands_no_vote_over(rig):
+def test_367_so_it_does_through_a_node_that_hands_no_vote_over(rig):
     [only] = rig.beacon_nodes("main")
     only.shuffling = lambda epoch: 2 * (epoch == 2 and rig.now() >= 8.1)
     only.fault = lambda path, *_: rig.until(11) if path.endswith("/committees") and rig.now() >= 8.1 else None
     rig.signer(rig.node(only, keys=None, more=["--no-hand-over"]), keys="8-31", flags=["--batches"])
     rig.until(12)
     assert only.votes(9) or bits_taken(only, 9)
+
+
+@story
+def test_30_votes_under_a_reorgs_committees_reach_the_chain_through_a_node_that_has_kept_the_old(rig):
+    """Validator 8 votes in slot 5, and a reorg then gives that slot to the first eight. Only their vote is handed over."""
+    [only], is_reshuffled = rig.beacon_nodes("main"), []
+    only.shuffling = lambda epoch: int(epoch == 1 and bool(is_reshuffled))
+    node = rig.node(only, keys="8", more=["--no-hand-over"])
+    rig.until(5)
+    wait_for("the first vote", lambda: node.get("/sealcast/v1/aggregates/5").json().get("data"))
+    is_reshuffled.append(True)
+    vote = {"committee_index": "0", "attester_index": "0", "data": only.value(5), "signature": "0x" + bls.Sign(secret_key(0), vote_root(only.value(5))).hex()}
+    assert node.post(SINGLES, [vote]).status_code == 400
+    assert wait_for("the vote", lambda: [it["attester_index"] for it in only.votes(5)]) == ["0"]
 
 
 @story

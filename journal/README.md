@@ -48,6 +48,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
 | [blocks](blocks.md) | How does an operator send sealed batches and still propose blocks? |
 | [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
+| [across-a-restart](across-a-restart.md) | How does what a node confirmed or served outlive it, whose seats does a sum go by, and what can still be lost? |
 | [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
 | [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |

@@ -16,7 +16,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[An orderly restart of all of a row's mergers](bugs/400-orderly-stops-of-both-mergers.md)** (400) can make their followers late, mostly in a young network with long round trips.
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
-- **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees, or that [cannot read the new ones all slot](bugs/367-votes-ahead-of-a-reorgs-committees.md) and hands no votes over (367).
+- **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees. That is a [limit](across-a-restart.md#the-limits).
 - **[A lone beacon node that is very slow with duties](bugs/155-signer-apart-waits-for-duties.md)** (155) stops all votes, and [a stuck one's value](bugs/365-a-last-resort-as-the-chain-justifies.md) keeps out a client's right vote that is asked for after 0.6 of the slot (365).
 - **[A beacon node's "not live"](bugs/319-liveness-of-slots-not-seen.md)** (319) is passed on for slots that a node which hands votes over did not see, and can be wrong.
 - **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars or as a split heals (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
@@ -34,8 +34,8 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
 - **A vote that a node lacks can be denied** if [others' later votes hide the gap](bugs/337-own-late-vote-hides-another.md) (337), or if it is on a small fork and [all of a row's mergers are lost](bugs/335-word-dies-with-its-merger.md) (335). Both were seen on simulated cores only, and no fix was tried.
-- **What the last attack found,** with no further fix tried: [an invalid aggregate after a node's restart in a reshuffled slot](bugs/366-votes-that-died-with-the-node.md) (366), [a false `left_out`](bugs/405-a-mergers-own-vote-left-out.md) (405), and [lost history of a record that is emptied, or removed on a full disk](bugs/311-a-moved-folder-is-not-a-removed-one.md) (311).
-- **A restart can lose what was confirmed:** [a record that was removed after the last write](bugs/305-a-record-that-is-gone.md) (305), [a batch whose rival comes first](bugs/330-pieces-lost-in-a-restart.md) (330), [votes of a slot in which all nodes restart](bugs/336-resumed-slot-vanishes.md) (336), and [two lives' aggregates that overlap in part](bugs/355-a-slow-clock-overwrites-saved-slots.md) (355).
+- **What the last attack found,** with no further fix tried: [a false `left_out`](bugs/405-a-mergers-own-vote-left-out.md) (405), and [lost history of a record that is emptied, or removed on a full disk](bugs/311-a-moved-folder-is-not-a-removed-one.md) (311).
+- **A restart can lose what was confirmed:** [a record that was removed after the last write](bugs/305-a-record-that-is-gone.md) (305).
 
 ## Weak
 

@@ -19,3 +19,5 @@ That holds for stock clients too. The beacon node still comes first, since a cli
 **What is left.** The node holds an epoch's committees only once a beacon node has answered about it. In the promise check, the only one took three slots over each answer about duties, and **no vote was cast from the next epoch on,** for as long as that lasted (measured, one run).
 With a spare, or with 1.2 slots for each answer, none is lost. By reading, the feed needs two such answers for each epoch, one after the other, and so falls behind where an epoch has only four slots. No fix was tried.
 `test_known_issue_155_votes_go_on_beside_a_lone_beacon_node_that_takes_three_slots_over_duties` in `interop/` shows it, and is expected to fail.
+
+**Outcome.** What is left is a limit in the manual. See [across-a-restart](../across-a-restart.md).

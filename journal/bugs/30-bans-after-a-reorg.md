@@ -26,3 +26,5 @@ It takes a reorg that changes the running slot's committees, which is one deeper
 
 **Attacked.** A second reader gave every node of 300 networks four reorgs of one slot, back and forth and each at its own time. Nobody was banned, the next slot was always whole, and so was that slot unless a node had counted a vote under other committees.
 In 5,000 fresh wild networks of the fuzzer no honest node was banned either. Real beacon nodes were not tried again.
+
+**Outcome.** Votes under the new committees now reach the beacon nodes even with `--no-hand-over`. That the node's own aggregates of that slot fit no block is a limit in the manual. See [across-a-restart](../across-a-restart.md).

@@ -35,3 +35,5 @@ By reading, a refused batch can still take a peer's rival's place if it also sha
 
 **Attacked again,** by a tester who did not write that mend, on real processes (measured). One and three nodes got drawn overlapping batches, with and without 120 made-up pieces, and were killed and started within the slot. None of 360 committees lost a confirmed vote.
 Another tester saw once that a node took a client's batch about 20 ms after its start, before it had counted again a confirmed one that overlaps it. The confirmed one stayed out of its aggregate, and was not denied. The old program does the same. That is not mended. The expected failure `known_issue_330_a_rival_in_a_restarts_first_moments_keeps_out_no_confirmed_batch` shows it on a lone core, and its control has the rival come second. The test stands in for the node's restoring, so a fix there must be given to it too.
+
+**Outcome.** Fixed. New votes wait until the confirmed ones are counted again. The test is `a_rival_in_a_restarts_first_moments_keeps_out_no_confirmed_batch`, on a real node. See [across-a-restart](../across-a-restart.md).

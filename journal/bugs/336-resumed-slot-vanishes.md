@@ -19,3 +19,5 @@ In the tester's script the node that had confirmed the votes now serves all of t
 **Attacked,** by a tester who did not write the fix (measured, one run each). When all four nodes of a roster restarted in mid-slot, 5 of 8 slots were served as final with 25 to 29 of the 31 votes that they had served before, though a builder held all.
 Three of six that came back cut off served their part in the same way. Each such reply says `"witnessed": false`, and no vote was denied. Before the fix all were a 503. That is [bug 95](95-ready-while-cut-off.md)'s kind. It is not mended. The expected failure `known_issue_336_nodes_that_all_restart_end_the_slot_with_all_that_they_had_served` shows it on whole cores: four that restart at 0.7 of the slot become ready, and one ends with 675 of 900 votes, without those that a builder had brought (simulated). If only one restarts, it does not. The test stands in for the node's restoring, and takes a ready core for a final slot.
 In 40 slots with one to four nodes restarted late, no part of a slot was served as witnessed, and one node that came back cut off by itself gave a 503.
+
+**Outcome.** Fixed. Aggregates are written before they are served, and the next life goes on from them. The test is `nodes_that_all_restart_late_end_the_slot_with_all_that_they_had_served`, on real nodes. See [across-a-restart](../across-a-restart.md).

@@ -26,3 +26,5 @@ The tester's scripts now keep every vote, and its watch passes. Two aggregates t
 After that, one more rule was changed: a slot that this life has missed stays so, unless the earlier life has saved all that came of it. The test is `a_missed_slot_stays_so_unless_an_earlier_life_has_saved_all_that_came_of_it`.
 
 **Attacked** after the last mend, by a tester who did not write it (measured). Two lives' votes under a fast and under a slow clock were still joined, and outlasted a third life, unwitnessed (3 of 3). A missed slot, which is what the mend changes, was not brought about.
+
+**Outcome.** Fixed. The earlier aggregate stays, and one that overlaps it is listed beside it. The tests are `two_lives_whose_aggregates_overlap_in_part_keep_all_votes` and `what_was_served_stays_on_every_outlet_whatever_later_lives_count`. See [across-a-restart](../across-a-restart.md).

@@ -17,3 +17,5 @@ A client that asked our node at one-third slot had its answer at 0.60. One that 
 
 **What is left.** A client that asks after 0.6 of the slot is refused with `double_vote`, since the last resort has been cast. If no beacon node gives a value, the same request is signed (both measured, three runs).
 `test_known_issue_365_a_client_that_asks_late_in_the_slot_still_gets_its_right_vote` in `interop/` shows it, and is expected to fail.
+
+**Outcome.** What is left is a limit in the manual. See [across-a-restart](../across-a-restart.md).

@@ -28,3 +28,5 @@ The changed test had asserted the loss, and asks for more now.
 Another reader found the driver's new condition equal to the core's, though the 500 ms are written out in both, and ran both tests of leaping clocks.
 
 A tester of the later fix let a clock leap two slots ahead, take a client's votes there, leap on and come back. In 5 of 5 cases the slot then ran whole, and meanwhile got a 503 (measured). It did not try a signer inside the node.
+
+**Outcome.** What is left is a limit in the manual. See [across-a-restart](../across-a-restart.md).

@@ -32,6 +32,7 @@ const PREPARED_SLOTS: usize = KEPT_SLOTS + 2;
 struct Prepared {
     slot: Slot,
     committees: Arc<Committees>,
+    digest: Hash256,
     /// By the last look, which stands once the feed has dropped the epoch.
     was_reshuffled: bool,
 }
@@ -88,9 +89,9 @@ impl BeaconChain {
         }))
     }
 
-    /// Gives singles to the beacon nodes at once, as a validator client would, unless that is switched off.
+    /// Gives singles to the beacon nodes at once, as a validator client would.
     pub(crate) fn hand_over(&self, singles: &[SingleAttestation]) -> Sending {
-        self.pool.hand_over(self.feed.spec(), if self.hands_over { singles } else { &[] })
+        self.pool.hand_over(self.feed.spec(), singles)
     }
 
     /// What a beacon node would give an aggregator. While votes are not handed over, a slow one is not waited for.
@@ -101,10 +102,11 @@ impl BeaconChain {
     }
 
     pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {
+        let digest = digest(&committees, slot);
         let mut prepared = self.prepared.lock();
         prepared.retain(|held| held.slot != slot);
         prepared.iter_mut().for_each(|held| held.was_reshuffled = self.differs(held));
-        prepared.push_back(Prepared { slot, committees, was_reshuffled: false });
+        prepared.push_back(Prepared { slot, committees, digest, was_reshuffled: false });
         if prepared.len() > PREPARED_SLOTS {
             prepared.pop_front();
         }
@@ -121,7 +123,7 @@ impl BeaconChain {
 
     /// The same, to be written down with them.
     pub(crate) fn digest_of(&self, slot: Slot) -> Option<Hash256> {
-        self.prepared_with(slot).map(|committees| digest(&committees, slot))
+        self.prepared(slot).map(|held| held.digest)
     }
 
     /// Whether the node lists no other committees for the slot than those with this digest, and is not about to. It
@@ -137,7 +139,7 @@ impl BeaconChain {
         self.feed.epoch(self.feed.spec().epoch_of(slot))?.committees
     }
 
-    fn differs(&self, Prepared { slot, committees, was_reshuffled }: &Prepared) -> bool {
+    fn differs(&self, Prepared { slot, committees, was_reshuffled, .. }: &Prepared) -> bool {
         self.chains(*slot).map_or(*was_reshuffled, |chains| {
             !Arc::ptr_eq(&chains, committees) && !chains.of_slot(*slot).eq(committees.of_slot(*slot))
         })

@@ -3,7 +3,7 @@
 use protocol::{CommitteeIndex, Evidence, Form, Message, SignatureBytes, SlotView};
 use types::{AttestationData, Bitlist, ValidatorIndex};
 
-use crate::history::bits;
+use crate::best::bits;
 
 /// Two verified messages that one validator should not both have signed.
 #[derive(Clone, Debug)]

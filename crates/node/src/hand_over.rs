@@ -1,10 +1,33 @@
-//! Enters in the ledger whether a beacon node has taken the singles that it was given.
+//! Which singles go to the beacon nodes in any case, and whether one has taken those that it was given.
+
+use std::sync::Arc;
 
 use beacon::Sending;
+use protocol::SlotView;
 use tracing::warn;
-use types::{SingleAttestation, ValidatorIndex};
+use types::{SingleAttestation, Slot, ValidatorIndex};
 
 use crate::Handle;
+use crate::beacon_chain::BeaconChain;
+
+/// The slots whose votes are due, each with its view if the node has one whose committees are sure to be the chain's.
+pub(crate) struct Seats(Vec<(Slot, Option<Arc<SlotView>>)>);
+
+impl Seats {
+    pub(crate) fn new(node: &Handle, chain: &BeaconChain) -> Self {
+        let now = node.current_slot().unwrap_or_default();
+        let due = [now].into_iter().chain(node.view(now + 1).map(|next| next.slot));
+        Self(due.map(|slot| (slot, node.view(slot).filter(|_| !chain.may_be_reshuffled(slot)))).collect())
+    }
+
+    /// Whether this vote is due, and no aggregate of the node that fits a block can be relied on to hold it. It is then
+    /// handed over even by a node that hands no others over.
+    pub(crate) fn lack(&self, slot: Slot, committee: u64, validator: u64) -> bool {
+        let seat =
+            |view: &SlotView| view.committee(committee.try_into().ok()?)?.seat_of(validator.try_into().ok()?);
+        self.0.iter().any(|(due, view)| *due == slot && view.as_deref().and_then(seat).is_none())
+    }
+}
 
 /// Ends when the last try has.
 pub(crate) async fn note_outcome(node: Handle, sending: Sending, singles: &[SingleAttestation]) {

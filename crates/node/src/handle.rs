@@ -10,15 +10,16 @@ use chain::external::ExternalFeed;
 use chain::{Chain, Committees, Network, PeerId, Roster, RosterNode, RosterSchedule};
 use parking_lot::Mutex;
 use protocol::{
-    Aggregate, CommitteeIndex, Membership, Message, Origin, PeerHealth, Refusal, SlotView, Source, Time,
-    Value, Verdict,
+    Aggregate, CommitteeIndex, Membership, PeerHealth, Refusal, SlotView, Source, Time, Value, Verdict,
 };
 use strum::IntoEnumIterator;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
-use types::{NodeId, Slot, ValidatorIndex};
+use types::{Hash256, NodeId, Slot, ValidatorIndex};
 
 use crate::beacon_chain::BeaconChain;
+pub(crate) use crate::gate::Submission;
+use crate::gate::{Gate, Post};
 use crate::history::{Ended, Held, History, Standing, Unchecked};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
@@ -58,8 +59,6 @@ pub struct Split {
     /// Whose votes.
     pub validators: Vec<ValidatorIndex>,
 }
-
-pub(crate) type Submission = (Arc<Message>, Origin<Signature>);
 
 pub(crate) enum Request {
     Submit(Vec<Submission>, oneshot::Sender<Vec<Verdict>>),
@@ -119,7 +118,8 @@ pub(crate) struct Shared {
     pub(crate) ledger: Ledger,
     /// Whether votes that an earlier life confirmed may still have to be counted again.
     pub(crate) is_restoring: AtomicBool,
-    /// The slot of which it has taken back all such votes, if there were any.
+    pub(crate) gate: Gate,
+    /// The slot of which it has taken back all such votes, if there were any or it had served some.
     pub(crate) resumed: Mutex<Option<Slot>>,
     /// Whether it has been told to stop.
     pub(crate) is_leaving: AtomicBool,
@@ -183,6 +183,7 @@ impl Handle {
             history,
             ledger: Ledger::default(),
             is_restoring: AtomicBool::new(true),
+            gate: Gate::default(),
             resumed: Mutex::default(),
             is_leaving: AtomicBool::default(),
             unanswered_in: Mutex::default(),
@@ -297,12 +298,20 @@ impl Handle {
         &self.0.metrics
     }
 
-    /// Submits singles and batches at once. The future gives their verdicts in order, and may be dropped.
+    /// Submits singles and batches at once, or just after a start behind those that the node had confirmed before. The
+    /// future gives their verdicts in order, and may be dropped.
     pub fn submit(
         &self,
         messages: Vec<Submission>,
     ) -> impl Future<Output = Result<Vec<Verdict>, Busy>> + use<> {
-        self.ask(|reply| Request::Submit(messages, reply))
+        let (reply, answer) = oneshot::channel();
+        self.0.gate.pass((messages, reply)).into_iter().for_each(|post| self.give_the_core(post));
+        futures::TryFutureExt::map_err(answer, |_| Busy)
+    }
+
+    /// Past the gate. If the core is busy, the post's sender is dropped.
+    pub(crate) fn give_the_core(&self, (messages, reply): Post) {
+        let _ = self.tell(Request::Submit(messages, reply));
     }
 
     /// Passes on batches' memberships ahead of their votes.
@@ -365,14 +374,57 @@ impl Handle {
         self.held_of(slot, (0..committees).collect()).await
     }
 
+    /// Every reader comes this way, so what it gives is on the disk for the next life, unless the disk is failing or slow.
     pub(crate) async fn held_of(
         &self,
         slot: Slot,
         committees: Vec<CommitteeIndex>,
     ) -> Result<Option<Held>, Busy> {
+        let mut held = self.held_in_this_life(slot, &committees).await?;
+        if let Some(held) =
+            held.as_mut().filter(|it| matches!(it.standing, Standing::Running | Standing::CatchingUp))
+        {
+            let (digest, own) = (self.digest_of(slot), held.aggregates.clone());
+            if let Some(list) = self.0.history.lock().join(slot, digest, || own) {
+                held.list(list.iter().filter(|it| committees.contains(&it.committee)).cloned().collect());
+            }
+            self.recent().keep_served(slot, digest, held.all());
+        }
+        self.recent().aggregates_written().await;
+        Ok(held)
+    }
+
+    /// Beside a beacon chain, a digest of the committees that the slot's bits are of.
+    pub(crate) fn digest_of(&self, slot: Slot) -> Option<Hash256> {
+        self.beacon_chain().and_then(|chain| chain.digest_of(slot))
+    }
+
+    /// The committees of which an earlier life has served aggregates that this one lists.
+    pub(crate) fn served_before(&self, slot: Slot) -> Vec<CommitteeIndex> {
+        let (digest, earlier) = (self.digest_of(slot), self.0.history.lock().earlier(slot));
+        let earlier = earlier.filter(|it| it.committees == digest);
+        earlier.iter().flat_map(|it| &*it.aggregates).map(|best| best.committee).collect()
+    }
+
+    /// Adds a duty's growth to what an earlier life has served of it. The smaller the steps, the more of them fit.
+    pub(crate) fn join_earlier(&self, slot: Slot, own: impl FnOnce() -> Vec<Aggregate<Signature>>) {
+        let (digest, view) = (self.digest_of(slot), self.view(slot));
+        self.0.history.lock().join(slot, digest, || view.map(|it| Best::all(&it, own())).unwrap_or_default());
+    }
+
+    /// Has the event streams describe what an earlier life has served of a slot, which may never grow in this one.
+    pub(crate) fn tell_of_earlier(&self, slot: Slot) {
+        self.served_before(slot).into_iter().for_each(|committee| _ = self.0.growth.send((slot, committee)));
+    }
+
+    async fn held_in_this_life(
+        &self,
+        slot: Slot,
+        committees: &[CommitteeIndex],
+    ) -> Result<Option<Held>, Busy> {
         let kept = || self.0.history.lock().get(slot);
         // An empty result may be of a slot that the clock leapt over, and that is running after all.
-        let ended = || kept().filter(|held| !held.aggregates.is_empty()).map(|held| held.only(&committees));
+        let ended = || kept().filter(|held| !held.aggregates.is_empty()).map(|held| held.only(committees));
         if let Some(ended) = ended() {
             return Ok(Some(ended));
         }
@@ -386,11 +438,10 @@ impl Handle {
         let estranged = estranged.or_else(|| self.metrics().traffic.estranged.lock().first().copied());
         let running = || {
             running.map(|(best, standing, unchecked)| Held {
-                aggregates: Best::all(&view, best),
-                standing,
                 unheard,
                 estranged,
                 unchecked,
+                ..Held::new(Best::all(&view, best), standing)
             })
         };
         Ok(ended().or_else(running).or_else(kept))

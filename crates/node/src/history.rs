@@ -1,14 +1,15 @@
-//! Best aggregates as builders take them, and those of the last slots.
+//! The aggregates of the last slots, and what earlier lives had of them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bls::Signature;
 use chain::Assignment;
-use protocol::{Aggregate, Committee, CommitteeIndex, Point, SignatureBytes, SlotView, Value};
-use ssz::Decode;
+use protocol::{Aggregate, CommitteeIndex, SlotView};
 use types::{Bitlist, Hash256, NodeId, Seats, Slot, Spec, ValidatorIndex};
 
+pub(crate) use crate::best::Best;
+use crate::best::{Joined, bits, enter, holds_all};
 use crate::doubts::Doubts;
 
 /// How many ended slots' aggregates are kept, or two epochs' if that is more.
@@ -17,75 +18,6 @@ pub const KEPT_SLOTS: usize = 64;
 /// That number, for epochs of this length.
 pub(crate) fn room(slots_per_epoch: usize) -> usize {
     KEPT_SLOTS.max(2 * slots_per_epoch)
-}
-
-/// The best aggregate for one duty and value, with its bits in the chain's order.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Best {
-    /// The committee.
-    pub committee: CommitteeIndex,
-    /// What they voted for.
-    pub value: Arc<Value>,
-    /// Who voted. Its length is the committee's size.
-    pub bits: Bitlist,
-    /// The sum of their signatures.
-    pub signature: SignatureBytes,
-}
-
-impl Best {
-    fn is_like(&self, other: &Self) -> bool {
-        (self.committee, self.value.root) == (other.committee, other.value.root)
-    }
-
-    pub(crate) fn all(view: &SlotView, aggregates: Vec<Aggregate<Signature>>) -> Arc<[Best]> {
-        let best = |Aggregate { committee, value, seats, point }: Aggregate<Signature>| {
-            Some(Best {
-                committee,
-                value,
-                bits: bits(view.committee(committee)?, &seats),
-                signature: point.to_bytes(),
-            })
-        };
-        aggregates.into_iter().filter_map(best).collect()
-    }
-}
-
-/// The most that two aggregates of one duty and value make: their sum if they are disjoint, and else the fuller.
-fn joined(ours: &Best, other: &Best) -> Best {
-    let sum = || {
-        let is_apart =
-            ours.bits.len() == other.bits.len() && !other.bits.positions().any(|at| ours.bits.get(at));
-        let [one, two] = [ours, other].map(|it| <Signature as Point>::from_bytes(&it.signature));
-        let point = one?.plus(&two?);
-        let bits =
-            Bitlist::from_positions(ours.bits.len(), ours.bits.positions().chain(other.bits.positions()));
-        (is_apart && !point.is_identity()).then(|| Best {
-            bits,
-            signature: Point::to_bytes(&point),
-            ..ours.clone()
-        })
-    };
-    if ours.bits.covers(&other.bits) {
-        return ours.clone();
-    }
-    sum().unwrap_or_else(|| if other.bits.count() > ours.bits.count() { other } else { ours }.clone())
-}
-
-/// Whether `all` holds each vote of `part`.
-fn holds_all(all: &[Best], part: &[Best]) -> bool {
-    part.iter().all(|part| all.iter().any(|it| it.is_like(part) && it.bits.covers(&part.bits)))
-}
-
-/// Most aggregates are nearly complete, so this starts from all ones and clears the absent.
-pub(crate) fn bits(committee: &Committee, seats: &Seats) -> Bitlist {
-    let size = committee.size();
-    let mut bytes = vec![0xff; size / 8];
-    // SSZ marks the length with one more set bit.
-    bytes.push(0xff >> (7 - size % 8));
-    for position in committee.all().difference(seats).iter().map(|seat| committee.position(seat)) {
-        bytes[position / 8] &= !(1 << (position % 8));
-    }
-    Bitlist::from_ssz_bytes(&bytes).expect("the length bit is set")
 }
 
 /// What a slot's aggregates are worth. The driver's `attendance` gives the rules.
@@ -106,7 +38,10 @@ pub(crate) enum Standing {
 /// A slot's aggregates. The votes in them are true whatever their standing.
 #[derive(Clone, Debug)]
 pub(crate) struct Held {
+    /// One for each duty and value.
     pub(crate) aggregates: Arc<[Best]>,
+    /// Those that overlap one of these in part, which was served before a restart and so keeps its place.
+    pub(crate) overlapping: Arc<[Best]>,
     pub(crate) standing: Standing,
     /// The nodes of the rows that were out of reach, in order. For a running slot, they are those of the last one.
     pub(crate) unheard: Arc<[NodeId]>,
@@ -146,20 +81,39 @@ impl Unchecked {
 }
 
 impl Held {
-    /// Aggregates of which nothing else is known.
-    pub(crate) fn new(aggregates: Arc<[Best]>, standing: Standing) -> Self {
-        Self {
-            aggregates,
+    /// A [list](crate::best) of which nothing else is known.
+    pub(crate) fn new(list: Arc<[Best]>, standing: Standing) -> Self {
+        let mut held = Self {
+            aggregates: Arc::default(),
+            overlapping: Arc::default(),
             standing,
             unheard: Arc::default(),
             estranged: None,
             unchecked: Unchecked::default(),
-        }
+        };
+        held.list(list);
+        held
+    }
+
+    /// Takes its aggregates from this [list](crate::best).
+    pub(crate) fn list(&mut self, list: Arc<[Best]>) {
+        let alike = || list.chunk_by(Best::is_like);
+        self.overlapping = alike().flat_map(|all| &all[1..]).cloned().collect();
+        self.aggregates =
+            if self.overlapping.is_empty() { list } else { alike().map(|all| all[0].clone()).collect() };
+    }
+
+    /// The best aggregates, and then the overlapping ones.
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Best> {
+        self.aggregates.iter().chain(&*self.overlapping)
     }
 
     /// Whether a validator with this duty and operator may have voted, though the slot was witnessed without that.
     pub(crate) fn may_lack(&self, duty: Assignment, operator: Option<NodeId>) -> bool {
-        self.estranged.is_some() || self.is_beyond_reach(operator) || self.unchecked.contains(duty)
+        self.estranged.is_some()
+            || self.is_beyond_reach(operator)
+            || self.unchecked.contains(duty)
+            || !self.overlapping.is_empty()
     }
 
     /// Whether the validators of this operator may have voted beyond a split, though most of the network was heard.
@@ -174,18 +128,32 @@ impl Held {
 
     /// The same with some committees only.
     pub(crate) fn only(self, committees: &[CommitteeIndex]) -> Self {
-        let wanted = self.aggregates.iter().filter(|best| committees.contains(&best.committee));
-        Self { aggregates: wanted.cloned().collect(), ..self }
+        let wanted =
+            |all: &[Best]| all.iter().filter(|it| committees.contains(&it.committee)).cloned().collect();
+        Self { aggregates: wanted(&self.aggregates), overlapping: wanted(&self.overlapping), ..self }
     }
 }
 
-/// What is written down of a slot that has ended.
+/// What is written down of a slot that has ended, or of one that was read while it ran.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Ended {
+    /// A [list](crate::best).
     pub(crate) aggregates: Arc<[Best]>,
     /// Beside a beacon chain, a digest of the committees that their bits are of.
     pub(crate) committees: Option<Hash256>,
     pub(crate) is_witnessed: bool,
+}
+
+impl Ended {
+    /// With the votes of another record of the slot, unless its bits are of other committees.
+    pub(crate) fn and(self, other: Self) -> Self {
+        if self.committees != other.committees {
+            return self;
+        }
+        let mut list = self.aggregates.to_vec();
+        other.aggregates.iter().for_each(|best| _ = enter(&mut list, best));
+        Self { aggregates: list.into(), ..self }
+    }
 }
 
 /// Ended slots, in the order of their ending. They need no [`SlotView`], so one costs a bit for each validator and value.
@@ -199,6 +167,12 @@ pub(crate) struct History {
     dropped: Option<(Slot, u64)>,
     /// Final aggregates of earlier lives, oldest first. They give way as this life's come.
     restored: VecDeque<(Slot, Ended)>,
+    /// The slot in which this life began.
+    pub(crate) began_in: Slot,
+    /// What earlier lives have served of their last slots while those ran.
+    pub(crate) served_before: BTreeMap<Slot, Ended>,
+    /// Of those slots and the restored ones, the few that this life runs again, by the digest of their committees.
+    joined: BTreeMap<(Slot, Option<Hash256>), Joined>,
     /// The clients' votes that earlier lives have counted in their last slots.
     pub(crate) taken_before: BTreeSet<(Slot, ValidatorIndex)>,
     pub(crate) doubts: Doubts,
@@ -232,36 +206,60 @@ impl History {
         self.make_room(slot);
     }
 
-    /// Under a wrong clock, a slot ends that an earlier life has ended too. Where that life had other votes, this one has
-    /// not seen the slot, and takes them in. It then gives what is to be written down. This life's bits are of the
-    /// `committees` with that digest.
+    /// All that earlier lives have served of a slot, ended or not.
+    pub(crate) fn earlier(&self, slot: Slot) -> Option<Ended> {
+        [self.restored(slot), self.served_before.get(&slot).cloned()].into_iter().flatten().reduce(Ended::and)
+    }
+
+    /// Whether an earlier life had this vote, in a slot that only a wrong clock has this life run too.
+    pub(crate) fn had_under_another_clock(&self, validator: ValidatorIndex, duty: Assignment) -> bool {
+        let has_it =
+            |it: &Best| u32::from(it.committee) == duty.committee && it.bits.get(duty.position as usize);
+        let is_in = |it: &Ended| it.aggregates.iter().any(has_it);
+        let was_cut_short = || {
+            self.served_before.get(&duty.slot).is_some_and(is_in)
+                || self.taken_before.contains(&(duty.slot, validator))
+        };
+        self.restored(duty.slot).as_ref().is_some_and(is_in) || (self.began_in < duty.slot && was_cut_short())
+    }
+
+    /// Adds aggregates of this life to those that earlier lives had under the `committees` with that digest, and gives the
+    /// slot's whole list. None if they had none, and then `own` is not called.
+    pub(crate) fn join(
+        &mut self,
+        slot: Slot,
+        committees: Option<Hash256>,
+        own: impl FnOnce() -> Arc<[Best]>,
+    ) -> Option<&[Best]> {
+        if !self.joined.contains_key(&(slot, committees)) {
+            let earlier = self.earlier(slot).filter(|it| it.committees == committees)?;
+            self.joined.insert((slot, committees), Joined::new(&earlier.aggregates));
+        }
+        let joined = self.joined.get_mut(&(slot, committees))?;
+        own().iter().for_each(|best| joined.add(best));
+        Some(joined.list())
+    }
+
+    /// [Joins](Self::join) a slot that is ending. Where an earlier life had other votes, this one has not seen all of the
+    /// slot, and it gives what is to be written down.
     pub(crate) fn reconcile(
-        &self,
+        &mut self,
         slot: Slot,
         committees: Option<Hash256>,
         held: &mut Held,
     ) -> Option<Ended> {
-        let earlier = self.restored(slot).filter(|it| it.committees == committees)?;
-        let is_all_saved = holds_all(&earlier.aggregates, &held.aggregates);
-        // A part of a slot that this life has missed does not become its result by what a wrong clock has saved.
-        let stands = match held.standing {
-            Standing::Missed => !is_all_saved,
-            _ => holds_all(&held.aggregates, &earlier.aggregates),
-        };
-        if stands {
-            return None;
-        }
-        let mut all = held.aggregates.to_vec();
-        for other in earlier.aggregates.iter() {
-            match all.iter_mut().find(|it| it.is_like(other)) {
-                Some(ours) => *ours = joined(ours, other),
-                None => all.push(other.clone()),
-            }
-        }
-        all.sort_by_key(|it| it.committee);
-        let is_witnessed = earlier.is_witnessed && is_all_saved;
-        (held.aggregates, held.standing) = (all.into(), Standing::Final);
-        Some(Ended { aggregates: held.aggregates.clone(), committees, is_witnessed })
+        let own = held.aggregates.clone();
+        let aggregates: Arc<[Best]> = self.join(slot, committees, || own.clone())?.into();
+        held.list(aggregates.clone());
+        let saved =
+            self.restored(slot).filter(|it| it.committees == committees && holds_all(&it.aggregates, &own));
+        // A part of a slot that this life has missed does not become its result by what an earlier one had of it.
+        let stands =
+            if held.standing == Standing::Missed { saved.is_none() } else { holds_all(&own, &aggregates) };
+        (!stands).then(|| {
+            held.standing = Standing::Final;
+            Ended { aggregates, committees, is_witnessed: saved.is_some_and(|it| it.is_witnessed) }
+        })
     }
 
     /// A wrong clock had ended the slot before any peer was in it. It runs again, with the votes that it had.
@@ -319,28 +317,8 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use protocol::{Homes, Shape, Time, Topology};
-    use types::{NodeId, Seat, ValidatorIndex};
-
     use super::*;
-
-    #[test]
-    fn bits_are_in_the_chains_order_at_every_length() {
-        for size in 1..=17 {
-            let homes = Arc::new(Homes::new(
-                Arc::new(Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 })),
-                vec![None; size],
-            ));
-            let members: Vec<_> = ValidatorIndex::all(size as u32).rev().collect();
-            let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [members]);
-            assert_eq!(
-                bits(&view.committees[0], &Seats::one(Seat(0))),
-                Bitlist::from_positions(size, [size - 1])
-            );
-        }
-    }
+    use crate::best::tests::of;
 
     #[test]
     fn a_long_epoch_is_kept_whole_until_the_next_has_ended() {
@@ -348,16 +326,6 @@ mod tests {
         let held = Held::new(Arc::new([]), Standing::Witnessed);
         (0..3 * 72).for_each(|slot| history.record(Slot(slot), held.clone()));
         assert!((0..3 * 72).filter(|slot| history.get(Slot(*slot)).is_some()).eq(72..3 * 72));
-    }
-
-    /// An aggregate of these validators' votes in a committee of eight.
-    fn of(committee: CommitteeIndex, voters: &[usize]) -> Best {
-        let sign =
-            |voter: &usize| bls::SecretKey::interop(*voter as u32).sign(&bls::Message::hash(Hash256::ZERO));
-        let sum = voters.iter().map(sign).fold(<Signature as Point>::identity(), |all, it| all.plus(&it));
-        let (value, bits) =
-            (Value::new(Default::default()), Bitlist::from_positions(8, voters.iter().copied()));
-        Best { committee, value, bits, signature: Point::to_bytes(&sum) }
     }
 
     fn saved(aggregates: &[Best]) -> Ended {
@@ -372,19 +340,33 @@ mod tests {
         let ended = history.reconcile(Slot(5), None, &mut held).unwrap();
         assert_eq!(*held.aggregates, [of(0, &[0, 1, 2, 6]), of(1, &[3]), of(2, &[7]), of(3, &[0, 1, 2])]);
         assert_eq!((held.standing, ended.is_witnessed), (Standing::Final, false));
-        assert_eq!(ended.aggregates, held.aggregates);
+        assert_eq!(*held.overlapping, [of(3, &[2, 3])]);
+        assert!(ended.aggregates.iter().eq(held.all()));
     }
 
-    /// The test above has the same lives with no voter in common.
     #[test]
-    #[should_panic(expected = "a vote that one life had counted is gone")]
-    fn known_issue_355_two_lives_whose_aggregates_overlap_in_part_keep_all_votes() {
-        let (mut history, lives) = (History::default(), [of(0, &[0, 1, 2]), of(0, &[2, 6])]);
+    fn two_lives_whose_aggregates_overlap_in_part_keep_all_votes() {
+        let (mut history, lives) = (History::default(), [of(0, &[0, 1, 2]), of(0, &[2, 4, 5, 6])]);
         history.restore(vec![(Slot(5), saved(&lives[..1]))]);
         let mut held = Held::new(lives[1..].into(), Standing::Witnessed);
-        history.reconcile(Slot(5), None, &mut held).unwrap();
-        assert!(holds_all(&held.aggregates, &lives[..1]), "the fuller stays");
-        assert!(holds_all(&held.aggregates, &lives), "a vote that one life had counted is gone");
+        let ended = history.reconcile(Slot(5), None, &mut held).unwrap();
+        assert_eq!((&*held.aggregates, &*held.overlapping), lives.split_at(1));
+        assert_eq!(*ended.aggregates, lives);
+    }
+
+    #[test]
+    fn a_vote_of_a_slot_that_was_cut_short_is_from_another_clock_only_if_this_life_began_before_it() {
+        let mut history = History::default();
+        history.served_before.insert(Slot(5), saved(&[of(0, &[1])]));
+        history.taken_before.insert((Slot(5), ValidatorIndex(2)));
+        for (began_in, expected) in [(4, [false, true, true]), (5, [false; 3])] {
+            history.began_in = Slot(began_in);
+            let duty = |position| Assignment { slot: Slot(5), committee: 0, position, committee_len: 8 };
+            assert_eq!(
+                [0, 1, 2].map(|it| history.had_under_another_clock(ValidatorIndex(it), duty(it))),
+                expected
+            );
+        }
     }
 
     #[test]

@@ -13,51 +13,86 @@ use tracing::info;
 use types::ValidatorIndex;
 
 use crate::Handle;
-use crate::recent::{KeptVote, Left, PATIENCE};
+use crate::recent::{KeptVote, Left};
 
 const TRY_EVERY: Duration = Duration::from_millis(20);
 /// A small part of the core's queue for the API, so that clients' new votes still fit.
 const AT_ONCE: usize = 4096;
+/// How long a disk that hangs at a start keeps the node from taking votes and serving. Nothing is owed for twice as long.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Serves their ended slots again, and submits the votes that they kept of the running slot. The node has not caught up
-/// before it has done so, unless the disk or the chain keeps it waiting.
+/// Serves again what they had served, and submits the votes that they kept, each when its slot runs. The node has not
+/// caught up, and takes no new vote, before it has done so for the running slot, unless the disk or the chain keeps it waiting.
 pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
-    let left = match timeout(PATIENCE, &mut left).await {
+    let hold = Hold(&node);
+    node.0.history.lock().began_in = node.current_slot().unwrap_or_default();
+    let left = match timeout(READ_PATIENCE, &mut left).await {
         Ok(left) => left,
         Err(_) => {
-            hold_up_no_longer(&node);
+            hold.only_for(&[]);
             left.await
         }
     };
-    let Left { mut votes, slots } = left.unwrap_or_default();
+    let Left { mut votes, slots, served } = left.unwrap_or_default();
     let confirmed = votes.iter().filter(|vote| !vote.is_refused());
-    let voters = confirmed.flat_map(|vote| vote.validators().map(|it| (vote.data.slot, ValidatorIndex(it))));
-    let voters = voters.collect();
+    let voters =
+        confirmed.flat_map(|vote| vote.validators().map(|it| (vote.data().slot, ValidatorIndex(it))));
+    let (voters, has_served) = (voters.collect(), !served.is_empty());
     {
         let mut history = node.0.history.lock();
-        history.taken_before = voters;
+        (history.taken_before, history.served_before) = (voters, served.into_iter().collect());
         history.restore(slots);
     }
     // A single keeps no batch out, and two batches that share a key fit only if its single is there before them.
     // A batch that was refused may be what lets a confirmed one fit, but must not take its place.
     votes.sort_by_key(|vote| (!vote.is_single(), vote.is_refused()));
-    // By then the slot of the last life's end is over, whatever the clock says meanwhile.
-    let until = Instant::now() + 2 * node.chain().spec().slot_duration();
-    let mut stuck = FxHashSet::default();
-    while !votes.is_empty() && Instant::now() < until {
+    // By then the slot of the last life's end is over, unless the clock is behind.
+    let length = node.chain().spec().slot_duration();
+    let (until, mut stuck, mut has_begun) = (Instant::now() + 2 * length, FxHashSet::default(), false);
+    while !votes.is_empty() || (has_served && !has_begun) {
         if let Some(view) = node.current_slot().and_then(|slot| node.view(slot)) {
             votes = submit(&node, &view, votes, &mut stuck).await;
-            hold_up_no_longer(&node);
+            if !std::mem::replace(&mut has_begun, true) {
+                node.tell_of_earlier(view.slot);
+            }
         }
-        sleep(TRY_EVERY).await;
+        let now = node.current_slot().unwrap_or_default();
+        if Instant::now() >= until {
+            votes.retain(|vote| vote.data().slot >= now);
+            has_begun = true;
+        }
+        if has_begun {
+            hold.only_for(&votes);
+        }
+        let are_far_off = Instant::now() >= until && votes.iter().all(|vote| vote.data().slot > now + 1);
+        sleep(if are_far_off { length / 4 } else { TRY_EVERY }).await;
     }
-    hold_up_no_longer(&node);
 }
 
-fn hold_up_no_longer(node: &Handle) {
-    if node.0.is_restoring.swap(false, Ordering::Relaxed) {
-        // Only to wake the network thread.
-        let _ = node.feed_changed();
+/// Holds up readiness and new votes. It lets all go when it is dropped.
+struct Hold<'a>(&'a Handle);
+
+impl Hold<'_> {
+    /// From now on only the new votes wait that could take the place of one of these.
+    fn only_for(&self, votes: &[KeptVote]) {
+        let (node, mut values) = (self.0, Vec::new());
+        let now = node.current_slot().unwrap_or_default();
+        for vote in votes.iter().filter(|vote| !vote.is_refused() && vote.data().slot >= now) {
+            if !values.contains(vote.data()) {
+                values.push(vote.data().clone());
+            }
+        }
+        node.0.gate.await_only(values).into_iter().for_each(|post| node.give_the_core(post));
+        if node.0.is_restoring.swap(false, Ordering::Relaxed) {
+            // Only to wake the network thread.
+            let _ = node.feed_changed();
+        }
+    }
+}
+
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        self.only_for(&[]);
     }
 }
 
@@ -84,7 +119,7 @@ async fn submit(
 ) -> Vec<KeptVote> {
     let feed = node.chain().feed();
     let values = [feed.values(view.slot), feed.expected_values(view.slot)].concat();
-    let (due, mut later): (Vec<_>, Vec<_>) = votes.into_iter().partition(|vote| values.contains(&vote.data));
+    let (due, mut later): (Vec<_>, Vec<_>) = votes.into_iter().partition(|vote| values.contains(vote.data()));
     let mut counted = 0;
     let mut is_confirmed_left = false;
     for lot in in_turns(due).iter().flat_map(|turn| turn.chunks(AT_ONCE)) {
@@ -96,7 +131,9 @@ async fn submit(
         let is_wanted =
             |vote: &&KeptVote| !vote.is_refused() || vote.validators().any(|it| stuck.contains(&it));
         let (lot, messages): (Vec<_>, Vec<_>) = lot.iter().filter(is_wanted).filter_map(message).unzip();
-        let mut verdicts = node.submit(messages).await.unwrap_or_default().into_iter();
+        let (reply, verdicts) = oneshot::channel();
+        node.give_the_core((messages, reply));
+        let mut verdicts = verdicts.await.unwrap_or_default().into_iter();
         for vote in lot {
             match verdicts.next() {
                 Some(Verdict::Counted) => counted += 1,
@@ -112,9 +149,10 @@ async fn submit(
     }
     if counted > 0 {
         info!(slot = view.slot.0, messages = counted, "counted again what was sent before the restart");
-        if later.iter().all(|vote| vote.data.slot != view.slot || vote.is_refused()) {
-            *node.0.resumed.lock() = Some(view.slot);
-        }
+    }
+    let is_all_back = later.iter().all(|vote| vote.data().slot != view.slot || vote.is_refused());
+    if is_all_back && (counted > 0 || !node.served_before(view.slot).is_empty()) {
+        *node.0.resumed.lock() = Some(view.slot);
     }
     later
 }

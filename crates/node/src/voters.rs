@@ -153,7 +153,9 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
         let committees = node.committees_in(slot, &chains);
         let has_voted = |validator: &&ValidatorIndex| {
             let duty = committees.assignment(**validator).filter(|duty| duty.slot == slot);
-            duty.is_some_and(|duty| Place::from(duty).is_in(&held.aggregates) && !is_from_before(node, duty))
+            duty.is_some_and(|duty| {
+                Place::from(duty).is_in(&held.aggregates) && !is_from_before(node, **validator, duty)
+            })
         };
         voters.extend(validators.keys().filter(has_voted));
     }
@@ -162,8 +164,8 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
 
 /// Whether an earlier life has saved this vote. Then a wrong clock has had its slot run twice, and the vote may be the
 /// watching signer's own.
-fn is_from_before(node: &Handle, duty: Assignment) -> bool {
-    node.0.history.lock().restored(duty.slot).is_some_and(|it| Place::from(duty).is_in(&it.aggregates))
+fn is_from_before(node: &Handle, validator: ValidatorIndex, duty: Assignment) -> bool {
+    node.0.history.lock().had_under_another_clock(validator, duty)
 }
 
 /// It may shuffle too. A doubt in any slot goes before what the node is blind to.
@@ -203,7 +205,7 @@ fn could_see(
             }
             let duty = committees.assignment(validator).filter(|duty| duty.slot == slot);
             ensure!(
-                !duty.is_some_and(|duty| is_from_before(node, duty)),
+                !duty.is_some_and(|duty| is_from_before(node, validator, duty)),
                 "validator {validator} voted in slot {slot} before this node restarted, so one of the two clocks was wrong"
             );
             ensure!(

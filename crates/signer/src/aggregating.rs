@@ -5,6 +5,7 @@
 use std::cmp::Reverse;
 
 use bls::{Message, Signature};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_utils::{quoted_u32, quoted_u64};
 use types::{
@@ -12,7 +13,7 @@ use types::{
     SignedAggregateAndProof, Slot, ValidatorIndex,
 };
 
-use crate::plan::{Group, Plan, Voter, bits_of};
+use crate::plan::{Plan, Voter, bits_of};
 use crate::record::Row;
 use crate::{Bls, Duty, Scheme, Signer, Statement, Step};
 
@@ -56,22 +57,60 @@ pub struct Subscription {
     is_aggregator: bool,
 }
 
-impl Plan<Bls> {
-    fn groups_of(&self, committee: u32) -> impl Iterator<Item = &Group<Bls>> {
-        self.groups.iter().filter(move |group| group.committee == committee)
+/// Our validators in one slot, in order of committee. It is apart from the plan, which stays as it was voted by.
+struct Seating(Vec<Member>);
+
+#[derive(Clone, Copy)]
+struct Member {
+    voter: Voter,
+    /// No beacon node has heard of such a vote.
+    is_batched: bool,
+}
+
+impl Seating {
+    /// With the slot's duties as they are `now`, each sits where those say, and one that they lack is left out.
+    fn new(plan: &Plan<Bls>, now: Option<&[Duty]>) -> Self {
+        let now = now.map(|now| {
+            FxHashMap::from_iter(now.iter().filter(|it| it.is_sound()).map(|it| (it.validator, *it)))
+        });
+        let mut members = Vec::new();
+        for group in &plan.groups {
+            let batch = group.batch.as_ref().filter(|batch| batch.membership.is_some());
+            members.extend(group.voters.iter().filter_map(|&Voter { duty, key }| {
+                let duty = now.as_ref().map_or(Some(duty), |now| now.get(&duty.validator).copied())?;
+                Some(Member {
+                    voter: Voter { duty, key },
+                    is_batched: batch.is_some_and(|it| it.keys.contains(key)),
+                })
+            }));
+        }
+        members.sort_by_key(|it| it.voter.duty.committee);
+        Self(members)
+    }
+
+    fn committees(&self) -> impl Iterator<Item = u32> {
+        self.0
+            .chunk_by(|a, b| a.voter.duty.committee == b.voter.duty.committee)
+            .map(|all| all[0].voter.duty.committee)
+    }
+
+    fn of(&self, committee: u32) -> impl Iterator<Item = &Member> {
+        let first = self.0.partition_point(|it| it.voter.duty.committee < committee);
+        self.0[first..].iter().take_while(move |it| it.voter.duty.committee == committee)
+    }
+
+    fn voters(&self, committee: u32) -> impl Iterator<Item = Voter> {
+        self.of(committee).map(|it| it.voter)
     }
 
     /// Our validators in a committee, each with its size.
     fn members(&self, committee: u32) -> impl Iterator<Item = (ValidatorIndex, u32)> {
-        let voters = self.groups_of(committee).flat_map(|group| &group.voters);
-        voters.map(|voter| (voter.duty.validator, voter.duty.committee_size))
+        self.voters(committee).map(|voter| (voter.duty.validator, voter.duty.committee_size))
     }
 
-    /// The positions of our batched votes in a committee. No beacon node has heard of those.
+    /// The positions of our batched votes in a committee.
     fn batched(&self, committee: u32) -> impl Iterator<Item = usize> {
-        let batches = self.groups_of(committee).filter_map(|group| group.batch.as_ref());
-        let members = batches.filter(|batch| batch.membership.is_some()).flat_map(|batch| &batch.members);
-        members.map(|voter| voter.duty.position as usize)
+        self.of(committee).filter(|it| it.is_batched).map(|it| it.voter.duty.position as usize)
     }
 
     /// How many of those it holds.
@@ -103,21 +142,33 @@ impl Signer {
         committees.iter().zip(0..).filter_map(subscription).collect()
     }
 
-    /// The committees in which we have a chosen aggregator, each with what our members voted for, if they did.
-    pub(crate) fn aggregating(&mut self, slot: Slot) -> Vec<(u32, Option<AttestationData>)> {
+    fn seating(&self, slot: Slot, now: Option<&[Duty]>) -> Option<Seating> {
+        Some(Seating::new(self.plans.get(&slot)?, now))
+    }
+
+    /// Our validators that had a duty in the slot when it was planned.
+    pub(crate) fn planned_for(&self, slot: Slot) -> Vec<ValidatorIndex> {
+        self.plans.get(&slot).into_iter().flat_map(Plan::duties).map(|duty| duty.validator).collect()
+    }
+
+    /// The committees in which we have a chosen aggregator, each with what our members voted for, if they did. It goes by
+    /// the slot's duties as they are `now`, if those were read again.
+    pub(crate) fn aggregating(
+        &mut self,
+        slot: Slot,
+        now: Option<&[Duty]>,
+    ) -> Vec<(u32, Option<AttestationData>)> {
         let votes = self.recorded(slot).unwrap_or_default();
-        let Some(plan) = self.plans.get(&slot) else { return Vec::new() };
-        let mut committees: Vec<_> = plan.groups.iter().map(|group| group.committee).collect();
-        committees.dedup();
+        let Some(seating) = self.seating(slot, now) else { return Vec::new() };
         let duty = |committee| {
             self.selection_proofs
-                .chosen((&self.spec, &self.keyring), slot, plan.members(committee))
+                .chosen((&self.spec, &self.keyring), slot, seating.members(committee))
                 .next()?;
-            let voters = || plan.groups_of(committee).flat_map(|group| &group.voters);
+            let voters = || seating.voters(committee);
             let vote = votes.iter().find(|(_, keys)| voters().any(|voter| keys.contains(voter.key)));
             Some((committee, vote.map(|(data, _)| data.clone())))
         };
-        committees.into_iter().filter_map(duty).collect()
+        seating.committees().filter_map(duty).collect()
     }
 
     /// Whether it knows the slot's duties, and is not still waiting for a value to vote for.
@@ -156,7 +207,9 @@ impl Signer {
         let plan = self.plans.get(&data.slot).filter(|plan| plan.is_cast && !plan.is_aggregated);
         self.spec.feed == FeedKind::Beacon
             && plan.zip(committee).is_some_and(|(plan, (byte, at))| {
-                plan.batched(8 * at + byte.trailing_zeros()).any(|at| !aggregation_bits.get(at))
+                Seating::new(plan, None)
+                    .batched(8 * at + byte.trailing_zeros())
+                    .any(|at| !aggregation_bits.get(at))
             })
     }
 
@@ -165,19 +218,22 @@ impl Signer {
     }
 
     /// Its recorded votes in these committees, summed for each value, where none of `held` has them all. It signs nothing new.
+    ///
+    /// A reorg may have moved the voters since, so their bits are placed by the slot's duties as they are `now`.
     pub(crate) fn own_sums(
         &mut self,
         slot: Slot,
+        now: &[Duty],
         committees: &[u32],
         held: &[CommitteeAggregate],
     ) -> Vec<CommitteeAggregate> {
         let (votes, mut sums) = (self.recorded(slot).unwrap_or_default(), Vec::new());
-        let Some(plan) = self.plans.get(&slot) else { return sums };
+        let Some(seating) = self.seating(slot, Some(now)) else { return sums };
         let keyring = &self.keyring;
         for (data, keys) in &votes {
             let sum = |&committee_index: &u32| {
-                let members = plan.groups_of(committee_index).flat_map(|group| &group.voters);
-                let voters: Vec<Voter> = members.filter(|voter| keys.contains(voter.key)).copied().collect();
+                let members = seating.voters(committee_index);
+                let voters: Vec<Voter> = members.filter(|voter| keys.contains(voter.key)).collect();
                 let size = voters.first()?.duty.committee_size;
                 if voters.iter().any(|voter| voter.duty.committee_size != size) {
                     return None;
@@ -214,12 +270,13 @@ impl Signer {
     pub(crate) fn sign_aggregates(
         &mut self,
         slot: Slot,
+        now: Option<&[Duty]>,
         mut offered: Vec<CommitteeAggregate>,
     ) -> Vec<SignedAggregateAndProof> {
-        let Some(plan) = self.plans.get(&slot) else { return Vec::new() };
+        let Some(seating) = self.seating(slot, now) else { return Vec::new() };
         let (spec, keyring) = (&self.spec, &self.keyring);
         offered.retain(|it| it.data.slot == slot && it.committee_index < spec.committees_per_slot);
-        offered.sort_by_cached_key(|it| (it.committee_index, Reverse(plan.batched_in(it))));
+        offered.sort_by_cached_key(|it| (it.committee_index, Reverse(seating.batched_in(it))));
 
         let mut signed = Vec::new();
         for all in offered.chunk_by(|a, b| a.committee_index == b.committee_index) {
@@ -227,7 +284,7 @@ impl Signer {
             let adds_votes = |(at, it): &(usize, &CommitteeAggregate)| {
                 !all[..*at].iter().any(|earlier| earlier.covers(it))
             };
-            let chosen = self.selection_proofs.chosen((spec, keyring), slot, plan.members(committee));
+            let chosen = self.selection_proofs.chosen((spec, keyring), slot, seating.members(committee));
             for ((_, best), (validator, selection_proof)) in
                 all.iter().enumerate().filter(adds_votes).zip(chosen)
             {

@@ -190,7 +190,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     if epoch > current + 1 {
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }
-    let (held, earlier) = (held_in(&api, epoch).await?, of_earlier_lives(&api, epoch));
+    let held = held_in(&api, epoch).await?;
     let sight = Sight::of(&api, now);
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
@@ -209,7 +209,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
                 ));
             }
             let Some(duty) = committees.assignment(validator) else { return Ok(false) };
-            if earlier.get(&duty.slot).is_some_and(|it| Place::from(duty).is_in(it)) {
+            if api.node.0.history.lock().had_under_another_clock(validator, duty) {
                 return Err(ApiError::unavailable(format!(
                     "this node had a vote at that validator's place in slot {} before it restarted; ask another node, \
                      or about a later epoch",

@@ -425,11 +425,10 @@ impl Publisher {
             false => Standing::Missed,
         };
         let estranged = self.estranged.first();
-        let mut held = Held { aggregates: aggregates.clone(), standing, unheard, estranged, unchecked };
-        let committees = self.handle.beacon_chain().and_then(|chain| chain.digest_of(view.slot));
+        let mut held = Held { unheard, estranged, unchecked, ..Held::new(aggregates.clone(), standing) };
+        let committees = self.handle.digest_of(view.slot);
         let reconciled = self.handle.0.history.lock().reconcile(view.slot, committees, &mut held);
         let is_witnessed = is_witnessed && held.standing != Standing::Final;
-        self.handle.0.history.lock().record(view.slot, held);
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
         if let Some(ended) = reconciled {
@@ -439,6 +438,10 @@ impl Publisher {
             let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed };
             self.handle.recent().keep_slot(view.slot, ended);
         }
+        // Only now, so that a reader of the result waits for that write.
+        let aggregates = held.all().cloned().collect();
+        self.handle.0.history.lock().record(view.slot, held);
+        self.handle.tell_of_earlier(view.slot);
         let end = SlotEnd {
             votes,
             voters: self.expected_voters(view, &voted),

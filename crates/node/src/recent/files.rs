@@ -55,7 +55,7 @@ impl Files {
 
     /// The file that was last written for this slot.
     pub(super) fn path_of(&self, slot: Slot) -> Option<PathBuf> {
-        self.files.iter().find(|(_, of)| *of == Some(slot)).map(|(number, _)| self.path(*number))
+        self.place_of(slot).map(|at| self.path(self.files[at].0))
     }
 
     pub(super) fn make_folder(&self) -> io::Result<()> {
@@ -104,16 +104,28 @@ impl Files {
     }
 
     pub(super) fn append(&mut self, slot: Slot, item: &impl Encode) -> io::Result<()> {
-        self.write(slot, item, true)
+        self.write(slot, item, self.place_of(slot))
     }
 
+    /// Writes an item that makes the slot's other lines needless. It takes another file, so that a kill meanwhile loses
+    /// none of those, and theirs is the next to be used again.
     pub(super) fn replace(&mut self, slot: Slot, item: &impl Encode) -> io::Result<()> {
-        self.write(slot, item, false)
+        let old = self.place_of(slot).and_then(|at| self.files.remove(at));
+        let written = self.write(slot, item, None);
+        match old {
+            Some((number, _)) if written.is_ok() => self.files.push_front((number, None)),
+            old => self.files.extend(old),
+        }
+        written
     }
 
-    fn write(&mut self, slot: Slot, item: &impl Encode, appends: bool) -> io::Result<()> {
-        let its_own = self.files.iter().position(|(_, of)| *of == Some(slot));
-        let (at, appends) = (its_own.unwrap_or(0), appends && its_own.is_some());
+    fn place_of(&self, slot: Slot) -> Option<usize> {
+        self.files.iter().rposition(|(_, of)| *of == Some(slot))
+    }
+
+    /// Adds a line to the file at this place, or else begins the oldest anew.
+    fn write(&mut self, slot: Slot, item: &impl Encode, its_own: Option<usize>) -> io::Result<()> {
+        let (at, appends) = (its_own.unwrap_or(0), its_own.is_some());
         let (number, _) = self.files[at];
         let open = |creates| {
             File::options()

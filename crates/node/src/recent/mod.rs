@@ -1,19 +1,20 @@
-//! What a node writes down so that a restart does not lose it: the votes that its API has confirmed, and the final
-//! aggregates of its last slots. Both are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
+//! What a node writes down so that a restart does not lose it: the votes that its API has confirmed, the aggregates that
+//! it has served of running slots, and the final ones of its last slots. All are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
 //! without keys may share a `data_dir`, so each identity has a folder of its own there, and a builder with none locks
 //! the first that is free.
 //!
-//! A vote is safe once it is synced, or a peer has it. Ended slots are not synced, and may not outlive the power. Threads
+//! A vote is safe once it is synced, or a peer has it. Aggregates are not synced, and may not outlive the power. Threads
 //! of their own do all the reading, writing and syncing, so that the node counts, forwards and serves whatever the disk
 //! does: what cannot be written, or not soon, is dropped with a warning.
 
 mod files;
 mod records;
+mod served;
 mod syncer;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::fs::{File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -25,20 +26,24 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use chain::{Network, PeerId};
-use futures::future::maybe_done;
+use futures::FutureExt;
+use futures::future::{Shared, maybe_done, select};
 use parking_lot::Mutex;
 use protocol::{CommitteeIndex, Form, Message, SlotView};
 use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::Encode;
+use tokio::runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use types::{Hash256, Seats, Slot, Spec};
 
 use self::files::Files;
 use self::records::KeptSlot;
 pub(crate) use self::records::KeptVote;
+use self::served::{Line, Served};
 use self::syncer::{Syncer, Unsynced};
+use crate::best::Best;
 use crate::history::{self, Ended, KEPT_SLOTS};
 
 /// Only the running slot's are of use, but a wrong clock may take another for it.
@@ -57,7 +62,9 @@ const WAITING_SYNCS: usize = 4096;
 /// So many builders with no identity can run on one `data_dir`. Any more share the first one's folder.
 const BUILDERS: usize = 256;
 /// Nothing that can do without the disk waits longer than this for it.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_millis(250);
+/// Readers of aggregates wait no longer than this for one write, which is not synced.
+const READERS_PATIENCE: Duration = Duration::from_millis(100);
 /// Once one write has taken this long, nothing that can do without waits for the disk until it is done.
 const HUNG_AFTER: Duration = Duration::from_millis(500);
 /// Votes that are not safe by then are given up, and no others wait for the disk until it has answered.
@@ -72,13 +79,28 @@ pub(crate) struct Left {
     pub(crate) votes: Vec<KeptVote>,
     /// Oldest first.
     pub(crate) slots: Vec<(Slot, Ended)>,
+    /// What readers were given while the last few ran.
+    pub(crate) served: Vec<(Slot, Ended)>,
 }
 
 enum Job {
     /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
     Votes(Vec<Counted>, oneshot::Sender<oneshot::Receiver<()>>),
     Pieces(Vec<Counted>, Kind),
-    Slot(Slot, Ended),
+    /// The sender is dropped once it is written.
+    Slot(Slot, Ended, oneshot::Sender<()>),
+    /// The same for all that has been served by then.
+    Served(oneshot::Sender<()>),
+}
+
+/// What readers share with the thread.
+#[derive(Default)]
+struct Aggregates {
+    served: Served,
+    /// Whether a job waits that will write those.
+    is_queued: bool,
+    /// The end of the last job that writes any, and until when readers wait for it.
+    last_write: Option<(Shared<oneshot::Receiver<()>>, Instant)>,
 }
 
 /// What is known of a message.
@@ -131,6 +153,9 @@ pub(crate) struct Recent {
     /// Since when the thread has been at one piece of work, if it has any.
     busy_since: Arc<Mutex<Option<Instant>>>,
     is_stuck: Arc<AtomicBool>,
+    aggregates: Arc<Mutex<Aggregates>>,
+    /// Lends its timer to readers, who may have no runtime.
+    runtime: Option<runtime::Handle>,
 }
 
 /// The thread's side.
@@ -138,6 +163,8 @@ pub(crate) struct Writer {
     jobs: mpsc::Receiver<(Job, OwnedSemaphorePermit)>,
     votes: Files,
     slots: Files,
+    served: Files,
+    aggregates: Arc<Mutex<Aggregates>>,
     /// So that repeats take no room.
     written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Written>),
     /// Whether a sync of those has failed, so that they must be written again.
@@ -168,12 +195,17 @@ impl Recent {
             room: Arc::new(Semaphore::new(WAITING_MESSAGES)),
             busy_since: busy_since.clone(),
             is_stuck: Arc::default(),
+            aggregates: Arc::default(),
+            runtime: runtime::Handle::try_current().ok(),
         };
         let writer = Writer {
             syncer: Some(Syncer::new(votes.has_new_names.clone(), recent.is_stuck.clone())),
             jobs,
             votes,
             slots,
+            // One more, for a slot that is written whole.
+            served: files("served", served::SLOTS + 1),
+            aggregates: recent.aggregates.clone(),
             written: Default::default(),
             is_spoilt: Arc::default(),
             has_identity: identity.is_some(),
@@ -200,7 +232,7 @@ impl Recent {
             return true;
         }
         // A client that sends one vote after another must not wait for a hung disk with each.
-        let is_hung = self.busy_since.lock().is_some_and(|since| since.elapsed() > HUNG_AFTER);
+        let is_hung = self.is_hung();
         self.send(count, Job::Votes(votes, writing));
         let mut written = pin!(maybe_done(written));
         if !is_hung {
@@ -244,7 +276,52 @@ impl Recent {
 
     /// Never waits.
     pub(crate) fn keep_slot(&self, slot: Slot, ended: Ended) {
-        self.send(MESSAGES_PER_SLOT, Job::Slot(slot, ended));
+        self.send_aggregates(&mut self.aggregates.lock(), MESSAGES_PER_SLOT, |done| {
+            Job::Slot(slot, ended, done)
+        });
+    }
+
+    /// Aggregates of a running slot that a reader is about to get. Their bits are of the `committees` with that digest.
+    /// Never waits.
+    pub(crate) fn keep_served<'a>(
+        &self,
+        slot: Slot,
+        committees: Option<Hash256>,
+        served: impl IntoIterator<Item = &'a Best>,
+    ) {
+        let mut aggregates = self.aggregates.lock();
+        aggregates.served.note(slot, committees, served);
+        if !aggregates.is_queued && aggregates.served.has_unwritten() {
+            aggregates.is_queued = self.send_aggregates(&mut aggregates, 1, Job::Served);
+        }
+    }
+
+    /// Waits until the aggregates that were given so far would outlive a kill, but only briefly, and not for a disk that hangs.
+    pub(crate) async fn aggregates_written(&self) {
+        let last_write = self.aggregates.lock().last_write.clone();
+        let Some(((written, until), runtime)) = last_write.zip(self.runtime.as_ref()) else { return };
+        let patience = until.saturating_duration_since(Instant::now());
+        if !patience.is_zero() && !self.is_hung() && written.clone().now_or_never().is_none() {
+            select(written, runtime.spawn(async move { sleep(patience).await })).await;
+        }
+    }
+
+    fn is_hung(&self) -> bool {
+        self.busy_since.lock().is_some_and(|since| since.elapsed() > HUNG_AFTER)
+    }
+
+    fn send_aggregates(
+        &self,
+        aggregates: &mut Aggregates,
+        messages: usize,
+        job: impl FnOnce(oneshot::Sender<()>) -> Job,
+    ) -> bool {
+        let (done, written) = oneshot::channel();
+        let is_sent = self.send(messages, job(done));
+        if is_sent {
+            aggregates.last_write = Some((written.shared(), Instant::now() + READERS_PATIENCE));
+        }
+        is_sent
     }
 
     fn send(&self, messages: usize, job: Job) -> bool {
@@ -276,7 +353,8 @@ impl Writer {
                 Job::Pieces(batches, kind) => batches
                     .chunk_by(|a, b| a.0.slot == b.0.slot)
                     .try_for_each(|batches| self.write_votes(batches[0].0.slot, batches, kind)),
-                Job::Slot(slot, ended) => self.slots.replace(slot, &KeptSlot::from(&ended)),
+                Job::Slot(slot, ended, _done) => self.slots.append(slot, &KeptSlot::from(&ended)),
+                Job::Served(_done) => self.write_served(),
             };
             self.note(written);
         }
@@ -285,14 +363,28 @@ impl Writer {
     fn read(&mut self) -> Left {
         // Nothing tells which of the builders' folders was this one's in its last life, so it reads them all.
         let others = if self.has_identity { Vec::new() } else { self.take_a_builders_folder() };
-        let mut left = read(&mut self.votes, &mut self.slots);
+        let mut left = read(&mut self.votes, &mut self.slots, &mut self.served);
+        left.served.iter().for_each(|(slot, it)| self.aggregates.lock().served.note_written(*slot, it));
         for folder in others {
-            let [mut votes, mut slots] = [self.votes.clone(), self.slots.clone()];
-            votes.move_to(&folder);
-            slots.move_to(&folder);
-            left.add(read(&mut votes, &mut slots));
+            let mut files = [self.votes.clone(), self.slots.clone(), self.served.clone()];
+            files.iter_mut().for_each(|it| it.move_to(&folder));
+            let [votes, slots, served] = &mut files;
+            left.add(read(votes, slots, served));
         }
         left
+    }
+
+    fn write_served(&mut self) -> io::Result<()> {
+        let lines = {
+            let mut aggregates = self.aggregates.lock();
+            aggregates.is_queued = false;
+            aggregates.served.take_unwritten()
+        };
+        let write = |Line { slot, aggregates, is_whole }: &Line| match is_whole {
+            true => self.served.replace(*slot, aggregates),
+            false => self.served.append(*slot, aggregates),
+        };
+        lines.iter().try_for_each(write).inspect_err(|_| self.aggregates.lock().served.write_all_again())
     }
 
     /// Locks the first that no running builder has, and gives the others that there are.
@@ -304,8 +396,9 @@ impl Writer {
             let lock = chain::disk::make_unsynced(folder, 0o700).and_then(|()| File::open(folder)).ok();
             // Where nothing can be made or locked, no other folder would do better.
             if !lock.as_ref().is_some_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock))) {
-                self.votes.move_to(folder);
-                self.slots.move_to(folder);
+                [&mut self.votes, &mut self.slots, &mut self.served]
+                    .into_iter()
+                    .for_each(|it| it.move_to(folder));
                 self.lock = lock;
                 break;
             }
@@ -345,7 +438,7 @@ impl Writer {
             (Err(error), false) => warn!(
                 %error,
                 folder = %self.votes.folder().display(),
-                "cannot write, so a restart would lose ended slots, and clients' votes are confirmed only once a peer has them; check data_dir"
+                "cannot write, so a restart would lose aggregates, and clients' votes are confirmed only once a peer has them; check data_dir"
             ),
             (Ok(()), true) => info!("recent votes and slots are written again"),
             _ => {}
@@ -360,20 +453,34 @@ impl Drop for Writer {
     }
 }
 
-fn read(votes: &mut Files, slots: &mut Files) -> Left {
+fn read(votes: &mut Files, slots: &mut Files, served: &mut Files) -> Left {
     let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
-    let slots = slots.read::<KeptSlot>().into_iter();
-    Left { votes, slots: slots.map(|(slot, kept)| (slot, kept.into())).collect() }
+    Left { votes, slots: read_slots(slots), served: read_slots(served) }
+}
+
+/// Each slot once, with the votes of all its lines, in the order in which they were last written.
+fn read_slots(files: &mut Files) -> Vec<(Slot, Ended)> {
+    let mut slots = Vec::<(Slot, Ended)>::new();
+    for (slot, line) in files.read::<KeptSlot>() {
+        let older = slots.extract_if(.., |(of, _)| *of == slot).map(|(_, older)| older);
+        let all = older.fold(Ended::from(line), Ended::and);
+        slots.push((slot, all));
+    }
+    slots
 }
 
 impl Left {
-    /// Of two results for one slot, the one with more votes stays.
+    /// Takes in another builder's folder. Of two records of one slot, that with more votes comes first.
     fn add(&mut self, other: Left) {
         self.votes.extend(other.votes);
-        let mut slots = Vec::from_iter(self.slots.drain(..).chain(other.slots));
-        slots.sort_by_cached_key(|(_, ended)| {
-            ended.aggregates.iter().map(|best| best.bits.positions().count()).sum::<usize>()
-        });
-        self.slots.extend(BTreeMap::from_iter(slots));
+        for (ours, others) in [(&mut self.slots, other.slots), (&mut self.served, other.served)] {
+            ours.extend(others);
+            ours.sort_by_cached_key(|(slot, ended)| {
+                (*slot, Reverse(ended.aggregates.iter().map(|best| best.bits.count()).sum::<usize>()))
+            });
+            let together =
+                |all: &[(Slot, Ended)]| all.iter().cloned().reduce(|(slot, a), (_, b)| (slot, a.and(b)));
+            *ours = ours.chunk_by(|a, b| a.0 == b.0).filter_map(together).collect();
+        }
     }
 }

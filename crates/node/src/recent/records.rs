@@ -6,16 +6,38 @@ use protocol::{BatchProof, CommitteeIndex, Form, Message, SlotView, Value};
 use ssz_derive::{Decode, Encode};
 use types::{AttestationData, Bitlist, Hash256, SignatureBytes, ValidatorIndex};
 
-use crate::history::{Best, Ended};
-
-/// Ends the validators of a batch that was refused as an overlap. No validator has it, so earlier releases skip those.
-const REFUSED: u32 = u32::MAX;
+use crate::best::Best;
+use crate::history::Ended;
 
 /// A single or a batch. Nothing vouches for its signatures.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode)]
 pub(crate) struct KeptVote {
+    signed: Signed,
+    /// Whether it was refused as an overlap.
+    is_refused: bool,
+}
+
+impl ssz::Decode for KeptVote {
+    fn is_ssz_fixed_len() -> bool {
+        false
+    }
+
+    /// Release 0.1.0 wrote only the first field, and ended the validators of a refused batch with `u32::MAX`.
+    fn from_ssz_bytes(bytes: &[u8]) -> Result<Self, ssz::DecodeError> {
+        let older = |mut signed: Signed| {
+            let is_refused = signed.validators.pop_if(|last| *last == u32::MAX).is_some();
+            (signed, is_refused)
+        };
+        let (signed, is_refused) =
+            ssz::Decode::from_ssz_bytes(bytes).or_else(|_| ssz::Decode::from_ssz_bytes(bytes).map(older))?;
+        Ok(Self { signed, is_refused })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+struct Signed {
     committee: CommitteeIndex,
-    pub(crate) data: AttestationData,
+    data: AttestationData,
     validators: Vec<u32>,
     signature: SignatureBytes,
     proof: Option<KeptProof>,
@@ -36,37 +58,41 @@ impl KeptVote {
             seal: SignatureBytes(membership.proof.seal),
             batcher_signature: SignatureBytes(membership.proof.batcher_signature),
         });
-        Some(Self {
+        let signed = Signed {
             committee: message.committee,
             data: message.value.data.clone(),
             validators: message.seats.iter().map(|seat| committee.validator(seat).0).collect(),
             signature: SignatureBytes(message.signature),
             proof,
-        })
+        };
+        Some(Self { signed, is_refused: false })
     }
 
-    pub(super) fn refused(mut self) -> Self {
-        self.validators.push(REFUSED);
-        self
+    pub(super) fn refused(self) -> Self {
+        Self { is_refused: true, ..self }
     }
 
     pub(crate) fn is_refused(&self) -> bool {
-        self.validators.last() == Some(&REFUSED)
+        self.is_refused
+    }
+
+    pub(crate) fn data(&self) -> &AttestationData {
+        &self.signed.data
     }
 
     pub(crate) fn validators(&self) -> impl Iterator<Item = u32> {
-        self.validators.iter().copied().filter(|it| *it != REFUSED)
+        self.signed.validators.iter().copied()
     }
 
     pub(crate) fn is_single(&self) -> bool {
-        self.proof.is_none()
+        self.signed.proof.is_none()
     }
 
     /// None if the slot has other committees now.
     pub(crate) fn message(&self, view: &SlotView) -> Option<Message> {
-        let committee = view.committee(self.committee)?;
+        let committee = view.committee(self.signed.committee)?;
         let seat = |validator: &u32| committee.seat_of(ValidatorIndex(*validator));
-        let form = match &self.proof {
+        let form = match &self.signed.proof {
             None => Form::Single,
             Some(KeptProof { batcher, seal, batcher_signature }) => Form::Batch(Arc::new(BatchProof {
                 batcher: seat(batcher)?,
@@ -75,10 +101,10 @@ impl KeptVote {
             })),
         };
         Some(Message {
-            committee: self.committee,
-            value: Value::new(self.data.clone()),
+            committee: self.signed.committee,
+            value: Value::new(self.data().clone()),
             seats: self.validators().map(|it| seat(&it)).collect::<Option<_>>()?,
-            signature: self.signature.0,
+            signature: self.signed.signature.0,
             form,
         })
     }

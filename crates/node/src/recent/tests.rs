@@ -1,12 +1,12 @@
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::SystemTime;
 
-use futures::FutureExt;
 use protocol::{BatchProof, Homes, Shape, Time, Topology, Value};
 use types::{AttestationData, Bitlist, NodeId, Seat, ValidatorIndex};
 
 use super::*;
-use crate::{Best, Handle, identity};
+use crate::{Handle, identity};
 
 fn counted(slot: u64, seats: std::ops::Range<u16>) -> Counted {
     let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
@@ -434,4 +434,73 @@ fn a_slot_that_an_earlier_release_wrote_is_read_and_is_not_taken_for_witnessed()
         let read = Ended::from(KeptSlot::from_ssz_bytes(&older).unwrap());
         assert_eq!(read, Ended { is_witnessed: false, ..ended });
     }
+}
+
+/// An aggregate of the first so many of a large committee.
+fn first_of(committee: CommitteeIndex, voters: usize) -> Best {
+    Best { committee, bits: Bitlist::from_positions(2048, 0..voters), ..aggregates(7).aggregates[0].clone() }
+}
+
+#[test]
+fn what_was_served_comes_back_whole_from_little_room_however_often_it_grew() {
+    let (folder, node) = Handle::idle();
+    let serve = |slot, readings: &mut dyn Iterator<Item = Vec<Best>>| {
+        let (recent, mut writer) = Recent::new(folder.path(), node.network(), None);
+        writer.read();
+        for reading in readings {
+            recent.keep_served(Slot(slot), None, &reading);
+            writer.write_served().unwrap();
+        }
+    };
+    serve(6, &mut [vec![first_of(0, 1)]].into_iter());
+    serve(7, &mut [vec![first_of(9, 5)]].into_iter());
+    // Some 12 MB of lines, none of which is about the committee that the last life served.
+    serve(7, &mut (1..=2048).map(|voters| (0..8).map(|committee| first_of(committee, voters)).collect()));
+    let served = life(folder.path(), node.network(), &[], &[]).served;
+    let served = Vec::from_iter(served.into_iter().map(|(slot, it)| (slot.0, it.aggregates.to_vec())));
+    let last = Vec::from_iter((0..8).map(|committee| first_of(committee, 2048)).chain([first_of(9, 5)]));
+    assert_eq!(served, [(6, vec![first_of(0, 1)]), (7, last)]);
+    let files = fs::read_dir(folder.path().join("recent/builder")).unwrap();
+    assert!(files.map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>() < 3 << 20);
+}
+
+#[tokio::test]
+async fn readers_wait_once_for_a_disk_that_hangs_and_queue_one_write() {
+    let (folder, node) = Handle::idle();
+    let (recent, never_run) = Recent::new(folder.path(), node.network(), None);
+    let began = Instant::now();
+    recent.keep_served(Slot(7), None, [&first_of(0, 1)]);
+    timeout(Duration::from_secs(20), recent.aggregates_written()).await.unwrap();
+    assert!(began.elapsed() >= READERS_PATIENCE, "it was served before it was written");
+    for voters in 2..100 {
+        recent.keep_served(Slot(7), None, [&first_of(0, voters)]);
+        assert!(recent.aggregates_written().now_or_never().is_some());
+    }
+    assert_eq!(never_run.jobs.try_iter().count(), 1);
+}
+
+/// A lone node confirmed five singles in slot 0. In slot 1 it confirmed a batch, refused one that overlaps it, confirmed a
+/// single, and was killed.
+#[test]
+fn a_folder_that_release_0_1_0_wrote_opens_whole() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/recent/written-by-0.1.0");
+    let network = Network::load(&folder.join("network.toml")).unwrap();
+    let left = Recent::new(&folder, &network, Some(network.roster.nodes()[0].peer_id)).1.read();
+
+    let votes =
+        left.votes.iter().map(|it| (it.data().slot.0, Vec::from_iter(it.validators()), it.is_refused()));
+    let singles = (0..5).map(|validator| (0, vec![validator], false));
+    let others = [(1, vec![0, 1, 2], false), (1, vec![2, 3, 4], true), (1, vec![7], false)];
+    assert_eq!(Vec::from_iter(votes), Vec::from_iter(singles.chain(others)));
+
+    let [(Slot(0), Ended { aggregates, committees: None, is_witnessed: true })] = &left.slots[..] else {
+        panic!("slot 0 is not as it was written: {:?}", left.slots)
+    };
+    let root =
+        bls::Message::hash(network.spec.vote_root(&network.development.value(&network.spec, Slot(0), 0)));
+    let sum = bls::SecretKey::sum(&Vec::from_iter((0..5).map(bls::SecretKey::interop))).unwrap().sign(&root);
+    assert_eq!(
+        Vec::from_iter(aggregates.iter().map(|it| (it.bits.count(), it.signature))),
+        [(5, sum.to_bytes())]
+    );
 }

@@ -2,9 +2,17 @@
 
 use std::sync::Arc;
 
+use chain::Committees;
 use protocol::{BatchProof, CommitteeIndex, Form, Message, Point, SlotView, Value};
 use signer::{Ballot, Duty};
-use types::Seats;
+use types::{Seats, Slot, ValidatorIndex};
+
+/// A validator's duty, if it has one in this slot. Its home is left at 0.
+pub(super) fn duty_in(committees: &Committees, slot: Slot, validator: ValidatorIndex) -> Option<Duty> {
+    let place = committees.assignment(validator).filter(|place| place.slot == slot)?;
+    let (committee, position, committee_size) = (place.committee, place.position, place.committee_len);
+    Some(Duty { validator, committee, position, committee_size, home: 0 })
+}
 
 fn seats(view: &SlotView, duties: &[Duty]) -> Option<(CommitteeIndex, Seats)> {
     let index = CommitteeIndex::try_from(duties.first()?.committee).ok()?;

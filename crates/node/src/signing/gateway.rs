@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use signer::service::Mailbox;
-use signer::{Aggregator, CommitteeAggregate, Gateway, Subscription};
+use signer::{Aggregator, CommitteeAggregate, Duty, Gateway, Subscription};
 use tree_hash::TreeHash;
 use types::{AttestationData, SignedAggregateAndProof, Slot, ValidatorIndex};
 
+use super::ballots::duty_in;
 use crate::beacon_chain::BeaconChain;
 use crate::{Best, Handle, aggregate_choice};
 
@@ -34,24 +35,26 @@ impl Gateway for NodeGateway {
         Ok(committees.context("the chain has not given them")?.of_slot(slot).map(<[_]>::to_vec).collect())
     }
 
+    async fn duties(&self, slot: Slot, validators: &[ValidatorIndex]) -> Result<Vec<Duty>> {
+        ensure!(!self.chain.feed.awaits_committees(slot), "a reorg has put them in doubt");
+        let committees = self.node.chain().committees(self.node.chain().spec().epoch_of(slot));
+        let committees = committees.context("the chain has not given them")?;
+        Ok(validators.iter().filter_map(|validator| duty_in(&committees, slot, *validator)).collect())
+    }
+
     async fn subscribe(&self, subscriptions: &[Subscription]) -> Result<()> {
         self.chain.pool.subscribe(subscriptions).await
     }
 
     async fn gathered(&self, slot: Slot) -> Result<Vec<CommitteeAggregate>> {
-        let held = self
-            .node
-            .held(slot)
-            .await?
-            .map(|held| held.aggregates)
-            .filter(|_| !self.chain.is_reshuffled(slot));
+        let held = self.node.held(slot).await?.filter(|_| !self.chain.is_reshuffled(slot));
         let offer = |best: &Best| CommitteeAggregate {
             committee_index: best.committee.into(),
             aggregation_bits: best.bits.clone(),
             data: best.value.data.clone(),
             signature: best.signature.into(),
         };
-        Ok(held.unwrap_or_default().iter().map(offer).collect())
+        Ok(held.iter().flat_map(|held| held.all()).map(offer).collect())
     }
 
     async fn aggregate(&self, committee: u32, data: &AttestationData) -> Option<CommitteeAggregate> {

@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 use types::{AttestationData, Epoch, FeedKind, Hash256, Slot, ValidatorIndex, WireAttestation};
 
-use super::ballots::{membership_by_seat, message_of};
+use super::ballots::{duty_in, membership_by_seat, message_of};
 use crate::handle::Submission;
 use crate::ledger::Fate;
 use crate::{Busy, Clock, Handle, hand_over, report};
@@ -64,12 +64,24 @@ impl NodeHost {
         self.runtime.spawn(self.node.0.tasks.watched("signer's sending", work));
     }
 
-    /// Beside a beacon chain, that gets the singles too, whatever the core makes of them.
+    /// Beside a beacon chain, that gets the singles too, whatever the core makes of them. A batch that the node cannot
+    /// seat could reach no block, so its votes are asked for again as singles.
     fn hand_over(&self, data: &AttestationData, ballots: &[Ballot]) {
         let Some(chain) = self.node.beacon_chain().cloned() else { return };
-        let single = |ballot: &Ballot| match ballot.to_wire(data) {
-            WireAttestation::Single(single) => Some(single),
-            WireAttestation::Batch(_) => None,
+        let seats = hand_over::Seats::new(&self.node, &chain);
+        let single = |ballot: &Ballot| {
+            let is_seated =
+                |duty: &Duty| !seats.lack(data.slot, duty.committee.into(), duty.validator.into());
+            let are_seated = ballot.voters().iter().all(is_seated);
+            match ballot.to_wire(data) {
+                WireAttestation::Single(single) => (chain.hands_over || !are_seated).then_some(single),
+                WireAttestation::Batch(_) if are_seated => None,
+                WireAttestation::Batch(_) => {
+                    let _ =
+                        self.signer.split(data.slot, ballot.voters().iter().map(|it| it.validator).collect());
+                    None
+                }
+            }
         };
         let singles = Vec::from_iter(ballots.iter().filter_map(single));
         let node = self.node.clone();
@@ -115,14 +127,8 @@ impl Host for NodeHost {
         self.look_for_keys(&chain.feed().epoch(epoch)?.registry, signer);
         let (view, committees) = (self.node.view(slot)?, chain.committees(epoch)?);
         let duty = |&validator: &ValidatorIndex| {
-            let place = committees.assignment(validator).filter(|place| place.slot == slot)?;
-            Some(Duty {
-                validator,
-                committee: place.committee,
-                position: place.position,
-                committee_size: place.committee_len,
-                home: view.homes.home(validator)?.into(),
-            })
+            let duty = duty_in(&committees, slot, validator)?;
+            Some(Duty { home: view.homes.home(validator)?.into(), ..duty })
         };
         let duties: Vec<Duty> = self.validators.iter().filter_map(duty).collect();
         self.node.0.ledger.due(slot, &duties);

@@ -28,7 +28,7 @@ fn pair() -> Testnet {
 }
 
 /// Nodes early in a slot that outlasts the test.
-fn in_a_long_slot(nodes: u32) -> Testnet {
+pub(crate) fn in_a_long_slot(nodes: u32) -> Testnet {
     let mut net =
         without_keys(Shape { nodes, validators: 8, committees: 1, slot_ms: 600_000, ..Shape::default() });
     net.network.spec.genesis_time -= 601;
@@ -363,7 +363,7 @@ pub(crate) fn liveness(net: &Testnet, epoch: u64) -> Option<u16> {
 }
 
 /// Runs a node in this process for as long as `story` takes.
-fn with_hooks<T>(config: &Config, hooks: Hooks, story: impl FnOnce() -> T) -> T {
+pub(crate) fn with_hooks<T>(config: &Config, hooks: Hooks, story: impl FnOnce() -> T) -> T {
     let (stop, stopped) = oneshot::channel::<()>();
     let hooks = Hooks { shutdown: Some(Box::pin(async { drop(stopped.await) })), ..hooks };
     std::thread::scope(|scope| {

@@ -305,15 +305,20 @@ fn a_batch_that_was_refused_does_not_take_its_rivals_place_after_a_kill() {
 }
 
 fn batch_of(api: &Api, members: &[u32]) -> Value {
-    let (spec, slot) = (api.net.network.spec.clone(), Slot(api.slot));
-    let committees = chain::Chain::development(&api.net.network).unwrap().committees(api.slot).unwrap();
+    batch_in(&api.net, api.slot, members)
+}
+
+/// A list of one batch, whose first member is its batcher, in a network of eight validators and one committee.
+pub(crate) fn batch_in(net: &Testnet, slot: u64, members: &[u32]) -> Value {
+    let committees = chain::Chain::development(&net.network).unwrap().committees(slot).unwrap();
+    let (spec, slot) = (net.network.spec.clone(), Slot(slot));
     let sign = |keys: &[u32], root| {
         let keys = Vec::from_iter(keys.iter().map(|key| SecretKey::interop(*key)));
         SecretKey::sum(&keys).unwrap().sign(&Message::hash(root)).into()
     };
     let position = |member| committees.assignment(ValidatorIndex(member)).unwrap().position as usize;
     let bits = Bitlist::from_positions(VALIDATORS as usize, members.iter().copied().map(position));
-    let data = api.single(api.slot, 0).data;
+    let data = net.network.development.value(&spec, slot, 0);
     json!([BatchAttestation {
         committee_index: 0,
         signature: sign(members, spec.vote_root(&data)),

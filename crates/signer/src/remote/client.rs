@@ -323,6 +323,33 @@ impl Client {
         decided_by: Option<Hash256>,
     ) -> Result<Option<Vec<(Slot, Duty)>>> {
         #[derive(Deserialize)]
+        struct Home {
+            validator_index: Quoted<ValidatorIndex>,
+            home: Quoted<u32>,
+        }
+        let Some(listed) = self.places(spec.epoch_of(slot), validators, decided_by).await? else {
+            return Ok(None);
+        };
+        let ids: Vec<_> = listed.iter().map(|(_, duty)| Quoted { value: duty.validator }).collect();
+        let question = |ids: &[_]| json!({ "ids": ids, "slot": slot.to_string() });
+        let Some(homes) = self.ask::<_, Home, _>("/sealcast/v1/homes", &ids, question).await? else {
+            return Ok(None);
+        };
+        let homes: FxHashMap<_, _> =
+            homes.iter().map(|it| (it.validator_index.value, it.home.value)).collect();
+        let at_home =
+            |(slot, duty): (Slot, Duty)| Some((slot, Duty { home: *homes.get(&duty.validator)?, ..duty }));
+        Ok(Some(listed.into_iter().filter_map(at_home).collect()))
+    }
+
+    /// The same with each home left at 0, which a node can give of past slots too.
+    pub(super) async fn places(
+        &self,
+        epoch: Epoch,
+        validators: &[ValidatorIndex],
+        decided_by: Option<Hash256>,
+    ) -> Result<Option<Vec<(Slot, Duty)>>> {
+        #[derive(Deserialize)]
         struct Reply {
             dependent_root: Option<Hash256>,
             data: Vec<Listed>,
@@ -336,12 +363,7 @@ impl Client {
             #[serde(with = "quoted_u64")]
             slot: Slot,
         }
-        #[derive(Deserialize)]
-        struct Home {
-            validator_index: Quoted<ValidatorIndex>,
-            home: Quoted<u32>,
-        }
-        let path = format!("/eth/v1/validator/duties/attester/{}", spec.epoch_of(slot));
+        let path = format!("/eth/v1/validator/duties/attester/{epoch}");
         let ids: Vec<_> = validators.iter().map(|&value| Quoted { value }).collect();
         let mut listed = Vec::new();
         for some in ids.chunks(ASKED_AT_ONCE) {
@@ -350,25 +372,14 @@ impl Client {
             let Some(reply) = Self::json_in(response).await?.filter(is_ours) else { return Ok(None) };
             listed.extend(reply.data);
         }
-        let ids: Vec<_> = listed.iter().map(|duty| duty.validator_index).collect();
-        let question = |ids: &[_]| json!({ "ids": ids, "slot": slot.to_string() });
-        let Some(homes) = self.ask::<_, Home, _>("/sealcast/v1/homes", &ids, question).await? else {
-            return Ok(None);
+        let duty = |it: &Listed| Duty {
+            validator: it.validator_index.value,
+            committee: it.committee_index.value,
+            position: it.validator_committee_index.value,
+            committee_size: it.committee_length.value,
+            home: 0,
         };
-        let homes: FxHashMap<_, _> =
-            homes.iter().map(|it| (it.validator_index.value, it.home.value)).collect();
-        let duty = |it: &Listed| {
-            let validator = it.validator_index.value;
-            let duty = Duty {
-                validator,
-                committee: it.committee_index.value,
-                position: it.validator_committee_index.value,
-                committee_size: it.committee_length.value,
-                home: *homes.get(&validator)?,
-            };
-            Some((it.slot, duty))
-        };
-        Ok(Some(listed.iter().filter_map(duty).collect()))
+        Ok(Some(listed.iter().map(|it| (it.slot, duty(it))).collect()))
     }
 
     /// The forks that the node has learnt from its beacon nodes.

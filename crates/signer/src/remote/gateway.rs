@@ -15,7 +15,7 @@ use tracing::warn;
 use types::{AttestationData, FeedKind, Hash256, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
 
 use super::client::{AGGREGATES, Client, Head, SUBSCRIPTIONS};
-use crate::{CommitteeAggregate, Gateway, Subscription};
+use crate::{CommitteeAggregate, Duty, Gateway, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
 const WATCH_DIVISOR: u32 = 8;
@@ -182,6 +182,14 @@ impl Gateway for Gateways<'_> {
             |node| async move { node.committees(slot).await?.context("the node does not know them yet") },
         )
         .await
+    }
+
+    async fn duties(&self, slot: Slot, validators: &[ValidatorIndex]) -> Result<Vec<Duty>> {
+        let epoch = self.spec.epoch_of(slot);
+        let listed = self.ask(|node| async move {
+            node.places(epoch, validators, None).await?.context("the node has none")
+        });
+        Ok(listed.await?.into_iter().filter(|(at, _)| *at == slot).map(|(_, duty)| duty).collect())
     }
 
     /// Through all, since a beacon node that has not subscribed has no aggregate to give.

@@ -156,9 +156,19 @@ fn hold_against_trace(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], served:
         bench.turn_to(served.sent, Some(committee));
         let least = intake.held(Span::new(born, served.sent.saturating_sub(lag)));
         let most = intake.held(Span::new(born, served.replied + 1));
+        let earlier = intake.held(Span::new(0, born));
         for (value, (seats, _)) in sums.iter().enumerate() {
+            // What an earlier life served stays, and a sum that overlaps it in part cannot be added to it.
+            let kept = seats.minus(&least[value]);
+            let is_kept_apart = kept.minus(&earlier[value]) != kept;
             let hidden = least[value].minus(seats);
-            let invented = if trace_is_whole { seats.minus(&most[value]) } else { Runs::default() };
+            let overlaps = is_kept_apart && hidden != least[value];
+            let hidden = if overlaps { Runs::default() } else { hidden };
+            let invented = if trace_is_whole {
+                seats.minus(&most[value]).minus(&earlier[value])
+            } else {
+                Runs::default()
+            };
             let detail = || {
                 format!(
                     "value {value}: accepted but not served {hidden:?}; served but not accepted {invented:?}"

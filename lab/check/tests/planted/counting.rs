@@ -218,6 +218,18 @@ fn a_best_aggregate_that_loses_a_vote_is_caught() {
 }
 
 #[test]
+fn a_restarted_node_may_serve_what_its_last_life_accepted_and_nothing_else() {
+    for (served, broken) in [(0..23, &[][..]), (0..24, &[ServedIsAccepted])] {
+        let mut story = Story::healthy();
+        story.fault(FaultKind::Crash, &[2], 2_200..2_300);
+        for ms in [3_300, 3_600] {
+            story.serves(2, ms, story.aggregate(0, served.clone().into()));
+        }
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn a_served_vote_that_the_trace_does_not_show_is_caught() {
     let mut story = Story::healthy();
     for ms in [3_300, 3_600] {

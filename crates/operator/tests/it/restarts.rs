@@ -1,0 +1,176 @@
+//! What a node has confirmed or served of a slot comes first in its next life, and stays.
+
+use std::io::{BufRead, BufReader};
+use std::time::Duration;
+
+use bls::{Message, SecretKey};
+use node::{Clock, Hooks};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use types::{AttestationData, Bitlist, SignatureBytes, Slot, ValidatorIndex};
+
+use crate::answers::{in_a_long_slot, post_vote, with_hooks};
+use crate::api::batch_in;
+use crate::signer::{held, without_keys};
+use crate::support::{http, unix_time, wait_for};
+use crate::testnet::{Shape, Testnet};
+
+const BATCHES: &str = "/sealcast/v1/batches";
+
+/// Posts a single or a batch until the node confirms it.
+fn confirm(net: &Testnet, node: usize, slot: u64, members: &[u32]) {
+    let status = || match members {
+        [one] => Some(post_vote(net, node, *one, slot)?.0),
+        _ => Some(
+            http()
+                .post(net.url(node, BATCHES))
+                .json(&batch_in(net, slot, members))
+                .send()
+                .ok()?
+                .status()
+                .as_u16(),
+        ),
+    };
+    wait_for("a confirmation", || status().filter(|status| *status == 200));
+}
+
+fn restart(net: &mut Testnet, node: usize) {
+    net.stop(node, Signal::KILL);
+    net.start(node);
+}
+
+fn read(net: &Testnet, node: usize, path: &str) -> Value {
+    let (_, body) = wait_for(path, || net.get(node, path).filter(|(status, _)| *status == 200));
+    serde_json::from_str(&body).unwrap()
+}
+
+/// Who is in an aggregate, which must verify.
+fn voters(net: &Testnet, aggregate: &Value) -> Vec<u32> {
+    let (bits, data, signature): (Bitlist, AttestationData, SignatureBytes) =
+        serde_json::from_value(json!([
+            aggregate["aggregation_bits"],
+            aggregate["data"],
+            aggregate["signature"]
+        ]))
+        .unwrap();
+    let committees = chain::Chain::development(&net.network).unwrap().committees(data.slot.0).unwrap();
+    let is_in = |it: &u32| bits.get(committees.assignment(ValidatorIndex(*it)).unwrap().position as usize);
+    let voters = Vec::from_iter((0..8).filter(is_in));
+    let keys = Vec::from_iter(voters.iter().map(|it| SecretKey::interop(*it)));
+    let sum = SecretKey::sum(&keys).unwrap().sign(&Message::hash(net.network.spec.vote_root(&data)));
+    assert_eq!(signature, sum.into(), "the aggregate of {voters:?} is invalid");
+    voters
+}
+
+fn voters_of_each(net: &Testnet, list: &Value) -> Vec<Vec<u32>> {
+    list.as_array().into_iter().flatten().map(|it| voters(net, it)).collect()
+}
+
+/// `best` is on every outlet of node 0, and `overlapping` on those that have room for a second aggregate.
+#[track_caller]
+fn assert_every_outlet_has(net: &Testnet, best: &[u32], overlapping: &[&[u32]]) {
+    let all = read(net, 0, "/sealcast/v1/aggregates/1");
+    assert_eq!(voters_of_each(net, &all["data"]), [best]);
+    assert_eq!(voters_of_each(net, &all["overlapping"]), overlapping);
+
+    let packed = voters_of_each(net, &read(net, 0, "/sealcast/v1/attestations/1")["data"]);
+    assert_eq!(packed, [overlapping, &[best]].concat(), "that with most votes is first");
+
+    let root = protocol::Value::new(net.network.development.value(&net.network.spec, Slot(1), 0)).root;
+    let path = format!(
+        "/eth/v2/validator/aggregate_attestation?slot=1&committee_index=0&attestation_data_root={root}"
+    );
+    assert_eq!(voters(net, &read(net, 0, &path)["data"]), best);
+
+    let stream = BufReader::new(http().get(net.url(0, "/sealcast/v1/events")).send().unwrap());
+    let event = stream.lines().find_map(|line| Some(line.unwrap().strip_prefix("data:")?.to_owned()));
+    assert_eq!(voters(net, &serde_json::from_str(&event.unwrap()).unwrap()), best);
+}
+
+#[test]
+fn a_rival_in_a_restarts_first_moments_keeps_out_no_confirmed_batch() {
+    let mut net = in_a_long_slot(1);
+    net.start(0);
+    confirm(&net, 0, 1, &[0, 1, 2]);
+    let (client, rival) = (http(), batch_in(&net, 1, &[3, 2, 4]));
+    // The rival is posted without a pause from before the node listens. Nothing is read, so only the votes are on the disk.
+    for life in 0..20 {
+        restart(&mut net, 0);
+        wait_for("the rival's refusal", || {
+            (0..1000).find_map(|_| {
+                let reply = client.post(net.url(0, BATCHES)).json(&rival).send().ok()?;
+                assert_ne!(reply.status(), 200, "in life {life} it has taken the confirmed batch's place");
+                reply.text().ok()?.contains("\"overlap\"").then_some(())
+            })
+        });
+    }
+    assert_every_outlet_has(&net, &[0, 1, 2], &[]);
+}
+
+#[test]
+fn what_was_served_stays_on_every_outlet_whatever_later_lives_count() {
+    let mut net = in_a_long_slot(1);
+    net.start(0);
+    confirm(&net, 0, 1, &[0, 1, 2]);
+    assert_every_outlet_has(&net, &[0, 1, 2], &[]);
+    // As if the votes had come from a peer that is gone too.
+    let restart_without_the_votes = |net: &mut Testnet| {
+        net.stop(0, Signal::KILL);
+        let folder = net.configs[0].data_dir.join("recent").read_dir().unwrap().next().unwrap().unwrap();
+        std::fs::remove_file(folder.path().join("votes-0")).unwrap();
+        net.start(0);
+    };
+    restart_without_the_votes(&mut net);
+    assert_every_outlet_has(&net, &[0, 1, 2], &[]);
+
+    // Nobody reads between these, and together they overlap what was served.
+    [2, 6].into_iter().for_each(|voter| confirm(&net, 0, 1, &[voter]));
+    assert_every_outlet_has(&net, &[0, 1, 2, 6], &[]);
+    confirm(&net, 0, 1, &[1, 3, 4]);
+    assert_every_outlet_has(&net, &[0, 1, 2, 6], &[&[1, 2, 3, 4, 6]]);
+    restart_without_the_votes(&mut net);
+    assert_every_outlet_has(&net, &[0, 1, 2, 6], &[&[1, 2, 3, 4, 6]]);
+
+    (0..7).for_each(|voter| confirm(&net, 0, 1, &[voter]));
+    assert_every_outlet_has(&net, &[0, 1, 2, 3, 4, 5, 6], &[]);
+}
+
+/// Nodes 0 to 2 confirm votes, and a builder that does not come back brings those of node 3.
+#[test]
+fn nodes_that_all_restart_late_end_the_slot_with_all_that_they_had_served() {
+    let mut net =
+        without_keys(Shape { nodes: 4, builders: 1, validators: 8, committees: 1, slot_ms: 12_000 });
+    net.begin_in(4);
+    (0..5).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    for (node, first) in [(0, 0), (1, 2), (2, 4), (4, 6)] {
+        confirm(&net, node, 0, &[first, first + 1]);
+    }
+    (0..4).for_each(|node| _ = wait_for("all votes", || held(&net, node, 0).filter(|votes| *votes == 8)));
+    // A node that starts after this is not owed the slot.
+    let late = net.network.spec.slot_start(Slot(0)) + Duration::from_millis(6500);
+    std::thread::sleep(late.saturating_sub(unix_time()));
+    (0..5).for_each(|node| _ = net.stop(node, Signal::KILL));
+    (0..4).for_each(|node| net.start(node));
+    net.wait_for_slot(1);
+    for node in 0..4 {
+        let all = read(&net, node, "/sealcast/v1/aggregates/0");
+        assert_eq!(voters_of_each(&net, &all["data"]), [Vec::from_iter(0..8)], "at node {node}");
+        assert_eq!(all["witnessed"], false);
+    }
+}
+
+#[test]
+fn a_confirmed_vote_is_counted_again_when_a_slow_clock_comes_to_its_slot() {
+    let mut net = without_keys(Shape { nodes: 1, validators: 8, committees: 1, ..Shape::default() });
+    net.network.spec.genesis_time -= 100;
+    net.network.save(&net.configs[0].network).unwrap();
+    net.start(0);
+    let slot = wait_for("a confirmation", || {
+        Some(net.slot()).filter(|slot| post_vote(&net, 0, 2, *slot).is_some_and(|(status, _)| status == 200))
+    });
+    net.stop(0, Signal::KILL);
+    with_hooks(&net.configs[0], Hooks { clock: Clock::skewed(|| -4_000_000), ..Hooks::default() }, || {
+        wait_for("the vote", || held(&net, 0, slot).filter(|votes| *votes == 1));
+    });
+}
