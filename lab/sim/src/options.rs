@@ -18,7 +18,7 @@ pub struct Options {
     pub machines: Option<Machines>,
     /// What work costs.
     pub costs: Costs,
-    /// Whether to count bytes by kind of item, which takes longer.
+    /// Whether to count frames and bytes by their cause, which takes longer.
     // Off by default. It shows where CPU and bytes go. It is off because it slows the run; by how much was not
     // measured. Turn it on to explain a cost. No journal entry is about it; `journal/naive-merging.md` uses it.
     pub breakdown: bool,

@@ -34,7 +34,7 @@ pub(crate) struct Args {
     out: Option<PathBuf>,
     #[command(flatten)]
     overrides: Overrides,
-    /// Print CPU and bytes by kind
+    /// Print CPU by kind of work, and frames and bytes by the rule that sent them
     // Off by default: `sim::Options::breakdown` says why, and when to turn it on.
     #[arg(long)]
     breakdown: bool,
