@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use types::{Epoch, NodeId, ValidatorIndex};
 
-use crate::{EpochInfo, Feed, Network, Registry, RosterChange};
+use crate::{EpochInfo, Feed, Network, Registry, Roster, RosterChange};
 
 /// See the [module](self).
 pub struct RosterSchedule {
@@ -75,6 +75,13 @@ impl RosterSchedule {
             .chain(feed.moved_among(validator))
             .chain(later.map(|run| Some(run.node)))
             .collect()
+    }
+
+    /// The nodes that are on the roster in `epoch`, given the feed's `roster` for it.
+    pub fn active_in(&self, epoch: Epoch, roster: &Roster) -> Vec<NodeId> {
+        let (network, mut roster) = (self.network(), roster.clone());
+        RosterChange::in_force(&network.changes, epoch).iter().for_each(|it| it.apply_to(&mut roster));
+        roster.active().map(|(node, _)| node).collect()
     }
 
     /// What the feed says of `epoch`, with the changes that are in force by then.

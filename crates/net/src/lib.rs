@@ -33,7 +33,7 @@ pub use batch::Batch;
 pub use config::{Config, Limits};
 pub use constants::{BadConstants, Constants, Difference};
 pub use counters::{Counters, Dropped};
-pub use endpoint::{Endpoint, Event, Origin};
+pub use endpoint::{Endpoint, Event, Inquiry, Origin};
 pub use keys::{Identity, PublicKey};
 pub use pacer::{Pacer, Priority, Uplink};
 pub use packet::{MAX_DATAGRAM, MAX_PAYLOAD, OVERHEAD};

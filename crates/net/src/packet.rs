@@ -44,6 +44,10 @@ pub(crate) enum Kind {
     Fellows = 0x16,
     /// One part of a proof, which is taken whatever its sender's constants are.
     Proof = 0x17,
+    /// "Whose votes have entered the network through you?"
+    Question = 0x1a,
+    /// One part of the answer.
+    Answer = 0x1b,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +100,7 @@ impl<'a> Packet<'a> {
             Kind::Payload | Kind::Part | Kind::Constants | Kind::Fellows | Kind::Proof => {
                 (OVERHEAD..=MAX_DATAGRAM, HEADER)
             }
+            Kind::Question | Kind::Answer => (OVERHEAD..=MAX_DATAGRAM, HEADER),
             Kind::Welcome => (WELCOME_BYTES..=WELCOME_BYTES, HEADER),
             Kind::Hello => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
             Kind::Challenge => (CHALLENGE_BYTES..=CHALLENGE_BYTES, rest.len()),
@@ -133,7 +138,18 @@ mod tests {
         let found: Vec<_> = (0..=255).filter_map(lengths).collect();
         assert_eq!(
             found,
-            [(32, 1232), (32, 1232), (32, 1232), (80, 80), (48, 48), (40, 40), (32, 1232), (32, 1232)]
+            [
+                (32, 1232),
+                (32, 1232),
+                (32, 1232),
+                (80, 80),
+                (48, 48),
+                (40, 40),
+                (32, 1232),
+                (32, 1232),
+                (32, 1232),
+                (32, 1232)
+            ]
         );
     }
 }

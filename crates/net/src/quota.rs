@@ -31,7 +31,7 @@ pub struct Quota {
 impl Quota {
     /// Spends `cost` if anything is left, going into debt if need be, so that no cost is too large ever to pass.
     #[must_use]
-    pub(crate) fn spend(&mut self, rate: Rate, cost: u64, now: Duration) -> bool {
+    pub fn spend(&mut self, rate: Rate, cost: u64, now: Duration) -> bool {
         let allowed = self.wait(rate, 0, now).is_zero();
         if allowed {
             self.charge(rate, cost, now);

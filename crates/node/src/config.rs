@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use chain::PeerId;
 use serde::{Deserialize, Serialize};
+use types::NodeId;
 
 use crate::identity;
 
@@ -35,6 +36,10 @@ pub struct Config {
     /// Whether each single from the signer or an API client goes to those beacon nodes too. Without that, a vote is lost
     /// unless one of its committee's aggregators is on Sealcast.
     pub hand_over_votes: bool,
+    /// Roster nodes that you know to be stopped, by id. Keys of theirs may be called idle though they do not answer.
+    // Empty by default. It lets a watch pass for the keys of a dead machine. It is empty because a machine that does not
+    // answer may still be signing. Name one once you have switched it off. See `journal/asking-who-voted.md`.
+    pub stopped_nodes: Vec<NodeId>,
     /// The HTTP API.
     pub api: ApiConfig,
     /// The embedded signer, which runs if this names any keys.
@@ -118,6 +123,7 @@ impl Default for Config {
             checker_threads: NonZeroUsize::MIN,
             beacon_nodes: Vec::new(),
             hand_over_votes: true,
+            stopped_nodes: Vec::new(),
             api: ApiConfig::default(),
             signer: signer::Settings::default(),
             guests: Guests::default(),

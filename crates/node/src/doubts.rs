@@ -23,6 +23,15 @@ impl Doubts {
         Self { span: (EPOCHS_OF_DOUBT * spec.slots_per_epoch).max(kept_slots as u64), ..Self::default() }
     }
 
+    /// These have voted in this slot, where this node could not count that.
+    pub(crate) fn note(&mut self, Slot(slot): Slot, validators: impl Iterator<Item = ValidatorIndex>) {
+        let end = slot.saturating_add(self.span);
+        for validator in validators {
+            let doubt = self.slots.entry(validator).or_insert(slot..end);
+            *doubt = doubt.start.min(slot)..end;
+        }
+    }
+
     /// Takes those whose votes were `counted` in a slot that has ended, and those of whom it had only `unchecked` ones.
     pub(crate) fn ended(
         &mut self,
@@ -30,11 +39,7 @@ impl Doubts {
         counted: impl Iterator<Item = ValidatorIndex>,
         unchecked: impl Iterator<Item = ValidatorIndex>,
     ) {
-        let end = slot.saturating_add(self.span);
-        for validator in unchecked {
-            let doubt = self.slots.entry(validator).or_insert(slot..end);
-            *doubt = doubt.start.min(slot)..end;
-        }
+        self.note(Slot(slot), unchecked);
         if self.slots.is_empty() {
             return;
         }

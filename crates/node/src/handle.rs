@@ -21,6 +21,7 @@ use crate::beacon_chain::BeaconChain;
 pub(crate) use crate::gate::Submission;
 use crate::gate::{Gate, Post};
 use crate::history::{Ended, Held, History, Standing, Unchecked};
+use crate::inquiry::{Replies, Subject};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
@@ -71,6 +72,7 @@ pub(crate) enum Request {
     Prepared(Prepared, oneshot::Sender<()>),
     /// The same, for a slot that was prepared before a reorg gave its epoch these committees.
     Reshuffled(Prepared, Arc<Committees>, oneshot::Sender<()>),
+    Inquire(Subject, oneshot::Sender<Arc<Replies>>),
     FeedChanged,
     /// The sender is dropped once the core has been told.
     Leaving(oneshot::Sender<()>),
@@ -100,6 +102,7 @@ pub(crate) struct Basics {
     pub(crate) identity: PeerId,
     pub(crate) strategy: &'static str,
     pub(crate) recent: Recent,
+    pub(crate) stopped_nodes: Vec<NodeId>,
     pub(crate) started: Instant,
 }
 
@@ -214,6 +217,10 @@ impl Handle {
 
     pub(crate) fn recent(&self) -> &Recent {
         &self.0.basics.recent
+    }
+
+    pub(crate) fn stopped_nodes(&self) -> &[NodeId] {
+        &self.0.basics.stopped_nodes
     }
 
     pub(crate) fn schedule(&self) -> &RosterSchedule {
@@ -524,7 +531,7 @@ impl Handle {
         })
     }
 
-    fn ask<T, F: FnOnce(oneshot::Sender<T>) -> Request>(&self, request: F) -> Answer<T> {
+    pub(crate) fn ask<T, F: FnOnce(oneshot::Sender<T>) -> Request>(&self, request: F) -> Answer<T> {
         let (reply, answer) = oneshot::channel();
         // A request that is not queued drops its sender, which the receiver reports.
         let _ = self.tell(request(reply));
@@ -535,4 +542,5 @@ impl Handle {
 /// What the core holds of a slot that has not ended.
 pub(crate) type Running = (Vec<Aggregate<Signature>>, Standing, Unchecked);
 
-type Answer<T> = futures::future::MapErr<oneshot::Receiver<T>, fn(oneshot::error::RecvError) -> Busy>;
+pub(crate) type Answer<T> =
+    futures::future::MapErr<oneshot::Receiver<T>, fn(oneshot::error::RecvError) -> Busy>;

@@ -31,6 +31,7 @@ impl Handle {
             chain: Arc::new(Chain::development(&network).unwrap()),
             recent: Recent::new(folder.path(), &network, None).0,
             network,
+            stopped_nodes: Vec::new(),
             external_feed: None,
             beacon_chain: None,
             clock: Clock::default(),

@@ -50,7 +50,7 @@ pub(crate) struct Held {
     pub(crate) unchecked: Unchecked,
 }
 
-/// Those who are in no aggregate, and of whom a peer has sent a vote or word of one: for a value that this node's chain
+/// Those who are in no aggregate, and of whom a peer has sent or offered a vote: for a value that this node's chain
 /// did not know, or in a sum that could not be counted. Its bits are in the chain's order.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Unchecked(Arc<[(CommitteeIndex, Bitlist)]>);

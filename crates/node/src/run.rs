@@ -104,6 +104,7 @@ async fn serve(
         identity: identity::peer_id(&identity),
         strategy: stack.name(),
         started: born,
+        stopped_nodes: config.stopped_nodes.clone(),
         recent,
     });
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::{PeerId, RosterNode};
+pub use net::Inquiry;
 use protocol::{Input, Peer};
 use types::{NodeId, Slot};
 
@@ -61,6 +62,14 @@ pub trait Transport: Send {
 
     /// The next such proof that has come. They come while inputs are polled for.
     fn take_proof(&mut self) -> Option<(Peer, Vec<u8>)> {
+        None
+    }
+
+    /// Queues a question or an answer about whose votes have entered the network through a node.
+    fn send_inquiry(&mut self, _peer: Peer, _inquiry: Inquiry) {}
+
+    /// The next that has come. They too come while inputs are polled for.
+    fn take_inquiry(&mut self) -> Option<(Peer, Inquiry)> {
         None
     }
 

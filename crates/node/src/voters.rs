@@ -1,6 +1,7 @@
 //! Which keys voted in an epoch, for a signer that watches for its own elsewhere.
 //!
-//! "None of them" is said only by a node that could have seen them. One that follows a beacon chain asks that too,
+//! "None of them" is said only by a node that could have seen them, and has [asked](crate::testimony) the others. One that
+//! follows a beacon chain asks that too,
 //! since other clients send their votes there. A beacon node hears only some votes by gossip, and forgets them when it
 //! restarts, so the blocks are read as well, and until they can hold the votes there is no answer.
 //!
@@ -21,6 +22,7 @@ use crate::beacon_chain::BeaconChain;
 use crate::history::Standing;
 use crate::inclusion::BLOCKS_TO_WAIT;
 use crate::ledger::Place;
+use crate::testimony::Testimony;
 
 type Validators = FxHashMap<ValidatorIndex, PublicKeyBytes>;
 
@@ -56,9 +58,15 @@ impl Lookout for Handle {
             }
         }
         if voters.is_empty() {
-            let node = self.clone();
-            tokio::task::spawn_blocking(move || could_see(&node, epoch, &validators, &info.registry, blind))
-                .await??;
+            let (node, testimony) = (self.clone(), Testimony::of(self, epoch).await?);
+            tokio::task::spawn_blocking(move || {
+                for doubt in validators.keys().filter_map(|validator| testimony.clears(*validator).err()) {
+                    ensure!(doubt.is_silence(), doubt);
+                    blind.get_or_insert_with(|| Blind(doubt.to_string()));
+                }
+                could_see(&node, epoch, &validators, &info.registry, blind)
+            })
+            .await??;
             return Ok(Vec::new());
         }
         Ok(voters.iter().filter_map(|voter| validators.get(voter)).copied().collect())
@@ -210,13 +218,11 @@ fn could_see(
             );
             ensure!(
                 !duty.is_some_and(|duty| held.unchecked.contains(duty)),
-                "in slot {slot} a peer had a vote of validator {validator} that it or this node could not count, or expected a \
-                 late one, or knew of a roster node with another network file"
+                "in slot {slot} a peer had a vote of validator {validator} that this node could not count"
             );
             ensure!(
                 !node.0.history.lock().doubts.contains(validator, slot),
-                "a peer lately had a vote of validator {validator} that could not be checked, or knew of a roster node with \
-                 another network file, so it may still be voting unseen"
+                "a peer lately had a vote of validator {validator} that could not be checked, so it may still be voting unseen"
             );
         }
         ensure!(

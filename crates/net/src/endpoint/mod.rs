@@ -10,4 +10,4 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub use self::state::{Endpoint, Event, Origin};
+pub use self::state::{Endpoint, Event, Inquiry, Origin};

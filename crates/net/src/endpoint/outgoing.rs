@@ -19,9 +19,9 @@ pub(super) enum Outgoing {
 impl Outgoing {
     pub(super) fn size(&self) -> Size {
         match self {
-            Self::Sealed { kind: Kind::Part | Kind::Constants | Kind::Proof, body, .. } => {
-                Size::in_parts(body.len())
-            }
+            Self::Sealed {
+                kind: Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer, body, ..
+            } => Size::in_parts(body.len()),
             Self::Sealed { body, .. } => Size::of(body.len()),
             Self::Hello { .. } | Self::HelloToFellow { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
             Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::outgoing::Outgoing;
-use super::state::{Endpoint, Event, Origin};
+use super::state::{Endpoint, Event, Inquiry, Origin};
 use crate::packet::{Header, Kind, Packet};
 use crate::peers::{Entry, Standing};
 use crate::quota::{Quota, Rate};
@@ -76,6 +76,14 @@ impl Endpoint {
             (Kind::Proof, _) => {
                 if let Some(proof) = self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
                     self.report(Event::Proof(peer, proof));
+                }
+            }
+            (Kind::Question, false) => {
+                self.report(Event::Inquiry(peer, Inquiry::Question(self.plain.clone())))
+            }
+            (Kind::Answer, false) => {
+                if let Some(answer) = self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                    self.report(Event::Inquiry(peer, Inquiry::Answer(answer)));
                 }
             }
             (_, true) => return Err(Dropped::OtherNetwork),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use types::NodeId;
 
 use super::outgoing::Outgoing;
-use super::state::Endpoint;
+use super::state::{Endpoint, Inquiry};
 use crate::calls::{Held, RETRY};
 use crate::keys::PairKeys;
 use crate::packet::{Cookie, HELLO_BYTES, Header, Kind, Tag};
@@ -42,6 +42,22 @@ impl Endpoint {
     ) -> Result<(), Dropped> {
         let held = Held { kind: Kind::Proof, body: proof.to_vec(), priority: Priority::Low, lifetime };
         self.send_or_hold(now, Peer::Node(to), held)
+    }
+
+    /// Queues a question or an answer, behind all payloads. A question must fit one datagram.
+    pub fn send_inquiry(
+        &mut self,
+        now: Now,
+        to: Peer,
+        inquiry: Inquiry,
+        lifetime: Duration,
+    ) -> Result<(), Dropped> {
+        let (kind, body) = match inquiry {
+            Inquiry::Question(body) if body.len() > MAX_PAYLOAD => return self.refuse(Dropped::TooLarge),
+            Inquiry::Question(body) => (Kind::Question, body),
+            Inquiry::Answer(body) => (Kind::Answer, body),
+        };
+        self.send_or_hold(now, to, Held { kind, body, priority: Priority::Low, lifetime })
     }
 
     fn send_or_hold(&mut self, now: Now, to: Peer, held: Held) -> Result<(), Dropped> {
@@ -165,7 +181,11 @@ impl Endpoint {
             Some((entry.routes(now.steady), entry.keys(own)?))
         };
         match outgoing {
-            Outgoing::Sealed { to, kind: kind @ (Kind::Part | Kind::Constants | Kind::Proof), body } => {
+            Outgoing::Sealed {
+                to,
+                kind: kind @ (Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer),
+                body,
+            } => {
                 let (addresses, keys) = ways_to(to)?;
                 for (prefix, part) in parts::split(&body) {
                     let header = header(kind);

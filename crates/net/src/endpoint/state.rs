@@ -36,6 +36,15 @@ pub struct Origin {
     pub stamp: u64,
 }
 
+/// The asking of whose votes have entered the network through a node. The transport does not read these bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Inquiry {
+    /// It fits one datagram.
+    Question(Vec<u8>),
+    /// It may need several.
+    Answer(Vec<u8>),
+}
+
 /// What happens besides payloads.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -49,6 +58,8 @@ pub enum Event {
     ConstantsDiffer(Peer, Vec<Difference>),
     /// A [proof](Endpoint::send_proof) from this peer, whose constants may be others.
     Proof(Peer, Vec<u8>),
+    /// A [question or an answer](Endpoint::send_inquiry) from this peer.
+    Inquiry(Peer, Inquiry),
     /// A packet's stamp was too far from our clock. One that is behind may be a replay or have waited out a pause,
     /// so this is no evidence against the peer. If many peers are off by the same, our own clock is wrong.
     ClocksDiffer {

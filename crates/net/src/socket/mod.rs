@@ -26,7 +26,8 @@ use self::udp::Udp;
 pub use self::waker::Waker;
 use crate::time::micros;
 use crate::{
-    Batch, Config, Constants, Dropped, Endpoint, Event, Member, Now, Origin, Peer, Priority, PublicKey,
+    Batch, Config, Constants, Dropped, Endpoint, Event, Inquiry, Member, Now, Origin, Peer, Priority,
+    PublicKey,
 };
 
 /// After this many datagrams the caller's timers get their turn, flood or not.
@@ -186,6 +187,12 @@ impl Socket {
     pub fn send_proof(&mut self, to: NodeId, proof: &[u8], lifetime: Duration) -> Result<(), Dropped> {
         self.take_resolved();
         self.endpoint.send_proof(self.now(), to, proof, lifetime)
+    }
+
+    /// See [`Endpoint::send_inquiry`].
+    pub fn send_inquiry(&mut self, to: Peer, inquiry: Inquiry, lifetime: Duration) -> Result<(), Dropped> {
+        self.take_resolved();
+        self.endpoint.send_inquiry(self.now(), to, inquiry, lifetime)
     }
 
     /// See [`Endpoint::send_raw`].

@@ -17,6 +17,7 @@ use super::state::Api;
 use crate::health;
 use crate::history::{Best, Held, Standing};
 use crate::ledger::Place;
+use crate::testimony::Testimony;
 
 #[derive(Serialize, Deserialize)]
 struct Liveness {
@@ -24,13 +25,33 @@ struct Liveness {
     is_live: bool,
 }
 
-/// What is known of each validator. With none live, one that is unknown fails the request. With one live, the unknown
-/// are only left out, since an error would hide that one from a client that starts anyway when its time is up.
-fn reply(answers: Vec<(Quoted, ApiResult<bool>)>) -> ApiResult {
+/// Takes what this node has seen of each validator, and passes a "no" on only if the other nodes bear it out.
+///
+/// With none live, one that is unknown fails the request. With one live, the unknown are only left out, since an error
+/// would hide that one from a client that starts anyway when its time is up.
+async fn reply(api: Api, epoch: Epoch, mut answers: Vec<(Quoted, ApiResult<bool>)>) -> ApiResult {
     let is_any_live = answers.iter().any(|(_, is_live)| matches!(is_live, Ok(true)));
-    let listed = answers.into_iter().filter(|(_, is_live)| is_live.is_ok() || !is_any_live);
-    let listed = listed.map(|(index, is_live)| Ok(Liveness { index, is_live: is_live? }));
-    Ok(data(listed.collect::<ApiResult<Vec<_>>>()?))
+    if !is_any_live && let Some(at) = answers.iter().position(|(_, is_live)| is_live.is_err()) {
+        answers.swap_remove(at).1?;
+    }
+    let testimony = match answers.iter().any(|(_, is_live)| matches!(is_live, Ok(false))) {
+        true => Testimony::of(&api.node, epoch).await,
+        false => Ok(Testimony::default()),
+    };
+    api.slow_read(move |_| {
+        let is_idle = |validator| {
+            let testimony = testimony.as_ref().map_err(ApiError::unavailable)?;
+            testimony.clears(validator).map_err(ApiError::unavailable)
+        };
+        let liveness = |(index, is_live): (Quoted, ApiResult<bool>)| {
+            let is_live = is_live?;
+            ValidatorIndex::try_from(index.0).ok().filter(|_| !is_live).map_or(Ok(()), is_idle)?;
+            Ok(Liveness { index, is_live })
+        };
+        let listed = answers.into_iter().map(liveness).filter(|it| it.is_ok() || !is_any_live);
+        Ok(data(listed.collect::<ApiResult<Vec<_>>>()?))
+    })
+    .await
 }
 
 async fn held_in(api: &Api, epoch: Epoch) -> ApiResult<BTreeMap<Slot, Held>> {
@@ -145,7 +166,7 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         slots().filter(is_unseen).filter(|it| api.node.0.history.lock().may_be_cut_short(*it)),
     );
     is_any_unread |= committees.is_none() && !cut_short.is_empty();
-    api.slow_read(move |api| {
+    let answers = api.clone().slow_read(move |api| {
         let unread = |error| {
             ApiError::unavailable(format!("the beacon node's answer is no list of liveness: {error}"))
         };
@@ -180,9 +201,9 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         let answer = |Liveness { index, is_live }| {
             (index, ValidatorIndex::try_from(index.0).ok().filter(|_| !is_live).map_or(Ok(is_live), has_voted))
         };
-        reply(listed.into_iter().map(answer).collect())
-    })
-    .await
+        Ok(listed.into_iter().map(answer).collect())
+    });
+    reply(api, epoch, answers.await?).await
 }
 
 pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
@@ -192,7 +213,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     }
     let held = held_in(&api, epoch).await?;
     let sight = Sight::of(&api, now);
-    api.slow_read(move |api| {
+    let answers = api.clone().slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         super::duties::check_length(indices.len())?;
         let (committees, registry) = (draw(api, epoch)?, api.epoch_info(epoch)?.registry);
@@ -219,7 +240,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
             sight.would_have_seen(api, &held, &registry, validator, duty).map(|()| false)
         };
         let answer = |index: Quoted| (index, ValidatorIndex::try_from(index.0).map_or(Ok(false), has_voted));
-        reply(indices.into_iter().map(answer).collect())
-    })
-    .await
+        Ok(indices.into_iter().map(answer).collect())
+    });
+    reply(api, epoch, answers.await?).await
 }

@@ -72,7 +72,10 @@ impl Api {
     }
 
     /// Answers a reader on a blocking thread, in its turn.
-    pub(super) async fn slow_read(self, read: impl FnOnce(&Api) -> ApiResult + Send + 'static) -> ApiResult {
+    pub(super) async fn slow_read<T: Send + 'static>(
+        self,
+        read: impl FnOnce(&Api) -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
         let turn = self.slow_reads.clone().acquire_owned().await;
         blocking(move || {
             let _turn = turn;

@@ -16,6 +16,7 @@ use super::format::{Number, Query, data};
 use super::state::Api;
 use crate::KEPT_SLOTS;
 use crate::ledger::{Fate, LaterBlocks, Outcome, OwnVote, Place, SlotRecord, Stage, commonest};
+use crate::testimony::{Testimony, Unasked};
 
 const MAX_IDS: usize = 1000;
 const LISTED_BY_DEFAULT: usize = 100;
@@ -80,7 +81,7 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
     }
     // In this order, a slot that has ended by its record has its final aggregates.
     let (record, held) = (api.node.0.ledger.slot(slot), api.node.held(slot).await?);
-    api.slow_read(move |api| {
+    let answers = api.clone().slow_read(move |api| {
         // It is asked most when the chain is down, and has not given this epoch.
         let known = |epoch: &Epoch| api.node.chain().feed().epoch(*epoch).is_some();
         let latest = (api.spec().epoch_of(slot)..=api.epoch()).take(KEPT_SLOTS).find(known);
@@ -142,9 +143,21 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
             let block = record.as_ref().zip(own).and_then(|(record, vote)| InBlock::of(slot, record, vote));
             Ok(Answer { validator, slot, why, in_batch, submitted_ms, confirmed_ms, confirmed_by, block })
         };
-        Ok(data(ids.iter().map(answer).collect::<ApiResult<Vec<_>>>()?))
-    })
-    .await
+        ids.iter().map(answer).collect::<ApiResult<Vec<_>>>()
+    });
+    let mut answers = answers.await?;
+    let is_absent = |it: &Answer| matches!(it.why.outcome, Outcome::Missed | Outcome::NotSeen);
+    if answers.iter().any(is_absent) {
+        let testimony = Testimony::of(&api.node, api.spec().epoch_of(slot)).await;
+        let may_have_voted = |validator| match &testimony {
+            Ok(testimony) => testimony.has_no_sign_of(validator).is_err(),
+            Err(why) => matches!(why, Unasked::Busy),
+        };
+        for answer in answers.iter_mut().filter(|it| is_absent(it) && may_have_voted(it.validator)) {
+            answer.why = Fate::MayVoteApart.into();
+        }
+    }
+    Ok(data(answers))
 }
 
 #[derive(Serialize)]

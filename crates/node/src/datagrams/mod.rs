@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use bls::Signature;
 use bytes::Bytes;
-use net::{Batch, Event, Origin, Priority, Socket};
+use net::{Batch, Event, Inquiry, Origin, Priority, Socket};
 use protocol::{Input, Peer, Time};
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -44,6 +44,7 @@ const SLOTS_PER_DIAL: u32 = 2;
 
 /// For a caller that never takes them.
 const MOST_PROOFS: usize = 256;
+const MOST_INQUIRIES: usize = 4096;
 
 const _: () = assert!(net::FIRST_STRANGER == Peer::NAMED_GUESTS);
 
@@ -61,6 +62,7 @@ pub struct Datagrams {
     payloads: Batch<Origin>,
     inputs: VecDeque<Input<Signature>>,
     proofs: VecDeque<(Peer, Vec<u8>)>,
+    inquiries: VecDeque<(Peer, Inquiry)>,
     metrics: DatagramMetrics,
 }
 
@@ -82,6 +84,7 @@ impl Datagrams {
             payloads: Batch::default(),
             inputs: VecDeque::new(),
             proofs: VecDeque::new(),
+            inquiries: VecDeque::new(),
             metrics,
         })
     }
@@ -137,7 +140,10 @@ impl Datagrams {
             Event::Proof(peer, proof) if self.proofs.len() < MOST_PROOFS => {
                 self.proofs.push_back((from_net(peer), proof))
             }
-            Event::Left(_) | Event::ClocksDiffer { .. } | Event::Proof(..) => {}
+            Event::Inquiry(peer, inquiry) if self.inquiries.len() < MOST_INQUIRIES => {
+                self.inquiries.push_back((from_net(peer), inquiry))
+            }
+            Event::Left(_) | Event::ClocksDiffer { .. } | Event::Proof(..) | Event::Inquiry(..) => {}
         }
     }
 
@@ -226,6 +232,14 @@ impl Transport for Datagrams {
 
     fn take_proof(&mut self) -> Option<(Peer, Vec<u8>)> {
         self.proofs.pop_front()
+    }
+
+    fn send_inquiry(&mut self, peer: Peer, inquiry: Inquiry) {
+        let _ = self.socket.send_inquiry(to_net(peer), inquiry, LIFETIME);
+    }
+
+    fn take_inquiry(&mut self) -> Option<(Peer, Inquiry)> {
+        self.inquiries.pop_front()
     }
 
     fn close(&mut self, peer: Peer, ban: Duration) {

@@ -48,14 +48,12 @@ pub(super) struct Proofs {
     pub(super) last_ended: Option<Counted>,
     /// Who has a proven vote and no counted one since, and that vote's slot.
     pub(super) proven: FxHashMap<ValidatorIndex, Slot>,
-    /// Whose last vote entered the network here, and so late that it may not have reached all; and that vote's slot.
-    pub(super) latecomers: FxHashMap<ValidatorIndex, Slot>,
 }
 
 impl Proofs {
     pub(super) fn new() -> Self {
-        let (due, waiting, checking, spent, rest, last_ended, proven, latecomers) = Default::default();
-        Self { due, waiting, checking, spent, began: Instant::now(), rest, last_ended, proven, latecomers }
+        let (due, waiting, checking, spent, rest, last_ended, proven) = Default::default();
+        Self { due, waiting, checking, spent, began: Instant::now(), rest, last_ended, proven }
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {

@@ -18,7 +18,8 @@ use super::own_votes::{OwnVotes, Submitted, millis_into};
 use super::reach::{Estranged, Looks, Reach};
 use super::shown::Shown;
 use super::slots::other_nodes;
-use crate::history::{Ended, Held, Standing, Unchecked};
+use crate::history::{Ended, Held, Standing, Unchecked, room};
+use crate::inquiry::Witness;
 use crate::ledger::{Fate, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
@@ -36,18 +37,12 @@ struct Running {
     unchecked: BTreeMap<CommitteeIndex, Seats>,
     /// Those, and all others that roster peers have sent. A sum that partly overlaps another may never be counted.
     sent: BTreeMap<CommitteeIndex, Seats>,
-    /// The same without those that are known only by word or proof, which a peer's digest need not count.
-    named: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
     shown: Shown,
     /// Whether a guest's vote was counted. A builder is given those only by a fellow that is cut off from the roster, and
     /// nothing tells it whether all of them have fitted the strangers' share.
     has_votes_of_fellows: bool,
-    /// The votes that entered the network here after three quarters of the slot.
-    late: BTreeMap<CommitteeIndex, Seats>,
-    /// Those that we await only because their last vote came late to this node.
-    own_latecomers: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a batch was refused as an overlap, and so may yet be counted with no client waiting for it.
     had_overlap: bool,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
@@ -60,7 +55,6 @@ impl Running {
     fn unseat(&mut self, old: &SlotView) {
         self.unseated.extend(validators(old, &std::mem::take(&mut self.unchecked)));
         self.sent.clear();
-        self.named.clear();
     }
 
     /// Those who are in doubt at the slot's end.
@@ -86,6 +80,7 @@ pub(super) struct Publisher {
     /// Bounded by the core's queues, since every ticket gets a verdict.
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
     pub(super) own_votes: OwnVotes,
+    pub(super) witness: Witness,
     pub(super) looks: Looks,
     pub(super) estranged: Estranged,
     /// Of the slot that ended last.
@@ -100,7 +95,9 @@ pub(super) struct Publisher {
 
 impl Publisher {
     pub(super) fn new(handle: Handle, summaries: mpsc::Sender<SlotSummary>, gives_receipts: bool) -> Self {
+        let spec = handle.chain().spec();
         Self {
+            witness: Witness::new(spec, room(spec.slots_per_epoch as usize)),
             handle,
             summaries,
             running: BTreeMap::new(),
@@ -163,6 +160,10 @@ impl Publisher {
             Verdict::Overlap(seats) => Some((Refusal::Overlap, seats)),
             Verdict::Refused(why) => Some((*why, &message.seats)),
         };
+        // A vote that was signed shows that its key is running, whether or not it could be counted.
+        if refused.is_none_or(|(why, _)| !why.convicts()) {
+            self.entered(message);
+        }
         if let Some(view) = self.handle.view(message.slot()) {
             self.own_votes.judged(&self.handle.0.ledger, &view, &submitted, refused);
         }
@@ -185,38 +186,18 @@ impl Publisher {
         self.handle.0.grew(now, slot, committee);
     }
 
-    pub(super) fn sent_unchecked(
-        &mut self,
-        slot: Slot,
-        committee: CommitteeIndex,
-        seats: &Seats,
-        is_named: bool,
-    ) {
+    pub(super) fn sent_unchecked(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
         if let Some(running) = self.running.get_mut(&slot) {
             running.unchecked.entry(committee).or_default().add(seats);
             running.sent.entry(committee).or_default().add(seats);
-            if is_named {
-                running.named.entry(committee).or_default().add(seats);
-            }
         }
     }
 
-    /// They are not denied in this slot. Unlike the unchecked, they leave no doubt of later ones.
-    pub(super) fn awaited(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
-        if let Some(running) = self.running.get_mut(&slot) {
-            running.sent.entry(committee).or_default().add(seats);
+    /// Notes a message from our signer, a client or a guest, for those who ask whose votes have entered here.
+    fn entered(&mut self, message: &Message) {
+        if let Some(view) = self.handle.view(message.slot()) {
+            self.witness.note(view.slot, validators(&view, [(&message.committee, &message.seats)]));
         }
-    }
-
-    pub(super) fn awaits_own(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
-        if let Some(running) = self.running.get_mut(&slot) {
-            running.own_latecomers.entry(committee).or_default().add(seats);
-        }
-    }
-
-    /// Those whose votes entered the network here after three quarters of this running slot.
-    pub(super) fn latecomers(&self, view: &SlotView) -> impl Iterator<Item = ValidatorIndex> {
-        self.running.get(&view.slot).into_iter().flat_map(|running| validators(view, &running.late))
     }
 
     /// Only the grid, whose core gives receipts, has digests.
@@ -288,24 +269,18 @@ impl Publisher {
                 (*by, ReceiptKind::Shown, now),
             );
         }
-        if let Event::Accepted { from, message, .. } = event
-            && !matches!(from, Source::Peer(Peer::Node(_)))
+        if let Event::Accepted { from: Source::Peer(Peer::Guest(_)), message, .. } = event
             && let Some(running) = self.running.get_mut(&message.slot())
         {
-            if matches!(from, Source::Peer(_)) {
-                running.has_votes_of_fellows = true;
-                self.own_votes.came_from_a_guest(message);
-            }
-            if self.handle.view(message.slot()).is_some_and(|view| view.at(LAST_OWED) < now) {
-                running.late.entry(message.committee).or_default().add(&message.seats);
-            }
+            running.has_votes_of_fellows = true;
+            self.own_votes.came_from_a_guest(message);
+            self.entered(message);
         }
         self.keep_piece(event);
         if let Event::Arrived { from: Source::Peer(Peer::Node(_)), message } = event
             && let Some(running) = self.running.get_mut(&message.slot())
         {
             running.sent.entry(message.committee).or_default().add(&message.seats);
-            running.named.entry(message.committee).or_default().add(&message.seats);
         }
         let metrics = self.handle.metrics();
         if let Event::Refused {
@@ -391,8 +366,9 @@ impl Publisher {
         for aggregate in &aggregates {
             voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
         }
-        let doubted = running.doubted(view, &voted).into_iter();
-        self.handle.0.history.lock().doubts.ended(view.slot, validators(view, &voted), doubted);
+        let doubted = running.doubted(view, &voted);
+        self.witness.note(view.slot, doubted.iter().copied());
+        self.handle.0.history.lock().doubts.ended(view.slot, validators(view, &voted), doubted.into_iter());
         let [for_other_values, unchecked] =
             [&running.unchecked, &running.sent].map(|seats| Unchecked::new(view, seats, &aggregates));
         let aggregates = Best::all(view, aggregates);
@@ -412,7 +388,7 @@ impl Publisher {
         let had_the_head = head.is_some() && !for_other_values.are_many(votes);
         let is_starved = expects_receipts
             && self.is_builder_in(view)
-            && (running.has_votes_of_fellows || !running.shown.is_within(view, &voted, &running.named));
+            && (running.has_votes_of_fellows || !running.shown.is_within(view, &voted, &running.sent));
         let was_served = was_answered && has_quorum && !running.is_behind && !is_starved;
         let lacked_committees = running.began_anew_late
             || self.handle.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(view.slot));
@@ -459,7 +435,7 @@ impl Publisher {
         };
         self.own_votes.slot_over(&self.handle.0.ledger, view);
         self.own_votes.forget_up_to(view.slot);
-        let elsewhere = only_unchecked(&only_unchecked(&running.sent, &voted), &running.own_latecomers);
+        let elsewhere = only_unchecked(&running.sent, &voted);
         let elsewhere = FxHashSet::from_iter(validators(view, &elsewhere));
         let history = self.handle.0.history.lock();
         let may_vote_apart = |it| elsewhere.contains(&it) || history.doubts.contains(it, view.slot);
@@ -498,11 +474,11 @@ fn only_unchecked(
 }
 
 /// Those who have these seats. A reorg may have made a committee smaller since its seats were noted.
-fn validators(
+fn validators<'a>(
     view: &SlotView,
-    seats: &BTreeMap<CommitteeIndex, Seats>,
+    seats: impl IntoIterator<Item = (&'a CommitteeIndex, &'a Seats)>,
 ) -> impl Iterator<Item = ValidatorIndex> {
-    let known = seats.iter().filter_map(|(index, seats)| Some((view.committee(*index)?, seats)));
+    let known = seats.into_iter().filter_map(|(index, seats)| Some((view.committee(*index)?, seats)));
     known.flat_map(|(committee, seats)| {
         seats.iter().take_while(|seat| seat.index() < committee.size()).map(|seat| committee.validator(seat))
     })
@@ -546,27 +522,6 @@ mod tests {
         publisher.event(Time(1), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
         publisher.verdict(0, &Verdict::Counted);
         assert!(node.0.ledger.are_confirmed(Slot(0), ValidatorIndex::all(1)));
-    }
-
-    #[test]
-    fn an_own_validator_that_is_awaited_at_another_node_is_not_said_to_have_missed_its_duty() {
-        let topology = Topology::new([(NodeId(0), None::<&str>)], Shape { row_size: 4, mergers: 2 });
-        let (members, homes) =
-            (Vec::from_iter(ValidatorIndex::all(3)), Homes::new(topology.into(), vec![None; 3]));
-        let view =
-            SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members]);
-        let (view, (_folder, node)) = (Arc::new(view), Handle::idle());
-        let mut publisher = Publisher::new(node.clone(), mpsc::channel(1).0, true);
-        publisher.slot_prepared(Slot(0), vec![view.clone()]);
-        node.0.ledger.update(Slot(0), members.iter().map(|it| (*it, Default::default())), |_| ());
-        publisher.awaited(Slot(0), 0, &Seats::from(Seat(0)..Seat(2)));
-        publisher.awaits_own(Slot(0), 0, &Seats::one(Seat(1)));
-        publisher.slot_over(view.end(), &view, Vec::new(), Attended::default(), &[]);
-        let record = node.0.ledger.slot(Slot(0)).unwrap();
-        assert_eq!(
-            Vec::from_iter(members.iter().map(|it| record.votes[it].may_vote_apart)),
-            [true, false, false]
-        );
     }
 
     #[test]

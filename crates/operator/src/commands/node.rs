@@ -65,6 +65,10 @@ pub struct Args {
     // `journal/beside-a-chain.md`.
     #[arg(long)]
     no_hand_over: bool,
+    /// A roster node that you know to be stopped, so that a watch for its keys does not wait for it; may be given again
+    // None by default: `node::Config::stopped_nodes` says why, and when to name one.
+    #[arg(long, value_name = "ID")]
+    stopped_node: Vec<u32>,
     /// Let API clients ask the embedded signer to sign
     // Off by default: `node::ApiConfig::signer_endpoints` says why, and when to turn it on.
     #[arg(long)]
@@ -89,6 +93,7 @@ impl Args {
             config.beacon_nodes = self.beacon_nodes.iter().flat_map(|list| addresses(list)).collect();
         }
         config.hand_over_votes &= !self.no_hand_over;
+        config.stopped_nodes.extend(self.stopped_node.into_iter().map(types::NodeId));
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);
         config.api.certificate_file = self.api_certificate_file.or(config.api.certificate_file);

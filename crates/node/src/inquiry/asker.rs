@@ -1,0 +1,172 @@
+//! Whom to ask and when.
+//!
+//! An inquiry asks all nodes in a *wave*, and then those that have not answered, up to five waves. That is a *round*.
+//! Its replies are given out once all have answered, or at its end. They are kept, so a node that has answered is never
+//! asked again, however many clients ask. A later client may begin a few more rounds for the silent.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use net::{Quota, Rate};
+use protocol::Peer;
+use tokio::sync::oneshot;
+use types::{NodeId, Slot, Spec};
+
+use super::replies::Replies;
+use super::wire::{Answer, Question};
+
+/// With a tenth of all datagrams lost, one node in 4,000 is taken for silent.
+const WAVES: u32 = 5;
+/// Between waves: this, or a tenth of a slot if that is less. A round outlasts the longest round trip that is promised.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// For all inquiries together: 4 Mbit/s, and half a second for 2,500 nodes.
+const QUESTIONS: Rate = Rate { per_second: 5000, burst: 64 };
+
+/// What an inquiry is about.
+#[derive(Clone, Debug)]
+pub(crate) struct Subject {
+    /// It covers this slot's epoch, up to the slot's end.
+    pub(crate) slot: Slot,
+    /// The roster in that epoch.
+    pub(crate) roster: Vec<NodeId>,
+    /// Those of it that the owner says are stopped. They are asked all the same.
+    pub(crate) stopped: Vec<NodeId>,
+    /// How many validators there are.
+    pub(crate) validators: u32,
+}
+
+struct Inquiry {
+    slot: Slot,
+    validators: u32,
+    replies: Arc<Replies>,
+    /// Those whose last page has not come.
+    pending: BTreeSet<Peer>,
+    /// Those that this wave has yet to ask.
+    unasked: Vec<Peer>,
+    waves_left: u32,
+    rounds_left: u64,
+    /// When the next wave begins, the round ends, or another round may begin.
+    due: Duration,
+    /// Empty between rounds. Bounded by the API's connections.
+    waiting: Vec<oneshot::Sender<Arc<Replies>>>,
+}
+
+impl Inquiry {
+    fn question_for(&self, peer: Peer) -> (Peer, Question) {
+        (peer, Question { slot: self.slot, from: self.replies.page_due_from(peer) })
+    }
+
+    fn end_round(&mut self, rests_until: Duration) {
+        self.waiting.drain(..).for_each(|client| drop(client.send(self.replies.clone())));
+        (self.unasked, self.waves_left, self.due) = (Vec::new(), 0, rests_until);
+    }
+}
+
+/// Times are by a steady clock.
+pub(crate) struct Asker {
+    pause: Duration,
+    rest: Duration,
+    rounds: u64,
+    room: usize,
+    /// Oldest first.
+    inquiries: VecDeque<Inquiry>,
+    sent: Quota,
+}
+
+impl Asker {
+    pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
+        Self {
+            pause: LONGEST_PAUSE.min(spec.slot_duration() / 10),
+            rest: spec.slot_duration() / 2,
+            // A watch asks about an epoch throughout the next.
+            rounds: 2 + spec.slots_per_epoch,
+            room: kept_slots + spec.slots_per_epoch as usize,
+            inquiries: VecDeque::new(),
+            sent: Quota::default(),
+        }
+    }
+
+    /// Gives `client` the replies, now or at a round's end. The slot has been over for `age`. A new inquiry asks these
+    /// `guests` too.
+    pub(crate) fn ask(
+        &mut self,
+        (now, age): (Duration, Duration),
+        subject: Subject,
+        guests: impl FnOnce() -> Vec<Peer>,
+        client: oneshot::Sender<Arc<Replies>>,
+    ) {
+        let Subject { slot, roster, stopped, validators } = subject;
+        let Some(inquiry) = self.inquiries.iter_mut().rfind(|it| it.slot == slot) else {
+            let awaited = roster.iter().copied().filter(|node| !stopped.contains(node)).collect();
+            self.inquiries.push_back(Inquiry {
+                slot,
+                validators,
+                replies: Arc::new(Replies::new(awaited)),
+                pending: roster.into_iter().map(Peer::Node).chain(guests()).collect(),
+                unasked: Vec::new(),
+                waves_left: WAVES,
+                rounds_left: self.rounds - 1,
+                // By then the others' clocks have ended the slot too, and the proofs of its last votes have come.
+                due: now + self.pause.saturating_sub(age),
+                waiting: vec![client],
+            });
+            if self.inquiries.len() > self.room {
+                self.inquiries.pop_front();
+            }
+            return;
+        };
+        if inquiry.waiting.is_empty() {
+            if inquiry.pending.is_empty() || inquiry.rounds_left == 0 || now < inquiry.due {
+                return drop(client.send(inquiry.replies.clone()));
+            }
+            (inquiry.waves_left, inquiry.rounds_left) = (WAVES, inquiry.rounds_left - 1);
+        }
+        inquiry.waiting.retain(|client| !client.is_closed());
+        inquiry.waiting.push(client);
+    }
+
+    /// An answer counts after its round too.
+    pub(crate) fn take(&mut self, peer: Peer, answer: &Answer) {
+        let is_due =
+            |it: &&mut Inquiry| it.pending.contains(&peer) && it.question_for(peer).1 == answer.question;
+        let Some(inquiry) = self.inquiries.iter_mut().rfind(is_due) else { return };
+        if !Arc::make_mut(&mut inquiry.replies).take(peer, answer, inquiry.validators) {
+            inquiry.unasked.push(peer);
+        } else if inquiry.pending.remove(&peer) && inquiry.pending.is_empty() {
+            inquiry.end_round(inquiry.due);
+        }
+    }
+
+    /// The next question to send now. The latest slot goes first, so that no reader of old ones holds up a watch.
+    pub(crate) fn next_question(&mut self, now: Duration) -> Option<(Peer, Question)> {
+        for inquiry in self.inquiries.iter_mut().filter(|it| it.unasked.is_empty() && !it.waiting.is_empty())
+        {
+            match inquiry.waves_left.checked_sub(1) {
+                _ if now < inquiry.due => {}
+                Some(left) => {
+                    (inquiry.waves_left, inquiry.unasked) = (left, Vec::from_iter(inquiry.pending.clone()))
+                }
+                None => inquiry.end_round(now + self.rest),
+            }
+        }
+        let inquiry =
+            self.inquiries.iter_mut().filter(|it| !it.unasked.is_empty()).max_by_key(|it| it.slot)?;
+        if !self.sent.spend(QUESTIONS, 1, now) {
+            return None;
+        }
+        let peer = inquiry.unasked.pop()?;
+        inquiry.due = inquiry.due.max(now + self.pause);
+        Some(inquiry.question_for(peer))
+    }
+
+    /// When to look for the next question.
+    pub(crate) fn next_due(&self, now: Duration) -> Option<Duration> {
+        let due = |it: &Inquiry| match it.unasked.is_empty() {
+            true => (!it.waiting.is_empty()).then_some(it.due),
+            // Half a burst at a time, so that the thread is not woken for each.
+            false => Some(now + self.sent.wait(QUESTIONS, QUESTIONS.burst / 2, now)),
+        };
+        self.inquiries.iter().filter_map(due).min()
+    }
+}

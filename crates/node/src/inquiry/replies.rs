@@ -1,0 +1,124 @@
+//! What the nodes have answered about one epoch, and what follows from that for a key that is in no aggregate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use protocol::Peer;
+use roaring::RoaringBitmap;
+use types::{NodeId, ValidatorIndex};
+
+use super::wire::Answer;
+
+/// Why a key may not be called idle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Doubt {
+    #[error("{} has had a vote of validator {validator} that this node has not counted, as on another fork", name(*by))]
+    Named { validator: ValidatorIndex, by: Option<Peer> },
+    #[error("{} is still listing its validators, and validator {validator} may be among them", name(Some(*by)))]
+    Unlisted { validator: ValidatorIndex, by: Peer },
+    #[error(
+        "a peer says that node {0} runs with another network file, release or committees, and the keys may be voting \
+         there; have it mended or stopped, or take it off the roster"
+    )]
+    Estranged(NodeId),
+    #[error(
+        "node {operator}, which is or was the operator of validator {validator}, has not answered for the whole epoch, \
+         and may be signing; once you know that it is stopped, start this node with `--stopped-node {operator}`"
+    )]
+    SilentOperator { validator: ValidatorIndex, operator: NodeId },
+    #[error(
+        "only {answered} of {asked} roster nodes have answered for the whole epoch, and over two thirds must"
+    )]
+    FewAnswers { answered: usize, asked: usize },
+}
+
+fn name(peer: Option<Peer>) -> String {
+    match peer {
+        Some(Peer::Node(node)) => format!("node {node}"),
+        Some(Peer::Guest(_)) => "a node off the roster".into(),
+        None => "a peer".into(),
+    }
+}
+
+impl Doubt {
+    /// Whether it is only that somebody has not answered. Another node may have had that answer.
+    pub(crate) fn is_silence(self) -> bool {
+        matches!(self, Self::SilentOperator { .. } | Self::FewAnswers { .. })
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Replies {
+    /// The epoch's roster, without the nodes that the owner says are stopped.
+    awaited: BTreeSet<NodeId>,
+    /// Those of them that have answered to the last page, and for the whole epoch.
+    whole: BTreeSet<NodeId>,
+    named: RoaringBitmap,
+    /// From each one's first name to its last. Only to tell the owner whose word it was.
+    spans: Vec<(Peer, RangeInclusive<u32>)>,
+    /// Where the next page begins of those that have more to say, and whether all so far were whole.
+    unfinished: BTreeMap<Peer, (u32, bool)>,
+    /// Who is said to be estranged, and has not answered itself.
+    estranged: BTreeSet<NodeId>,
+}
+
+impl Replies {
+    pub(super) fn new(awaited: BTreeSet<NodeId>) -> Self {
+        Self { awaited, ..Self::default() }
+    }
+
+    pub(super) fn page_due_from(&self, peer: Peer) -> u32 {
+        self.unfinished.get(&peer).map_or(0, |(from, _)| *from)
+    }
+
+    /// Takes the page that was due, and says whether it was the last. There are so many `validators`.
+    pub(super) fn take(&mut self, peer: Peer, answer: &Answer, validators: u32) -> bool {
+        let is_whole =
+            self.unfinished.remove(&peer).is_none_or(|(_, was_whole)| was_whole) && answer.is_whole;
+        for run in answer.validators.iter().take_while(|run| *run.start() < validators) {
+            self.named.insert_range(*run.start()..=*run.end().min(&(validators - 1)));
+        }
+        if let Some((first, last)) = answer.validators.first().zip(answer.validators.last()) {
+            self.spans.push((peer, *first.start()..=*last.end()));
+        }
+        self.estranged.extend(answer.estranged.filter(|node| self.awaited.contains(node)));
+        let next_page = answer.next_page().filter(|from| *from < validators);
+        match (next_page, peer) {
+            (Some(from), _) => drop(self.unfinished.insert(peer, (from, is_whole))),
+            (None, Peer::Node(node)) if is_whole && self.awaited.contains(&node) => {
+                drop(self.whole.insert(node))
+            }
+            (None, _) => {}
+        }
+        self.estranged.retain(|node| !self.whole.contains(node));
+        next_page.is_none()
+    }
+
+    /// Fails if anybody's word says that the validator may have voted.
+    pub(crate) fn have_no_sign_of(&self, validator: ValidatorIndex) -> Result<(), Doubt> {
+        if self.named.contains(validator.0) {
+            let mut peers = self.spans.iter().filter(|(_, span)| span.contains(&validator.0));
+            let by = peers.next().map(|(peer, _)| *peer).filter(|_| peers.next().is_none());
+            return Err(Doubt::Named { validator, by });
+        }
+        if let Some((&by, _)) = self.unfinished.iter().find(|(_, (from, _))| *from <= validator.0) {
+            return Err(Doubt::Unlisted { validator, by });
+        }
+        self.estranged.first().map_or(Ok(()), |node| Err(Doubt::Estranged(*node)))
+    }
+
+    /// Fails unless these operators of the validator have answered, and over two thirds of the roster.
+    pub(crate) fn suffice_for(
+        &self,
+        validator: ValidatorIndex,
+        operators: impl IntoIterator<Item = NodeId>,
+    ) -> Result<(), Doubt> {
+        let is_silent = |node: &NodeId| self.awaited.contains(node) && !self.whole.contains(node);
+        let (answered, asked) = (self.whole.len(), self.awaited.len());
+        match operators.into_iter().find(is_silent) {
+            Some(operator) => Err(Doubt::SilentOperator { validator, operator }),
+            None if 3 * answered <= 2 * asked => Err(Doubt::FewAnswers { answered, asked }),
+            None => Ok(()),
+        }
+    }
+}

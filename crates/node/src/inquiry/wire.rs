@@ -1,0 +1,82 @@
+//! A question and its answer, as bytes.
+
+use std::ops::RangeInclusive;
+
+use types::{NodeId, Slot};
+use unsigned_varint::{decode, encode};
+
+/// An answer with this many runs is a page, and more may follow. That is four to six datagrams for scattered keys.
+pub(super) const RUNS_PER_PAGE: usize = 2048;
+const NO_NODE: u32 = u32::MAX;
+
+/// "Once this slot has ended: whose votes have entered through you in its epoch, from this validator on?"
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Question {
+    pub(crate) slot: Slot,
+    pub(crate) from: u32,
+}
+
+impl Question {
+    pub(crate) fn encode(self) -> Vec<u8> {
+        [&self.slot.0.to_be_bytes()[..], &self.from.to_be_bytes()].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        Self::split(bytes).filter(|(_, rest)| rest.is_empty()).map(|(question, _)| question)
+    }
+
+    fn split(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (slot, bytes) = bytes.split_first_chunk()?;
+        let (from, bytes) = bytes.split_first_chunk()?;
+        Some((Self { slot: Slot(u64::from_be_bytes(*slot)), from: u32::from_be_bytes(*from) }, bytes))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Answer {
+    pub(crate) question: Question,
+    /// Whether its sender has run since the epoch began. If not, an earlier process may have taken other votes.
+    pub(crate) is_whole: bool,
+    /// A roster node that its sender knows to run with another network file, release or committees.
+    pub(crate) estranged: Option<NodeId>,
+    /// In order, disjoint, and none below the question's `from`.
+    pub(crate) validators: Vec<RangeInclusive<u32>>,
+}
+
+impl Answer {
+    /// Where the next page begins, if there may be one.
+    pub(super) fn next_page(&self) -> Option<u32> {
+        self.validators.get(RUNS_PER_PAGE - 1)?.end().checked_add(1)
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        let mut bytes = self.question.encode();
+        bytes.push(self.is_whole.into());
+        bytes.extend(self.estranged.map_or(NO_NODE, |node| node.0).to_be_bytes());
+        let mut next = self.question.from;
+        for run in &self.validators {
+            for number in [run.start() - next, run.end() - run.start()] {
+                bytes.extend(encode::u32(number, &mut encode::u32_buffer()));
+            }
+            next = run.end().saturating_add(1);
+        }
+        bytes
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (question, bytes) = Question::split(bytes)?;
+        let (&is_whole, bytes) = bytes.split_first().filter(|(flag, _)| **flag <= 1)?;
+        let (estranged, mut bytes) = bytes.split_first_chunk()?;
+        let (mut validators, mut next) = (Vec::new(), Some(question.from));
+        while !bytes.is_empty() && validators.len() < RUNS_PER_PAGE {
+            let (gap, rest) = decode::u32(bytes).ok()?;
+            let (more, rest) = decode::u32(rest).ok()?;
+            let first = next?.checked_add(gap)?;
+            let last = first.checked_add(more)?;
+            validators.push(first..=last);
+            (next, bytes) = (last.checked_add(1), rest);
+        }
+        let estranged = Some(NodeId(u32::from_be_bytes(*estranged))).filter(|node| node.0 != NO_NODE);
+        bytes.is_empty().then_some(Self { question, is_whole: is_whole == 1, estranged, validators })
+    }
+}

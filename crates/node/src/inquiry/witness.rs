@@ -1,0 +1,61 @@
+//! Whose votes have entered the network through this node, by epoch.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roaring::RoaringBitmap;
+use types::{Epoch, NodeId, Slot, Spec, ValidatorIndex};
+
+use super::wire::{Answer, Question, RUNS_PER_PAGE};
+
+pub(crate) struct Witness {
+    spec: Spec,
+    /// How many epochs are kept.
+    room: usize,
+    /// In the order in which they were run. Their numbers do not give that once the clock has been wrong.
+    epochs: VecDeque<(Epoch, RoaringBitmap)>,
+}
+
+impl Witness {
+    pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
+        let room = kept_slots.div_ceil(spec.slots_per_epoch as usize) + 2;
+        Self { spec: spec.clone(), room, epochs: VecDeque::new() }
+    }
+
+    /// These have voted in this slot, or may have.
+    pub(crate) fn note(&mut self, slot: Slot, validators: impl IntoIterator<Item = ValidatorIndex>) {
+        let epoch = self.spec.epoch_of(slot);
+        let validators = validators.into_iter().map(|validator| validator.0);
+        match self.epochs.iter_mut().rfind(|(kept, _)| *kept == epoch) {
+            Some((_, named)) => named.extend(validators),
+            None => self.epochs.push_back((epoch, validators.collect())),
+        }
+        if self.epochs.len() > self.room {
+            self.epochs.pop_front();
+        }
+    }
+
+    /// None until the slot has ended. `now` is the Unix time, and the process has run for `uptime`.
+    pub(crate) fn answer(
+        &self,
+        question: Question,
+        (now, uptime): (Duration, Duration),
+        estranged: Option<NodeId>,
+    ) -> Option<Answer> {
+        self.spec.slot_at(now).filter(|running| question.slot < *running)?;
+        let epoch = self.spec.epoch_of(question.slot);
+        let was_running = now.saturating_sub(uptime) <= self.spec.slot_start(self.spec.first_slot(epoch));
+        let named = self.epochs.iter().rfind(|(kept, _)| *kept == epoch);
+        // With no entry it has stood still for the whole epoch, unless that entry has been dropped.
+        let is_kept = named.is_some()
+            || self.epochs.len() < self.room
+            || self.epochs.front().is_some_and(|(oldest, _)| *oldest < epoch);
+        let mut named = named.map(|(_, named)| named.range(question.from..));
+        Some(Answer {
+            question,
+            is_whole: was_running && is_kept,
+            estranged,
+            validators: std::iter::from_fn(|| named.as_mut()?.next_range()).take(RUNS_PER_PAGE).collect(),
+        })
+    }
+}
