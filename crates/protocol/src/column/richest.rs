@@ -54,13 +54,13 @@ impl Richest {
     ///
     /// A count proves little. So the votes that `entered` the network here are left out of ours, unless they were known to
     /// have spread by then, and as many as all that are `seen` must be the same. Its hash may show that it is a set that we
-    /// have held, or ours with one of the sets of `unchecked` seats.
-    pub(super) fn may_hold_more<'a>(
+    /// have held, or ours with the `unchecked` seats.
+    pub(super) fn may_hold_more(
         &self,
         committee: usize,
         (seen, entered): (&Seats, &Seats),
         history: &History,
-        unchecked: impl Iterator<Item = &'a Seats>,
+        unchecked: Option<&Seats>,
     ) -> bool {
         let Some(&(salt, mark)) = self.marks.get(committee).filter(|it| it.1.count > 0) else { return false };
         let (spread, count) =
@@ -69,7 +69,7 @@ impl Richest {
         (spread.len() < count || seen.len() == count)
             && !history.find(mark, salt).is_some_and(|it| it.is_subset(seen))
             && !is_it(&Seats::new())
-            && !unchecked.into_iter().any(is_it)
+            && !unchecked.is_some_and(is_it)
     }
 
     /// Whether it is more than we know of in some committee.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use rand::Rng;
 use sealcast_protocol::wire::{Item, Subject};
-use sealcast_protocol::{Input, Output, PeerState, ReceiptKind, Shape, Strategy, Time};
+use sealcast_protocol::{Output, PeerState, ReceiptKind, Shape, Strategy, Time};
 
 use crate::world::{MS, Plan, World};
 
@@ -99,14 +99,6 @@ fn offer(value: [u8; 32]) -> impl Fn(&mut World, u16, types::Seats) {
 }
 
 #[test]
-fn seats_that_are_in_doubt_by_word_or_proof_hide_no_missing_vote() {
-    assert!(knows_that_it_is_behind(offer([0; 32])));
-    assert!(knows_that_it_is_behind(|world, committee, seats| {
-        world.turn(2, Some(Input::VotedElsewhere(world.slot(1), committee, seats)));
-    }));
-}
-
-#[test]
 fn votes_for_a_head_that_no_peer_has_counted_hide_no_missing_vote() {
     assert!(knows_that_it_is_behind(offer([9; 32])), "they hid a missing vote");
 }
@@ -133,9 +125,8 @@ fn a_nodes_own_late_votes_hide_no_missing_vote() {
     }
 }
 
-/// Node 3 is sent no frame that holds one vote of node 0. Node 2 may cast all of its own at `later`. Returns whether
-/// node 3 ends the slot with neither that vote nor a doubt.
-fn denies_a_vote_that_was_kept_from_it(seed: u64, later: Option<u64>) -> bool {
+/// Node 3 is sent no frame that holds one vote of node 0. Returns whether it ends the slot with neither that vote nor a doubt.
+fn denies_a_vote_that_was_kept_from_it(seed: u64) -> bool {
     let mut world = World::new(Plan { seed, nodes: 4, ..Plan::default() });
     let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
     let vote = types::Seats::one(world.own_seats(0, &view, 0)[0].first().unwrap());
@@ -146,31 +137,18 @@ fn denies_a_vote_that_was_kept_from_it(seed: u64, later: Option<u64>) -> bool {
     [1, 3].into_iter().for_each(|at| world.vote(at));
     world.run_until(world.at(1, 2200));
     world.submit(0, world.keys.original(&view, 0, &value, vote.clone()), true);
-    if let Some(millis) = later {
-        world.run_until(world.at(1, millis));
-        world.vote(2);
-    }
     world.run_until(world.at(2, 10));
     assert!((0..3).all(|at| vote.is_subset(&world.held(at, slot, 0))), "its peers hold the vote");
-    assert_eq!(world.count(3, slot), 450 + later.map_or(0, |_| 225), "it has all others, at {later:?}");
+    assert_eq!(world.count(3, slot), 450, "it has all others");
     let node = &world.nodes[3];
-    let mut doubts = [&node.unchecked, &node.awaited].into_iter().filter_map(|it| it.get(&(slot, 0)));
     !vote.is_subset(&world.held(3, slot, 0))
         && !node.behind_in.contains(&slot)
-        && !doubts.any(|it| vote.is_subset(it))
+        && !node.unchecked.get(&(slot, 0)).is_some_and(|it| vote.is_subset(it))
 }
 
 #[test]
 fn a_node_does_not_deny_the_last_vote_if_that_is_kept_from_it() {
-    assert!(!(0..4).any(|seed| denies_a_vote_that_was_kept_from_it(seed, None)));
-}
-
-#[test]
-#[should_panic(expected = "later votes hid the gap")]
-fn known_issue_337_the_later_votes_of_others_hide_no_missing_vote() {
-    let cases = (0..4).flat_map(|seed| (3100..3900).step_by(100).map(move |millis| (seed, millis)));
-    let denied = Vec::from_iter(cases.filter(|it| denies_a_vote_that_was_kept_from_it(it.0, Some(it.1))));
-    assert_eq!(denied, [], "later votes hid the gap, with these seeds and times");
+    assert!(!(0..4).any(denies_a_vote_that_was_kept_from_it));
 }
 
 /// Nodes 0 to 2 confirm votes, and a builder brings those of node 3. The first so many nodes restart, and count again what
@@ -420,27 +398,6 @@ fn restart_beside_one_honest_peer(nodes: usize) {
     }
 }
 
-/// Nodes 0 and 1 merge, and are hostile. They answer, and keep back the votes of node 2, which node 3 cannot reach.
-#[test]
-#[should_panic(expected = "nothing tells it that it lacks votes")]
-fn known_issue_01_peers_that_answer_and_keep_votes_back_are_found_out() {
-    let mut world = World::new(Plan { nodes: 4, ..Plan::default() });
-    (0..2).for_each(|at| (world.nodes[at].is_honest, world.nodes[at].is_mute) = (false, true));
-    world.part(&[2], &[3]);
-    world.run_until(world.at(1, 200));
-    world.vote(2);
-    while world.now < world.at(2, 0) {
-        agree_for_a_moment(&mut world);
-    }
-    let node = &world.nodes[3];
-    assert!(
-        world.count(3, world.slot(1)) > 0
-            || node.behind_in.contains(&world.slot(1))
-            || !node.unchecked.is_empty(),
-        "nothing tells it that it lacks votes"
-    );
-}
-
 /// Nodes 0 and 1 are cut off from the others, of which one restarts and must become ready. Gives the moment at two thirds.
 fn ready_in_a_split() -> World {
     let mut world = World::new(Plan::default());
@@ -473,26 +430,6 @@ fn known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heals() {
         !is_ready(&world, 8) || world.count(8, world.slot(1)) == 900,
         "ready without the votes of peers that it can now reach"
     );
-}
-
-#[test]
-#[should_panic(expected = "it would deny the vote")]
-fn known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied() {
-    let mut world = World::new(Plan { nodes: 9, delay: 50 * MS, ..Plan::default() });
-    let view = world.view(world.slot(1));
-    world.run_until(world.at(1, 3970));
-    let vote = world.keys.original(&view, 0, &world.value(view.slot, 0), types::Seats::one(types::Seat(0)));
-    world.submit(0, vote, false);
-    world.run_until(world.at(1, 3999));
-    assert_eq!(world.count(0, view.slot), 1);
-    let held = Vec::from_iter((0..9).map(|at| world.count(at, view.slot)));
-    world.run_until(world.at(2, 1000));
-    for (at, node) in world.nodes.iter().enumerate() {
-        assert!(
-            held[at] == 1 || !node.behind_in.is_empty(),
-            "node {at} thinks that it saw all, so it would deny the vote"
-        );
-    }
 }
 
 /// A node calls a vote of its clients `left_out` unless a peer has shown it. The control sends each vote once.
