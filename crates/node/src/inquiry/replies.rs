@@ -86,7 +86,7 @@ impl Replies {
         match (next_page, peer) {
             (Some(from), _) => drop(self.unfinished.insert(peer, (from, is_whole))),
             (None, Peer::Node(node)) if is_whole && self.awaited.contains(&node) => {
-                drop(self.whole.insert(node))
+                self.whole.insert(node);
             }
             (None, _) => {}
         }

@@ -1,1 +1,235 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
+use protocol::Peer;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::oneshot;
+use types::{NodeId, Slot, Spec, ValidatorIndex};
+
+use super::*;
+
+const SLOT: Slot = Slot(10);
+const VALIDATORS: u32 = 100_000;
+
+fn spec() -> Spec {
+    Spec { genesis_time: 1000, ..Spec::larchmont() }
+}
+
+struct Node {
+    witness: Witness,
+    started: Duration,
+    estranged: Option<NodeId>,
+    is_reachable: bool,
+}
+
+/// An asker and a roster, in virtual time. It begins as [`SLOT`] ends, and datagrams take no time.
+struct Network {
+    asker: Asker,
+    nodes: Vec<Node>,
+    stopped: Vec<NodeId>,
+    loss: f64,
+    rng: StdRng,
+    now: Duration,
+    questions: usize,
+}
+
+impl Network {
+    fn new(nodes: usize, seed: u64) -> Self {
+        let node = |_| Node {
+            witness: Witness::new(&spec(), 64),
+            started: Duration::ZERO,
+            estranged: None,
+            is_reachable: true,
+        };
+        Self {
+            asker: Asker::new(&spec(), 64),
+            nodes: (0..nodes).map(node).collect(),
+            stopped: Vec::new(),
+            loss: 0.0,
+            rng: StdRng::seed_from_u64(seed),
+            now: spec().slot_start(SLOT + 1),
+            questions: 0,
+        }
+    }
+
+    fn vote(&mut self, through: usize, validators: impl IntoIterator<Item = u32>) {
+        self.nodes[through].witness.note(SLOT, validators.into_iter().map(ValidatorIndex));
+    }
+
+    fn ask(&mut self) -> Arc<Replies> {
+        let roster = (0..self.nodes.len() as u32).map(NodeId).collect();
+        let subject = Subject { slot: SLOT, roster, stopped: self.stopped.clone(), validators: VALIDATORS };
+        let (client, mut replies) = oneshot::channel();
+        self.asker.ask((self.now, Duration::ZERO), subject, Vec::new, client);
+        loop {
+            while let Some((to, question)) = self.asker.next_question(self.now) {
+                self.exchange(to, question);
+            }
+            if let Ok(replies) = replies.try_recv() {
+                return replies;
+            }
+            self.now = self.asker.next_due(self.now).expect("a client waits, and nothing is due");
+        }
+    }
+
+    fn exchange(&mut self, to: Peer, question: Question) {
+        let Peer::Node(id) = to else { panic!("there are no guests") };
+        let (node, question) = (&self.nodes[id.index()], Question::decode(&question.encode()).unwrap());
+        self.questions += 1;
+        if node.is_reachable && !self.rng.random_bool(self.loss) {
+            let answer = node.witness.answer(question, (self.now, self.now - node.started), node.estranged);
+            self.asker.take(to, &Answer::decode(&answer.unwrap().encode()).unwrap());
+        }
+    }
+}
+
+fn clear(replies: &Replies, validator: u32, operator: usize) -> Result<(), Doubt> {
+    replies.have_no_sign_of(ValidatorIndex(validator))?;
+    replies.suffice_for(ValidatorIndex(validator), [NodeId(operator as u32)])
+}
+
+/// Node `n` is the operator of validators `3n` to `3n + 2`. The first votes there, the second anywhere, the third nowhere.
+#[test]
+fn under_drawn_faults_no_key_is_denied_that_voted_through_its_operator_or_a_node_that_answers() {
+    let (mut cleared, mut refused) = (0, 0);
+    for seed in 0..300 {
+        let size = 1 + seed as usize % 40;
+        let (mut net, fault_rate) = (Network::new(size, seed), [0.0, 0.1, 0.3][seed as usize % 3]);
+        let spares = Vec::from_iter((0..size).map(|_| net.rng.random_range(0..size)));
+        for (node, spare) in spares.iter().enumerate() {
+            net.vote(node, [3 * node as u32]);
+            net.vote(*spare, [3 * node as u32 + 1]);
+        }
+        for node in &mut net.nodes {
+            node.is_reachable = !net.rng.random_bool(fault_rate);
+            if net.rng.random_bool(fault_rate) {
+                (node.witness, node.started) =
+                    (Witness::new(&spec(), 64), spec().slot_start(SLOT) + Duration::from_secs(2));
+            }
+        }
+        net.loss = fault_rate;
+        let replies = net.ask();
+        for (node, spare) in spares.into_iter().enumerate() {
+            let [own, moved, idle] = [0, 1, 2].map(|nth| clear(&replies, 3 * node as u32 + nth, node));
+            let spare_was_heard =
+                !matches!(clear(&replies, 3 * spare as u32 + 2, spare), Err(Doubt::SilentOperator { .. }));
+            assert!(own.is_err() && (moved.is_err() || !spare_was_heard), "seed {seed}, node {node}");
+            assert!(idle.is_ok() || (fault_rate > 0.0 && idle.is_err_and(Doubt::is_silence)), "seed {seed}");
+            cleared += usize::from(fault_rate > 0.0 && idle.is_ok());
+            refused += usize::from(idle.is_err());
+        }
+    }
+    assert!(cleared > 1000 && refused > 1000, "{cleared} cleared under faults, and {refused} refused");
+}
+
+#[test]
+fn a_whole_roster_is_asked_once_however_many_clients_ask_and_within_a_second() {
+    let mut net = Network::new(2500, 0);
+    let began = net.now;
+    assert_eq!(clear(&net.ask(), 7, 2499), Ok(()));
+    assert!(net.now - began < Duration::from_secs(1));
+    for _ in 0..100 {
+        net.now += Duration::from_secs(1);
+        net.ask();
+    }
+    assert_eq!(net.questions, 2500);
+}
+
+#[test]
+fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
+    let mut net = Network::new(100, 0);
+    (net.loss, net.nodes[0].is_reachable) = (0.1, false);
+    let replies = net.ask();
+    assert!((1..100).all(|operator| clear(&replies, 7, operator).is_ok()));
+    let before = net.questions;
+    for _ in 0..100 {
+        net.now += Duration::from_secs(1);
+        assert!(clear(&net.ask(), 7, 0).is_err());
+    }
+    assert_eq!(net.questions - before, 10);
+}
+
+#[test]
+fn a_node_that_was_paused_is_heard_in_a_later_round() {
+    let mut net = Network::new(4, 0);
+    net.nodes[0].is_reachable = false;
+    assert!(clear(&net.ask(), 7, 0).is_err());
+    (net.nodes[0].is_reachable, net.now) = (true, net.now + Duration::from_secs(2));
+    assert_eq!(clear(&net.ask(), 7, 0), Ok(()));
+}
+
+#[test]
+fn two_thirds_of_the_roster_are_not_enough_unless_the_rest_is_named_as_stopped() {
+    for (stopped, expected) in
+        [(None, Err(Doubt::FewAnswers { answered: 2, asked: 3 })), (Some(NodeId(2)), Ok(()))]
+    {
+        let mut net = Network::new(3, 0);
+        (net.nodes[2].is_reachable, net.stopped) = (false, Vec::from_iter(stopped));
+        assert_eq!(clear(&net.ask(), 7, 0), expected);
+    }
+}
+
+#[test]
+fn a_node_that_is_named_as_stopped_and_runs_is_believed() {
+    let mut net = Network::new(3, 0);
+    net.vote(2, [7]);
+    net.stopped.push(NodeId(2));
+    let named = Doubt::Named { validator: ValidatorIndex(7), by: Some(Peer::Node(NodeId(2))) };
+    assert_eq!(clear(&net.ask(), 7, 2), Err(named));
+}
+
+#[test]
+fn word_of_an_estranged_node_holds_unless_that_node_answers() {
+    for (is_reachable, expected) in [(false, Err(Doubt::Estranged(NodeId(3)))), (true, Ok(()))] {
+        let mut net = Network::new(4, 0);
+        (net.nodes[1].estranged, net.nodes[3].is_reachable) = (Some(NodeId(3)), is_reachable);
+        assert_eq!(clear(&net.ask(), 7, 0), expected);
+    }
+}
+
+#[test]
+fn scattered_keys_come_in_pages_and_none_is_denied_before_its_page() {
+    let mut net = Network::new(4, 0);
+    net.vote(0, (0..VALIDATORS).step_by(2));
+    net.loss = 0.05;
+    let replies = net.ask();
+    assert!((0..VALIDATORS).all(|validator| clear(&replies, validator, 1).is_ok() == (validator % 2 == 1)));
+
+    let first =
+        net.nodes[0].witness.answer(Question { slot: SLOT, from: 0 }, (net.now, net.now), None).unwrap();
+    assert!(first.encode().len() <= 4 * 1198);
+    let mut replies = Replies::new(BTreeSet::new());
+    replies.take(Peer::Node(NodeId(0)), &first, VALIDATORS);
+    let is_open = |validator| replies.have_no_sign_of(ValidatorIndex(validator)).is_err();
+    assert_eq!([1, 4093, 4097].map(is_open), [false, false, true]);
+}
+
+#[test]
+fn a_node_answers_only_for_slots_that_have_ended_and_not_wholly_for_those_that_it_has_forgotten() {
+    let mut witness = Witness::new(&spec(), 64);
+    (0..100).for_each(|slot| witness.note(Slot(slot), [ValidatorIndex(1)]));
+    let now = spec().slot_start(Slot(100));
+    let is_whole =
+        |slot| Some(witness.answer(Question { slot: Slot(slot), from: 0 }, (now, now), None)?.is_whole);
+    assert_eq!([20, 36, 99, 100, u64::MAX].map(is_whole), [Some(false), Some(true), Some(true), None, None]);
+}
+
+#[test]
+fn an_answer_has_the_documented_bytes_and_no_others_cause_a_panic() {
+    let question = Question { slot: Slot(10), from: 0 };
+    let answer = Answer { question, is_whole: true, estranged: None, validators: vec![4..=6, 300..=300] };
+    let bytes = answer.encode();
+    assert_eq!(hex::encode(&bytes), "000000000000000a0000000001ffffffff0402a50200");
+    assert_eq!(Answer::decode(&bytes), Some(answer));
+    let mut rng = StdRng::seed_from_u64(0);
+    for _ in 0..20_000 {
+        let mut bytes = bytes[..rng.random_range(0..=bytes.len())].to_vec();
+        bytes
+            .extend((0..rng.random_range(0..16)).map(|_| [0xff, 0x0f, rng.random()][rng.random_range(0..3)]));
+        if let Some(answer) = Answer::decode(&bytes) {
+            Replies::default().take(Peer::Guest(0), &answer, rng.random_range(0..400));
+        }
+    }
+}

@@ -51,8 +51,11 @@ fn assert_node_1_denies_no_vote(net: &Testnet, slots: usize) {
     }
 }
 
-fn wait_for_a_plain_no(net: &Testnet, validator: u32) {
-    wait_for("a plain answer", || (has_voted(net, net.slot(), validator) == [Some(false); 3]).then_some(()));
+/// Gives the slot of which node 1 said so.
+fn wait_for_a_plain_no(net: &Testnet, validator: u32) -> u64 {
+    wait_for("a plain answer", || {
+        Some(net.slot()).filter(|it| has_voted(net, *it, validator) == [Some(false); 3])
+    })
 }
 
 #[test]
@@ -77,10 +80,23 @@ fn a_key_that_is_unknown_hides_no_live_one() {
 }
 
 #[test]
-fn a_node_with_one_of_four_down_says_who_did_not_vote_though_nobody_votes() {
+fn a_node_with_one_of_four_down_says_who_did_not_vote_and_of_that_nodes_keys_once_it_is_named_as_stopped() {
     let mut net = network(4);
     (1..4).for_each(|node| net.start(node));
-    [0, 3].into_iter().for_each(|validator| wait_for_a_plain_no(&net, validator));
+    let slot = wait_for_a_plain_no(&net, 3);
+    let (status, reply) =
+        net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!(["0"])).unwrap();
+    assert!(status == 503 && reply["message"].as_str().unwrap().contains("--stopped-node 0"), "{reply}");
+    assert_eq!(
+        has_voted(&net, slot, 0),
+        [None, None, Some(false)],
+        "`votes` says only that it has seen none"
+    );
+
+    net.stop(1, Signal::TERM);
+    net.configs[1].stopped_nodes.push(NodeId(0));
+    net.start(1);
+    wait_for_a_plain_no(&net, 0);
 }
 
 #[test]
@@ -192,7 +208,7 @@ fn nothing_is_denied_of_validators_with_no_operator_while_a_node_runs_with_anoth
     net.stop(0, Signal::KILL);
     net.configs[0].network = net.configs[1].network.clone();
     net.start(0);
-    [3, 1].into_iter().for_each(|validator| wait_for_a_plain_no(&net, validator));
+    [3, 1].into_iter().for_each(|validator| _ = wait_for_a_plain_no(&net, validator));
 }
 
 #[test]
@@ -207,14 +223,18 @@ fn a_key_on_a_spare_with_another_network_file_is_not_denied_nor_after_a_restart(
     assert_node_1_denies_nothing(&net, 9);
 }
 
-/// No node can pass this, and also the test with one of four down.
 #[test]
-#[should_panic(expected = "it said of a vote beyond the split that there was none")]
-fn known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
+fn a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
     let mut net = network(4);
     start_apart(&mut net, &[0]);
-    wait_for_a_plain_no(&net, 3);
-    assert_node_1_denies_no_vote(&net, 30);
+    for _ in 0..5 {
+        let slot = wait_for_a_plain_no(&net, 3);
+        assert_eq!(
+            has_voted(&net, slot, 0)[..2],
+            [None; 2],
+            "it said of a vote beyond the split that there was none"
+        );
+    }
 }
 
 /// Validator 0 votes through a node that the others cannot hear. `answers` are node 1's in a slot that it witnessed.
@@ -434,7 +454,7 @@ fn answers_for_a_small_fork(net: &Testnet, others: &[usize]) -> [Option<bool>; 3
 }
 
 #[test]
-fn a_node_that_is_sent_no_vote_of_a_small_fork_is_told_of_it_and_again_after_a_restart() {
+fn a_node_that_is_sent_no_vote_of_a_small_fork_learns_of_it_by_asking_and_again_after_a_restart() {
     let shape = Shape { nodes: 1, builders: 2, validators: 8, committees: 1, slot_ms: 3000 };
     let (mut net, key) = (fed_from_outside(shape), Identity::generate());
     for (config, keys) in net.configs.iter_mut().zip([2..8, 0..0, 0..1]) {
@@ -481,7 +501,7 @@ fn known_issue_93_a_vote_through_a_stranger_that_finds_no_place_is_not_denied() 
     assert!(!answers.contains(&Some(false)), "it denied a vote on a small fork");
 }
 
-/// The test plays the roster's one node, which always answers probes and sends no total. Until 0.7 of a slot it agrees that
+/// The test plays the roster's one node, which answers probes, names no voter and sends no total. Until 0.7 of a slot it agrees that
 /// nobody has voted. Then it goes on so, or its replies are lost, or they are until 0.92 and then show a vote.
 #[test]
 fn a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown_nothing() {
@@ -493,7 +513,12 @@ fn a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown
     let (spec, mut payloads) = (net.network.spec.clone(), net::Batch::default());
     let mut serve = move || {
         socket.wait(Duration::from_millis(20), &mut payloads).unwrap();
-        while socket.poll_event().is_some() {}
+        while let Some(event) = socket.poll_event() {
+            if let net::Event::Inquiry(from, net::Inquiry::Question(question)) = event {
+                let nobody = [&question[..], &[1], &[0xff; 4]].concat();
+                let _ = socket.send_inquiry(from, net::Inquiry::Answer(nobody), Duration::from_millis(50));
+            }
+        }
         for (from, frame) in payloads.iter() {
             let Frame { slot, items } = Frame::decode(frame).unwrap();
             let millis = unix_time().saturating_sub(spec.slot_start(slot)).as_millis();
@@ -526,42 +551,58 @@ fn a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown
     });
 }
 
-/// It may vote as late again, and that would not reach the builder.
 #[test]
-fn a_key_that_voted_late_is_not_denied_in_its_next_slot_and_is_soon_after() {
-    let mut net = without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, slot_ms: 4000 });
+fn a_keys_first_vote_in_a_slots_last_moments_is_not_denied_and_leaves_no_doubt_of_later_slots() {
+    let mut net = without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, slot_ms: 2000 });
     (0..2).for_each(|node| net.start(node));
-    let late = wait_for("a witnessed slot after a late vote", || {
+    let late = wait_for("a witnessed slot with a vote that the builder lacks", || {
         let slot = net.slot() + 1;
         net.wait_for_slot(slot);
-        std::thread::sleep(Duration::from_millis(3050));
+        std::thread::sleep(Duration::from_millis(1950));
         let is_taken = post_vote(&net, 0, 0, slot)?.0 == 200;
-        (is_taken && has_voted(&net, slot + 1, 1) == [Some(false); 3]).then_some(slot)
+        let answers = has_voted(&net, slot, 0);
+        assert!(!(is_taken && answers.contains(&Some(false))), "it denied a vote of the last moments");
+        (is_taken && answers == [None; 3] && has_voted(&net, slot, 1) == [Some(false); 3]).then_some(slot)
     });
-    assert_eq!(has_voted(&net, late + 1, 0), [None; 3], "it would have denied a vote of the last moments");
-    let slot = wait_for("a witnessed slot", || {
-        Some(net.slot().max(late + 3)).filter(|slot| has_voted(&net, *slot, 1) == [Some(false); 3])
-    });
-    assert_eq!(has_voted(&net, slot, 0), [Some(false); 3]);
+    let next = wait_for_a_plain_no(&net, 1);
+    assert!(next > late && has_voted(&net, next, 0) == [Some(false); 3]);
 }
 
+/// Validator 0 votes through node 6, which is neither its operator nor a merger, and alone has that head.
 #[test]
-#[ignore = "long"]
-fn a_key_that_voted_late_is_not_denied_after_its_node_has_stood_still_for_a_slot() {
-    let mut net =
-        without_keys(Shape { nodes: 2, validators: 8, committees: 1, slot_ms: 4000, ..Shape::default() });
-    (0..2).for_each(|node| net.start(node));
-    let slot = wait_for("a witnessed slot after a late vote and a pause", || {
+fn no_node_denies_a_vote_on_the_fork_of_a_node_that_it_never_deals_with() {
+    let mut net = fed_from_outside(Shape { nodes: 7, validators: 14, committees: 1, ..Shape::default() });
+    for (node, config) in (0..).zip(&mut net.configs) {
+        let key = if node == 6 { 0 } else { 2 * node + 1 };
+        config.signer.interop_keys = [ValidatorIndex(key)].into_iter().collect();
+    }
+    (0..7).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    let mut plain = [0; 6];
+    wait_for("each node's plain answers for an idle key", || {
         let slot = net.slot() + 1;
         net.wait_for_slot(slot);
-        std::thread::sleep(Duration::from_millis(3050));
-        post_vote(&net, 0, 0, slot).filter(|it| it.0 == 200)?;
-        net.signal(0, Signal::STOP);
-        net.wait_for_slot(slot + 2);
-        net.signal(0, Signal::CONT);
-        (has_voted(&net, slot + 2, 7) == [Some(false); 3]).then_some(slot + 2)
+        tell(&net, &[0, 1, 2, 3, 4, 5], Some(slot), &[]);
+        tell_epochs(&net, &[6], Some(slot), &[]);
+        let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
+        let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours };
+        net.post(
+            6,
+            "/sealcast/v1/chain/slots",
+            Some(TOKEN),
+            &json!({"slot": slot.to_string(), "values": [other]}),
+        );
+        net.wait_for_slot(slot + 1);
+        held(&net, 6, slot).filter(|votes| *votes == 1)?;
+        for (node, plain) in plain.iter_mut().enumerate() {
+            let ask = |key| {
+                net.post(node, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!([key])).unwrap()
+            };
+            assert_eq!(ask("0").0, 503, "node {node} answered for a vote that it could not check");
+            *plain += u32::from(ask("2").1["data"][0]["is_live"] == false);
+        }
+        plain.iter().all(|answers| *answers >= 2).then_some(())
     });
-    assert_eq!(has_voted(&net, slot, 0), [None; 3], "it would have denied a vote of the last moments");
 }
 
 /// The test plays a builder that is cut off from the roster. Its share lets only validator 0's vote through.
