@@ -339,7 +339,7 @@ paths:
     post:
       tags: [Signer]
       summary: Which of these keys voted in an epoch that has ended, for a signer that watches for its own elsewhere
-      description: A list that is not empty may lack some. It is empty only if the node witnessed all the epoch's slots, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain reads its blocks and asks each beacon node's `liveness` too, and gives no empty list until three blocks have followed the keys' duties and each beacon node that could know has answered. A 503 has the header `Sealcast-Blind` if the node has no sign of the keys and only has not seen enough. Any other is a doubt, which another node's empty list does not lift.
+      description: A list that is not empty may lack some. It is empty only if the node witnessed all the epoch's slots and has asked the roster, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain reads its blocks and asks each beacon node's `liveness` too, and gives no empty list until three blocks have followed the keys' duties and each beacon node that could know has answered. A 503 has the header `Sealcast-Blind` if the node has no sign of the keys and only has not seen enough. Any other is a doubt, which another node's empty list does not lift.
       security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}
@@ -509,11 +509,15 @@ paths:
         of the roster must have been in reach, and over half of the row of the validator's operator. Of the running slot it says
         so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
         if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too if a peer has shown more votes
-        than it got, while a roster node runs with another network file, release or committees, and for a validator of whom a peer sent a vote, or word
-        of one, that it could not count. After a vote for an unknown head it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator
+        than it got, while a roster node runs with another network file, release or committees, and for a validator of whom a peer sent a vote
+        that it could not count. After a vote for an unknown head it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator
         is counted. Beside a beacon chain the
         request is relayed, and the node itself never says `false`. If votes are not handed over, it passes on the beacon node's
         `false` only where these rules would let it say so too.
+
+        Before any `false` it asks the roster whose votes entered there in the epoch's ended slots, which can take two seconds. It is
+        503 for a validator that a node names. Of an ended epoch, unless votes are handed over to a beacon chain, it is 503 too until
+        the validator's present and former operators and over two thirds of the roster have answered.
 
         If any of the validators is live, the answer is 200 all the same, and leaves out those of whom the node cannot tell.
       parameters: [*epoch]

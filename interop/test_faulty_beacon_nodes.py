@@ -1632,9 +1632,8 @@ def test_319_a_node_denies_no_vote_by_committees_that_a_reorg_has_put_in_doubt(r
     assert node.post("/eth/v1/validator/liveness/2", ["25"]).status_code == 503
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes on the beacon node's word")
 @story
-def test_known_issue_319_a_node_that_hands_over_denies_no_vote_that_another_kept_on_sealcast(rig):
+def test_319_a_node_that_hands_over_denies_no_vote_that_another_kept_on_sealcast(rig):
     [only] = rig.beacon_nodes("main")
     only.fault = calling_live(lambda *_: False)
     rig.network(only, "ab")

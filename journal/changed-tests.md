@@ -443,3 +443,14 @@ A reader who changed none of them read their diffs since `a71e6dc8`, and the sig
 | `lab/sim/src/tests.rs` | **Looser** for seed 534, which need no longer pass at the first round's prices. **Stricter** for `box-128-thin`, which must pass |
 | `known_issue_313_a_node_that_is_slow_is_not_taken_for_silent` | **Looser.** It had to pass and is now expected to fail, since its mend was undone. Its node answers after 2.25 times the patience, for 1.25, so a mend that waits for a time between the two would go unnoticed. It fails by its own message |
 | The expected failures of `83ab9230`, `1da2170f` and `8c64a3e8` | **Stricter:** no test loses a line. Those in Rust each demand their own message, which no control or earlier step gives. The three in Python (bugs 155, 365 and 366) take any failed assertion, so bug 366's "no votes" would count as its known failure. The control of bug 336 also passes if the restarted node never becomes ready |
+
+## With the asking of who voted
+
+| test | change |
+| --- | --- |
+| `known_issue_01_a_node_that_is_cut_off_...`, and `test_known_issue_319_...` in `interop/` | Must now pass. The first no longer judges `votes/{slot}`, whose `not_seen` stays for a silent operator |
+| `a_node_with_one_of_four_down_...` | The dead node's key must be refused, and pass once that node is named as stopped |
+| `known_issue_180_...`, and the two tests named `a_key_that_voted_late_...` | Replaced by `a_keys_first_vote_in_a_slots_last_moments_...`, which needs no earlier late vote |
+| In `safety/forks.rs` all but the stranger's test, with `known_issue_335_...`; `seats_that_are_in_doubt_by_word_or_proof_...`; `an_own_validator_that_is_awaited_...` | Removed with the words that they tested. `the_mergers_note_the_votes_on_a_small_fork` and, on real nodes, `no_node_denies_a_vote_on_the_fork_of_a_node_that_it_never_deals_with` are new |
+| `known_issue_337_...`, `known_issue_01_peers_that_answer_...`, `known_issue_01_a_lucky_sample_...` | Removed. They asked the core, or the estimate of reach, for what the inquiry now decides. Its tests are in `inquiry/tests.rs` |
+| `a_builder_denies_no_vote_if_it_is_shown_more_...` | Its stand-in for a node answers questions too. No assertion changed |

@@ -1,6 +1,6 @@
 # 1. A node said "did not vote" of a slot that it had not seen
 
-**Partly open,** with [no fix](no-fix.md#where-no-node-can-know): see what is left. That page names the four tests that are expected to fail.
+**Mended** by [asking the other nodes](../asking-who-voted.md), but for [a limit](../../docs/limits.md#watching-for-a-key-that-votes-elsewhere). A cut-off operator's keys are no longer denied (`a_node_that_is_cut_off_is_not_taken_for_one_that_is_down`), nor those that peers keep back, and the quorum is counted, not sampled. What follows is from before that.
 
 **How it showed.** A node was paused through an epoch, started in a slot's last moments, or had no peer. Asked afterwards, it answered `liveness` with `false`,
 `voted` with an empty list, and `votes/{slot}` with `not_seen`. Doppelganger protection rests on those answers. With `--watch-epochs`, a signer sent 128 votes

@@ -1,6 +1,6 @@
 # 180. A node said "did not vote" of votes that it knew it had not been sent
 
-**Open** for a key's first vote in a slot's last moments: see the end.
+**Mended** by [asking the other nodes](../asking-who-voted.md), which replaced the latecomers. The test is `a_keys_first_vote_in_a_slots_last_moments_is_not_denied_and_leaves_no_doubt_of_later_slots`. What follows is from before that.
 
 **Found by** a tester of the core, with no fault.
 

@@ -1,6 +1,6 @@
 # 319. Beside a beacon chain, `liveness` denied votes of slots that the node had not seen
 
-**Open** for a node that hands votes over.
+**Mended** by [asking the other nodes](../asking-who-voted.md), with hand-over too, as long as the vote's node answers. The test is `test_319_a_node_that_hands_over_denies_no_vote_that_another_kept_on_sealcast`. What follows is from before that.
 
 **Who found it.** A tester of clients and beacon nodes, by reading. It was then shown on real processes.
 

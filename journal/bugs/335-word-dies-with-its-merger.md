@@ -1,5 +1,7 @@
 # 335. If one merger died or restarted in mid-slot, its followers denied a vote on another fork
 
+**Mended** by [asking the other nodes](../asking-who-voted.md): no word is passed on any more, so no merger is needed. The test is `no_node_denies_a_vote_on_the_fork_of_a_node_that_it_never_deals_with`. What follows is from before that.
+
 **Found by** a tester of the node, on real processes.
 
 **How it showed.** One of 12 nodes confirmed a vote for a head that no other knew. A merger was killed at 0.72 of the slot, and a builder denied the vote in 5 of 6 slots. With a restart at 0.6 it did in 3 of 6. Among 24 nodes a roster node did too (measured).

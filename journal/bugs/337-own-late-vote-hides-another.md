@@ -1,5 +1,7 @@
 # 337. A node's own late vote hid a missing one, which it then denied
 
+**Mended** by [asking the other nodes](../asking-who-voted.md): the vote's own node names it, whatever the digests showed. The slot can still be marked `witnessed` without it. The test is `under_drawn_faults_no_key_is_denied_that_voted_through_its_operator_or_a_node_that_answers`. What follows is from before that.
+
 **Found by** a tester of [bug 331](331-doubts-hide-missing-votes.md)'s fix, on real processes.
 
 **How it showed.** From mid-slot a roster node got no datagram over 150 bytes, and so lacked a vote that its peers held. A client voted there at 0.92. The node then denied the other vote, with `witnessed: true`, in 6 of 6 slots (measured).

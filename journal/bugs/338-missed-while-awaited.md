@@ -1,5 +1,7 @@
 # 338. A node said `missed` of its own validator, which it knew to vote late elsewhere
 
+Nobody is awaited any more. `votes/{slot}` now learns of such a vote by [asking the other nodes](../asking-who-voted.md); the page and the metrics do not.
+
 **Found by** a tester of the fixes of bugs 180 and 316, on real processes.
 
 **How it showed.** A validator's client sent its vote to another node than its operator's, at 0.985 of every slot. The operator's `liveness` gave a 503, but its `votes` said `missed` and "check that its signer runs", in all 225 answers (measured).

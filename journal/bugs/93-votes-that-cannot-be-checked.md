@@ -1,6 +1,6 @@
 # 93. A node with another head, file or release denied votes that it knew it could not check
 
-**Partly open:** see what is left, at the end.
+**Partly open:** a stranger whose proofs do not arrive is still unseen. Rule 18's words, below, have been replaced by [asking the other nodes](../asking-who-voted.md).
 
 **Found by** three testers apart from each other: of the core, of clients, and of the operator's tools.
 

@@ -26,6 +26,8 @@ The test is `known_issue_60_a_censoring_fifth_causes_no_miss`.
 
 ## Where no node can know
 
+For bugs 1 and 180 these arguments proved too much. [Asking](../asking-who-voted.md) has mended both but for one limit, and their expected failures are gone.
+
 **A node that is cut off, or down** ([bug 1](01-did-not-vote.md)). Take four nodes, and two runs. In one, node 0 has crashed. In the other, it runs and signs, and all its packets are lost. The other three get the same
 bytes at the same times in both, so they give the same answer about its keys. If that is "I don't know", then one crashed node stops every watch in the network, since a second copy of any key could be there.
 If it is "did not vote", it is wrong in the second run. We tried three ways round that.

@@ -120,11 +120,3 @@ fn a_node_that_no_peer_answers_knows_by_two_thirds_and_until_one_does() {
         assert_eq!(unanswered.has_lasted(&looks, now, peers), has_lasted, "at {share}");
     }
 }
-
-/// Nobody on its side votes, and four of each row are beyond a split. Those that it tries happen to be on its side.
-#[test]
-#[should_panic(expected = "it speaks for the two fifths that it did not try")]
-fn known_issue_01_a_lucky_sample_gives_no_quorum() {
-    let reach = slot(&view(100), 0..0, |_| peers((1..100).step_by(10), |node| node % 10 < 6));
-    assert!(!reach.has_quorum, "it speaks for the two fifths that it did not try");
-}

@@ -1,0 +1,18 @@
+//! A question or an answer about who has voted. One that decodes encodes to one that means the same.
+#![no_main]
+#![allow(dead_code)]
+
+// The node keeps this to itself.
+#[path = "../../crates/node/src/inquiry/wire.rs"]
+mod wire;
+
+use wire::{Answer, Question};
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    if let Some(question) = Question::decode(bytes) {
+        assert_eq!(question.encode(), bytes);
+    }
+    if let Some(answer) = Answer::decode(bytes) {
+        assert_eq!(Answer::decode(&answer.encode()), Some(answer));
+    }
+});
