@@ -2,8 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::Context;
-use std::time::Duration;
+use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use net::{Quota, Rate};
@@ -11,12 +10,11 @@ use protocol::{Peer, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep_until};
-use types::Spec;
 
-use super::Driver;
+use super::publisher::Publisher;
 use crate::history::room;
 use crate::inquiry::{Answer, Asker, Question, Replies, Subject};
-use crate::transport::Inquiry;
+use crate::{Handle, Inquiry, Transport};
 
 /// Bytes of answers to one peer. An honest one needs a few hundred in an epoch, or 3 for each of many scattered keys.
 const ANSWERS: Rate = Rate { per_second: 64 << 10, burst: 256 << 10 };
@@ -26,6 +24,7 @@ const LEAST_ANSWER: usize = 1 << 10;
 const OWN_GUEST: Peer = Peer::Guest(u32::MAX);
 
 pub(super) struct Inquiries {
+    handle: Handle,
     asker: Asker,
     /// Emptied in each turn, which reads a bounded number of datagrams.
     questions: Vec<(Peer, Question)>,
@@ -36,83 +35,78 @@ pub(super) struct Inquiries {
 }
 
 impl Inquiries {
-    pub(super) fn new(spec: &Spec) -> Self {
-        let (questions, spent, alarm) = Default::default();
+    pub(super) fn new(handle: Handle) -> Self {
+        let (spec, (questions, spent, alarm)) = (handle.chain().spec(), Default::default());
         let asker = Asker::new(spec, room(spec.slots_per_epoch as usize));
-        Self { asker, questions, spent, began: Instant::now(), alarm }
+        Self { handle, asker, questions, spent, began: Instant::now(), alarm }
     }
 
-    pub(super) fn slot_over(&mut self) {
-        let now = self.began.elapsed();
-        self.spent.retain(|_, quota| !quota.wait(ANSWERS, ANSWERS.burst, now).is_zero());
-    }
-}
-
-impl Driver {
-    pub(super) fn begin_inquiry(
+    pub(super) fn begin(
         &mut self,
-        now: Time,
         subject: Subject,
         client: oneshot::Sender<Arc<Replies>>,
+        transport: &dyn Transport,
     ) {
         let ended = self.handle.chain().spec().slot_start(subject.slot + 1);
-        let times = (self.inquiries.began.elapsed(), now.since(Time(0)).saturating_sub(ended));
-        let us = self.own_name();
+        let (age, us) = (self.handle.clock().unix_time().saturating_sub(ended), self.own_name());
         let guests = || {
-            let peers = self.transport.peers().into_iter().map(|it| it.peer);
+            let peers = transport.peers().into_iter().map(|it| it.peer);
             peers.filter(|peer| peer.is_named_guest()).chain([us]).collect()
         };
-        self.inquiries.asker.ask(times, subject, guests, client);
+        self.asker.ask((self.began.elapsed(), age), subject, guests, client);
     }
 
-    /// Takes what has come, and has the driver act if there is something to send.
-    pub(super) fn gather_inquiries(&mut self, cx: &mut Context<'_>) {
-        let Inquiries { asker, questions, began, alarm, .. } = &mut self.inquiries;
-        while let Some((from, inquiry)) = self.transport.take_inquiry() {
+    /// Takes what has come. Ready if there is something to [`send`](Self::send).
+    pub(super) fn poll(&mut self, transport: &mut dyn Transport, cx: &mut Context<'_>) -> Poll<()> {
+        while let Some((from, inquiry)) = transport.take_inquiry() {
             match inquiry {
-                Inquiry::Question(bytes) => questions.extend(Question::decode(&bytes).map(|it| (from, it))),
+                Inquiry::Question(bytes) => {
+                    self.questions.extend(Question::decode(&bytes).map(|it| (from, it)))
+                }
                 Inquiry::Answer(bytes) => {
-                    Answer::decode(&bytes).into_iter().for_each(|it| asker.take(from, &it))
+                    Answer::decode(&bytes).into_iter().for_each(|it| self.asker.take(from, &it))
                 }
             }
         }
-        let now = began.elapsed();
-        let due = asker.next_due(now);
-        *alarm = due.map(|due| Box::pin(sleep_until(*began + due)));
-        let has_rung = alarm.as_mut().is_some_and(|alarm| alarm.poll_unpin(cx).is_ready());
-        if has_rung || due.is_some_and(|due| due <= now) || !questions.is_empty() {
-            self.tick();
+        let now = self.began.elapsed();
+        let due = self.asker.next_due(now);
+        if due.is_some_and(|due| due <= now) || !self.questions.is_empty() {
+            return Poll::Ready(());
         }
+        self.alarm = due.map(|due| Box::pin(sleep_until(self.began + due)));
+        self.alarm.as_mut().map_or(Poll::Pending, |alarm| alarm.poll_unpin(cx))
     }
 
-    /// The core must have been drained at `now`, so that all votes of the slots that have ended are noted.
-    pub(super) fn send_inquiries(&mut self, now: Time) {
-        let (us, steady) = (self.own_name(), self.inquiries.began.elapsed());
-        for (to, question) in std::mem::take(&mut self.inquiries.questions) {
-            let quota = self.inquiries.spent.get(&to).copied().unwrap_or_default();
-            // Two builders have nothing to ask each other.
-            let may_ask = matches!(to, Peer::Node(_)) || us != OWN_GUEST;
-            if may_ask
-                && quota.wait(ANSWERS, 0, steady).is_zero()
-                && let Some(bytes) = self.answer(now, question).map(|answer| answer.encode())
+    /// The core must have been drained at `now`, so that the witness has all votes of the slots that have ended.
+    pub(super) fn send(&mut self, now: Time, publisher: &Publisher, transport: &mut dyn Transport) {
+        let (us, steady) = (self.own_name(), self.began.elapsed());
+        let times = (now.since(Time(0)), self.handle.0.started.elapsed());
+        let answer = |question| publisher.witness.answer(question, times, publisher.estranged.first());
+        // Two builders have nothing to ask each other.
+        for (to, question) in
+            self.questions.drain(..).filter(|it| matches!(it.0, Peer::Node(_)) || us != OWN_GUEST)
+        {
+            let quota = self.spent.entry(to).or_default();
+            if quota.wait(ANSWERS, 0, steady).is_zero()
+                && let Some(bytes) = answer(question).map(|answer| answer.encode())
             {
-                let cost = bytes.len().max(LEAST_ANSWER) as u64;
-                self.inquiries.spent.entry(to).or_default().charge(ANSWERS, cost, steady);
-                self.transport.send_inquiry(to, Inquiry::Answer(bytes));
+                quota.charge(ANSWERS, bytes.len().max(LEAST_ANSWER) as u64, steady);
+                transport.send_inquiry(to, Inquiry::Answer(bytes));
             }
         }
-        while let Some((to, question)) = self.inquiries.asker.next_question(steady) {
+        while let Some((to, question)) = self.asker.next_question(steady) {
             if to != us {
-                self.transport.send_inquiry(to, Inquiry::Question(question.encode()));
-            } else if let Some(answer) = self.answer(now, question) {
-                self.inquiries.asker.take(us, &answer);
+                transport.send_inquiry(to, Inquiry::Question(question.encode()));
+            } else if let Some(answer) = answer(question) {
+                self.asker.take(us, &answer);
             }
         }
     }
 
-    fn answer(&self, now: Time, question: Question) -> Option<Answer> {
-        let times: (Duration, _) = (now.since(Time(0)), self.handle.0.started.elapsed());
-        self.publisher.witness.answer(question, times, self.publisher.estranged.first())
+    /// Forgets the quotas that are full again.
+    pub(super) fn slot_over(&mut self) {
+        let now = self.began.elapsed();
+        self.spent.retain(|_, quota| !quota.wait(ANSWERS, ANSWERS.burst - 1, now).is_zero());
     }
 
     fn own_name(&self) -> Peer {

@@ -558,8 +558,12 @@ fn a_keys_first_vote_in_a_slots_last_moments_is_not_denied_and_leaves_no_doubt_o
     let late = wait_for("a witnessed slot with a vote that the builder lacks", || {
         let slot = net.slot() + 1;
         net.wait_for_slot(slot);
-        std::thread::sleep(Duration::from_millis(1950));
-        let is_taken = post_vote(&net, 0, 0, slot)?.0 == 200;
+        std::thread::sleep(Duration::from_millis(1900));
+        // As over a long line, the vote reaches the builder after the slot's end. So short a pause is no absence.
+        net.signal(1, Signal::STOP);
+        let is_taken = post_vote(&net, 0, 0, slot).is_some_and(|(status, _)| status == 200);
+        net.wait_for_slot(slot + 1);
+        net.signal(1, Signal::CONT);
         let answers = has_voted(&net, slot, 0);
         assert!(!(is_taken && answers.contains(&Some(false))), "it denied a vote of the last moments");
         (is_taken && answers == [None; 3] && has_voted(&net, slot, 1) == [Some(false); 3]).then_some(slot)
