@@ -34,8 +34,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
 - **A vote that a node lacks can be denied** if [others' later votes hide the gap](bugs/337-own-late-vote-hides-another.md) (337), or if it is on a small fork and [all of a row's mergers are lost](bugs/335-word-dies-with-its-merger.md) (335). Both were seen on simulated cores only, and no fix was tried.
-- **What the last attack found,** with no further fix tried: [a false `left_out`](bugs/405-a-mergers-own-vote-left-out.md) (405), and [lost history of a record that is emptied, or removed on a full disk](bugs/311-a-moved-folder-is-not-a-removed-one.md) (311).
-- **A restart can lose what was confirmed:** [a record that was removed after the last write](bugs/305-a-record-that-is-gone.md) (305).
+- **What the last attack found,** with no further fix tried: [a false `left_out`](bugs/405-a-mergers-own-vote-left-out.md) (405).
 
 ## Weak
 

@@ -1,5 +1,7 @@
 # 305. A signer whose data folder was removed went on confirming into a deleted file
 
+**Outcome.** Fixed: [imported history is kept with the keys](../history-with-the-keys.md). The expected failure became a case of `an_import_binds_whatever_becomes_of_the_record`. The rest of this page is from before that.
+
 **Who found it.** A tester of the operator's tools, on real processes.
 
 **How it showed.** `data_dir` was removed under a running node, which voted on and logged nothing. A key was then imported with its history, and the answer was `imported`. After a restart the key was there, **the history was lost**, and the key signed below it (measured).

@@ -1,6 +1,6 @@
 # 311. A folder that was moved from under a signer lacked a confirmed import
 
-**Open** for what is confirmed in the midst of a move to another file system, and for a record that is emptied in place, or removed on a full disk.
+**Outcome.** Fixed: [imported history is kept with the keys](../history-with-the-keys.md). A record that is emptied in place stops confirming. The three expected failures became `an_import_binds_whatever_becomes_of_the_record`, `an_import_binds_in_another_data_folder_and_in_a_copy_from_before_it` and `a_record_that_is_emptied_or_written_over_under_a_signer_confirms_nothing_more_and_is_written_anew`. The rest of this page is from before that.
 
 **Who found it.** A tester who attacked the fix of [305](305-a-record-that-is-gone.md), which brought it in, on real processes.
 

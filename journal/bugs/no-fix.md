@@ -66,7 +66,7 @@ The clock reads the same in both, and the slot's aggregates have been served as 
 
 [Bug 311](311-a-moved-folder-is-not-a-removed-one.md). Someone reads the record. In one run that is a backup, and the signer must go on. In the other it is the first half of a move to another file system.
 Until the removal, the folder is the same in both, and `mv` heeds no lock. So whatever the signer confirms meanwhile is not in the copy. From the removal on it confirms nothing.
-The test is `known_issue_311_what_is_confirmed_during_a_move_to_another_file_system_arrives_there`.
+That makes the copy an old disk, and no more: [imported history is also kept with the keys](../history-with-the-keys.md).
 
 ### What a node that is cut off serves
 

@@ -390,7 +390,7 @@ fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
 
 /// Makes an error of a panic in `reading`, ours or a library's. A reply that causes one must cost only the use of that
 /// beacon node, and would cause it again after a restart.
-pub(crate) async fn contained<T>(reading: impl Future<Output = Result<T>>) -> Result<T> {
+pub async fn contained<T>(reading: impl Future<Output = Result<T>>) -> Result<T> {
     let outcome = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(reading)).await;
     outcome
         .unwrap_or_else(|_| bail!("its reply has met a bug in Sealcast; please report the panic in the log"))
@@ -403,4 +403,13 @@ fn unnamed(error: reqwest::Error) -> anyhow::Error {
 
 pub(crate) fn is_timeout(error: &anyhow::Error) -> bool {
     error.downcast_ref::<reqwest::Error>().is_some_and(reqwest::Error::is_timeout)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_panic_over_a_reply_is_an_error_of_that_reading() {
+        let reading = super::contained::<()>(async { panic!("as a parser might") });
+        assert!(futures::executor::block_on(reading).unwrap_err().to_string().contains("a bug"));
+    }
 }

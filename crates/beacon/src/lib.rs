@@ -29,7 +29,7 @@ mod time_bounds;
 
 pub use asked::latest_head;
 pub use blocks::{Block, Blocks, KeptBlocks, NewBlocks, attesters};
-pub use client::{AGGREGATES, BeaconNode, FOR_ALL};
+pub use client::{AGGREGATES, BeaconNode, FOR_ALL, contained};
 pub use feed::{BeaconFeed, Clock};
 pub use follow::follow;
 pub use pool::{Errand, Live, Pool, Relayed};

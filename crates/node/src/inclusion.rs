@@ -27,7 +27,7 @@ pub(crate) async fn run(node: Handle, chain: BeaconChain) {
         let due = [slot, slot + 1].map(|slot| spec.slot_start(slot) + spec.slot_duration().mul_f64(READ_AT));
         tokio::time::sleep(due[usize::from(due[0] <= now)].saturating_sub(now)).await;
         chain.pool.any_usable().await;
-        let outcome = read(&node, &chain, &mut blocks).await;
+        let outcome = beacon::contained(read(&node, &chain, &mut blocks)).await;
         if let (false, Err(error)) = (chain.cannot_read_blocks.swap(outcome.is_err(), Relaxed), outcome) {
             warn!(
                 error = format!("{error:#}"),

@@ -4,7 +4,7 @@ use types::PublicKeyBytes;
 
 use crate::interchange::{ImportError, Interchange};
 use crate::record::{KeySet, Row};
-use crate::{FEW_SINGLES, Key, RecordError, Scheme, Signer};
+use crate::{FEW_SINGLES, Floors, Key, RecordError, Scheme, Signer};
 
 /// Why no key was removed.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +21,20 @@ pub enum RemovalError {
 }
 
 impl<S: Scheme> Signer<S> {
+    /// Binds an [unread](Signer::unread) signer to the history that is kept with its keys.
+    pub fn held_to(mut self, floors: Floors) -> Self {
+        self.record.floors = floors;
+        self
+    }
+
+    /// The imported history that only the record may hold, and that is still ahead of the clock.
+    pub(crate) fn history_ahead(&mut self) -> Result<Floors, RecordError> {
+        self.load()?;
+        let ahead = self.record.marks_ahead(&self.spec, self.spec.slot_at((self.clock)()));
+        let kept = |key| self.record.floors.of(&key);
+        Ok(ahead.iter().filter(|(key, floor)| kept(*key).max_each(*floor) != kept(*key)).collect())
+    }
+
     /// Adds history to the record, all or nothing, and syncs it.
     pub fn import(&mut self, history: &Interchange) -> Result<(), ImportError> {
         self.load()?;

@@ -91,7 +91,8 @@ impl Signing {
         node.metrics().register("signer_keys", KEY_COUNTS_HELP, manager.counts());
         let help = "Changes with the set of keys that the signer has from keystores";
         node.metrics().register("signer_keystores_digest", help, manager.digest());
-        let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options);
+        let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options)
+            .held_to(manager.floors());
 
         let (running, ended) = oneshot::channel();
         let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };

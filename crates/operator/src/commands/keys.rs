@@ -1,26 +1,25 @@
 //! `sealcast keys`: keystores, deposits and signing history. No secret is ever a flag or printed.
 
-use std::collections::HashSet;
-use std::fs;
-use std::io::Write;
+mod folder;
+mod history;
+mod import;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bls::SecretKey;
 use chain::{Deposit, Network};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-use signer::interchange::{Interchange, SealInterchange};
-use signer::keys::{KeystoresLock, keystores_in, read_keystore, unlock};
-use signer::keystore::{Keystore, Password, Stretch};
+use signer::InteropKeys;
+use signer::keys::{keystores_in, unlock};
+use signer::keystore::{Keystore, Stretch};
 use signer::vouch::Vouched;
-use signer::{InteropKeys, RECORD_FILE, Record, record_dir};
-use types::{PublicKeyBytes, Spec};
 
-use super::files::refuse_to_replace;
+use self::folder::Folder;
+use self::history::{History, nothing_to_vouch_for};
+use self::import::import;
+use super::files::write_new;
 
 /// The flags that give `node` and `signer` their keys.
 #[derive(clap::Args)]
@@ -103,12 +102,12 @@ enum Action {
     },
     /// Check EIP-2335 keystores made elsewhere, and copy them in
     Import {
-        /// Keystores, or folders of them
+        /// Keystores, or folders with keystores at any depth
         #[arg(required = true)]
         from: Vec<PathBuf>,
         #[command(flatten)]
         folder: Folder,
-        /// Their present password, if it is another. They are then encrypted again under ours
+        /// A file with their present password, if it is another, or the other client's folder of passwords. They are then encrypted again under ours
         #[arg(long, value_name = "PATH")]
         old_password_file: Option<PathBuf>,
     },
@@ -129,7 +128,8 @@ enum Action {
         folder: Folder,
     },
     /// Write a stopped signer's history as EIP-3076, and its seals beside that as NAME.seals.json. The disk may be an
-    /// old one, so the history covers all that the keys could have signed until now, by this machine's clock
+    /// old one, so the history covers all that the keys could have signed until now, by this machine's clock. The keys then
+    /// sign no more here until they are imported again
     ExportHistory {
         #[command(flatten)]
         history: History,
@@ -143,8 +143,14 @@ enum Action {
         #[arg(long)]
         vouch: bool,
     },
-    /// Add an EIP-3076 file to a stopped signer's record, with NAME.seals.json if that is beside it
-    ImportHistory(History),
+    /// Add an EIP-3076 file to a stopped signer's record, with NAME.seals.json if that is beside it, and keep it with the keys
+    ImportHistory {
+        #[command(flatten)]
+        history: History,
+        /// The signer's keystores [default: keystores, if that exists]
+        #[arg(long, value_name = "DIR")]
+        keystores: Option<PathBuf>,
+    },
     /// Tell a running signer that its disk is current, so that it votes on a chain that is not justifying. This lasts
     /// until it stops. If the disk was restored, or the keys have since signed elsewhere, THEY CAN BE SLASHED
     Vouch {
@@ -152,28 +158,6 @@ enum Action {
         #[arg(long, value_name = "DIR", default_value = "data")]
         data_dir: PathBuf,
     },
-}
-
-#[derive(clap::Args)]
-struct Folder {
-    /// The folder of keystores
-    #[arg(long, value_name = "DIR", default_value = "keystores")]
-    keystores: PathBuf,
-    /// A file with their password
-    #[arg(long, value_name = "FILE")]
-    password_file: PathBuf,
-}
-
-#[derive(clap::Args)]
-struct History {
-    /// The EIP-3076 file, such as history.json
-    file: PathBuf,
-    /// The network file
-    #[arg(long, value_name = "FILE", default_value = "network.toml")]
-    network: PathBuf,
-    /// The data folder of the node or signer [default: data]
-    #[arg(long, value_name = "DIR")]
-    data_dir: Option<PathBuf>,
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
@@ -196,96 +180,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         }
         Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
         Action::Vouch { data_dir } => vouch(&data_dir)?,
-        Action::ImportHistory(history) => history.import()?,
+        Action::ImportHistory { history, keystores } => history.import(keystores.as_deref())?,
     }
     Ok(ExitCode::SUCCESS)
-}
-
-impl Folder {
-    /// The password for new keystores, which must be that of the ones already there.
-    fn password(&self) -> Result<Password> {
-        let file = self.password_file.display();
-        let password = Password::read(&self.password_file)
-            .with_context(|| format!("cannot read password file {file}"))?;
-        ensure!(!password.is_empty(), "password file {file} is empty; write a password in it");
-        // One of them may be damaged, and each try takes a second.
-        let held = self.held()?;
-        if let Some((path, first)) = held.first()
-            && let Err(error) = first.decrypt(&password)
-            && !held.iter().skip(1).take(2).any(|(_, other)| other.decrypt(&password).is_ok())
-        {
-            bail!(
-                "{file} does not open {}: {error}; if that keystore is damaged, move it away",
-                path.display()
-            );
-        }
-        // It may have been written a moment ago, and keystores that outlast it are lost.
-        chain::disk::sync_given_file(&self.password_file)
-            .with_context(|| format!("cannot sync password file {file}"))?;
-        Ok(password)
-    }
-
-    fn held(&self) -> Result<Vec<(PathBuf, Keystore)>> {
-        Ok(if self.keystores.exists() { keystores_in(&self.keystores)? } else { Vec::new() })
-    }
-
-    fn add(&self, public: PublicKeyBytes, keystore: &Keystore) -> Result<()> {
-        let made = chain::disk::make_private_folder(&self.keystores);
-        made.with_context(|| format!("cannot make folder {}", self.keystores.display()))?;
-        write_new(&self.keystores.join(format!("{public}.json")), keystore)?;
-        println!("{public}");
-        Ok(())
-    }
-}
-
-fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&Path>) -> Result<()> {
-    let password = folder.password()?;
-    let mut keystores = Vec::new();
-    for path in from {
-        if path.is_dir() {
-            keystores.extend(keystores_in(path)?);
-        } else {
-            keystores.push((path.clone(), read_keystore(path)?));
-        }
-    }
-    ensure!(!keystores.is_empty(), "found no .json keystore to import");
-    // All are opened before any is copied, so that a bad one changes nothing.
-    let keys = unlock(&keystores, old_passwords.unwrap_or(&folder.password_file))?;
-    let (held, mut imported) = (folder.held()?, Vec::new());
-    for (key, (_, keystore)) in keys.iter().zip(keystores) {
-        let public = key.public().into();
-        let mut is_there = imported.contains(&public);
-        for (path, old) in held.iter().filter(|(_, old)| old.public_key() == Some(public)) {
-            if imported.contains(&public) || old.decrypt(&password).is_ok() {
-                is_there = true;
-            } else {
-                set_aside(path)?;
-            }
-        }
-        if is_there {
-            println!("{public} is there already");
-        } else if old_passwords.is_some() || keystore.public_key().is_none() {
-            folder.add(public, &Keystore::encrypt(key.secret(), &password, Stretch::default()))?;
-        } else {
-            folder.add(public, &keystore)?;
-        }
-        imported.push(public);
-    }
-    eprintln!(
-        "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."
-    );
-    Ok(())
-}
-
-/// Keeps a keystore that does not open under a name that no signer reads. It may only have another password.
-fn set_aside(path: &Path) -> Result<()> {
-    let kept = path.with_added_extension("unopened");
-    refuse_to_replace(&kept)?;
-    let moved =
-        fs::rename(path, &kept).and_then(|()| fs::File::open(chain::disk::folder_of(path))?.sync_all());
-    moved.with_context(|| format!("cannot move {} away", path.display()))?;
-    eprintln!("{} does not open with this password, and is now {}.", path.display(), kept.display());
-    Ok(())
 }
 
 fn list(dir: &Path, network: Option<&Path>) -> Result<()> {
@@ -312,127 +209,4 @@ fn vouch(data_dir: &Path) -> Result<()> {
         println!("the record holds no vote of {without_votes} more, which wait for the chain to justify");
     }
     Ok(())
-}
-
-fn nothing_to_vouch_for(data_dir: &Path) -> String {
-    if let Some(damaged) = signer::damaged_records(&record_dir(data_dir)).next() {
-        return format!(
-            "{} shows that the record may have lost votes, so it cannot be vouched for; wait for the chain to \
-             justify. Only if every key has voted here since that file was made, move the file away and try again",
-            damaged.display()
-        );
-    }
-    format!(
-        "the record in {} holds no vote of these keys, and an empty disk cannot be vouched for; \
-         wait for the chain to justify, or bring their current history with `sealcast keys import-history`",
-        data_dir.display()
-    )
-}
-
-impl History {
-    fn data_dir(&self) -> &Path {
-        self.data_dir.as_deref().unwrap_or(Path::new("data"))
-    }
-
-    fn has_record(&self) -> bool {
-        record_dir(self.data_dir()).join(RECORD_FILE).exists()
-    }
-
-    fn seals_file(&self) -> PathBuf {
-        self.file.with_extension("seals.json")
-    }
-
-    fn record(&self) -> Result<(Record, Spec)> {
-        let spec = Network::load(&self.network)?.spec;
-        Ok((Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?, spec))
-    }
-
-    fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
-        if !self.has_record() {
-            bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir().display());
-        }
-        let (mut record, spec) = self.record()?;
-        ensure!(
-            keystores.exists(),
-            "there is no folder {}, and a record that is old knows no key that came since; give the signer's \
-             --keystores, or an empty folder if it had none",
-            keystores.display()
-        );
-        // The record's lock does not show that the keys have stopped: it may be an old copy.
-        let _lock = KeystoresLock::take(keystores, self.data_dir()).with_context(|| {
-            format!(
-                "these keys still sign, and {} is not their signer's --data-dir",
-                self.data_dir().display()
-            )
-        })?;
-        let mut held = Vec::new();
-        for (path, keystore) in keystores_in(keystores)? {
-            held.push(keystore.public_key().with_context(|| {
-                format!(
-                    "{} states no public key, so its history could be left out; copy the keystores to a new folder \
-                     with `sealcast keys import`, which adds that, and give that folder as --keystores",
-                    path.display()
-                )
-            })?);
-        }
-        record.include(&held);
-        ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
-        ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
-        write_new(&self.file, &history)?;
-        write_new(&self.seals_file(), &record.export_seals())?;
-        let (file, seals) = (self.file.display(), self.seals_file());
-        println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
-        let others = history.data.len() - HashSet::<&PublicKeyBytes>::from_iter(&held).len();
-        if others > 0 {
-            eprintln!(
-                "{others} of them have no keystore in {}, and are covered until now too. If they run elsewhere by now, \
-                 an import of this file there bars them for this epoch, and on a chain that is not justifying until it \
-                 does. Take a key's entry out only if it has signed nothing here since its history last went there.",
-                keystores.display()
-            );
-        }
-        Ok(())
-    }
-
-    fn import(&self) -> Result<()> {
-        let history: Interchange = read(&self.file, "an EIP-3076 interchange file")?;
-        let read_seals = || read::<SealInterchange>(&self.seals_file(), "a file of seals");
-        let seals = self.seals_file().exists().then(read_seals).transpose()?;
-        // A record that no signer reads protects nothing.
-        let is_new = !self.has_record();
-        ensure!(
-            !is_new || self.data_dir.is_some() || Path::new("keystores").is_dir(),
-            "there is no signing record in ./data, and no ./keystores for a new one; give the signer's --data-dir"
-        );
-        let imported = self.record()?.0.import(&history, seals.as_ref());
-        imported.with_context(|| format!("cannot import {}", self.file.display()))?;
-        println!(
-            "imported the history of {} keys, {} seals, into {} record in {}; it protects only a signer with that --data-dir",
-            history.data.len(),
-            if seals.is_some() { "with" } else { "without" },
-            if is_new { "a new" } else { "the" },
-            std::path::absolute(self.data_dir())?.display()
-        );
-        Ok(())
-    }
-}
-
-fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    let json = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_str(&json).with_context(|| format!("{} is not {what}", path.display()))
-}
-
-/// Writes a file that only its owner can read: whole, durably, and never over another.
-fn write_new(path: &Path, content: &impl Serialize) -> Result<()> {
-    refuse_to_replace(path)?;
-    let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
-    let write = || -> Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(dir)?;
-        file.write_all(&serde_json::to_vec_pretty(content)?)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        Ok(fs::File::open(dir)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -367,6 +367,10 @@ fn no_history_is_exported_from_a_stale_data_folder_while_the_keys_sign() {
     refuses(&mut export, &["still sign", "stale", "stop it first"]);
     assert!(!net.path("out.json").exists() && net.stop(0, Signal::TERM).success());
     assert!(export.status().unwrap().success());
+    net.start(0);
+    let withheld = || net.metric(0, "sealcast_signer_keys{state=\"withheld\"}");
+    assert_eq!(wait_for("the keys", withheld), 2.0);
+    net.wait_for_votes(0, net.slot() + 2, 0);
 }
 
 #[test]

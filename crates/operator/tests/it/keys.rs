@@ -128,6 +128,39 @@ fn an_export_covers_until_now_even_a_key_that_the_record_has_never_known() {
 }
 
 #[test]
+fn exported_keys_sign_in_no_data_folder_until_a_history_as_late_is_imported_into_it() {
+    let (desk, key) = Desk::new();
+    let path = |name: &str| desk.dir.path().join(name);
+    let root = chain::Network::load(&path("network.toml")).unwrap().spec.genesis_validators_root;
+    let kept = |folder| signer::keys::KeptHistory::read(&path(folder)).unwrap();
+    let may_sign =
+        || ["data", "new"].map(|data_dir| kept("keystores").retired(root, &path(data_dir)).is_empty());
+    for (name, target) in [("old.json", "4"), ("in.json", "9000")] {
+        let metadata = json!({"interchange_format_version": "5", "genesis_validators_root": root});
+        let votes = json!([{"source_epoch": "3", "target_epoch": target}]);
+        let entry = json!({"pubkey": key, "signed_blocks": [], "signed_attestations": votes});
+        desk.write(name, json!({"metadata": metadata, "data": [entry]}).to_string());
+    }
+    desk.run("keys import-history in.json");
+    refuses(&mut desk.command("keys export-history out.json --vouch"), &["imported ones"]);
+    refuses(&mut desk.command("keys export-history missing/out.json"), &["missing/out.json"]);
+    assert_eq!(may_sign(), [true, true]);
+    for (line, expected) in [
+        ("keys export-history out.json", [false, false]),
+        ("keys import-history old.json", [false, false]),
+        ("keys import-history out.json --data-dir new", [false, true]),
+        ("keys import-history out.json --data-dir ./data/", [true, true]),
+        ("keys export-history again.json", [false, false]),
+        ("keys import keystores --password-file password --keystores moved", [false, false]),
+        ("keys import moved --password-file password", [true, true]),
+    ] {
+        desk.run(line);
+        assert_eq!(may_sign(), expected, "{line}");
+    }
+    assert!(kept("moved").floors(root) != signer::Floors::default(), "history did not go with the keys");
+}
+
+#[test]
 fn an_export_that_could_leave_a_key_out_fails() {
     let (desk, key) = Desk::new();
     let path = |name: &str| desk.dir.path().join(name);

@@ -21,6 +21,7 @@ mod own_votes;
 mod pools;
 mod posts;
 mod process;
+mod released;
 mod restarts;
 mod roster;
 mod signer;

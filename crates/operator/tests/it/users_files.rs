@@ -2,7 +2,10 @@
 
 use std::fs;
 
+use bls::SecretKey;
 use serde_json::json;
+use signer::keystore::{Keystore, Password, Stretch};
+use types::PublicKeyBytes;
 
 use crate::keys::Desk;
 use crate::support::refuses;
@@ -48,6 +51,39 @@ fn every_file_reads_the_same_with_a_byte_order_mark_and_in_utf_16() {
 }
 
 #[test]
+fn each_clients_folders_are_imported_and_all_else_in_them_is_named() {
+    let (desk, _) = Desk::new();
+    let layouts = [
+        ("old/KEY/voting-keystore.json", "secrets/KEY"),
+        ("old/keystore-m_1.json", "secrets/keystore-m_1.txt"),
+        ("old/lot/keystore-m_1.json", "secrets/lot/keystore-m_1.txt"),
+        ("old/deposit-key", "secrets/KEY"),
+    ];
+    let mut keys = Vec::new();
+    for (index, (keystore, password)) in (0..).zip(layouts) {
+        let (secret, own) = (SecretKey::interop(index), format!("own {index}"));
+        let key = PublicKeyBytes::from(secret.public_key()).to_string();
+        let json = json!(Keystore::encrypt(&secret, &Password::new(&own), Stretch::Pbkdf2)).to_string();
+        desk.write(&keystore.replace("KEY", &key), json);
+        desk.write(&password.replace("KEY", &key), own);
+        keys.push(key);
+    }
+    let strays = [
+        ("._keystore-m_1.json", "\0\u{5}Mac OS X"),
+        ("slashing_protection.json", r#"{"metadata": {}, "data": []}"#),
+        ("deposit_data.json", "[]"),
+        ("lot/withdrawal-keystore.json", r#"{"crypto": {}}"#),
+        ("lot/keystore.json.disabled", r#"{"crypto": {}}"#),
+    ];
+    strays.iter().for_each(|(name, content)| desk.write(&format!("old/{name}"), content));
+    let line = "keys import old --keystores new --password-file password --old-password-file secrets";
+    let said = String::from_utf8(desk.command(line).output().unwrap().stderr).unwrap();
+    assert!(strays.iter().all(|(name, _)| said.contains(&format!("Passed over old/{name}"))), "{said}");
+    keys.sort();
+    assert_eq!(Vec::from_iter(desk.run("keys list --keystores new").lines()), keys);
+}
+
+#[test]
 fn an_unknown_setting_and_an_address_that_is_not_udp_are_refused_by_name() {
     let (desk, _) = Desk::new();
     let peer = desk.run("identity new node.key");
@@ -55,10 +91,7 @@ fn an_unknown_setting_and_an_address_that_is_not_udp_are_refused_by_name() {
     let good = fs::read_to_string(desk.dir.path().join("network.toml")).unwrap();
     for (text, words) in [
         (good.replace("/udp/", "/tcp/"), ["bad.toml", "/tcp/9", "UDP port"]),
-        (
-            good.replace("[protocol]", "[protocol]\nhold_back = false"),
-            ["bad.toml", "`hold_back`", "`row_size`"],
-        ),
+        (format!("{good}[protocol]\nhold_back = false\n"), ["bad.toml", "`hold_back`", "`row_size`"]),
     ] {
         desk.write("bad.toml", text);
         refuses(&mut desk.command("network show bad.toml"), &words);

@@ -1,4 +1,4 @@
-//! Writing and removing files of secrets, so that a crash leaves each whole or absent.
+//! Writing, removing and setting aside files of secrets, so that a crash leaves each whole or absent.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -7,8 +7,17 @@ use std::path::{Path, PathBuf};
 
 /// Writes or replaces a file that only its owner can read, durably.
 pub(super) fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
+    replace_with_mode(path, content, 0o600)
+}
+
+/// The same for one that others may read too.
+pub(super) fn replace_readable(path: &Path, content: &[u8]) -> io::Result<()> {
+    replace_with_mode(path, content, 0o644)
+}
+
+fn replace_with_mode(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
     let draft = draft_of(path);
-    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
     file.write_all(content)?;
     file.sync_all()?;
     fs::rename(draft, path)?;
@@ -25,6 +34,21 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
     }
     // Even if it was gone: an earlier try may have been killed before its sync.
     sync_folder_of(path)
+}
+
+/// As [`remove`], but keeps the file as `NAME.deleted`, or with a number if that holds something else.
+pub(super) fn set_aside(path: &Path) -> io::Result<()> {
+    if path.symlink_metadata().is_ok() {
+        let content = fs::read(path).ok();
+        let is_free = |name: &PathBuf| {
+            name.symlink_metadata().is_err() || content.is_some() && fs::read(name).ok() == content
+        };
+        let numbered = (2..u32::MAX).map(|number| format!("deleted-{number}"));
+        let mut names =
+            ["deleted".into()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));
+        fs::rename(path, names.find(is_free).ok_or(io::ErrorKind::AlreadyExists)?)?;
+    }
+    remove(path)
 }
 
 fn draft_of(path: &Path) -> PathBuf {

@@ -10,8 +10,10 @@ use tracing::{info, warn};
 use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
+use super::finding::{Found, find_own, keystore_paths, read_keystore};
+use super::history::KeptHistory;
 use super::passwords::Passwords;
-use super::unlock::{Key, OPENED_AT_ONCE, keystore_paths, keystores_in, read_keystore, unlock_with};
+use super::unlock::{Key, OPENED_AT_ONCE, unlock_with};
 use super::{cache, files};
 use crate::keystore::{Keystore, KeystoreError, Password, Stretch};
 use crate::record_dir;
@@ -30,6 +32,11 @@ impl KeystoresLock {
         if dir.canonicalize().is_ok_and(|dir| record_dir(data_dir).canonicalize().ok() == Some(dir)) {
             return Ok(None);
         }
+        Self::take_alone(dir)
+    }
+
+    /// The same for one who holds no record.
+    pub fn take_alone(dir: &Path) -> Result<Option<Self>, KeyError> {
         let Ok(folder) = File::open(dir) else { return Ok(None) };
         match folder.try_lock() {
             Ok(()) => Ok(Some(KeystoresLock { folder: folder.into() })),
@@ -78,6 +85,9 @@ pub(crate) struct Folder {
     cache_file: PathBuf,
     keeps_cache: bool,
     opened: Vec<Opened>,
+    /// The keys of those.
+    names: FxHashSet<PublicKeyBytes>,
+    pub(crate) history: KeptHistory,
     /// Whether all that the start found is known to be durable.
     is_synced: bool,
     is_password_synced: bool,
@@ -94,7 +104,11 @@ impl Folder {
         keeps_cache: bool,
     ) -> Result<Self, KeyError> {
         let password_file = passwords.to_owned();
-        let (began, passwords, keystores) = (Instant::now(), Passwords::at(passwords)?, keystores_in(dir)?);
+        let (began, passwords) = (Instant::now(), Passwords::at(passwords)?);
+        let (Found { keystores, passed_over }, history) = (find_own(dir)?, KeptHistory::read(dir)?);
+        for (path, why) in passed_over {
+            info!(path = %path.display(), why, "passed over among the keystores");
+        }
         let stated = keystores.iter().filter_map(|(_, keystore)| keystore.public_key());
         let own_passwords = stated
             .filter(|key| passwords.file_of(key).is_some())
@@ -114,7 +128,7 @@ impl Folder {
         }
         let keys: Vec<_> =
             known.iter().filter_map(|(_, it)| cached_key(it)).chain(unlock_with(&new, &passwords)?).collect();
-        let from_cache = known.len();
+        let (from_cache, names) = (known.len(), keys.iter().map(Key::name).collect());
         let used = FxHashSet::from_iter(known.iter().map(|(_, keystore)| keystore.fingerprint())).len();
         let is_current = used > 0 && used == cached.len() && !new.iter().any(|(_, it)| cache::takes(it));
         let opened = known.into_iter().chain(new).zip(keys).map(|((path, keystore), key)| Opened {
@@ -131,6 +145,8 @@ impl Folder {
             cache_file,
             keeps_cache,
             opened: opened.collect(),
+            names,
+            history,
             is_synced: false,
             is_password_synced: false,
             from_cache,
@@ -165,6 +181,15 @@ impl Folder {
             self.is_synced = true;
         }
         Ok(())
+    }
+
+    /// Makes the changes to its history durable.
+    pub(crate) fn save_history(&mut self) -> Result<(), KeyError> {
+        // A folder with no key may itself be new.
+        if self.history.is_changed() && self.opened.is_empty() {
+            chain::disk::sync_above(&self.dir).map_err(blame(&self.dir))?;
+        }
+        self.history.save()
     }
 
     /// Fails if the next start would not open what is stored now. A pipe, or a file that was taken away, says nothing.
@@ -214,7 +239,7 @@ impl Folder {
     pub(crate) fn add(&mut self, Newcomer { keystore, password, key }: Newcomer) -> Result<(), NotAdded> {
         let (path, password_file) =
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
-        let was_there = path.exists() || self.opened.iter().any(|it| it.key.name() == key.name());
+        let was_there = path.exists() || self.names.contains(&key.name());
         let mut write = || {
             if !self.is_password_synced {
                 chain::disk::sync_given_file(&self.password_file).map_err(blame(&self.password_file))?;
@@ -240,7 +265,10 @@ impl Folder {
             outcome => outcome.map_err(NotAdded::MayStay),
         };
         self.own_passwords.extend(password_file.map(|_| (key.name(), password)));
-        self.opened.retain(|it| it.path != path);
+        if was_there {
+            self.opened.retain(|it| it.path != path);
+        }
+        self.names.insert(key.name());
         self.opened.push(Opened { path, keystore, key });
         outcome
     }
@@ -252,26 +280,28 @@ impl Folder {
         found.chain(self.opened.iter().map(|it| (it.key.name(), it.path.clone()))).collect()
     }
 
-    /// Removes these keys' keystores, those that were copied in by hand since the start too, and then their
-    /// passwords and cached copies. Says for each whether it had any.
+    /// Sets aside these keys' keystores, those that were copied in by hand since the start too, and then their
+    /// passwords: either may be the only copy. Removes their cached copies. Says for each whether it had any.
     pub(crate) fn remove(&mut self, keys: &[PublicKeyBytes]) -> Vec<Result<bool, KeyError>> {
-        let held = self.keystores();
+        let mut held = FxHashMap::<_, FxHashSet<_>>::default();
+        self.keystores().into_iter().for_each(|(key, path)| _ = held.entry(key).or_default().insert(path));
         let remove_keystores = |key: &PublicKeyBytes| {
-            let paths: FxHashSet<_> = held.iter().filter(|(of, _)| of == key).map(|(_, path)| path).collect();
-            paths.iter().try_for_each(|path| files::remove(path).map_err(blame(path)))?;
-            Ok(!paths.is_empty())
+            let Some(paths) = held.get(key) else { return Ok(false) };
+            paths.iter().try_for_each(|path| files::set_aside(path).map_err(blame(path)))?;
+            Ok(true)
         };
         let outcomes: Vec<_> = keys.iter().map(remove_keystores).collect();
         let gone: FxHashSet<_> =
             keys.iter().zip(&outcomes).filter(|(_, it)| matches!(it, Ok(true))).map(|(key, _)| key).collect();
         if !gone.is_empty() {
             self.opened.retain(|it| !gone.contains(&it.key.name()));
+            self.names.retain(|key| !gone.contains(key));
             self.own_passwords.retain(|key, _| !gone.contains(key));
             self.refresh_cache();
         }
         for file in gone.into_iter().filter_map(|key| self.passwords.file_of(key)) {
-            if let Err(error) = files::remove(&file) {
-                warn!(file = %file.display(), %error, "cannot remove a deleted key's password; remove it by hand");
+            if let Err(error) = files::set_aside(&file) {
+                warn!(file = %file.display(), %error, "cannot set a deleted key's password aside");
             }
         }
         outcomes

@@ -3,7 +3,9 @@
 mod cache;
 mod error;
 mod files;
+mod finding;
 mod folder;
+mod history;
 mod interop;
 mod passwords;
 mod survey;
@@ -18,9 +20,11 @@ pub(crate) use error::blame;
 pub(crate) use files::FAILING_SYNCS;
 #[cfg(feature = "faulty-disk")]
 pub use files::on_folder_sync;
+pub use finding::{Found, find_anywhere, find_own, keystores_in, read_keystore};
 pub use folder::KeystoresLock;
 pub(crate) use folder::{Folder, Newcomer, NotAdded};
+pub use history::{HISTORY_FILE, KeptHistory};
 pub use interop::InteropKeys;
 pub(crate) use survey::digest;
 pub use survey::{Surveyed, survey};
-pub use unlock::{Key, keystores_in, read_keystore, unlock};
+pub use unlock::{Key, unlock, unlock_foreign};

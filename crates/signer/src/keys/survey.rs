@@ -7,8 +7,10 @@ use types::PublicKeyBytes;
 
 use super::cache::{self, CACHE_FILE};
 use super::error::{KeyError, blame};
+use super::finding::keystores_in;
+use super::history::KeptHistory;
 use super::passwords::Passwords;
-use super::unlock::{OPENED_AT_ONCE, keystores_in, unlock_with};
+use super::unlock::{OPENED_AT_ONCE, unlock_with};
 use crate::keystore::Keystore;
 use crate::{Settings, record_dir};
 
@@ -40,6 +42,7 @@ pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Survey
     let file = settings.password_file.as_deref();
     let file = file.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;
     let mut keystores = if has_api && !dir.exists() { Vec::new() } else { keystores_in(dir)? };
+    KeptHistory::read(dir)?;
     let count = keystores.len();
     let name = |(_, keystore): &(_, Keystore)| keystore.public_key().ok_or_else(|| keystore.fingerprint());
     let keys = keystores.iter().map(name).collect::<FxHashSet<_>>().len();

@@ -100,7 +100,7 @@ fn with_a_password_for_each_key_the_cache_needs_them_all_and_forgets_a_removed_k
     folder.add(newcomer).unwrap();
     assert!(matches!(folder.remove(&[public(0), public(8)])[..], [Ok(true), Ok(false)]));
     assert_eq!(dispatcher.cached(), [1, 2, 3, 4, 5, 6]);
-    assert_eq!(fs::read_dir(dispatcher.path("passwords")).unwrap().count(), 6);
+    assert!(!dispatcher.path(&format!("passwords/{}", public(0))).exists());
     assert_eq!(dispatcher.open(true).unwrap().from_cache, 6);
 
     fs::write(dispatcher.path(&format!("passwords/{}", public(3))), "a guess").unwrap();
@@ -144,5 +144,36 @@ fn a_keystore_that_costs_more_than_the_cache_is_left_out_of_it() {
     {
         file["crypto"]["kdf"] = kdf;
         assert_eq!(takes(&file), is_taken);
+    }
+}
+
+#[test]
+fn a_removed_key_is_set_aside_with_its_password_and_never_over_another() {
+    let dispatcher = Dispatcher::new(true);
+    fs::write(dispatcher.path("keystores/0.json.deleted"), "an earlier one").unwrap();
+    assert!(matches!(dispatcher.open(false).unwrap().remove(&[public(0)])[..], [Ok(true)]));
+    assert_eq!(keystores_in(&dispatcher.path("keystores")).unwrap().len(), 5);
+    assert_eq!(find_anywhere(&dispatcher.path("keystores")).unwrap().keystores.len(), 5);
+    let password = Password::read(&dispatcher.path(&format!("passwords/{}.deleted", public(0)))).unwrap();
+    let kept = read_keystore(&dispatcher.path("keystores/0.json.deleted-2")).unwrap();
+    assert_eq!(public(0), kept.decrypt(&password).unwrap().public_key().into());
+    assert_eq!(fs::read(dispatcher.path("keystores/0.json.deleted")).unwrap(), b"an earlier one");
+}
+
+#[test]
+fn a_start_passes_over_what_is_no_keystore_and_stops_at_a_broken_one() {
+    let dir = TempDir::new().unwrap();
+    let write = |name: &str, content: &str| fs::write(dir.path().join(name), content).unwrap();
+    write("deposit-key.json", &keystore(0, "ours"));
+    write("deposit_data.json", "[]");
+    write("._deposit-key.json", "\0\u{5}Mac OS X");
+    write("slashing_protection.json", r#"{"metadata": {}, "data": []}"#);
+    fs::create_dir(dir.path().join("old")).unwrap();
+    write("old/1.json", &keystore(1, "ours"));
+    let found = find_own(dir.path()).unwrap();
+    assert_eq!((found.keystores.len(), found.passed_over.len()), (1, 4));
+    for broken in ["", "{\"crypto\": {", r#"{"cryptp": {}, "uuid": "", "version": 4}"#] {
+        write("2.json", broken);
+        assert!(keystores_in(dir.path()).is_err_and(|error| error.to_string().contains("2.json")));
     }
 }

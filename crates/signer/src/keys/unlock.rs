@@ -1,6 +1,5 @@
 //! A key, and getting keys out of keystores.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use bls::SecretKey;
@@ -9,7 +8,7 @@ use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
 use super::passwords::Passwords;
-use crate::keystore::Keystore;
+use crate::keystore::{Keystore, Password};
 use crate::{Bls, Scheme};
 
 /// Each scrypt keystore takes 256 MiB while it is opened.
@@ -50,48 +49,34 @@ impl From<SecretKey> for Key {
     }
 }
 
-/// The keystores in a folder, which are its `.json` files, by name.
-pub fn keystores_in(dir: &Path) -> Result<Vec<(PathBuf, Keystore)>, KeyError> {
-    keystore_paths(dir)?
-        .into_iter()
-        .map(|path| read_keystore(&path).map(|keystore| (path, keystore)))
-        .collect()
-}
-
-pub(super) fn keystore_paths(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
-    let entries = fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let unreadable =
-        |error| format!("{error}; name a folder of keystores, or make one with `sealcast keys new`");
-    let mut paths: Vec<PathBuf> = entries.map_err(unreadable).map_err(blame(dir))?;
-    // Ethereum's deposit tool leaves its deposit data among the keystores.
-    let is_deposits =
-        |path: &Path| path.file_name().is_some_and(|n| n.as_encoded_bytes().starts_with(b"deposit"));
-    paths.retain(|path| path.extension().is_some_and(|ext| ext == "json") && !is_deposits(path));
-    paths.sort();
-    Ok(paths)
-}
-
-/// The keystore in a file.
-pub fn read_keystore(path: &Path) -> Result<Keystore, KeyError> {
-    Keystore::parse(&fs::read(path).map_err(blame(path))?).map_err(blame(path))
-}
-
 /// Decrypts keystores. `passwords` is one file for all, or a folder with a file `0x<public key>` for each.
 pub fn unlock(keystores: &[(PathBuf, Keystore)], passwords: &Path) -> Result<Vec<Key>, KeyError> {
     unlock_with(keystores, &Passwords::at(passwords)?)
+}
+
+/// The same for another client's keystores, whose passwords a folder may hold under that client's names.
+pub fn unlock_foreign(keystores: &[(PathBuf, Keystore)], passwords: &Path) -> Result<Vec<Key>, KeyError> {
+    let passwords = Passwords::at(passwords)?;
+    unlock_each(keystores, |path, keystore| passwords.of_foreign(path, keystore))
 }
 
 pub(super) fn unlock_with(
     keystores: &[(PathBuf, Keystore)],
     passwords: &Passwords,
 ) -> Result<Vec<Key>, KeyError> {
+    unlock_each(keystores, |path, keystore| match (passwords, keystore.public_key()) {
+        (Passwords::Shared(password), _) => Ok(password.clone()),
+        (_, Some(public)) => passwords.of(&public),
+        (_, None) => Err(blame(path)("it states no pubkey to find its password by")),
+    })
+}
+
+fn unlock_each(
+    keystores: &[(PathBuf, Keystore)],
+    password_of: impl Fn(&Path, &Keystore) -> Result<Password, KeyError> + Sync,
+) -> Result<Vec<Key>, KeyError> {
     let unlock_one = |(path, keystore): &(PathBuf, Keystore)| {
-        let secret = match (passwords, keystore.public_key()) {
-            (Passwords::Shared(password), _) => keystore.decrypt(password),
-            (_, Some(public)) => keystore.decrypt(&passwords.of(&public)?),
-            (_, None) => return Err(blame(path)("it states no pubkey to find its password by")),
-        };
-        secret.map(Key::from).map_err(blame(path))
+        keystore.decrypt(&password_of(path, keystore)?).map(Key::from).map_err(blame(path))
     };
     let Some((first, _)) = keystores.first() else { return Ok(Vec::new()) };
     // Threads of their own, since the node that runs meanwhile needs the common ones.

@@ -2,14 +2,15 @@
 //!
 //! That order is what makes a crash at any point safe:
 //!
-//! - **In:** history is synced, then the keystore, and only then does the key sign. So no start finds a key without
+//! - **In:** history is synced, in the record and beside the keystores, then the keystore, and only then does the key sign. So no start finds a key without
 //!   the history that came with it.
-//! - **Out:** the key stops signing, then its keystore is removed, and only then is its history given out. So no
+//! - **Out:** the key stops signing, then its keystore is set aside, and only then is its history given out. So no
 //!   start finds a key whose history has left.
 //!
 //! Calls wait for the disk and for the signer's thread.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,12 +19,12 @@ use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashSet;
 use strum::VariantNames;
 use tracing::{error, info, warn};
-use types::{Epoch, PublicKeyBytes};
+use types::{Epoch, Hash256, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
 use crate::keys::{Folder, KeyError, Newcomer, NotAdded, digest};
 use crate::service::{Busy, Mailbox};
-use crate::{Key, RecordError, RemovalError};
+use crate::{Floors, Key, RecordError, RemovalError};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
@@ -43,7 +44,7 @@ enum State {
         since: Epoch,
         quiet: u64,
     },
-    /// It does not sign: it was seen elsewhere, or storing or removing it failed.
+    /// It does not sign: it was seen elsewhere, it has left with an export, or storing or removing it failed.
     Withheld,
 }
 
@@ -51,7 +52,7 @@ struct Held {
     state: State,
     /// A development key, which is in the settings and not in the folder.
     is_fixed: bool,
-    /// Storing or removing its keystore failed half way, so the next start may or may not find that.
+    /// It has left with an export, or storing or removing its keystore failed half way. An import is no duplicate.
     is_in_doubt: bool,
     derivation_path: Option<String>,
 }
@@ -77,6 +78,8 @@ pub(super) enum Failure {
     Password(KeyError),
     #[error("cannot sync {0}; check the disk")]
     Folder(#[from] KeyError),
+    #[error("cannot keep the history with the keys, in {0}; check the disk and the folder's permissions")]
+    NotKept(KeyError),
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error(transparent)]
@@ -88,6 +91,8 @@ pub(super) enum Failure {
 pub(super) struct HeldKeys {
     held: BTreeMap<[u8; 48], Held>,
     folder: Option<Folder>,
+    /// Its `genesis_validators_root`.
+    network: Hash256,
     counts: KeyCounts,
     /// Of the keys in the folder's opened keystores.
     digest: Gauge,
@@ -98,20 +103,33 @@ impl HeldKeys {
     pub(super) fn new(
         fixed: Vec<Key>,
         folder: Option<Folder>,
+        network: Hash256,
+        data_dir: &Path,
         watch_from: Option<Epoch>,
     ) -> (Self, Vec<Key>) {
+        let retired: FxHashSet<_> =
+            folder.iter().flat_map(|it| it.history.retired(network, data_dir)).collect();
         let stored =
             folder.iter().flat_map(Folder::opened).map(|it| (it.key.clone(), false, it.keystore.path()));
         let (mut held, mut ready) = (BTreeMap::new(), Vec::new());
         for (key, is_fixed, derivation_path) in fixed.into_iter().map(|key| (key, true, None)).chain(stored) {
+            let has_left = retired.contains(&key.name());
             held.entry(key.name().0).or_insert_with(|| Held {
-                state: admit(key, watch_from, &mut ready),
+                state: if has_left { State::Withheld } else { admit(key, watch_from, &mut ready) },
                 is_fixed,
-                is_in_doubt: false,
+                is_in_doubt: has_left,
                 derivation_path,
             });
         }
-        let keys = HeldKeys { held, folder, counts: KeyCounts::default(), digest: Gauge::default() };
+        let left = held.values().filter(|held| held.is_in_doubt).count();
+        if left > 0 {
+            error!(
+                keys = left,
+                "these keys have left with `sealcast keys export-history`, and do not sign here; once no other signer \
+                 has them, stop this one and bring their history back with `sealcast keys import-history`"
+            );
+        }
+        let keys = HeldKeys { held, folder, network, counts: KeyCounts::default(), digest: Gauge::default() };
         keys.count();
         (keys, ready)
     }
@@ -126,6 +144,18 @@ impl HeldKeys {
 
     pub(super) fn folder(&self) -> Option<&Folder> {
         self.folder.as_ref()
+    }
+
+    /// The history that is kept with the keys.
+    pub(super) fn floors(&self) -> Floors {
+        self.folder.as_ref().map(|folder| folder.history.floors(self.network)).unwrap_or_default()
+    }
+
+    /// Adds to that, durably.
+    pub(super) fn keep(&mut self, floors: &Floors) -> Result<(), Failure> {
+        let Some(folder) = &mut self.folder else { return Ok(()) };
+        folder.history.raise(self.network, floors);
+        folder.save_history().map_err(Failure::NotKept)
     }
 
     /// Each key, its derivation path, and whether it is beyond the API's power to remove.
@@ -145,6 +175,7 @@ impl HeldKeys {
     ) -> Result<Vec<Status>, Failure> {
         let _lock = self.folder.as_ref().and_then(Folder::keep_locked);
         self.folder.iter().try_for_each(Folder::check_password).map_err(Failure::Password)?;
+        let floors = history.as_ref().map(|history| history.floors(None));
         let imported = signer.call(move |signer| match history {
             Some(history) => signer.import(&history),
             None => Ok(signer.load()?),
@@ -153,6 +184,7 @@ impl HeldKeys {
             ImportError::Record(error) => Failure::Record(error),
             error => Failure::History(error),
         })?;
+        floors.iter().try_for_each(|floors| self.keep(floors))?;
 
         let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
         signer.call(move |signer| signer.expect(&names))??;
@@ -175,15 +207,22 @@ impl HeldKeys {
                     let state = State::Withheld;
                     self.held
                         .insert(name, Held { state, is_fixed: false, is_in_doubt: true, derivation_path });
-                    return Err(format!(
-                        "it does not sign, but may after a restart: cannot write {error}; mend that, and then import it again or delete it"
-                    ));
+                    return Err(may_stay(&error));
                 }
             };
             Ok(Status::Imported)
         };
-        let statuses =
+        let mut statuses: Vec<_> =
             newcomers.into_iter().map(|it| it.and_then(&mut store).unwrap_or_else(Status::Error)).collect();
+        folder.history.reinstate(|key| stored.contains_key(&key.0));
+        if let Err(error) = folder.save_history() {
+            for (name, (_, derivation_path)) in std::mem::take(&mut stored) {
+                let state = State::Withheld;
+                self.held.insert(name, Held { state, is_fixed: false, is_in_doubt: true, derivation_path });
+            }
+            let imported = statuses.iter_mut().filter(|status| **status == Status::Imported);
+            imported.for_each(|status| *status = Status::Error(may_stay(&error)));
+        }
         if !stored.is_empty() {
             info!(keys = stored.len(), "imported keys");
             let (watch_from, mut ready) = (watch_from(), Vec::new());
@@ -309,6 +348,12 @@ impl HeldKeys {
         }
         self.digest.set(digest(self.folder.iter().flat_map(Folder::opened).map(|it| it.key.name())));
     }
+}
+
+fn may_stay(error: &KeyError) -> String {
+    format!(
+        "it does not sign, but may after a restart: cannot write {error}; mend that, and then import it again or delete it"
+    )
 }
 
 /// Waits up to a slot for a moment at which that costs the other keys nothing, and for a signer that has just started

@@ -25,7 +25,7 @@ pub use self::watch::{Blind, Lookout};
 use crate::keys::{CACHE_FILE, Folder, KeystoresLock, blame};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
-use crate::{Clock, Key, Settings, record_dir};
+use crate::{Clock, Floors, Key, Settings, Signer, record_dir};
 
 /// See the [module](self).
 pub struct KeyManager {
@@ -55,13 +55,24 @@ impl KeyManager {
             .transpose()?
             .unzip();
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
-        let (keys, ready) = HeldKeys::new(settings.interop_keys.keys(registry), folder, watch.first_epoch());
+        let (keys, ready) = HeldKeys::new(
+            settings.interop_keys.keys(registry),
+            folder,
+            spec.genesis_validators_root,
+            data_dir,
+            watch.first_epoch(),
+        );
         Ok((KeyManager { keys, ready, server, watch, vouches }, lock.flatten()))
     }
 
     /// The keys to start the signer with: all of them, unless they are to be watched for first.
     pub fn take_ready(&mut self) -> Vec<Key> {
         std::mem::take(&mut self.ready)
+    }
+
+    /// The history that the signer must be [held to](crate::Signer::held_to).
+    pub fn floors(&self) -> Floors {
+        self.keys.floors()
     }
 
     /// How many keys are in each state, as a metric.
@@ -82,8 +93,25 @@ impl KeyManager {
                 server.serve(keys.clone(), signer.clone(), self.watch.clone()).await;
             }
         };
-        tokio::join!(serve, self.watch.keep(&keys, &signer, lookout), self.vouches.serve(signer.clone()));
+        tokio::join!(
+            serve,
+            copy_history(&keys, &signer),
+            self.watch.keep(&keys, &signer, lookout),
+            self.vouches.serve(signer.clone())
+        );
         std::future::pending().await
+    }
+}
+
+/// Keeps with the keys what was imported into the record alone: by an earlier release, or beside other keystores.
+async fn copy_history(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
+    // Taken while the signer runs, so that no write comes after another process has got the folder.
+    let lock = keys.lock().await.folder().map(Folder::keep_locked);
+    let Some(lock) = lock else { return };
+    let Ok(Ok(floors)) = signer.ask(Signer::history_ahead).await else { return };
+    let mut keys = keys.clone().lock_owned().await;
+    if let Ok((Err(error), _)) = tokio::task::spawn_blocking(move || (keys.keep(&floors), lock)).await {
+        tracing::warn!(%error, "imported history is only in the signing record, so do not lose the data folder");
     }
 }
 

@@ -1,6 +1,9 @@
 //! What the Keymanager API says, against what the next start finds.
 
+mod kept;
+
 use std::fs;
+use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,6 +21,10 @@ use crate::keystore::{Keystore, Password, Stretch};
 use crate::service::Service;
 use crate::worker::{Host, Routine};
 use crate::{Ballot, Bls, Duty, FileStore, Membership, Options, Progress, Record, Refusal, Signer};
+
+fn network() -> types::Hash256 {
+    Spec::larchmont().genesis_validators_root
+}
 
 /// A chain that is in the slot that the test says, and gives no duties.
 struct Idle(Arc<AtomicU64>);
@@ -84,13 +91,15 @@ impl Machine {
             (Spec { genesis_time: 1000, ..Spec::larchmont() }, self.dir.path().join(data_dir));
         let store = FileStore::lock(&record_dir(&data_dir))?;
         let (folder, _lock) = open_folder(self.folder(), &self.settings, &data_dir)?;
-        let (keys, ready) = HeldKeys::new(Vec::new(), Some(folder), None);
+        let (keys, ready) = HeldKeys::new(Vec::new(), Some(folder), network(), &data_dir, None);
         let (slot, of) = (self.slot.clone(), spec.clone());
         let clock: Clock = Arc::new(move || of.slot_start(Slot(slot.load(Relaxed))));
         let options = Options { clock: clock.clone(), monotonic: clock, ..Options::default() };
-        let (signer, routine) =
-            (Signer::open(Bls, spec, ready, store, options)?, Routine { batches: false, script: None });
-        Ok(Life { keys, service: Service::start(signer, routine, |_| Idle(self.slot.clone()))?, _lock })
+        let signer = Signer::unread(Bls, spec, ready, store, options).held_to(keys.floors());
+        let routine = Routine { batches: false, script: None };
+        let service = Service::start(signer, routine, |_| Idle(self.slot.clone()))?;
+        service.mailbox().call(|_| ())?;
+        Ok(Life { keys, service, _lock })
     }
 
     fn import(&self, life: &mut Life, is_watched: bool) -> Status {

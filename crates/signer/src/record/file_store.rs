@@ -34,6 +34,13 @@ const WENT_BACK_FILE: &str = "last-write-lost";
 /// So many damaged records are kept. On a disk that goes on damaging them, each new one replaces the last.
 const DAMAGED_KEPT: u32 = 16;
 
+/// The format that this release writes, and the latest that it reads. A record that states none is of version 1. Raise it
+/// with any change by which an earlier release would miss something that was signed.
+const VERSION: u64 = 2;
+/// Every release looks here first, so its name and types never change.
+const VERSION_TABLE: TableDefinition<(), u64> = TableDefinition::new("version");
+const HEADER_BYTES: usize = 320;
+
 const SLOT_ROWS: [fn(Slot) -> Row; 4] = [Row::Votes, Row::Seals, Row::Memberships, Row::Blocks];
 
 /// Each kind has its own table, so that writing a vote copies no page of keys or seals.
@@ -60,9 +67,13 @@ pub struct FileStore {
     database: Option<Database>,
     /// The file that was last opened. Only while it has the record's name will a start find what is written to it.
     file: Option<File>,
+    /// Its length and header as the open database last left them.
+    last_seen: Option<(u64, [u8; HEADER_BYTES])>,
+    /// Whether the open database is known to state [`VERSION`].
+    has_version: bool,
     /// Whether it is we who have taken the name from that file.
     is_set_aside: bool,
-    /// Whether the record has been removed in this life. That is how a move to another file system ends.
+    /// Whether the record has been removed or overwritten in this life. A removal is how a move to another file system ends.
     was_removed: bool,
     /// Declared after the database, so that it is released after that has closed.
     folder: File,
@@ -85,14 +96,21 @@ fn is_at(file: &File, path: &Path) -> io::Result<Option<bool>> {
     }
 }
 
+/// A database's length and header. None if the file does not begin as one.
+fn look_at(file: &File) -> io::Result<Option<(u64, [u8; HEADER_BYTES])>> {
+    let mut header = [0; HEADER_BYTES];
+    match file.read_exact_at(&mut header, 0) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        read => read?,
+    }
+    Ok(header.starts_with(b"redb").then_some((file.metadata()?.len(), header)))
+}
+
 /// redb's header describes the last two commits, in 128 bytes each, of which the last 16 are a checksum. If the later one's
 /// is wrong, redb goes back to the other without a word. So it does if the flags, which have no checksum, name the earlier one
 /// and say that it is not to be doubted.
 fn has_damaged_header(file: &File) -> bool {
-    let mut header = [0; 320];
-    if file.read_exact_at(&mut header, 0).is_err() || !header.starts_with(b"redb") {
-        return false;
-    }
+    let Ok(Some((_, header))) = look_at(file) else { return false };
     let (flags, mut commits) = (header[9], [&header[64..192], &header[192..]]);
     commits.rotate_left(usize::from(flags & SECOND_IS_PRIMARY));
     let [primary, other] = commits;
@@ -127,6 +145,8 @@ impl FileStore {
             mount: None,
             database: None,
             file: None,
+            last_seen: None,
+            has_version: false,
             is_set_aside: false,
             was_removed: false,
             folder,
@@ -140,8 +160,12 @@ impl FileStore {
     }
 
     fn commit(&mut self, changes: Changes) -> Result<(), RecordError> {
+        let has_version = self.has_version;
         self.with_database(|database| {
             let transaction = database.begin_write()?;
+            if !has_version {
+                transaction.open_table(VERSION_TABLE)?.insert((), VERSION)?;
+            }
             for (row, bytes) in changes.rows {
                 transaction
                     .open_table(table(row))?
@@ -153,14 +177,36 @@ impl FileStore {
                 }
             }
             Ok(transaction.commit()?)
+        })?;
+        self.has_version = true;
+        Ok(())
+    }
+
+    fn version(&mut self) -> Result<u64, RecordError> {
+        self.with_database(|database| match database.begin_read()?.open_table(VERSION_TABLE) {
+            Err(TableError::TableDoesNotExist(_)) => Ok(1),
+            table => Ok(table?.get(())?.map_or(1, |version| version.value())),
         })
+    }
+
+    /// A file that is emptied or written over keeps its name, and redb goes on from its cache and writes a new header.
+    /// So before each use the file must be as the last one left it, and after it, with no `last_seen`, a database still.
+    fn check_content(&mut self) -> Result<(), redb::Error> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let seen = look_at(file)?;
+        if seen.is_none() || self.last_seen.is_some_and(|last| seen != Some(last)) {
+            self.was_removed = true;
+            return Err(redb::Error::Corrupted("it was emptied or written over while the signer ran".into()));
+        }
+        self.last_seen = seen;
+        Ok(())
     }
 
     fn check_place(&self) -> io::Result<()> {
         let record = self.file.as_ref().map_or(Ok(None), |file| is_at(file, &self.path()))?;
         match (is_at(&self.folder, &self.dir)?, record) {
             (Some(true), Some(true)) if self.was_removed => Err(io::Error::other(
-                "it was removed, or moved to another file system, while the signer ran, so restart the signer",
+                "it was removed, written over, or moved to another file system, while the signer ran, so restart the signer",
             )),
             (Some(true), Some(true)) => Ok(()),
             _ => Err(io::Error::other("it was removed, moved or replaced while the signer ran")),
@@ -230,7 +276,7 @@ impl FileStore {
             });
         }
         // Not a clone, which would share the database's lock and could keep it past a failure.
-        let handle = File::options().write(true).open(&path)?;
+        let handle = File::options().read(true).write(true).open(&path)?;
         let opened = match &self.mount {
             Some(mount) => mount(&builder, file),
             None => builder.create_with_backend(redb::backends::FileBackend::new(file)).map_err(Into::into),
@@ -251,6 +297,7 @@ impl FileStore {
 
     fn close(&mut self) {
         let database = self.database.take();
+        (self.last_seen, self.has_version) = (None, false);
         let _ = catch_unwind(AssertUnwindSafe(|| drop(database)));
     }
 
@@ -260,11 +307,16 @@ impl FileStore {
     ) -> Result<T, RecordError> {
         // redb asserts on some kinds of damage, and bytes from a disk must not end the process.
         let outcome = catch_unwind(AssertUnwindSafe(|| {
+            if self.database.is_some() {
+                self.check_content()?;
+            }
             let database = match self.database.take() {
                 Some(database) => database,
                 None => self.open()?,
             };
             let done = work(self.database.insert(database))?;
+            self.last_seen = None;
+            self.check_content()?;
             self.check_place()?;
             Ok(done)
         }));
@@ -308,6 +360,10 @@ impl Store for FileStore {
     }
 
     fn read_all(&mut self) -> Result<Vec<(Row, Vec<u8>)>, RecordError> {
+        let version = self.version()?;
+        if version > VERSION {
+            return Err(RecordError::Newer(self.path(), version));
+        }
         self.with_database(|database| {
             let transaction = database.begin_read()?;
             let mut rows = Vec::new();

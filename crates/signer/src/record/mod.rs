@@ -12,8 +12,10 @@ mod blocks;
 #[cfg(any(test, feature = "faulty-disk"))]
 mod faulty_disk;
 mod file_store;
+mod floors;
 mod history;
 pub mod interchange;
+mod kept;
 mod rows;
 mod store;
 
@@ -24,6 +26,8 @@ use std::time::Duration;
 #[cfg(any(test, feature = "faulty-disk"))]
 pub use faulty_disk::{DiskState, FaultyDisk};
 pub use file_store::{FileStore, Mount, RECORD_FILE, damaged_records};
+pub(crate) use floors::Floor;
+pub use floors::Floors;
 use history::{History, WINDOW};
 pub(crate) use history::{KeyId, KeySet, Members, Sealed, Span, Stop, Verdict};
 use rustc_hash::FxHashMap;
@@ -37,6 +41,8 @@ pub struct Record {
     keys: Vec<PublicKeyBytes>,
     ids: FxHashMap<PublicKeyBytes, KeyId>,
     history: History,
+    /// They take effect when it is loaded.
+    pub(crate) floors: Floors,
     /// As it was read, or is about to be written.
     pub(crate) last_stop: Option<Stop>,
     /// Rows with claims that may not be on the disk.
@@ -66,6 +72,7 @@ impl Record {
             keys: Vec::new(),
             ids: FxHashMap::default(),
             history: History::default(),
+            floors: Floors::default(),
             last_stop: None,
             unsynced: BTreeSet::new(),
             rewrite: false,
@@ -101,7 +108,7 @@ impl Record {
             use postcard::from_bytes;
             match *row {
                 Row::Keys => from_bytes(bytes).map(|row| owner = row),
-                Row::Marks => from_bytes(bytes).map(|row| history.marks = row),
+                Row::Marks => rows::read_marks(bytes).map(|row| (history.marks, history.only_imported) = row),
                 Row::Stop => rows::read_stop(bytes).map(|row| last_stop = row),
                 Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
@@ -119,6 +126,8 @@ impl Record {
         self.ids = self.keys.iter().copied().zip(0..).collect();
         self.history = history;
         self.last_stop = last_stop;
+        let floors = std::mem::take(&mut self.floors);
+        self.hold_to(floors);
         // What was read may be in the operating system's cache alone, left by a process killed before its
         // sync. Opening the database syncs the file, so it is durable by now.
         self.rewrite = rows.is_empty();
@@ -156,6 +165,10 @@ impl Record {
         if !verdict.new.is_empty() {
             self.unsynced.insert(Row::Votes(slot));
             self.history.add_vote(slot, span, value, &verdict.new);
+        }
+        if !self.history.only_imported.is_disjoint(&verdict.new) {
+            self.unsynced.insert(Row::Marks);
+            self.history.only_imported -= &verdict.new;
         }
         verdict
     }
@@ -288,7 +301,7 @@ impl Record {
     }
 
     fn changes(&self) -> Changes {
-        let History { marks, votes, seals, memberships, blocks } = &self.history;
+        let History { marks, only_imported, kept: _, votes, seals, memberships, blocks } = &self.history;
         let mut rows = self.unsynced.clone();
         if self.rewrite {
             rows.extend([Row::Keys, Row::Marks]);
@@ -302,7 +315,7 @@ impl Record {
                 let keys: Vec<u8> = self.keys.iter().flat_map(|key| key.0).collect();
                 postcard::to_stdvec(&(self.genesis_validators_root.0, keys))
             }
-            Row::Marks => postcard::to_stdvec(marks),
+            Row::Marks => postcard::to_stdvec(&(marks, only_imported)),
             Row::Stop => rows::write_stop(self.last_stop.as_ref()),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),

@@ -6,12 +6,17 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 
-use super::history::{KeyId, Members, Memberships, Stop};
+use super::history::{KeyId, KeySet, Marks, Members, Memberships, Stop};
 
 /// A row's first part, and the later one if it has that.
 fn read_both<A: DeserializeOwned, B: DeserializeOwned + Default>(bytes: &[u8]) -> postcard::Result<(A, B)> {
     let (first, rest) = postcard::take_from_bytes(bytes)?;
     Ok((first, if rest.is_empty() { B::default() } else { postcard::from_bytes(rest)? }))
+}
+
+/// The marks, and the keys of which all votes are imported ones.
+pub(super) fn read_marks(bytes: &[u8]) -> postcard::Result<(Marks, KeySet)> {
+    read_both(bytes)
 }
 
 pub(super) fn read_memberships(bytes: &[u8]) -> postcard::Result<Memberships> {

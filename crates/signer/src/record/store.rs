@@ -14,6 +14,9 @@ pub enum RecordError {
     /// The folder was used for another chain.
     #[error("{0} is the signing record of another network: use one folder for each network")]
     OtherChain(PathBuf),
+    /// A later release has written it, and may have put history where this one would not look.
+    #[error("{0} is a signing record of version {1}, which a newer Sealcast has written: run that release")]
+    Newer(PathBuf, u64),
     /// Reading or writing failed, and may work later.
     #[error("cannot use {0}: {1}. Check the disk's free space and the folder's permissions")]
     Disk(PathBuf, String),

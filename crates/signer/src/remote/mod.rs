@@ -162,7 +162,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts(), &signing_api)));
     let (knowledge, clock) = (Arc::new(Knowledge::new(&keys)), options.clock.clone());
     let monotonic = options.monotonic.clone();
-    let signer = Signer::unread(Bls, spec.clone(), keys, store, options);
+    let signer = Signer::unread(Bls, spec.clone(), keys, store, options).held_to(manager.floors());
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
     let (running, ended) = oneshot::channel();

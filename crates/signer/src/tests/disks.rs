@@ -176,45 +176,56 @@ fn a_record_that_was_found_to_be_gone_is_written_anew_by_a_stop() {
     assert_eq!(json!(rig.start().record.export()), held);
 }
 
-/// As above, but no write finds it gone before the stop.
+/// The file keeps its name and its inode.
 #[test]
-#[should_panic(expected = "a confirmed import is gone")]
-fn known_issue_305_a_record_that_is_removed_after_the_last_write_is_written_anew_by_a_stop() {
-    let rig = Rig::new();
-    let mut signer = rig.start();
-    signer.import(&history(&rig, 1000)).unwrap();
-    fs::remove_file(rig.file()).unwrap();
-    let held = json!(signer.record.export());
-    signer.stop();
-    assert_eq!(json!(rig.start().record.export()), held, "a confirmed import is gone");
-}
-
-/// The file keeps its name and its inode, so the signer does not find it gone.
-#[test]
-#[should_panic(expected = "a confirmed import is gone")]
-fn known_issue_311_a_record_that_is_emptied_under_a_signer_keeps_what_is_confirmed_afterwards() {
-    let rig = Rig::new();
-    let mut signer = rig.start();
-    signer.import(&history(&rig, 1000)).unwrap();
-    fs::write(rig.file(), "").unwrap();
-    let is_confirmed = signer.import(&history(&rig, 2000)).is_ok();
-    let held = json!(signer.record.export());
-    signer.stop();
-    assert!(!is_confirmed || json!(rig.start().record.export()) == held, "a confirmed import is gone");
+fn a_record_that_is_emptied_or_written_over_under_a_signer_confirms_nothing_more_and_is_written_anew() {
+    for is_emptied in [true, false] {
+        let rig = Rig::new();
+        let mut signer = rig.start();
+        let old = fs::read(rig.file()).unwrap();
+        signer.import(&history(&rig, 1000)).unwrap();
+        fs::write(rig.file(), if is_emptied { Vec::new() } else { old }).unwrap();
+        (0..3).for_each(|_| assert!(signer.import(&history(&rig, 2000)).is_err()));
+        let held = json!(signer.record.export());
+        drop(signer);
+        assert_eq!(json!(rig.start().record.export()), held);
+    }
 }
 
 #[test]
-#[should_panic(expected = "a confirmed import is gone")]
-fn known_issue_311_a_record_that_is_removed_on_a_full_disk_keeps_its_history() {
+fn a_record_of_a_newer_version_is_refused_and_kept() {
     let rig = Rig::new();
-    let mut signer = rig.start();
-    signer.import(&history(&rig, 1000)).unwrap();
-    fs::remove_file(rig.file()).unwrap();
-    rig.disk_ops.store(0, Relaxed);
-    assert!(signer.import(&history(&rig, 2000)).is_err());
-    signer.stop();
-    rig.disk_ops.store(u64::MAX, Relaxed);
-    assert!(rig.start().record.has_votes(), "a confirmed import is gone");
+    rig.start().import(&history(&rig, 1000)).unwrap();
+    let restate = |version: u64| {
+        let database = redb::Database::open(rig.file()).unwrap();
+        let transaction = database.begin_write().unwrap();
+        let mut table = transaction.open_table(redb::TableDefinition::<(), u64>::new("version")).unwrap();
+        let stated = table.insert((), version).unwrap().unwrap().value();
+        drop(table);
+        transaction.commit().unwrap();
+        stated
+    };
+    let ours = restate(99);
+    assert!(matches!(rig.try_start().map(drop), Err(RecordError::Newer(_, 99))));
+    assert_eq!((restate(ours), set_aside(&rig)), (99, 0));
+    assert!(rig.start().record.has_votes());
+}
+
+#[test]
+fn a_seal_that_was_imported_binds_although_the_record_is_lost() {
+    let (from, to) = (Rig::new(), Rig::new());
+    life(&from, Slot(2), 30);
+    let record = Record::open(from.dir.path(), from.spec.genesis_validators_root).unwrap();
+    let mut votes = record.export();
+    votes.data.clear();
+    to.set_clock(Slot(2), 1000);
+    let mut signer = to.start();
+    signer.record.hold_to(votes.floors(Some(&record.export_seals())));
+    for (slot, is_sealed) in [(SLOT, false), (SLOT + 1, true)] {
+        to.enter(&mut signer, slot);
+        signer.preseal(slot).unwrap();
+        assert_eq!(signer.record.seals(slot, 0).any(|(_, keys)| keys.contains(0)), is_sealed);
+    }
 }
 
 /// The next life may be started on it.
@@ -235,16 +246,15 @@ fn a_signer_whose_folder_is_moved_confirms_nothing_until_it_is_back() {
     assert_eq!(json!(rig.start().record.export()), held);
 }
 
-/// Moves the folder as between file systems, by a copy and a removal, and starts the next life on the copy.
-fn assert_a_copy_has_all_that_was_confirmed(imports_before_the_removal: usize) {
+/// Between file systems a folder is moved by a copy and a removal. The next life starts on the copy.
+#[test]
+fn a_signer_whose_folder_has_gone_to_another_file_system_confirms_nothing_more() {
     let rig = Rig::new();
     let mut signer = rig.start();
     signer.import(&history(&rig, 1000)).unwrap();
     let (copy, mut confirmed) = (fs::read(rig.file()).unwrap(), json!(signer.record.export()));
-    for attempt in 0..4 {
-        if attempt == imports_before_the_removal {
-            fs::remove_dir_all(rig.dir.path()).unwrap();
-        }
+    fs::remove_dir_all(rig.dir.path()).unwrap();
+    for _ in 0..4 {
         if signer.import(&history(&rig, 2000)).is_ok() {
             confirmed = json!(signer.record.export());
         }
@@ -252,17 +262,6 @@ fn assert_a_copy_has_all_that_was_confirmed(imports_before_the_removal: usize) {
     drop(signer);
     fs::write(rig.file(), copy).unwrap();
     assert_eq!(json!(rig.start().record.export()), confirmed, "the copy lacks an import");
-}
-
-#[test]
-fn a_signer_whose_folder_has_gone_to_another_file_system_confirms_nothing_more() {
-    assert_a_copy_has_all_that_was_confirmed(0);
-}
-
-#[test]
-#[should_panic(expected = "the copy lacks an import")]
-fn known_issue_311_what_is_confirmed_during_a_move_to_another_file_system_arrives_there() {
-    assert_a_copy_has_all_that_was_confirmed(1);
 }
 
 /// The file as a kill leaves it after a write, and where in it that write's row is.

@@ -50,7 +50,7 @@ fn held_back(own: &Survey) -> impl Iterator<Item = Finding> {
         Finding::fail(
             format!("{withheld} keys are withheld, and do not sign"),
             "if the node's log says RISK OF SLASHING, stop the other signer and then restart this one; \
-             else import or delete them again",
+             if they have left with an export, delete them, or bring their history back; else import or delete them again",
         )
     });
     watched.into_iter().chain(withheld)

@@ -1,0 +1,196 @@
+//! `sealcast keys export-history` and `import-history`, for a signer that has stopped.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail, ensure};
+use chain::Network;
+use serde::de::DeserializeOwned;
+use signer::interchange::{Interchange, SealInterchange};
+use signer::keys::{KeptHistory, KeystoresLock, keystores_in};
+use signer::{RECORD_FILE, Record, record_dir};
+use types::{PublicKeyBytes, Spec};
+
+use crate::commands::files::Draft;
+
+#[derive(clap::Args)]
+pub(super) struct History {
+    /// The EIP-3076 file, such as history.json
+    file: PathBuf,
+    /// The network file
+    #[arg(long, value_name = "FILE", default_value = "network.toml")]
+    network: PathBuf,
+    /// The data folder of the node or signer [default: data]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+}
+
+pub(super) fn nothing_to_vouch_for(data_dir: &Path) -> String {
+    if let Some(damaged) = signer::damaged_records(&record_dir(data_dir)).next() {
+        return format!(
+            "{} shows that the record may have lost votes, so it cannot be vouched for; wait for the chain to \
+             justify. Only if every key has voted here since that file was made, move the file away and try again",
+            damaged.display()
+        );
+    }
+    format!(
+        "the record in {} holds no vote of these keys, and an empty disk cannot be vouched for; \
+         wait for the chain to justify, or bring their current history with `sealcast keys import-history`",
+        data_dir.display()
+    )
+}
+
+impl History {
+    fn data_dir(&self) -> &Path {
+        self.data_dir.as_deref().unwrap_or(Path::new("data"))
+    }
+
+    fn has_record(&self) -> bool {
+        record_dir(self.data_dir()).join(RECORD_FILE).exists()
+    }
+
+    fn seals_file(&self) -> PathBuf {
+        self.file.with_extension("seals.json")
+    }
+
+    fn record(&self) -> Result<(Record, Spec)> {
+        let spec = Network::load(&self.network)?.spec;
+        Ok((Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?, spec))
+    }
+
+    pub(super) fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
+        if !self.has_record() {
+            bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir().display());
+        }
+        let (mut record, spec) = self.record()?;
+        ensure!(
+            keystores.exists(),
+            "there is no folder {}, and a record that is old knows no key that came since; give the signer's \
+             --keystores, or an empty folder if it had none",
+            keystores.display()
+        );
+        // The record's lock does not show that the keys have stopped: it may be an old copy.
+        let _lock = KeystoresLock::take(keystores, self.data_dir()).with_context(|| {
+            format!(
+                "these keys still sign, and {} is not their signer's --data-dir",
+                self.data_dir().display()
+            )
+        })?;
+        let mut held = Vec::new();
+        for (path, keystore) in keystores_in(keystores)? {
+            held.push(keystore.public_key().with_context(|| {
+                format!(
+                    "{} states no public key, so its history could be left out; copy the keystores to a new folder \
+                     with `sealcast keys import`, which adds that, and give that folder as --keystores",
+                    path.display()
+                )
+            })?);
+        }
+        let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
+        record.hold_to(kept.floors(network));
+        record.include(&held);
+        ensure!(
+            !is_vouched || !record.has_only_imports(),
+            "the record in {} holds no vote but imported ones, so it cannot show that they are the last; give the \
+             next signer the file that was imported, or export without --vouch",
+            self.data_dir().display()
+        );
+        ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
+        let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
+        ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
+        let (file, seals) = (self.file.display(), self.seals_file());
+        let drafts = [Draft::new(&self.file, &history)?, Draft::new(&seals, &record.export_seals())?];
+        kept.retire(network, &held, &history.floors(None), self.data_dir());
+        kept.save()
+            .context("cannot note that the keys have left, so a restart would sign with them again")?;
+        drafts.into_iter().try_for_each(Draft::publish)?;
+        println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
+        if !held.is_empty() {
+            eprintln!(
+                "The keys in {} sign no more until this history, or a later one, is imported.",
+                keystores.display()
+            );
+        }
+        let others = history.data.len() - HashSet::<&PublicKeyBytes>::from_iter(&held).len();
+        if others > 0 {
+            eprintln!(
+                "{others} of them have no keystore in {}, and are covered until now too. If they run elsewhere by now, \
+                 an import of this file there bars them for this epoch, and on a chain that is not justifying until it \
+                 does. Take a key's entry out only if it has signed nothing here since its history last went there.",
+                keystores.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn import(&self, keystores: Option<&Path>) -> Result<()> {
+        let history: Interchange = read(&self.file, "an EIP-3076 interchange file")?;
+        let read_seals = || read::<SealInterchange>(&self.seals_file(), "a file of seals");
+        let seals = self.seals_file().exists().then(read_seals).transpose()?;
+        let usual = Some(Path::new("keystores")).filter(|dir| dir.is_dir());
+        // A record that no signer reads protects nothing.
+        let is_new = !self.has_record();
+        ensure!(
+            !is_new || self.data_dir.is_some() || keystores.is_none() && usual.is_some(),
+            "there is no signing record in ./data, and no ./keystores for a new one; give the signer's --data-dir"
+        );
+        if let Some(dir) = keystores {
+            ensure!(dir.is_dir(), "there is no folder {}; give the signer's --keystores", dir.display());
+        }
+        let ((mut record, spec), keystores) = (self.record()?, keystores.or(usual));
+        let open = |dir| {
+            let lock = KeystoresLock::take(dir, self.data_dir());
+            let lock = lock.context("give the --keystores of the signer that this history is for")?;
+            anyhow::Ok((KeptHistory::read(dir)?, dir, lock))
+        };
+        let (mut folder, network) = (keystores.map(open).transpose()?, spec.genesis_validators_root);
+        folder.iter().for_each(|(kept, ..)| record.hold_to(kept.floors(network)));
+        // The record goes first, since it takes no votes that the folder has already.
+        record
+            .import(&history, seals.as_ref())
+            .with_context(|| format!("cannot import {}", self.file.display()))?;
+        let mut reach =
+            "it protects only a signer with that --data-dir, until that has started and copied it \
+                         beside its keystores"
+                .into();
+        if let Some((kept, dir, _)) = &mut folder {
+            let (floors, retired) =
+                (history.floors(seals.as_ref()), kept.retired(network, self.data_dir()).len());
+            kept.raise(network, &floors);
+            kept.take_back(network, &floors, self.data_dir());
+            kept.save().context(
+                "cannot keep the history with the keys; make their folder writable, and try again",
+            )?;
+            tell_of_retired(retired, kept.retired(network, self.data_dir()).len());
+            reach = format!("it is also kept with the keys in {}", std::path::absolute(dir)?.display());
+        }
+        println!(
+            "imported the history of {} keys, {} seals, into {} record in {}; {reach}",
+            history.data.len(),
+            if seals.is_some() { "with" } else { "without" },
+            if is_new { "a new" } else { "the" },
+            std::path::absolute(self.data_dir())?.display()
+        );
+        Ok(())
+    }
+}
+
+fn tell_of_retired(before: usize, after: usize) {
+    if before > after {
+        eprintln!(
+            "{} keys had left with an export, and may sign here again. No other signer may have them.",
+            before - after
+        );
+    }
+    if after > 0 {
+        eprintln!(
+            "{after} keys have left with an export, and this file has no history of them since; they do not sign here."
+        );
+    }
+}
+
+fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
+    let json = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(&json).with_context(|| format!("{} is not {what}", path.display()))
+}

@@ -1,0 +1,107 @@
+//! `sealcast keys import`: copies in another client's keystores, all or none, and names all else that it meets.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use signer::keys::{KeptHistory, KeystoresLock, find_anywhere, read_keystore, unlock_foreign};
+use signer::keystore::{Keystore, Stretch};
+use types::PublicKeyBytes;
+
+use super::folder::Folder;
+use crate::commands::files::refuse_to_replace;
+
+pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&Path>) -> Result<()> {
+    let password = folder.password()?;
+    let keystores = find(from)?;
+    // All are opened before any is copied, so that a bad one changes nothing.
+    let keys = unlock_foreign(&keystores, old_passwords.unwrap_or(&folder.password_file))?;
+    let coming = HashSet::from_iter(keys.iter().map(|key| key.public().into()));
+    let sources = HashSet::from_iter(keystores.iter().map(|(path, _)| chain::disk::folder_of(path)));
+    let _lock = bring_history(&folder.keystores, sources, &coming)?;
+
+    let (mut held, mut imported) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
+    for (path, keystore) in folder.held()? {
+        held.entry(keystore.public_key()).or_default().push((path, keystore));
+    }
+    for (key, (_, keystore)) in keys.iter().zip(&keystores) {
+        let public: PublicKeyBytes = key.public().into();
+        let mut is_there = !imported.insert(public);
+        for (path, old) in held.remove(&Some(public)).unwrap_or_default() {
+            match old.decrypt(&password) {
+                Ok(_) => is_there = true,
+                Err(_) => set_aside(&path)?,
+            }
+        }
+        if is_there {
+            println!("{public} is there already");
+        } else if old_passwords.is_some() || keystore.public_key().is_none() {
+            folder.add(public, &Keystore::encrypt(key.secret(), &password, Stretch::default()))?;
+        } else {
+            folder.add(public, keystore)?;
+        }
+    }
+    eprintln!(
+        "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."
+    );
+    Ok(())
+}
+
+fn find(from: &[PathBuf]) -> Result<Vec<(PathBuf, Keystore)>> {
+    let mut keystores = Vec::new();
+    for path in from {
+        if path.is_dir() {
+            let found = find_anywhere(path)?;
+            found
+                .passed_over
+                .iter()
+                .for_each(|(path, why)| eprintln!("Passed over {}: {why}.", path.display()));
+            keystores.extend(found.keystores);
+        } else {
+            keystores.push((path.clone(), read_keystore(path)?));
+        }
+    }
+    ensure!(!keystores.is_empty(), "found no keystore to import");
+    Ok(keystores)
+}
+
+/// Gives the folder `dir` the history that the `sources` keep for these keys, and takes back those that had left it.
+/// Where there is neither, it takes no lock, so keys can be added beside a running signer.
+fn bring_history(
+    dir: &Path,
+    sources: HashSet<&Path>,
+    coming: &HashSet<PublicKeyBytes>,
+) -> Result<Option<KeystoresLock>> {
+    let sources = sources.into_iter().map(KeptHistory::read).collect::<Result<Vec<_>, _>>()?;
+    let changed = || {
+        let mut history = KeptHistory::read(dir)?;
+        sources.iter().for_each(|source| history.take_along(source, |key| coming.contains(key)));
+        let back = history.reinstate(|key| coming.contains(key));
+        anyhow::Ok((history, back))
+    };
+    if !changed()?.0.is_changed() {
+        return Ok(None);
+    }
+    chain::disk::make_private_folder(dir).with_context(|| format!("cannot make folder {}", dir.display()))?;
+    let lock = KeystoresLock::take_alone(dir).context("cannot change these keys' history")?;
+    let (mut history, back) = changed()?;
+    history.save()?;
+    if back > 0 {
+        eprintln!(
+            "{back} keys had left with an export, and may sign here again. No other signer may have them."
+        );
+    }
+    Ok(lock)
+}
+
+/// Keeps a keystore that does not open under a name that no signer reads. It may only have another password.
+fn set_aside(path: &Path) -> Result<()> {
+    let kept = path.with_added_extension("unopened");
+    refuse_to_replace(&kept)?;
+    let moved =
+        fs::rename(path, &kept).and_then(|()| fs::File::open(chain::disk::folder_of(path))?.sync_all());
+    moved.with_context(|| format!("cannot move {} away", path.display()))?;
+    eprintln!("{} does not open with this password, and is now {}.", path.display(), kept.display());
+    Ok(())
+}

@@ -1,0 +1,30 @@
+//! How [floors](super::floors) bind a record, and what in a record must become one.
+
+use types::{Slot, Spec};
+
+use super::{Floor, Floors, KeyId, Record};
+
+impl Record {
+    /// Makes it refuse and export as if it held these too, for as long as it is open.
+    pub fn hold_to(&mut self, floors: Floors) {
+        for (name, Floor { vote, block, seal }) in floors.iter() {
+            let key = self.enrol(&name);
+            let kept = &mut self.history.kept;
+            vote.inspect(|span| _ = kept.votes.entry(*span).or_default().insert(key));
+            kept.blocks.extend(block.map(|slot| (key, slot)));
+            seal.inspect(|slot| _ = kept.seals.entry(*slot).or_default().insert(key));
+        }
+        self.floors = floors;
+    }
+
+    /// The marks beyond the slot `now`. The restart horizon would not make up for their loss.
+    pub(crate) fn marks_ahead(&self, spec: &Spec, now: Option<Slot>) -> Floors {
+        let (marks, epoch) = (&self.history.marks, now.map(|slot| spec.epoch_of(slot)));
+        let votes = marks.votes.iter().filter(|(span, _)| Some(span.target) > epoch);
+        let votes = votes.flat_map(|(span, keys)| keys.iter().map(|key| (key, Some(*span), None)));
+        let blocks = marks.blocks.iter().filter(|(_, slot)| Some(**slot) > now);
+        let named =
+            |(key, vote, block): (KeyId, _, _)| Some((self.name_of(key)?, Floor { vote, block, seal: None }));
+        votes.chain(blocks.map(|(key, slot)| (*key, None, Some(*slot)))).filter_map(named).collect()
+    }
+}
