@@ -9,6 +9,7 @@ mod network;
 pub(crate) mod node;
 mod roster;
 mod signer;
+mod toml_text;
 
 use std::io;
 use std::process::ExitCode;

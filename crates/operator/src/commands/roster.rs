@@ -1,6 +1,7 @@
 //! `sealcast network add-node`, `remove-node` and `show`: the roster of a network file.
 //!
 //! An edit is checked as a whole and written atomically, so one that is refused leaves the file as it was.
+//! Comments and layout stay.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -15,6 +16,8 @@ use chain::{
     Deposit, Multiaddr, Network, NumberedNode, PeerId, Roster, RosterChange, RosterNode, Validators,
 };
 use types::{Epoch, FeedKind, Homes, NodeId, Slot, Spec, ValidatorIndex};
+
+use super::toml_text;
 
 const FURTHEST_CHANGE: Duration = Duration::from_hours(365 * 24);
 
@@ -245,6 +248,20 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
+    /// Changes only those lines of the file whose meaning has changed.
+    fn write(&self) -> Result<()> {
+        let write = || {
+            let text = std::fs::read_to_string(self.file)?;
+            let (old, mut new) = (Network::parse(&text).map_err(anyhow::Error::msg)?, self.network.clone());
+            new.registry.keys.clone_from(&old.registry.keys);
+            new.check().map_err(anyhow::Error::msg)?;
+            let text = toml_text::edited(&text, &old, &new)?;
+            ensure!(Network::parse(&text) == Ok(new), "its layout is one that this command cannot edit");
+            Ok(write_atomically(self.file, text.as_bytes())?)
+        };
+        write().with_context(|| format!("network file {}", self.file.display()))
+    }
+
     fn save_genesis(mut self, validators: &Validators, done: &str) -> Result<()> {
         let before = self.network.clone();
         self.network.registry.operators = validators.runs();
@@ -253,7 +270,7 @@ impl<'a> Edit<'a> {
         if self.may_be_running && self.network != before {
             self.keep_copy()?;
         }
-        self.network.save(self.file)?;
+        self.write()?;
         println!("{done}");
         Ok(())
     }
@@ -279,7 +296,7 @@ impl<'a> Edit<'a> {
             self.previous(1).display()
         );
         self.network.changes.extend((!is_empty).then_some(change));
-        self.network.save(self.file)?;
+        self.write()?;
         let spec = &self.network.spec;
         let left = spec.slot_start(spec.first_slot(epoch)).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?);
         println!(

@@ -1,5 +1,6 @@
 //! `sealcast network`, as a chain team would use it.
 
+use std::collections::HashSet;
 use std::fs::Permissions;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
@@ -268,4 +269,37 @@ fn no_command_is_content_with_files_that_no_node_starts_on() {
         said.contains("[protocol]") && said.contains("uplink_mbit_s") && !said.contains("can be used"),
         "{said}"
     );
+}
+
+#[test]
+fn an_edit_keeps_every_comment_and_every_line_that_it_does_not_change() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, file) = (folder.path(), folder.path().join("n.toml"));
+    let add = |number, more: &str| {
+        format!("add-node n.toml --peer-id {} --address /ip4/127.0.0.1/udp/900{number} {more}", peer(number))
+    };
+    assert_eq!(network(folder, "new n.toml --interop 12").0, 0);
+    let edits = [
+        (add(1, "--validators 0-3 --region eu --before-start"), 1),
+        (add(2, "--validators 4-7 --before-start"), 1),
+        (add(1, "--region= --before-start"), 1),
+        ("remove-node n.toml 1 --move-to 0 --before-start".into(), 1),
+        (add(3, "--validators 8-11 --from-epoch +100"), 0),
+        (add(4, "--from-epoch +200"), 0),
+    ];
+    for (number, (edit, may_change)) in edits.into_iter().enumerate() {
+        let text = std::fs::read_to_string(&file).unwrap();
+        let noted = |(at, line)| format!("# over {number}.{at}.\n{line} # on {number}.{at}.\n");
+        let before: String =
+            text.lines().enumerate().map(noted).chain([format!("# last {number}.\n")]).collect();
+        std::fs::write(&file, &before).unwrap();
+        let (code, said) = network(folder, &edit);
+        assert_eq!(code, 0, "{said}");
+        let after = std::fs::read_to_string(&file).unwrap();
+        assert_ne!(Network::parse(&after).unwrap(), Network::parse(&before).unwrap());
+        assert_eq!(after.matches('#').count(), before.matches('#').count(), "{after}");
+        let kept: HashSet<_> = after.lines().map(str::trim).collect();
+        let changed = Vec::from_iter(before.lines().filter(|line| !kept.contains(line.trim())));
+        assert!(changed.len() <= may_change, "{edit} has changed {changed:?}");
+    }
 }
