@@ -20,7 +20,7 @@ pushes the originals that it carries along those return paths (rule 19). A fello
 The audit's `builders` run with seed 150488207 had 7 misses of this kind, and now has none of any kind (measured). The tests are `builders_that_are_cut_off_together_share_their_votes`, and those in `net`'s `tests/fellows.rs`.
 
 *Cost.* A new kind of packet, which older nodes drop. Each builder asks each node that it calls every 4 s, and is sent up to 832 bytes; and it sends each fellow a hello a second. **A builder's address is no longer known only to the roster:**
-any stranger can learn it, unless the builder sets `meet_others = false` or every node names it. [SECURITY.md](../../SECURITY.md#known-weak-spots) has that, and what a hostile node can do with a false address.
+any stranger can learn it, unless the builder sets `meet_others = false` ([since made the default](../api-answers.md#addresses-of-builders)) or every node names it. [SECURITY.md](../../SECURITY.md#known-weak-spots) has that, and what a hostile node can do with a false address.
 A tester cut 2 to 4 builders off from 1 to 24 real nodes, and no vote was missed in 48 lightly loaded slots. False addresses, junk, merges and forgeries caused no crash or false count. Heavier loads and overlaps gave bugs [76](76-pushes-to-fellows-flood.md) and [77](77-two-cut-off-builders.md) (all measured).
 
 **What is left.**

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use types::NodeId;
@@ -26,7 +26,44 @@ const HELLO_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) type Introduction = (PublicKey, SocketAddr);
 
-fn encode((key, address): Introduction) -> Vec<u8> {
+/// From how far an address can be reached.
+#[derive(PartialEq, PartialOrd)]
+enum Scope {
+    Nowhere,
+    Host,
+    Link,
+    Private,
+    Public,
+}
+
+impl Scope {
+    fn of(address: SocketAddr) -> Self {
+        match address.ip().to_canonical() {
+            ip if ip.is_unspecified() || ip.is_multicast() || address.port() == 0 => Self::Nowhere,
+            ip if ip.is_loopback() => Self::Host,
+            IpAddr::V4(ip) => match ip.octets() {
+                [0 | 240.., ..] => Self::Nowhere,
+                _ if ip.is_link_local() => Self::Link,
+                // Carriers' NATs, and RFC 2544's range.
+                [100, 64..128, ..] | [198, 18 | 19, ..] => Self::Private,
+                _ if ip.is_private() => Self::Private,
+                _ => Self::Public,
+            },
+            IpAddr::V6(ip) if ip.is_unicast_link_local() => Self::Link,
+            // Only 2000::/3 is routed on the internet.
+            IpAddr::V6(ip) if ip.segments()[0] >> 13 != 1 => Self::Private,
+            IpAddr::V6(_) => Self::Public,
+        }
+    }
+}
+
+/// Whether a guest and a node may name `address` to each other, when the other is at `other`. So a public node cannot aim
+/// a guest's hellos into the guest's own network, and a public guest learns nothing of the node's.
+pub(crate) fn may_name(address: SocketAddr, other: SocketAddr) -> bool {
+    Scope::of(address) > Scope::Nowhere && Scope::of(address) >= Scope::of(other)
+}
+
+pub(crate) fn encode((key, address): Introduction) -> Vec<u8> {
     let ip = match address {
         SocketAddr::V4(it) => it.ip().to_ipv6_mapped(),
         SocketAddr::V6(it) => *it.ip(),
@@ -65,7 +102,7 @@ impl Askers {
             return None;
         }
         self.0.insert(key, (address, now));
-        let others = self.0.iter().filter(|(other, _)| **other != key);
+        let others = self.0.iter().filter(|(other, (at, _))| **other != key && may_name(*at, address));
         (self.0.len() > 1).then(|| others.flat_map(|(key, (address, _))| encode((*key, *address))).collect())
     }
 }

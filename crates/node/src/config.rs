@@ -64,8 +64,10 @@ pub struct Guests {
     /// What is read from all strangers together in a second. The work that they cause counts as bytes too.
     pub stranger_bytes_per_second: u32,
     /// Whether this node, while it is a builder, lets roster nodes give its address to other builders.
-    // On by default, since builders that are cut off together are owed each other's votes. Anyone can pose as a builder,
-    // so one that must keep its address from strangers turns it off. See `journal/bugs/54-builders-carry-nothing.md`.
+    // Off by default. With it, builders that are cut off together still exchange their clients' votes: the audit's run
+    // `builders` had 7 misses without, and none with it (measured). It is off because anyone can pose as a builder, and
+    // so learn the address. Turn it on if clients vote through this builder and its address is no secret. See
+    // `journal/api-answers.md`.
     pub meet_others: bool,
 }
 
@@ -76,7 +78,7 @@ impl Default for Guests {
             max_guests: 32,
             guest_bytes_per_second: 512 * 1024,
             stranger_bytes_per_second: 256 * 1024,
-            meet_others: true,
+            meet_others: false,
         }
     }
 }

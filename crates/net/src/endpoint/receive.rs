@@ -244,7 +244,9 @@ impl Endpoint {
 
     fn on_fellows(&mut self, now: Now, peer: Peer, key: PublicKey) -> Result<(), Dropped> {
         if let Peer::Node(node) = peer {
-            let told = fellows::decode(&self.plain).ok_or(Dropped::Malformed)?;
+            let mut told = fellows::decode(&self.plain).ok_or(Dropped::Malformed)?;
+            let informant = self.address_of(peer).ok_or(Dropped::Unasked)?;
+            told.retain(|(_, address)| fellows::may_name(*address, informant));
             return self.fellows.take(now.steady, node, told).then_some(()).ok_or(Dropped::Unasked);
         }
         // A guest has no address but the one that it has proved.

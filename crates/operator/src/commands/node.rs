@@ -32,6 +32,10 @@ pub struct Args {
     // None by default: `node::Guests::named` says why, and whom to name.
     #[arg(long, value_name = "PEER_ID")]
     guest: Vec<PeerId>,
+    /// Let roster nodes give this builder's address to other builders, as whom anyone can pose
+    // Off by default: `node::Guests::meet_others` says why, and when to turn it on.
+    #[arg(long)]
+    meet_others: bool,
     /// A builder's region, so that it follows nodes nearby
     #[arg(long)]
     region: Option<String>,
@@ -87,6 +91,7 @@ impl Args {
         config.inbound_port &= !self.no_inbound_port;
         config.uplink_mbit_s = self.uplink_mbit_s.unwrap_or(config.uplink_mbit_s);
         config.guests.named.extend(self.guest);
+        config.guests.meet_others |= self.meet_others;
         config.region = self.region.or(config.region);
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
         if !self.beacon_nodes.is_empty() {

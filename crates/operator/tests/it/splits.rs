@@ -616,7 +616,7 @@ fn a_builder_that_is_given_votes_by_a_fellow_denies_none_in_that_slot() {
         without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, ..Shape::default() });
     let (identity, file, address) = (Identity::generate(), net.path("builder.key"), free_address());
     identity::save(&identity, net.configs[1].identity.insert(file)).unwrap();
-    net.configs[1].listen = Some(address);
+    (net.configs[1].listen, net.configs[1].guests.meet_others) = (Some(address), true);
     (0..2).for_each(|node| net.start(node));
     wait_for_a_plain_no(&net, 1);
 

@@ -93,3 +93,34 @@ fn strangers_keep_no_named_guest_from_being_called_back() {
     fellows.call_back(SECOND, caller(20), true);
     assert_eq!([19, 20].map(|it| fellows.has(&caller(it).0)), [false, true]);
 }
+
+#[test]
+fn a_guest_calls_no_private_address_on_the_word_of_a_public_node() {
+    let mut network = Network::new(1);
+    let one = start_fellow(&mut network);
+    let named = ["10.0.0.1:9", "127.0.0.1:9", "[fd00::1]:9", "224.0.0.1:9", "198.51.100.1:9"];
+    let named = named.map(|it| it.parse::<SocketAddr>().unwrap());
+    let told =
+        (100..).zip(named).flat_map(|(host, it)| crate::fellows::encode((identity(host).public(), it)));
+    network.run(SECOND);
+    let (node, guest) = (&mut network.hosts[0], identity(one).public());
+    let (to, body) = (node.endpoint.peers.find(&guest).unwrap(), told.collect());
+    let now = network.now(0);
+    let lie = super::super::outgoing::Outgoing::Sealed { to, kind: Kind::Fellows, body };
+    network.hosts[0].endpoint.queue_own(now, lie, Priority::Low);
+    network.run(2 * SECOND);
+    assert_eq!(
+        named.map(|it| network.log.iter().any(|sent| sent.to == it)),
+        [false, false, false, false, true]
+    );
+}
+
+#[test]
+fn a_node_tells_a_private_address_only_to_a_guest_that_has_one() {
+    let mut askers = crate::fellows::Askers::default();
+    let mut told = |host, address: &str| {
+        let reply = askers.ask(SECOND, (identity(host).public(), address.parse().unwrap()));
+        crate::fellows::decode(&reply.unwrap_or_default()).unwrap().len()
+    };
+    assert_eq!([told(1, "10.0.0.1:9"), told(2, "198.51.100.1:9"), told(3, "192.168.0.1:9")], [0, 0, 2]);
+}
