@@ -27,6 +27,8 @@ info:
     Each request is judged by its own headers. Connections that have shown the right to write are never turned out: 512 stay open, until
     they have been idle for two minutes, and more end with their reply. Others get 512 too, and beyond that the oldest is closed, first of an
     address that has many. Both figures are lower if the node may open under 4,096 files.
+    Among writers, duties, homes, liveness and look-ups of up to 32,768 named validators never wait behind other reads, unless their body is over 512 KiB.
+    A signer sends `Sealcast-Signer: true` with the right to write, and then shares no turn, stream or room with any other client.
     Writers get 64 event streams of `head`, `split` and `shared_keys`, and 64 of any topic. All others share 64 more. When these are taken,
     a newcomer closes one of an address that has more than its own. A list for `homes` or `liveness` may have 524,288 items.
     Off loopback, all requests without the token together get an eighth of `uplink_mbit_s` and a twentieth of the
@@ -170,7 +172,8 @@ paths:
         - {name: attestation_data_root, in: query, required: true, schema: &root {$ref: "#/components/schemas/Root"}}
       responses:
         "200":
-          description: The aggregate. While no such vote is counted, the reply is a 404.
+          description: The aggregate. While no such vote is counted, the reply is a 404, which has the header too.
+          headers: *witnessed
           content:
             application/json:
               schema:
@@ -188,6 +191,8 @@ paths:
         slow client gets fewer events, never stale ones, so the last for a committee and value is the best. A
         client that falls more than 64 slots behind has its stream ended. No `aggregate` is sent while `aggregates/{slot}`
         would give a 503, so a slot that the node misses a part of may end on less than its peers hold.
+        Both have `witnessed`, which is what `Sealcast-Witnessed` says at that moment. If a slot ends unwitnessed and is
+        still served, each `aggregate` that said `true` is sent again with `false`.
         `split` asks a signer to submit these votes from its batches again, as singles. `shared_keys` names
         validators of a batch sent here that are proven to be in another signer too. That risks slashing; until it
         is mended, their signer should batch them apart from its other keys, so that the batches stop overlapping.
@@ -200,7 +205,7 @@ paths:
           description: The stream. `x-events` gives the data of each event.
           content: {text/event-stream: {}}
           x-events:
-            aggregate: {$ref: "#/components/schemas/CommitteeAggregate"}
+            aggregate: {$ref: "#/components/schemas/AggregateEvent"}
             progress: {$ref: "#/components/schemas/Progress"}
             split: {$ref: "#/components/schemas/Split"}
             shared_keys: {$ref: "#/components/schemas/SharedKeys"}
@@ -444,61 +449,6 @@ paths:
                       required: [previous_version, current_version, epoch]
                       properties: {previous_version: *hex, current_version: *hex, epoch: *uint}
         default: *error
-  /eth/v1/beacon/headers/head:
-    get:
-      tags: [Stock clients]
-      summary: The head, as far as values tell of it
-      responses:
-        "200":
-          description: A node sees no blocks. All is zero but `root`, `slot` and `parent_root`, so `root` is not the header's hash. The slot is the first that had a value for the block, and the reply is a 503 if the node was not told of the one before. The parent is that one's head, or zero if the values show a fork.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [execution_optimistic, finalized, data]
-                properties:
-                  execution_optimistic: {const: false}
-                  finalized: {const: false}
-                  data:
-                    type: object
-                    required: [root, canonical, header]
-                    properties:
-                      root: *root
-                      canonical: {const: true}
-                      header:
-                        type: object
-                        required: [message, signature]
-                        properties:
-                          message:
-                            type: object
-                            required: [slot, proposer_index, parent_root, state_root, body_root]
-                            properties: {slot: *uint, proposer_index: *uint, parent_root: *root, state_root: *root, body_root: *root}
-                          signature: {$ref: "#/components/schemas/Signature"}
-        default: *error
-  /eth/v1/beacon/states/head/finality_checkpoints:
-    get:
-      tags: [Stock clients]
-      summary: The sources of this epoch's head and the last one's
-      description: A 503 if the node has no head of the last epoch, as after a restart on an external chain.
-      responses:
-        "200":
-          description: No feed says what is final, so `finalized` stays at genesis.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [execution_optimistic, finalized, data]
-                properties:
-                  execution_optimistic: {const: false}
-                  finalized: {const: false}
-                  data:
-                    type: object
-                    required: [previous_justified, current_justified, finalized]
-                    properties:
-                      previous_justified: &checkpoint {$ref: "#/components/schemas/Checkpoint"}
-                      current_justified: *checkpoint
-                      finalized: *checkpoint
-        default: *error
   /eth/v1/validator/liveness/{epoch}:
     post:
       tags: [Stock clients]
@@ -701,9 +651,10 @@ paths:
   /eth/v2/validator/aggregate_and_proofs:
     post:
       tags: [Stock clients]
-      summary: Acknowledged, and not counted, since it is an unsealed bundle
+      summary: Succeeds only for aggregates whose votes are all counted already
+      description: An aggregate is an unsealed bundle, so it is never counted and its signatures are not checked. One with a vote that this node does not hold fails with `not_held`.
       requestBody: &ignored {required: true, content: {application/json: {schema: {type: array}}}}
-      responses: &acknowledged {"200": {description: Acknowledged.}, default: *error}
+      responses: &acknowledged {"200": {description: What was asked for holds already.}, default: *error}
   /eth/v1/validator/beacon_committee_subscriptions:
     post:
       tags: [Stock clients]
@@ -912,7 +863,7 @@ components:
             properties:
               index: {type: integer}
               reason:
-                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new, not_handed_over, not_saved]
+                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new, not_handed_over, not_held, not_saved]
               message: {type: string}
               resend:
                 description: |
@@ -963,6 +914,11 @@ components:
       type: object
       required: [committee_index, aggregation_bits, data, signature]
       properties: {committee_index: *uint, aggregation_bits: *hex, data: *value, signature: *signature}
+    AggregateEvent:
+      description: A `CommitteeAggregate` with its mark.
+      type: object
+      required: [committee_index, aggregation_bits, data, signature, witnessed]
+      properties: {committee_index: *uint, aggregation_bits: *hex, data: *value, signature: *signature, witnessed: {type: boolean}}
     Attestation:
       description: Electra's. `aggregation_bits` has the bits of the committees in `committee_bits`, one after another.
       type: object
@@ -1011,8 +967,8 @@ components:
     Progress:
       description: "`votes` of the committee's `size` members are counted, the last `at_ms` into the slot."
       type: object
-      required: [slot, committee_index, votes, size, at_ms]
-      properties: {slot: *uint, committee_index: *uint, votes: *uint, size: *uint, at_ms: *uint}
+      required: [slot, committee_index, votes, size, at_ms, witnessed]
+      properties: {slot: *uint, committee_index: *uint, votes: *uint, size: *uint, at_ms: *uint, witnessed: {type: boolean}}
     Split:
       type: object
       required: [slot, committee_index, validators, data]
@@ -1068,7 +1024,7 @@ components:
         exits: *uints
     Outcome:
       description: docs/guides/watching.md explains each, with its reasons.
-      enum: [in_block, delivered, counted, pending, left_out, refused, not_signed, missed, not_seen, no_duty, unknown]
+      enum: [in_block, delivered, counted, pending, unconfirmed, left_out, refused, not_signed, missed, not_seen, no_duty, unknown]
     VoteAnswer:
       type: object
       required: [validator, slot, outcome, reason, message, in_batch, submitted_ms, confirmed_ms, confirmed_by, block]

@@ -157,7 +157,7 @@ def test_every_operation_is_as_described(network):
         post(f"/eth/{path}", [])
     for path in ["beacon/genesis", "beacon/states/head/fork", "config/spec", "node/health", "node/syncing", "node/version"]:
         get(f"/eth/v1/{path}")
-    for path in ["beacon/blocks/head/root", "beacon/headers/head", "beacon/states/head/finality_checkpoints", "config/deposit_contract"]:
+    for path in ["beacon/blocks/head/root", "config/deposit_contract"]:
         get(f"/eth/v1/{path}")
     for path in ["/", "/metrics", "/sealcast/v1/status"]:
         get(path)
@@ -175,10 +175,10 @@ def test_what_stock_clients_read_is_true(network):
     assert [it["is_live"] for it in live(slot).json()["data"]] == [True, False, False]
     assert live(slot + 100).status_code == 400
 
-    header = node.data("/eth/v1/beacon/headers/head")
-    message = header["header"]["message"]
+    head = node.data("/eth/v1/beacon/blocks/head/root")["root"]
     root = lambda slot: node.data("/eth/v1/validator/attestation_data", slot=slot)["beacon_block_root"]
-    assert (header["root"], message["parent_root"]) == (root(message["slot"]), root(int(message["slot"]) - 1))
+    assert any(head == root(it) for it in range(slot, network.slot() + 1))
+    assert [node.get(f"/eth/v1/beacon/{it}").status_code for it in ["headers/head", "states/head/finality_checkpoints"]] == [404, 404]
 
     validator = lambda name: node.get(f"/eth/v1/beacon/states/head/validators/{name}")
     assert validator(validator(5).json()["data"]["validator"]["pubkey"]).json()["data"]["index"] == "5"

@@ -26,6 +26,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 
 | page | the question |
 | --- | --- |
+| [api-answers](api-answers.md) | What may the API claim, who waits behind whom, and who learns a builder's address? |
+| [served-not-accepted](served-not-accepted.md) | Why did a node seem to serve votes that it had never accepted? |
 | [naive-merging](naive-merging.md) | Does adding up what you hear, and gossiping the sum, really stall? |
 | [v1](v1.md) | What did the first version, flat gossip, achieve? |
 | [flat-repair](flat-repair.md) | How does flat gossip find the votes that gossipsub did not bring? |

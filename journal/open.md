@@ -21,7 +21,6 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[A beacon node's "not live"](bugs/319-liveness-of-slots-not-seen.md)** (319) is passed on for slots that a node which hands votes over did not see, and can be wrong.
 - **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars or as a split heals (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
 - **[An external chain whose posts are all late](bugs/150-first-report-read-late.md)** (150) can make a signer with a slow clock and no record **vote twice**. No signer can tell.
-- **[The head's parent](bugs/163-head-after-a-restart-or-reorg.md)** (163) on an external chain, which no node can know.
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
 - **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
@@ -34,7 +33,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
 - **A vote that a node lacks can be denied** if [others' later votes hide the gap](bugs/337-own-late-vote-hides-another.md) (337), or if it is on a small fork and [all of a row's mergers are lost](bugs/335-word-dies-with-its-merger.md) (335). Both were seen on simulated cores only, and no fix was tried.
-- **What the last attack found,** with no further fix tried: [a false `left_out`](bugs/405-a-mergers-own-vote-left-out.md) (405).
+- **What the last attack found,** with no further fix tried: [a needless alert](bugs/405-a-mergers-own-vote-left-out.md) (405).
 
 ## Weak
 

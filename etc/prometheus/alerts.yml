@@ -26,7 +26,7 @@ groups:
         expr: increase(sealcast_own_votes_left_out_total[5m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Votes of {{ $labels.instance }} reached no peer within their slot"
+          summary: "Votes of {{ $labels.instance }} were confirmed by no peer within their slot"
           description: The node's log and page give the reason. `sealcast doctor` names the fix.
       - alert: SealcastMissedDuties
         expr: increase(sealcast_missed_duties_total[15m]) > 0

@@ -1,6 +1,6 @@
 # 163. `headers/head` gave a wrong slot or parent after a restart or a reorg
 
-**Partly open,** with [no fix](no-fix.md#where-no-node-can-know): what an external chain's values do not show.
+**Mended** by [removing the endpoint](../api-answers.md#guesses), and `finality_checkpoints` with it. The test is `a_node_that_sees_no_blocks_gives_the_heads_root_and_makes_up_no_header_or_finality`. What follows is the earlier fix, whose code and tests are gone.
 
 **Who found it.** A tester of clients suspected it, and it was confirmed by reading.
 
@@ -12,6 +12,5 @@ Beside a beacon chain the request is relayed, and the development chain has no r
 **Fix.** The slot is the first that had any value for the block. If the slot before that is not known, the reply is a 503. The parent is zero, like all else that the node does not know, if that slot had rival heads or another target.
 
 **Tests.** `a_head_whose_coming_was_not_seen_is_given_no_slot` and `a_reorg_that_the_values_show_gives_the_head_no_false_slot_or_parent`.
-`known_issue_163_a_head_that_has_orphaned_the_last_does_not_name_it_as_its_parent` is expected to fail.
 
 **Cost.** After a gap in what the node was told, a 503 until the next block. `blocks/head/root` still answers.

@@ -1,6 +1,6 @@
 # 405. A merger called its own vote left out, though every node held it
 
-**Open** for singles that are sent to two nodes.
+**The wrong answer is mended:** such a vote is now [called `unconfirmed`](../api-answers.md#guesses). The needless alert is **open** for singles that are sent to two nodes.
 
 **Who found it.** A tester of the core, on real processes.
 

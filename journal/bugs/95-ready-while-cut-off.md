@@ -1,6 +1,6 @@
 # 95. A node that was cut off said `ready` for three slots
 
-**Partly open:** a cut-off node still gives a 200, and [must](no-fix.md#what-a-node-that-is-cut-off-serves).
+**Mended as far as it can be:** every outlet [is marked](../api-answers.md#the-mark). A cut-off node still gives a 200, and [must](no-fix.md#what-a-node-that-is-cut-off-serves), which is now a limit in the manual.
 
 **Found by** a tester of the core.
 
@@ -12,7 +12,7 @@
 The same tester found that a node which heard its peers, and which none heard, said `is_syncing: false` for ever, so that clients kept giving it their votes. It now says `true` after three such slots, until a peer answers.
 
 It still serves what it holds of such a slot. The delivery promise owes it the votes on its own side of a cut, however few nodes are there, and it cannot know whether there are others.
-A reader who looks only at the status takes a part for the whole, so that is a known issue: `known_issue_95_a_slot_in_which_a_node_heard_nobody_is_not_served_as_final`.
+A reader who looks only at the status takes a part for the whole, which was a known issue until the manual took it as a limit.
 
 **Tests.** `a_node_that_hears_nobody_while_votes_spread_is_cut_off_until_it_has_caught_up` and `three_slots_of_peers_that_do_not_hear_it_show_a_cut_until_one_answers`. The tester's script now gets a 206 in both slots.
 

@@ -23,7 +23,7 @@ pub use tokio_rustls::TlsAcceptor;
 pub use self::connections::Connection;
 pub use self::events::events;
 pub use self::pages::is_from_a_page;
-pub use self::server::{Server, Trust};
+pub use self::server::{Server, Trust, step_by_step};
 
 /// A client for plain HTTP. It trusts no certificate, and so needs none on the machine.
 pub fn plain_client() -> ClientBuilder {

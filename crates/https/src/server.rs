@@ -121,6 +121,7 @@ impl Server {
                 let Some(tls) = tls else {
                     return http.serve_connection(TokioIo::new(socket), service).await;
                 };
+                // Any step of it may sign, which takes milliseconds with an RSA key.
                 let handshake = step_by_step(&handshakes, tls.accept(socket));
                 let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, handshake).await else {
                     return Ok(());
@@ -146,8 +147,8 @@ fn one_by_one<F: Future<Output = ()> + Send + 'static>(routes: Router, pause: fn
     Router::new().fallback_service(routes).layer(map_request(in_turn))
 }
 
-/// Takes each step of `work` in its turn. Any step of a handshake may sign, which takes milliseconds with an RSA key.
-async fn step_by_step<F: Future>(line: &Mutex<()>, work: F) -> F::Output {
+/// Takes each step of `work` in its turn, after all else that is ready on the thread.
+pub async fn step_by_step<F: Future>(line: &Mutex<()>, work: F) -> F::Output {
     let mut work = pin!(work);
     loop {
         let turn = line.lock().await;

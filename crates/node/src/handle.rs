@@ -26,7 +26,7 @@ use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
 use crate::tasks::Tasks;
-use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
+use crate::{Aggregates, Best, Clock, Equivocation, Metrics, PeerInfo};
 
 /// One slot, ready for the core.
 #[derive(Clone)]
@@ -351,8 +351,8 @@ impl Handle {
 
     /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared, if the node is
     /// still catching up with it, or if it has ended and the node was not there for it.
-    pub async fn aggregates(&self, slot: Slot) -> Result<Option<Arc<[Best]>>, Busy> {
-        Ok(self.held(slot).await?.or_else(|| self.restored(slot)).and_then(Held::served))
+    pub async fn aggregates(&self, slot: Slot) -> Result<Option<Aggregates>, Busy> {
+        Ok(self.held(slot).await?.or_else(|| self.restored(slot)).and_then(|held| self.served(slot, held)))
     }
 
     /// The same, for some committees only.
@@ -360,9 +360,10 @@ impl Handle {
         &self,
         slot: Slot,
         committees: Vec<CommitteeIndex>,
-    ) -> Result<Option<Arc<[Best]>>, Busy> {
+    ) -> Result<Option<Aggregates>, Busy> {
         let restored = || Some(self.restored(slot)?.only(&committees));
-        Ok(self.held_of(slot, committees.clone()).await?.or_else(restored).and_then(Held::served))
+        let held = self.held_of(slot, committees.clone()).await?.or_else(restored);
+        Ok(held.and_then(|held| self.served(slot, held)))
     }
 
     /// A slot's final aggregates from an earlier life, unless that life's clock was ahead and the slot is still to end.

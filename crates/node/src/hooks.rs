@@ -8,6 +8,7 @@ use crate::{Clock, Core, Handle, Stack};
 
 type WrapStrategy = Box<dyn FnMut(Core, &Handle) -> Core + Send>;
 type RawFrame = Box<dyn FnMut(&[u8]) -> Option<Vec<u8>> + Send>;
+pub(crate) type BeforeReading = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
 /// The default changes nothing.
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub struct Hooks {
     pub raw_frame: Option<RawFrame>,
     /// Sees each job that the verifier has checked.
     pub verified: Option<crate::verify::Tap>,
+    /// A reply of `aggregates/{slot}` is made, and then waits for this.
+    pub before_reading: Option<BeforeReading>,
     /// Scripts, watches and troubles the embedded signer.
     pub signer: crate::signing::Hooks,
     /// Called once the node runs, inside its Tokio runtime.

@@ -115,5 +115,5 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
 
 /// Warns of our validators' votes that did not get out.
 pub(crate) fn own_votes_left_out(slot: Slot, votes: u64, why: &Fate) {
-    warn!(slot = slot.0, votes, reason = why.reason(), "own votes were left out: {why}");
+    warn!(slot = slot.0, votes, reason = why.reason(), "own votes may be left out: {why}");
 }

@@ -30,9 +30,9 @@ use crate::stack::{Endpoint, Stack};
 use crate::verify::Verifier;
 use crate::{Clock, Config, Handle, Hooks, api, inclusion, process, reload, report, restore};
 
-/// Threads for what can only block. Slow answers take one for strangers and one for writers, and files and keys four
+/// Threads for what can only block. Slow answers take one for each of the API's four lines, and files and keys four
 /// at most, so some are always left for votes. Names are looked up elsewhere.
-const BLOCKING_THREADS: usize = 10;
+const BLOCKING_THREADS: usize = 12;
 const UNWRITTEN_LOG_LINES: usize = 16;
 
 /// Why a node did not run until it was told to stop.
@@ -73,7 +73,7 @@ async fn serve(
     let born = Instant::now();
     config.check()?;
     let shutdown = hooks.shutdown.take().unwrap_or_else(|| std::future::pending().boxed());
-    let started = hooks.started.take();
+    let (started, before_reading) = (hooks.started.take(), hooks.before_reading.take());
 
     let network = Network::load(&config.network).map_err(anyhow::Error::from)?;
     let stack = match hooks.stack.take() {
@@ -141,7 +141,7 @@ async fn serve(
     let (tell_left, left) = oneshot::channel();
     let recent_ended = spawn("recent", move || writer.run(tell_left))?;
     handle.spawn("restore", restore::run(handle.clone(), left));
-    handle.spawn("API", api.serve(handle.clone()));
+    handle.spawn("API", api.serve(handle.clone(), before_reading));
     let node = handle.clone();
     // If the core is too busy to hear of it, the next news brings it all.
     let on_news = move || _ = node.feed_changed();

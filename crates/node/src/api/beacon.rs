@@ -4,19 +4,16 @@ use std::collections::{BTreeMap, HashMap};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use chain::Registry;
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use types::{Epoch, Hash256, PublicKeyBytes, ValidatorIndex};
 
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Query, data};
+use super::format::{Body, Encoded, Query, data};
 use super::quoted::{Quoted, quoted};
 use super::state::Api;
 
@@ -36,7 +33,11 @@ struct FromState<T> {
 }
 
 pub(super) fn from_state(data: impl Serialize) -> Response {
-    Json(FromState { execution_optimistic: false, finalized: false, data }).into_response()
+    encoded_from_state(data).into_response()
+}
+
+pub(super) fn encoded_from_state(data: impl Serialize) -> Encoded {
+    Encoded::json(FromState { execution_optimistic: false, finalized: false, data })
 }
 
 pub(super) async fn genesis(State(api): State<Api>) -> Response {
@@ -46,16 +47,6 @@ pub(super) async fn genesis(State(api): State<Api>) -> Response {
         "genesis_validators_root": spec.genesis_validators_root,
         "genesis_fork_version": spec.fork_version,
     }))
-}
-
-/// Takes a list that changes nothing here. Every node has every committee and none proposes; and a posted
-/// aggregate is an unsealed bundle, which must not be counted.
-pub(super) async fn acknowledge(State(api): State<Api>, body: Body) -> ApiResult {
-    api.slow_read(move |_| {
-        body.json::<Vec<IgnoredAny>>("a JSON list")?;
-        Ok(StatusCode::OK.into_response())
-    })
-    .await
 }
 
 /// A validator, named by index or by public key.
@@ -145,11 +136,19 @@ struct Validator {
 
 pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResult {
     let filter = Filter { ids: Some(query.list("id")?), statuses: Some(query.list("status")?) };
-    api.slow_read(|api| list_validators(api, filter)).await
+    list_in_turn(api, filter).await
 }
 
 pub(super) async fn validators_by_post(State(api): State<Api>, body: Body) -> ApiResult {
-    api.slow_read(move |api| list_validators(api, body.json(r#"{"ids": [..], "statuses": [..]}"#)?)).await
+    let api = api.for_body(&body);
+    let filter = api.clone().slow_read(move |_| body.json(r#"{"ids": [..], "statuses": [..]}"#)).await?;
+    list_in_turn(api, filter).await
+}
+
+/// A client looks up its own keys. Whoever lists them all is a reader.
+async fn list_in_turn(api: Api, filter: Filter) -> ApiResult {
+    let named = filter.ids.as_ref().map(Vec::len).filter(|count| *count > 0);
+    api.for_count(named.unwrap_or(usize::MAX)).slow_read(|api| list_validators(api, filter)).await
 }
 
 pub(super) async fn validator(State(api): State<Api>, id: Result<Path<String>, PathRejection>) -> ApiResult {

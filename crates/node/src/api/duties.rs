@@ -13,12 +13,12 @@ use signer::remote::{DEPENDENT_ROOT, OLD_BLOCK};
 use ssz::Encode;
 use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
-use super::beacon::from_state;
+use super::beacon::encoded_from_state;
 use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Number, Query, data, ssz, wants_ssz};
+use super::format::{Body, Encoded, Number, Query, data, ssz, wants_ssz};
 use super::quoted::{Quoted, quoted};
-use super::state::Api;
+use super::state::{Api, Shuffle};
 
 /// A signer seals a slot ahead, and may prepare for that a slot earlier still.
 const EPOCHS_AHEAD: Epoch = 2;
@@ -61,9 +61,9 @@ pub(super) fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
     let info = api.epoch_info(epoch)?;
     // Questions about the past must not push the shuffles that the node needs out of their cache.
     let cached = (epoch + 1 >= current).then(|| api.node.chain().committees(epoch)).flatten();
-    Ok(cached.or(info.committees).unwrap_or_else(|| {
-        Arc::new(Committees::draw(api.spec(), epoch, &info.seed, info.registry.validators()))
-    }))
+    let shuffle = || Arc::new(Committees::draw(api.spec(), epoch, &info.seed, info.registry.validators()));
+    let of_the_past = || api.memos.shuffles.get_or_make((epoch, info.seed), shuffle);
+    Ok(cached.or_else(|| info.committees.clone()).unwrap_or_else(of_the_past))
 }
 
 /// Refuses a list whose answer, with an entry for each item, would be many times its size.
@@ -75,6 +75,7 @@ pub(super) fn check_length(count: usize) -> ApiResult<()> {
 }
 
 pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
+    let api = api.for_body(&body);
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         let (drawn, info) = (draw(api, epoch)?, api.epoch_info(epoch)?);
@@ -134,7 +135,7 @@ pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResul
     api.slow_read(move |api| {
         // Aggregates are kept for longer than a beacon chain's feed keeps their epoch.
         let chains = if epoch < api.epoch() { draw(api, epoch) } else { Ok(draw(api, epoch)?) };
-        let mut listed = Vec::new();
+        let mut shuffles = Vec::new();
         let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
         for at in Slot::range(slots).filter(|at| slot.is_none_or(|slot| slot == *at)) {
             let prepared = api.node.beacon_chain().and_then(|chain| chain.prepared_with(at));
@@ -147,17 +148,29 @@ pub(super) async fn committees(State(api): State<Api>, query: Query) -> ApiResul
             let Some(committees) = prepared.or_else(|| chains.as_ref().ok().cloned()) else {
                 return Err(chains.expect_err("it has no committees"));
             };
-            let wanted =
-                committees.of_slot(at).zip(0..).filter(|(_, i)| index.is_none_or(|index| index == *i));
-            listed.extend(wanted.map(|(members, index)| Committee {
-                index: Quoted(index),
-                slot: quoted(at),
-                validators: members.iter().copied().map(quoted).collect(),
-            }));
+            shuffles.push((at, committees));
         }
-        Ok(from_state(listed))
+        let encode = || list_committees(&shuffles, index);
+        let key = shuffles.iter().map(|(at, it)| (*at, Shuffle(Arc::downgrade(it)))).collect();
+        // One committee is quickly listed, and would turn out a reply that is not.
+        Ok(if index.is_some() { encode() } else { api.memos.committees.get_or_make(key, encode) }.into_response())
     })
     .await
+}
+
+/// The committees of these slots, or only that with this index.
+fn list_committees(shuffles: &[(Slot, Arc<Committees>)], index: Option<u64>) -> Encoded {
+    let mut listed = Vec::new();
+    for (slot, committees) in shuffles {
+        let wanted =
+            committees.of_slot(*slot).zip(0..).filter(|(_, i)| index.is_none_or(|index| index == *i));
+        listed.extend(wanted.map(|(members, index)| Committee {
+            index: Quoted(index),
+            slot: quoted(*slot),
+            validators: members.iter().copied().map(quoted).collect(),
+        }));
+    }
+    encoded_from_state(listed)
 }
 
 /// Checks that the network has such a committee.
@@ -208,6 +221,7 @@ pub(super) async fn homes_by_post(State(api): State<Api>, body: Body) -> ApiResu
         ids: Vec<Quoted>,
         slot: Option<Quoted>,
     }
+    let api = api.for_body(&body);
     api.slow_read(move |api| {
         let request: Request = body.json(r#"{"ids": [validator indices]}"#)?;
         list_homes(

@@ -28,8 +28,8 @@ use super::growth::{REST, Topic, growth};
 use super::quoted::quoted;
 use super::state::Api;
 use super::status::progress;
-use crate::Best;
 use crate::clock::LONGEST_SLEEP;
+use crate::{Aggregates, Best};
 
 /// A head is announced no earlier than this part of its slot. A stock client starts to listen for it when the
 /// slot starts by its own clock, and would else miss it and vote late.
@@ -112,11 +112,18 @@ fn event(name: &str, body: impl Serialize) -> Event {
     Event::default().event(name).json_data(body).expect("our types always serialise")
 }
 
-fn aggregate_events(_: &Api, _: Slot, _: &[CommitteeIndex], held: &[Best]) -> Vec<Event> {
-    held.iter().map(|best| event("aggregate", CommitteeAggregate::from(best))).collect()
+fn aggregate_events(_: &Api, _: Slot, _: &[CommitteeIndex], held: &Aggregates) -> Vec<Event> {
+    #[derive(Serialize)]
+    struct Marked {
+        #[serde(flatten)]
+        aggregate: CommitteeAggregate,
+        witnessed: bool,
+    }
+    let marked = |best: &Best| Marked { aggregate: best.into(), witnessed: held.witnessed };
+    held.iter().map(|best| event("aggregate", marked(best))).collect()
 }
 
-fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &[Best]) -> Vec<Event> {
+fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &Aggregates) -> Vec<Event> {
     let describe = |&committee: &CommitteeIndex| {
         let progress = Some(progress(api, slot, committee, held)).filter(|progress| progress.votes > 0)?;
         let body = json!({
@@ -125,6 +132,7 @@ fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &
             "votes": quoted(progress.votes as u64),
             "size": quoted(progress.size as u64),
             "at_ms": quoted(progress.grew_ms),
+            "witnessed": held.witnessed,
         });
         Some(event("progress", body))
     };

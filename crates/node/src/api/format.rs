@@ -29,7 +29,30 @@ pub(super) fn data(data: impl Serialize) -> Response {
 }
 
 pub(super) fn ssz(bytes: Vec<u8>) -> Response {
-    ([(CONTENT_TYPE, SSZ)], bytes).into_response()
+    Encoded::ssz(bytes).into_response()
+}
+
+/// A reply's body. Its clones share the bytes.
+#[derive(Clone)]
+pub(super) struct Encoded {
+    kind: &'static str,
+    bytes: Bytes,
+}
+
+impl Encoded {
+    pub(super) fn json(body: impl Serialize) -> Self {
+        Self { kind: JSON, bytes: serde_json::to_vec(&body).expect("our types always serialise").into() }
+    }
+
+    pub(super) fn ssz(bytes: Vec<u8>) -> Self {
+        Self { kind: SSZ, bytes: bytes.into() }
+    }
+}
+
+impl IntoResponse for Encoded {
+    fn into_response(self) -> Response {
+        ([(CONTENT_TYPE, self.kind)], self.bytes).into_response()
+    }
 }
 
 /// Whether the `Accept` header ranks SSZ above JSON.
@@ -73,6 +96,10 @@ impl<S: Sync + Send> FromRequest<S> for Body {
 }
 
 impl Body {
+    pub(super) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Decodes JSON. `expected` says what the body should be.
     pub(super) fn json<T: DeserializeOwned>(&self, expected: &str) -> ApiResult<T> {
         if self.is_ssz {

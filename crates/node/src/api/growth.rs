@@ -1,29 +1,31 @@
 //! Follows the aggregates for one event stream, at its client's pace.
 //!
 //! However long the client stays away, it is told each duty that has grown since, as long as the node keeps the slot.
-//! If it comes back later than that, the stream ends, so that no gap passes unnoticed.
+//! If it comes back later than that, the stream ends, so that no gap passes unnoticed. A builder keeps the last
+//! event, so a duty that it was told is witnessed is told again if the slot ends unwitnessed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::response::sse::Event;
 use futures::stream::{self, BoxStream, StreamExt};
 use protocol::CommitteeIndex;
 use tokio::sync::broadcast::Receiver;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use types::Slot;
 
 use super::state::Api;
 use crate::history::{Held, Standing};
-use crate::{Best, Busy, Handle};
+use crate::{Aggregates, Busy, Handle};
 
 /// After each look at the aggregates a stream rests this long, so that a burst of growth is one event a duty.
 pub(super) const REST: Duration = Duration::from_millis(10);
+/// How soon a stream notices that a slot has ended.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 pub(super) struct Topic {
-    pub(super) describe: fn(&Api, Slot, &[CommitteeIndex], &[Best]) -> Vec<Event>,
+    pub(super) describe: fn(&Api, Slot, &[CommitteeIndex], &Aggregates) -> Vec<Event>,
     /// Builders keep the last event, so they get none that could replace a full aggregate by a part.
     pub(super) is_for_builders: bool,
 }
@@ -42,7 +44,7 @@ pub(super) fn growth(api: Api, topic: Topic) -> BoxStream<'static, Event> {
 struct News {
     slot: Slot,
     committees: Vec<CommitteeIndex>,
-    aggregates: Arc<[Best]>,
+    aggregates: Aggregates,
 }
 
 struct Follower {
@@ -53,13 +55,15 @@ struct Follower {
     ended: u64,
     /// Duties that have grown since they were last described.
     grown: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
+    /// Duties that a builder was told are witnessed before their slot had ended.
+    claimed: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
 }
 
 impl Follower {
     fn new(node: Handle, is_for_builders: bool) -> Self {
         let (ended, slot) = (node.0.history.lock().recorded(), node.current_slot().unwrap_or_default());
-        let mut follower =
-            Self { receiver: node.growth(), node, is_for_builders, ended, grown: BTreeMap::new() };
+        let (grown, claimed) = Default::default();
+        let mut follower = Self { receiver: node.growth(), node, is_for_builders, ended, grown, claimed };
         // Clocks differ, so the next slot can have votes before it begins here.
         [slot, slot + 1].into_iter().for_each(|slot| follower.note_every_duty(slot));
         follower
@@ -76,19 +80,47 @@ impl Follower {
                     Err(Busy) => break,
                     Ok(Some(Held { standing: Standing::CatchingUp, .. })) if self.is_for_builders => continue,
                     Ok(None) if self.node.0.history.lock().has_dropped(slot) => return None,
-                    Ok(held) if self.is_for_builders => held.and_then(Held::served),
-                    Ok(held) => held.map(|held| held.aggregates),
+                    Ok(held) => held,
                 };
                 self.grown.remove(&slot);
-                if let Some(aggregates) = held.filter(|held| !held.is_empty()) {
+                if let Some(aggregates) = held.and_then(|held| self.mark(slot, held)) {
                     return Some(News { slot, committees, aggregates });
                 }
             }
         }
     }
 
+    /// None if there is nothing to tell.
+    fn mark(&mut self, slot: Slot, held: Held) -> Option<Aggregates> {
+        let is_running = held.standing == Standing::Running;
+        let marked = match self.is_for_builders {
+            true => self.node.served(slot, held)?,
+            false => Aggregates {
+                witnessed: self.node.is_witnessed(slot, &held),
+                best: held.aggregates,
+                overlapping: held.overlapping,
+            },
+        };
+        if self.is_for_builders && is_running && marked.witnessed {
+            self.claimed.entry(slot).or_default().extend(marked.iter().map(|best| best.committee));
+        }
+        Some(marked).filter(|it| !it.is_empty())
+    }
+
+    fn take_back_claims(&mut self) {
+        self.claimed.retain(|slot, committees| {
+            let ended = self.node.0.history.lock().get(*slot);
+            let is_running = ended.is_none() && self.node.view(*slot).is_some();
+            if !is_running && !ended.is_some_and(|held| self.node.is_witnessed(*slot, &held)) {
+                self.grown.entry(*slot).or_default().append(committees);
+            }
+            is_running
+        });
+    }
+
     async fn wait_for_growth(&mut self) -> Option<()> {
         loop {
+            self.take_back_claims();
             let ended = self.node.0.history.lock().recorded();
             if self.receiver.is_empty() {
                 self.ended = ended;
@@ -96,7 +128,9 @@ impl Follower {
                     return Some(());
                 }
             }
-            match self.receiver.recv().await {
+            let patience = if self.claimed.is_empty() { Duration::MAX } else { LOOK_EVERY };
+            let Ok(growth) = timeout(patience, self.receiver.recv()).await else { continue };
+            match growth {
                 Ok((slot, committee)) => _ = self.grown.entry(slot).or_default().insert(committee),
                 Err(_) => {
                     // In this order, a slot that ends meanwhile is in one of the two.
@@ -118,11 +152,10 @@ impl Follower {
 #[cfg(test)]
 mod tests {
     use protocol::{Time, Value};
-    use tokio::time::timeout;
     use types::Bitlist;
 
     use super::*;
-    use crate::KEPT_SLOTS;
+    use crate::{Best, KEPT_SLOTS};
 
     /// Each slot's 64 duties grow, and it ends, while the follower is not read.
     fn pass(node: &Handle, slots: std::ops::Range<u64>, standing: Standing) {
@@ -148,6 +181,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_duty_that_was_called_witnessed_is_told_again_if_its_slot_does_not_end_so() {
+        let (_folder, node) = Handle::idle();
+        pass(&node, 0..1, Standing::Witnessed);
+        pass(&node, 1..2, Standing::Final);
+        let mut follower = Follower::new(node.clone(), true);
+        follower.claimed.extend([0, 1].map(|slot| (Slot(slot), [7].into())));
+        let news = timeout(Duration::from_secs(30), follower.next()).await.unwrap().unwrap();
+        assert_eq!((news.slot, news.aggregates.len(), news.aggregates.witnessed), (Slot(1), 1, false));
+        assert!(follower.claimed.is_empty());
+    }
+
+    #[tokio::test]
     async fn a_client_that_stays_away_is_told_every_kept_slot_or_else_its_stream_ends() {
         let (_folder, node) = Handle::idle();
         let mut follower = Follower::new(node.clone(), true);
@@ -157,6 +202,7 @@ mod tests {
         for slot in (0..50).filter(|slot| *slot != 20) {
             let news = timeout(Duration::from_secs(30), follower.next()).await.unwrap().unwrap();
             assert_eq!((news.slot, news.aggregates.len()), (Slot(slot), 64));
+            assert_eq!(news.aggregates.witnessed, slot > 20);
         }
         pass(&node, 50..51 + KEPT_SLOTS as u64, Standing::Final);
         assert!(follower.next().await.is_none());

@@ -3,8 +3,10 @@
 //! Handlers never touch the protocol's state: they go through the node's [`Handle`], and whatever takes more
 //! than a moment (decoding a large body, shuffling, listing validators) runs on a blocking thread. Connections,
 //! bodies, event streams and such work are each bounded. A request without the right to write is a stranger's:
-//! strangers have their own of each, and off loopback one small share of time and uplink.
+//! strangers have their own of each, and off loopback one small share of time and uplink. Sealcast's signers have their
+//! own too. Among the rest, what a client needs in order to vote never waits behind readers.
 
+mod acknowledge;
 mod aggregates;
 mod beacon;
 mod connections;
@@ -19,11 +21,13 @@ mod growth;
 mod guard;
 mod head;
 mod liveness;
+mod memo;
 mod node_peers;
 pub mod overview;
 mod page;
 mod peers;
 mod quoted;
+mod readers;
 mod relay;
 mod safety;
 mod signing;
@@ -33,17 +37,24 @@ mod strangers;
 mod submit;
 mod votes;
 
+use std::sync::Arc;
+
 use anyhow::Context;
 use axum::Router;
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use signer::remote::FROM_SIGNER;
 use tokio::net::TcpListener;
+use tower_service::Service;
 use tracing::{info, warn};
 
 use self::error::ApiError;
 use self::guard::{Intake, Writers};
-use self::state::{Api, WRITE_LIMIT};
+use self::state::{Api, Callers, Memos, WRITE_LIMIT};
+use crate::hooks::BeforeReading;
 use crate::{ApiConfig, Handle};
 
 /// For strangers, and as many for those who may write.
@@ -100,16 +111,22 @@ impl Server {
     }
 
     /// Serves until the future is dropped, which closes its connections too.
-    pub(crate) async fn serve(self, node: Handle) {
+    pub(crate) async fn serve(self, node: Handle, before_reading: Option<BeforeReading>) {
         let Self { listener, tls, writers, chain, shared_mbit_s, signer_endpoints, feed } = self;
-        // Made twice, so that strangers hold nothing that a writer waits for: no turn, no stream and no room for a body.
-        let [for_trusted, for_strangers] = [false, shared_mbit_s.is_some()].map(|has_little_room| {
-            let api = Api::new(node.clone(), signer_endpoints, has_little_room);
-            let routes = routes(writers.clone(), feed.clone()).with_state(api.clone());
-            let Some(pool) = node.beacon_nodes() else { return routes };
-            let relay = relay::handler(api, pool.clone(), writers.clone());
-            Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert))
-        });
+        let strangers = Callers::Strangers { has_little_room: shared_mbit_s.is_some() };
+        let memos = Arc::<Memos>::default();
+        let [for_signers, for_writers, for_strangers] =
+            [Callers::Signers, Callers::Writers, strangers].map(|callers| {
+                let mut api = Api::new(node.clone(), signer_endpoints, callers, memos.clone());
+                api.before_reading.clone_from(&before_reading);
+                let routes = routes(&api, writers.clone(), feed.clone());
+                let Some(pool) = node.beacon_nodes() else { return routes };
+                let relay = relay::handler(api, pool.clone(), writers.clone());
+                Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert))
+            });
+        let for_trusted = Router::new()
+            .fallback_service(for_writers)
+            .layer(from_fn_with_state(for_signers, divert_signers));
         let for_strangers = match shared_mbit_s {
             Some(uplink) => strangers::limit(for_strangers, uplink, READ_LIMIT),
             None => for_strangers,
@@ -122,7 +139,15 @@ impl Server {
     }
 }
 
-fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
+async fn divert_signers(State(mut for_signers): State<Router>, request: Request, next: Next) -> Response {
+    match request.headers().contains_key(FROM_SIGNER) {
+        true => for_signers.call(request).await.into_response(),
+        false => next.run(request).await,
+    }
+}
+
+/// What a validator's client needs in order to vote.
+fn voters_routes(writers: Writers) -> Router<Api> {
     let writes = Router::new()
         .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
         .route("/sealcast/v1/beacon", get(relay::status))
@@ -133,7 +158,7 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/sealcast/v1/voted/{epoch}", post(signing::voted))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .route_layer(from_fn_with_state(writers, guard::writers_only));
-    let reads_with_bodies = Router::new()
+    Router::new()
         .route(
             "/eth/v1/beacon/states/head/validators",
             get(beacon::validators).post(beacon::validators_by_post),
@@ -141,20 +166,14 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/eth/v1/validator/duties/attester/{epoch}", post(duties::attester))
         .route("/eth/v1/validator/duties/sync/{epoch}", post(duties::sync))
         .route("/eth/v1/validator/liveness/{epoch}", post(liveness::of_epoch))
-        .route("/eth/v1/validator/beacon_committee_subscriptions", post(beacon::acknowledge))
-        .route("/eth/v1/validator/prepare_beacon_proposer", post(beacon::acknowledge))
-        .route("/eth/v2/validator/aggregate_and_proofs", post(beacon::acknowledge))
+        .route("/eth/v1/validator/beacon_committee_subscriptions", post(acknowledge::subscriptions))
+        .route("/eth/v1/validator/prepare_beacon_proposer", post(acknowledge::proposers))
+        .route("/eth/v2/validator/aggregate_and_proofs", post(acknowledge::aggregates))
         .route("/sealcast/v1/homes", get(duties::homes).post(duties::homes_by_post))
-        .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body));
-    page::node()
+        .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body))
         .merge(writes)
-        .merge(feed)
-        .merge(reads_with_bodies)
         .route("/eth/v1/beacon/blocks/head/root", get(head::root))
         .route("/eth/v1/beacon/genesis", get(beacon::genesis))
-        .route("/eth/v1/beacon/headers/head", get(head::header))
-        .route("/eth/v1/beacon/states/head/committees", get(duties::committees))
-        .route("/eth/v1/beacon/states/head/finality_checkpoints", get(head::finality_checkpoints))
         .route("/eth/v1/beacon/states/head/fork", get(constants::fork))
         .route("/eth/v1/beacon/states/head/validators/{id}", get(beacon::validator))
         .route("/eth/v1/config/deposit_contract", get(constants::deposit_contract))
@@ -162,12 +181,17 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/eth/v1/config/spec", get(constants::spec))
         .route("/eth/v1/events", get(events::beacon))
         .route("/eth/v1/node/health", get(status::health))
-        .route("/eth/v1/node/peers", get(node_peers::list))
         .route("/eth/v1/node/syncing", get(status::syncing))
         .route("/eth/v1/node/version", get(status::version))
         .route("/eth/v1/validator/attestation_data", get(duties::attestation_data))
         .route("/eth/v1/validator/duties/proposer/{epoch}", get(duties::proposer))
         .route("/eth/v2/validator/aggregate_attestation", get(aggregates::of_duty))
+}
+
+fn readers_routes() -> Router<Api> {
+    page::node()
+        .route("/eth/v1/beacon/states/head/committees", get(duties::committees))
+        .route("/eth/v1/node/peers", get(node_peers::list))
         .route("/metrics", get(status::metrics))
         .route("/sealcast/v1/aggregates/{slot}", get(aggregates::of_slot))
         .route("/sealcast/v1/attestations/{slot}", get(aggregates::packed))
@@ -179,6 +203,15 @@ fn routes(writers: Writers, feed: Router<Api>) -> Router<Api> {
         .route("/sealcast/v1/status", get(status::summary))
         .route("/sealcast/v1/validators", get(votes::validators))
         .route("/sealcast/v1/votes/{slot}", get(votes::of_slot))
+}
+
+fn routes(api: &Api, writers: Writers, feed: Router<Api>) -> Router {
+    // Strangers off loopback take turns already, in a share that goes by the length of each reply.
+    let readers = if api.has_little_room { readers_routes() } else { readers::in_turns(readers_routes()) };
+    voters_routes(writers)
+        .merge(feed)
+        .with_state(api.clone())
+        .merge(readers.with_state(api.clone().for_readers()))
         .fallback(async |uri: Uri| {
             ApiError::not_found(format!("there is no {}; docs/openapi.yaml lists the endpoints", uri.path()))
         })

@@ -1,16 +1,19 @@
 //! What every handler is given, and how it does slow work.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use chain::EpochInfo;
-use tokio::sync::Semaphore;
-use types::{Epoch, Slot, Spec};
+use chain::{Committees, EpochInfo};
+use tokio::sync::Mutex;
+use types::{Epoch, Hash256, Slot, Spec};
 
 use super::connections::Room;
 use super::error::{ApiError, ApiResult};
-use crate::Handle;
+use super::format::{Body, Encoded};
+use super::memo::Memo;
+use crate::hooks::BeforeReading;
+use crate::{Aggregates, Handle};
 
 /// Holds the singles of 20,000 validators as JSON.
 pub(super) const WRITE_LIMIT: usize = 16 << 20;
@@ -18,33 +21,93 @@ pub(super) const WRITE_LIMIT: usize = 16 << 20;
 /// Each stream costs a look at the aggregates whenever they grow.
 const MAX_STREAMS: usize = 64;
 
-/// Readers' slow questions are answered one at a time, so that they take at most one thread from the votes.
-const MAX_SLOW_READS: usize = 1;
+/// A stock client names fewer validators at once. Whoever names more waits among the readers.
+const MOST_OF_A_VOTER: usize = 1 << 15;
+/// What so many indices take in a body.
+const LONGEST_BODY_OF_A_VOTER: usize = 16 * MOST_OF_A_VOTER;
 
-/// What every handler gets. Strangers have one, and those who may write another.
+/// Whose requests one [`Api`] serves. Each kind has its own, and so holds no turn, stream or room that another waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Callers {
+    /// Sealcast's signers, which may write and say what they are.
+    Signers,
+    /// All others who may write: stock validator clients, and readers.
+    Writers,
+    /// Those who may not.
+    Strangers {
+        /// Whether their replies must fit the room of [strangers off loopback](super::strangers).
+        has_little_room: bool,
+    },
+}
+
+/// What all callers share, since it is the same for all.
+#[derive(Default)]
+pub(super) struct Memos {
+    /// Shuffles of past epochs, by epoch and seed.
+    pub(super) shuffles: Memo<(Epoch, Hash256), Arc<Committees>, 2>,
+    /// A reply takes 3.5 MB for 400,000 validators.
+    pub(super) committees: Memo<Vec<(Slot, Shuffle)>, Encoded, 3>,
+    /// By whether they are SSZ.
+    pub(super) aggregates: Memo<(bool, Aggregates), Encoded, 4>,
+    pub(super) attestations: Memo<(bool, Slot, Aggregates), Encoded, 4>,
+}
+
+/// Stands for one drawing of an epoch's committees, and does not keep it in memory.
+pub(super) struct Shuffle(pub(super) Weak<Committees>);
+
+impl PartialEq for Shuffle {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
+/// What every handler gets.
 #[derive(Clone)]
 pub(super) struct Api {
     pub(super) node: Handle,
     pub(super) signer_endpoints: bool,
-    /// Whether its replies must fit the room of [strangers off loopback](super::strangers).
     pub(super) has_little_room: bool,
     pub(super) streams: Arc<Room>,
     /// Only for those who may write, so that pages, builders and strangers cannot shut out a validator's client.
     pub(super) voter_streams: Arc<Room>,
-    slow_reads: Arc<Semaphore>,
+    pub(super) memos: Arc<Memos>,
+    pub(super) before_reading: Option<BeforeReading>,
+    /// Where its slow questions wait. A line takes at most one thread from the votes.
+    line: Arc<Mutex<()>>,
+    readers_line: Arc<Mutex<()>>,
 }
 
 impl Api {
-    pub(super) fn new(node: Handle, signer_endpoints: bool, has_little_room: bool) -> Self {
+    /// For the routes that a validator's client needs in order to vote.
+    pub(super) fn new(node: Handle, signer_endpoints: bool, callers: Callers, memos: Arc<Memos>) -> Self {
         let [streams, voter_streams] = [MAX_STREAMS; 2].map(Room::for_streams);
+        let line = Arc::<Mutex<()>>::default();
         Self {
             node,
             signer_endpoints,
-            has_little_room,
+            has_little_room: callers == Callers::Strangers { has_little_room: true },
             streams,
             voter_streams,
-            slow_reads: Semaphore::new(MAX_SLOW_READS).into(),
+            memos,
+            before_reading: None,
+            readers_line: if callers == Callers::Writers { Arc::default() } else { line.clone() },
+            line,
         }
+    }
+
+    /// The same, for all other routes.
+    pub(super) fn for_readers(self) -> Self {
+        Self { line: self.readers_line.clone(), ..self }
+    }
+
+    /// The same, for a question about this many validators.
+    pub(super) fn for_count(self, validators: usize) -> Self {
+        if validators > MOST_OF_A_VOTER { self.for_readers() } else { self }
+    }
+
+    /// The same, for a question with this body.
+    pub(super) fn for_body(self, body: &Body) -> Self {
+        if body.len() > LONGEST_BODY_OF_A_VOTER { self.for_readers() } else { self }
     }
 
     pub(super) fn spec(&self) -> &Spec {
@@ -71,12 +134,12 @@ impl Api {
         self.node.chain().feed().epoch(epoch).ok_or_else(unknown)
     }
 
-    /// Answers a reader on a blocking thread, in its turn.
+    /// Does slow work on a blocking thread, in its turn.
     pub(super) async fn slow_read<T: Send + 'static>(
         self,
         read: impl FnOnce(&Api) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let turn = self.slow_reads.clone().acquire_owned().await;
+        let turn = self.line.clone().lock_owned().await;
         blocking(move || {
             let _turn = turn;
             read(&self)

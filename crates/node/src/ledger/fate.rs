@@ -17,6 +17,9 @@ pub(crate) enum Outcome {
     Delivered,
     Counted,
     Pending,
+    /// It left this node, or should have, and nobody has said that it arrived. It may have.
+    Unconfirmed,
+    /// This node has refused it, or has read the blocks that lack it.
     LeftOut,
     Refused,
     NotSigned,
@@ -131,8 +134,8 @@ impl Fate {
             Self::Stalled | Self::NoPeers | Self::ClockSkewed | Self::Late | Self::OutOfReach => {
                 Outcome::Unknown
             }
-            Self::NotMerged | Self::Unconfirmed => Outcome::LeftOut,
-            Self::SignersRefused(_) | Self::NotInBlock | Self::NotHandedOver => Outcome::LeftOut,
+            Self::NotMerged | Self::Unconfirmed | Self::NotHandedOver => Outcome::Unconfirmed,
+            Self::SignersRefused(_) | Self::NotInBlock => Outcome::LeftOut,
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NoCommittees | Self::NotSigned(_) => Outcome::NotSigned,
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
@@ -150,7 +153,7 @@ impl Fate {
     /// Whether it was left out, or may well have been. A peer may hold it, and have had no way or time to say so.
     pub(crate) fn may_be_left_out(&self) -> bool {
         matches!(self, Self::Stalled | Self::NoPeers | Self::ClockSkewed | Self::Late | Self::OutOfReach)
-            || self.outcome() == Outcome::LeftOut
+            || matches!(self.outcome(), Outcome::Unconfirmed | Outcome::LeftOut)
     }
 
     /// Whether a vote of ours was due and is not known to have arrived. What a client sent and was refused may be anyone's
@@ -246,10 +249,12 @@ impl fmt::Display for Fate {
                  show it here; ask another node"
             }
             Self::NotMerged => {
-                "a peer acknowledged the vote, but no peer's sum showed it; if this repeats, tell that peer's operator"
+                "a peer acknowledged the vote, but no peer's sum showed it; look for it at another node, and if it is \
+                 missing there again and again, tell that peer's operator"
             }
             Self::Unconfirmed => {
-                "the vote was counted here and some peers answered, but none confirmed it; run `sealcast doctor`"
+                "the vote was counted here and some peers answered, but none confirmed it; look for it at another node, \
+                 and run `sealcast doctor`"
             }
             Self::SignerLate => {
                 "the signer had not voted when the slot ended; look for a slow disk, a late head or a lack of CPU"

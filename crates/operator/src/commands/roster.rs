@@ -251,7 +251,7 @@ impl<'a> Edit<'a> {
     /// Changes only those lines of the file whose meaning has changed.
     fn write(&self) -> Result<()> {
         let write = || {
-            let text = std::fs::read_to_string(self.file)?;
+            let text = text::read(self.file)?;
             let (old, mut new) = (Network::parse(&text).map_err(anyhow::Error::msg)?, self.network.clone());
             new.registry.keys.clone_from(&old.registry.keys);
             new.check().map_err(anyhow::Error::msg)?;

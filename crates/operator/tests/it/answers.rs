@@ -37,7 +37,7 @@ pub(crate) fn in_a_long_slot(nodes: u32) -> Testnet {
 }
 
 /// Submits a validator's vote as a client would, in a network of one committee.
-fn vote(net: &Testnet, node: usize, validator: u32) {
+pub(crate) fn vote(net: &Testnet, node: usize, validator: u32) {
     vote_until(net, node, validator, |status, _| status == 200);
 }
 
@@ -491,18 +491,13 @@ fn a_slot_that_was_ended_by_a_clock_that_was_ahead_is_not_served_by_the_next_lif
 }
 
 #[test]
-fn a_node_that_has_no_head_of_the_last_epoch_does_not_guess_its_checkpoint() {
+fn a_node_that_sees_no_blocks_gives_the_heads_root_and_makes_up_no_header_or_finality() {
     let mut net = fed_from_outside(Shape { nodes: 1, validators: 8, committees: 1, ..Shape::default() });
     net.start(0);
-    let checkpoints = || status(&net, 0, "/eth/v1/beacon/states/head/finality_checkpoints");
     net.wait_for_slot(3);
-    let slot = net.slot();
-    tell(&net, &[0], Some(slot), &[]);
-    assert_eq!(status(&net, 0, "/eth/v1/beacon/blocks/head/root"), Some(200));
-    assert_eq!(checkpoints(), Some(503));
-    net.wait_for_slot(slot + 1);
-    tell(&net, &[0], Some(slot + 1), &[]);
-    assert_eq!(checkpoints(), Some(200));
+    tell(&net, &[0], Some(net.slot()), &[]);
+    let paths = ["blocks/head/root", "headers/head", "states/head/finality_checkpoints"];
+    assert_eq!(paths.map(|it| status(&net, 0, &format!("/eth/v1/beacon/{it}"))), [200, 404, 404].map(Some));
 }
 
 #[test]

@@ -366,7 +366,8 @@ fn a_stream_begins_with_what_is_held_and_follows_each_growth() {
     for validator in 1..VALIDATORS {
         send(api.post_json(SINGLES, &json!([api.vote(validator)])));
     }
-    let last = events.find(|aggregate| votes_in(aggregate) == VALIDATORS as usize).unwrap();
+    let mut last = events.find(|aggregate| votes_in(aggregate) == VALIDATORS as usize).unwrap();
+    assert!(last.as_object_mut().unwrap().remove("witnessed").unwrap().is_boolean());
     assert_eq!(send(api.get(&format!("/sealcast/v1/aggregates/{}", api.slot))).1["data"], json!([last]));
 }
 

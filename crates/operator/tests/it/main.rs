@@ -16,6 +16,7 @@ mod keymanager;
 mod keys;
 mod network_file;
 mod node;
+mod outlets;
 mod own_chain;
 mod own_votes;
 mod pools;

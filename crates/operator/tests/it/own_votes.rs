@@ -108,7 +108,7 @@ fn votes_that_reach_nobody_are_counted_as_left_out_and_explained() {
     assert_eq!([3, 14].map(|validator| fate(&net, 0, slot, validator)), ["unknown no_peers"; 2]);
     assert!(net.metric(0, LEFT_OUT).unwrap() >= before + 14.0 + 15.0);
     assert_eq!(net.metric(0, "sealcast_silent_peers"), Some(2.0));
-    let warned = || net.logged(0, "own votes were left out").into_iter().find(|line| line["slot"] == slot);
+    let warned = || net.logged(0, "own votes may be left out").into_iter().find(|line| line["slot"] == slot);
     let warning = wait_for("the warning", warned);
     assert!(warning["votes"] == 15 && warning["reason"] == "no_peers", "{warning}");
     // The client of validator 15 may have turned to another node, which this one would not hear of.

@@ -37,6 +37,8 @@ pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
 pub const TIME_BOUNDS: &str = "sealcast-time-bounds";
 /// The header by which a node says that it cannot tell who voted only because it is [`Blind`].
 pub const BLIND: &str = "sealcast-blind";
+/// The header by which a signer says what it is, so that its node lets it wait behind no other client.
+pub const FROM_SIGNER: &str = "sealcast-signer";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
@@ -159,7 +161,7 @@ impl Client {
 
     /// Reads carry the token too, since a node keeps room for those who have it.
     fn with_token(&self, request: RequestBuilder) -> RequestBuilder {
-        self.token.iter().fold(request, RequestBuilder::bearer_auth)
+        self.token.iter().fold(request.header(FROM_SIGNER, "true"), RequestBuilder::bearer_auth)
     }
 
     async fn call(&self, request: RequestBuilder) -> Result<Response> {

@@ -36,7 +36,7 @@ use tracing::{info, warn};
 use types::FeedKind;
 
 use self::client::Client;
-pub use self::client::{BLIND, DEPENDENT_ROOT, OLD_BLOCK, ROUGH_SLOT, TIME_BOUNDS};
+pub use self::client::{BLIND, DEPENDENT_ROOT, FROM_SIGNER, OLD_BLOCK, ROUGH_SLOT, TIME_BOUNDS};
 use self::follower::Follower;
 use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};

@@ -1,6 +1,7 @@
 //! Writes a node's trace and each slot's cost, on a thread of its own.
 //!
-//! It flushes at every visit, so SIGKILL loses the last [`VISIT_EVERY`] at most, which the checker allows for.
+//! It flushes at every visit, so as a rule SIGKILL loses the last [`VISIT_EVERY`] at most, which the checker allows for.
+//! But a busy machine can hold it up for longer. So a node that is to be killed serves no reading that is ahead of its trace.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -15,7 +16,7 @@ use protocol::{Event, Message, SlotView, Time};
 use types::{Seats, Slot};
 
 use super::meter::{self, Meter};
-use super::trace::{Note, NoteQueue};
+use super::trace::{Note, NoteQueue, Waiting};
 use crate::progress::SlotStats;
 use crate::setup::Setup;
 use crate::strategy::StrategyName;
@@ -107,13 +108,14 @@ impl Recorder {
         })
     }
 
-    /// Records until the other end of `stop` is dropped.
-    pub(super) fn run(mut self, stop: &Receiver<()>) -> anyhow::Result<()> {
+    /// Records until the other end of `calls` is dropped. A call brings the next visit forward.
+    pub(super) fn run(mut self, calls: &Receiver<()>) -> anyhow::Result<()> {
         loop {
             let next_slot = self.setup.plan.slot_start(self.counting.map_or(Slot(0), |slot| slot + 1));
             let rest = self.setup.clock.until(next_slot).min(VISIT_EVERY);
-            let stopped = stop.recv_timeout(rest) != Err(RecvTimeoutError::Timeout);
-            self.write_notes()?;
+            let stopped = calls.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected);
+            let Waiting { notes, lost, readers } = self.sources.notes.take();
+            self.write_notes(notes, lost)?;
             self.compare_counters();
             let own = resident_bytes().map(|(all, shared)| all.saturating_sub(shared));
             self.own_memory_bytes = self.own_memory_bytes.max(own);
@@ -124,16 +126,16 @@ impl Recorder {
                 return Ok(self.writer.finish()?);
             }
             self.writer.flush()?;
+            drop(readers);
         }
     }
 
-    fn write_notes(&mut self) -> anyhow::Result<()> {
-        let waiting = self.sources.notes.take();
+    fn write_notes(&mut self, notes: Vec<(Micros, Note)>, lost: u64) -> anyhow::Result<()> {
         // Only the roster has names here, so builders are strangers like any guest.
         let strangers = self.setup.plan.nodes.len() as u32;
         let guest_id = |guest: u32| strangers.saturating_add(guest);
         let sets = Sets::default();
-        for (mut at, note) in waiting.notes {
+        for (mut at, note) in notes {
             let view_of = |slot| self.slots.get(&slot).map(|it| it.view.clone());
             let entries = match note {
                 Note::Event(event, told) => {
@@ -172,7 +174,7 @@ impl Recorder {
             };
             entries.into_iter().try_for_each(|entry| self.writer.write(&Record { at, entry }))?;
         }
-        let lost = (waiting.lost > 0).then_some(Entry::Lost { count: waiting.lost });
+        let lost = (lost > 0).then_some(Entry::Lost { count: lost });
         for entry in self.sources.attacks.drain().into_iter().chain(lost) {
             self.writer.write(&Record { at: clock::now(), entry })?;
         }

@@ -15,6 +15,7 @@ use protocol::{
     Time,
 };
 use scenario::Plan;
+use tokio::sync::oneshot;
 use types::Slot;
 
 use super::linking;
@@ -43,6 +44,8 @@ pub(super) enum Note {
 pub(super) struct Waiting {
     pub(super) notes: Vec<(Micros, Note)>,
     pub(super) lost: u64,
+    /// To be dropped once these notes are in the file.
+    pub(super) readers: Vec<oneshot::Sender<()>>,
 }
 
 /// Where notes wait. Adding one wakes nobody.
@@ -57,6 +60,13 @@ impl NoteQueue {
         } else {
             waiting.lost += 1;
         }
+    }
+
+    /// Ends once all notes so far are in the file.
+    pub(super) fn written(&self) -> impl Future<Output = ()> + use<> {
+        let (reader, written) = oneshot::channel();
+        self.0.lock().readers.push(reader);
+        async { drop(written.await) }
     }
 
     pub(super) fn take(&self) -> Waiting {

@@ -25,5 +25,5 @@ fn a_skewed_clock_a_slow_disk_and_lost_votes_are_warned_of_where_they_happen() {
         |node: u32, of: &str| fs::read_to_string(out.join(format!("node-{node}/log"))).unwrap().contains(of);
     assert!(warned(1, "the clock is skewed") && !warned(0, "the clock is skewed"));
     assert!(warned(2, "the disk is slow"));
-    assert!(warned(2, "own votes were left out"));
+    assert!(warned(2, "own votes may be left out"));
 }

@@ -4,7 +4,7 @@ import { byId, cell, drawRows, element, percent, poll, sentence, setText, shareO
 
 const MOODS = {
   in_block: "good", delivered: "good", counted: "good",
-  left_out: "bad", refused: "bad", not_signed: "bad", missed: "bad",
+  unconfirmed: "bad", left_out: "bad", refused: "bad", not_signed: "bad", missed: "bad",
 };
 const SIGNS = { good: "✓", bad: "✕", quiet: "?" };
 const moodOf = (outcome) => MOODS[outcome] ?? "quiet";

@@ -1,0 +1,79 @@
+//! Keeps readers from filling the HTTP thread, which votes and duties share with them.
+//!
+//! Readers take turns for each step of a handler and each piece of a reply, and between two turns all else that is
+//! ready runs. So a voter waits for a step or two, however many readers there are. A reader that waits holds no turn.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{Request, State};
+use axum::http::header::CONTENT_LENGTH;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use futures::{StreamExt, TryStreamExt, stream};
+use https::step_by_step;
+use tokio::sync::Mutex;
+
+/// Writing this much to a socket takes about a tenth of a millisecond.
+const PIECE: usize = 256 << 10;
+
+/// The same routes, in turns.
+pub(super) fn in_turns<S: Clone + Send + Sync + 'static>(routes: Router<S>) -> Router<S> {
+    routes.route_layer(from_fn_with_state(Arc::default(), answer))
+}
+
+async fn answer(State(line): State<Arc<Mutex<()>>>, request: Request, next: Next) -> Response {
+    let (mut parts, body) = step_by_step(&line, next.run(request)).await.into_parts();
+    if let Some(length) = body.size_hint().exact() {
+        if length <= PIECE as u64 {
+            return Response::from_parts(parts, body);
+        }
+        parts.headers.entry(CONTENT_LENGTH).or_insert(length.into());
+    }
+    let cut = |all: Bytes| {
+        let starts = stream::iter((0..all.len()).step_by(PIECE));
+        starts.map(move |at| Ok::<_, axum::Error>(all.slice(at..all.len().min(at + PIECE))))
+    };
+    let pieces = body.into_data_stream().map_ok(cut).try_flatten();
+    let in_turn = stream::unfold((line, pieces), |(line, mut pieces)| async move {
+        let piece = step_by_step(&line, pieces.next()).await?;
+        Some((piece, (line, pieces)))
+    });
+    Response::from_parts(parts, Body::from_stream(in_turn))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use axum::routing::get;
+    use tokio::task::{JoinSet, yield_now};
+    use tower_service::Service;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn other_work_waits_for_few_of_the_readers_that_come_at_once_and_each_gets_its_whole_reply() {
+        let (answered, reply) =
+            (Arc::new(AtomicUsize::new(0)), Bytes::from_iter((0..251).cycle().take(3 * PIECE + 1)));
+        let (counter, body) = (answered.clone(), reply.clone());
+        let handler = async move || {
+            counter.fetch_add(1, Relaxed);
+            body
+        };
+        let (mut routes, mut readers) = (in_turns(Router::new().route("/", get(handler))), JoinSet::new());
+        for _ in 0..50 {
+            let reply = routes.call(Request::new(Body::empty()));
+            readers.spawn(async { axum::body::to_bytes(reply.await.unwrap().into_body(), usize::MAX).await });
+        }
+        let mut seen = 0;
+        while seen < 50 {
+            yield_now().await;
+            let before = std::mem::replace(&mut seen, answered.load(Relaxed));
+            assert!(seen - before < 5, "{} readers ran in a row", seen - before);
+        }
+        assert!(readers.join_all().await.into_iter().all(|it| it.unwrap() == reply));
+    }
+}

@@ -1,0 +1,49 @@
+//! Aggregates as they leave the node, by HTTP, event stream or [`Handle`]: always with a mark of what they are worth.
+//!
+//! A node owes its readers the votes on its own side of a cut, and must not pass them off as all that there are.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use types::Slot;
+
+use crate::history::{Held, Standing};
+use crate::{Best, Handle};
+
+/// A slot's best aggregates, by committee. It dereferences to them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Aggregates {
+    /// One for each committee and value.
+    pub best: Arc<[Best]>,
+    /// Those from before a restart that overlap one of `best` in part, and so could not be added to it.
+    pub overlapping: Arc<[Best]>,
+    /// If false, more may have voted than this node could learn, as when it is cut off. Ask another node too.
+    pub witnessed: bool,
+}
+
+impl Deref for Aggregates {
+    type Target = [Best];
+
+    fn deref(&self) -> &[Best] {
+        &self.best
+    }
+}
+
+impl Handle {
+    /// What is held of `slot` with its mark, if that may be given out as the slot's.
+    pub(crate) fn served(&self, slot: Slot, held: Held) -> Option<Aggregates> {
+        let (witnessed, overlapping) = (self.is_witnessed(slot, &held), held.overlapping.clone());
+        held.served().map(|best| Aggregates { best, overlapping, witnessed })
+    }
+
+    pub(crate) fn is_witnessed(&self, slot: Slot, held: &Held) -> bool {
+        let has_seen_it = match held.standing {
+            Standing::Running => {
+                self.pulse().is_some_and(|it| it.is_ready && it.is_witnessing)
+                    && !self.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(slot))
+            }
+            standing => standing == Standing::Witnessed,
+        };
+        has_seen_it && held.estranged.is_none() && held.overlapping.is_empty()
+    }
+}
