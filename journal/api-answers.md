@@ -48,6 +48,7 @@ Measured with one node of 400,000 validators, a signer apart with 100 keys and 2
 | the same, now | 500 of 500 | 48 ms | 0.5 s |
 | the same, without a pause | 300 of 300 | 137 ms | 1.1 s |
 | `aggregates`, without a pause | 300 of 300 | 130 ms | 1.8 s |
+| `duties/attester` of 30,000 validators, without a pause | 300 of 300 | 101 ms | 6.5 s |
 | `committees` of 90 different old slots, which no kept reply serves | 300 of 300 | 92 ms | 13.6 s |
 
 Not mended: 1,024 connections with the right to write that are all waiting keep a new one from being accepted. And each reader of a running slot is one request in the network thread's queue, ahead of a vote that comes after it.
