@@ -81,7 +81,12 @@ class Client:
 
     async def tell(self, node, what, body):
         process = self.processes[f"node-{node}"]
-        if process.up and self.record.now() >= process.fed_from:
+        is_due = process.up and self.record.now() >= process.fed_from
+        if is_due and what == "slots":
+            told = await self.call("nonce", node, "/sealcast/v1/chain", token=hosts.CHAIN_TOKEN)
+            is_due = told["status"] == 200 and int(body["slot"]) == self.record.now() // SLOT
+            body = body | {"nonce": told["reply"]["data"]["nonce"]} if is_due else body
+        if is_due:
             entry = await self.call("feed", node, f"/sealcast/v1/chain/{what}", body, hosts.CHAIN_TOKEN)
             if entry["status"] == 200:
                 return True

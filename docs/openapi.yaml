@@ -630,7 +630,12 @@ paths:
               description: While its beacon nodes have only answered slowly, and so it is not sure, a slot that has begun and how many later ones may have, as in `41+1`.
               schema: {type: string}
             Sealcast-Time-Bounds:
-              description: On a real chain, a time that it has reached and one that it has not passed, in milliseconds since the Unix epoch, as in `9950-10120`. A signer apart keeps to them.
+              description: A time that the chain has reached and the latest that its feed takes it to be, in milliseconds since the Unix epoch, as in `9950-10120`. It is `none` until the feed has spoken. A remote signer keeps to them, and refuses a node that leaves this header out.
+              required: true
+              schema: {type: string}
+            Sealcast-Peers-Time:
+              description: The time that most of the roster peers which answered have reached, in the same unit. It is `asking` until they have had half a second to answer, and `none` if none has. A remote signer needs this header too.
+              required: true
               schema: {type: string}
           content:
             application/json:
@@ -801,7 +806,7 @@ paths:
       security: *write
       responses: &told
         "200":
-          description: How many epochs with changes it has, its latest epoch, and its latest slot since it started.
+          description: How many epochs with changes it has, its latest epoch, its latest slot since it started, and a nonce for the next post of a slot.
           content:
             application/json:
               schema:
@@ -810,8 +815,8 @@ paths:
                 properties:
                   data:
                     type: object
-                    required: [changes, epoch, slot]
-                    properties: {changes: *uint, epoch: &latest {oneOf: [*uint, {type: "null"}]}, slot: *latest}
+                    required: [changes, epoch, slot, nonce]
+                    properties: {changes: *uint, epoch: &latest {oneOf: [*uint, {type: "null"}]}, slot: *latest, nonce: {type: string}}
         default: *error
   /sealcast/v1/chain/epochs:
     post:
@@ -826,13 +831,14 @@ paths:
   /sealcast/v1/chain/slots:
     post:
       tags: [Chain]
-      summary: Say that a slot has begun, and give its values, the preferred one first
+      summary: Say which slot is running, and give its values, the preferred one first
+      description: Read the nonce first, and the slot from your clock after that. A nonce from before the node's last start gets a 409.
       security: *write
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [slot], properties: {slot: *uint, values: {type: array, items: *value}}}
+            schema: {type: object, required: [nonce, slot], properties: {nonce: {type: string}, slot: *uint, values: {type: array, items: *value}}}
       responses: *told
 
 components:

@@ -1180,7 +1180,8 @@ class Front(tap.Server):
         if request.path != SYNCING or not self.has_news:
             return request.reply(307, {"Location": self.node.url + request.path}, b"{}")
         now = int(1000 * time.time())
-        request.reply(200, {"sealcast-time-bounds": f"{now}-{now + 3_600_000}"}, b'{"data": {"head_slot": "%d"}}' % self.rig.now())
+        times = {"sealcast-time-bounds": f"{now}-{now + 3_600_000}", "sealcast-peers-time": "none"}
+        request.reply(200, times, b'{"data": {"head_slot": "%d"}}' % self.rig.now())
 
 
 @story

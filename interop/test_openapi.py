@@ -233,7 +233,9 @@ def test_the_chains_operations_are_as_described(tmp_path):
             }
             assert client.call(node, "post", "/sealcast/v1/chain/epochs", epoch)["data"]["changes"] == "1"
             client.call(node, "post", "/sealcast/v1/chain/epochs", epoch | {"exits": []}, status=409)
-            client.call(node, "post", "/sealcast/v1/chain/slots", {"slot": "0", "values": [to_json(spec.AttestationData())]})
+            nonce = client.call(node, "get", "/sealcast/v1/chain")["data"]["nonce"]
+            slot = {"nonce": nonce, "slot": "0", "values": [to_json(spec.AttestationData())]}
+            client.call(node, "post", "/sealcast/v1/chain/slots", slot)
         finally:
             process.kill()
     assert client.succeeded == CHAIN_OPERATIONS

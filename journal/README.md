@@ -46,6 +46,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
 | [chain-time](chain-time.md) | What can a signer know of the true time, from each source and over each hop? |
+| [peers-time](peers-time.md) | What stops a restored machine whose clock and chain are behind alike, and what is left? |
 | [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
 | [asking-who-voted](asking-who-voted.md) | How can a node say that a key has not voted, without inferring that from silence? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |

@@ -94,6 +94,12 @@ class Net:
             self.record.add("call", port=port, path=path, sent=sent, **said)
         return status, json.loads(text) if text[:1] in ("{", "[") else text
 
+    def post_slot(self, port, slot, values, token):
+        status, told = self.call(port, "/sealcast/v1/chain", token=token)
+        if status == 200:
+            body = {"nonce": told["data"]["nonce"], "slot": str(slot), "values": values}
+            self.call(port, "/sealcast/v1/chain/slots", body, token=token)
+
     def wait(self, port, path):
         for _ in range(2000):
             if self.call(port, path)[0]:

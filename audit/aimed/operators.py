@@ -268,12 +268,15 @@ def a_node_that_lacks_a_change_can_be_sent_it(make):
     now = net.slot()
     exits = {now - 20: 1, now + 1: 2, now + 5: 3}
 
+    def told():
+        return net.call(net.api(0), "/sealcast/v1/chain", token=TOKEN)[1]["data"] | {"nonce": None}
+
     def tell(epoch, wanted, **more):
         body = {"epoch": str(epoch), "seed": f"0x{epoch:064x}", "changes_before": str(sum(e < epoch for e in exits))}
         body |= ({"exits": [str(exits[epoch])]} if epoch in exits else {}) | more
-        before = net.call(net.api(0), "/sealcast/v1/chain", token=TOKEN)
+        before = told()
         got = [net.call(net.api(0), "/sealcast/v1/chain/epochs", body, token=TOKEN)[0] for _ in range(2)]
-        same = wanted == 200 or before == net.call(net.api(0), "/sealcast/v1/chain", token=TOKEN)
+        same = wanted == 200 or before == told()
         return None if got == [wanted] * 2 and same else f"epoch {epoch - now:+} gets {got}; unchanged is {same}"
 
     yield tell(now + 2, 409)

@@ -35,7 +35,7 @@ def cuts_of_power(make, before=""):
             changes = str(sum("exits" in body for earlier, body in told.items() if earlier < epoch))
             body = told.setdefault(epoch, {"epoch": str(epoch), "seed": root(epoch), "changes_before": changes})
             net.call(api, "/sealcast/v1/chain/epochs", body, token=TOKEN)
-        net.call(api, "/sealcast/v1/chain/slots", {"slot": str(slot), "values": [value(slot)]}, token=TOKEN)
+        net.post_slot(api, slot, [value(slot)], TOKEN)
 
     def start():
         keys = "--interop-keys 0-31 --keystores node-0/new/keys --password-file password --no-key-cache"

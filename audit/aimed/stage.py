@@ -94,7 +94,7 @@ class Stage(Net):
             self.until(slot + 0.002)
             heads = (2,) if node in self.forked else (0, 1)
             values = [self.chain.value(slot, head) for head in heads if node not in self.headless]
-            self.call(self.api(node), "/sealcast/v1/chain/slots", {"slot": str(slot), "values": values}, token=TOKEN)
+            self.post_slot(self.api(node), slot, values, TOKEN)
             slot += 1
 
     def _singles(self, slot, validators, head=0):

@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
                     .assignment(ValidatorIndex(0));
             }
         } else if let Ok(update) = serde_json::from_str::<SlotUpdate>(line) {
-            let _ = feed.give_slot(update, now);
+            let _ = feed.give_slot(update, Default::default(), now);
         }
     }
     feed.save_recent().unwrap();

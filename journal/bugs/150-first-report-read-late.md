@@ -1,6 +1,6 @@
 # 150. A true first report that was read late reopened a slot
 
-**Partly open,** with [no fix](no-fix.md#posts-that-are-all-late): an external chain whose posts are all late.
+**Fixed.** An external chain's late posts were left open at first. They now carry a nonce, and peers are asked the time: [peers-time](../peers-time.md).
 
 Found by a tester of the beacon fixes. It was as old as the restart horizon.
 
@@ -18,8 +18,8 @@ One more path of the kind was found by reading. A client's request that came str
 
 **Cost.** None for a prompt start. If the first answer is slow, the floor may be higher by that delay, but never beyond the slot after the report's. On a real chain that can cross an epoch's start, and cost that epoch's vote.
 
-**Not covered.** An external feed pushes its slots, so there is no question to stamp. One that reaches the node after its slot has ended is a first report that is not current, as in [restart-horizon](../restart-horizon.md): then the clock must be right.
-`known_issue_150_a_first_slot_that_is_posted_late_reopens_no_slot` shows it. [No fix is possible](no-fix.md#posts-that-are-all-late) while a chain only posts; where just the last post is overdue, that was [bug 233](233-an-overdue-post.md).
+**Covered later.** An external feed pushes its slots, so there was no question to stamp. The nonce is that question. `posts_that_are_held_up_do_not_put_the_time_back_and_old_nonces_do_not_put_it_forward` and
+`peers_bar_what_a_slow_clock_and_a_slow_feed_would_reopen` have replaced the expected failure. Where just the last post is overdue, that was [bug 233](233-an-overdue-post.md).
 
 **Attacked.** The first script passes, 5 of 5. Nobody voted twice, and all voted in the next epoch, with a paused signer, keys imported under a slow clock, two late links to the node, or every reply late (2 runs each).
 **But the fix was incomplete.** With 12 s slots and a slow clock, a late first answer from the *beacon* node still gave double votes: 6 of 6 runs with keys in the node, and 2 of 2 with a signer apart (measured).

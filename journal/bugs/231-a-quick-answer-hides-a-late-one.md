@@ -13,6 +13,6 @@
 **Cost.** A spare that answers slowly raises the floor by its delay, which can cost a start one more slot, and on a chain with epochs the rest of that epoch. A slow spare whose clock is ahead now bars a signer as a prompt one does ([bug 32](32-spare-whose-clock-is-ahead.md)).
 
 **Not covered.** Until the right one has answered at all, the signer has heard only slow clocks. To wait for every beacon node would let one dead spare silence it.
-If all of them share the signer's slow clock, it reads just what it would with right clocks and an earlier start, and on an empty disk it **can vote twice**. `known_issue_231_a_slow_clock_that_every_beacon_node_shares_reopens_no_slot` shows that, and is expected to fail.
+If all of them share the signer's slow clock, it reads just what it would with right clocks and an earlier start, and on an empty disk it **can vote twice**. Its node's [peers now bar that](../peers-time.md): `a_slow_clock_that_every_beacon_node_shares_reopens_no_slot_if_the_peers_are_right`. Without them it is a limit.
 
 **Attacked.** A tester broke it: a right spare was not counted if another node gave the heads, or if it was syncing or optimistic ([bug 280](280-a-right-spare-is-not-counted.md)). The fix also lets a spare's slow answer silence a signer that is already voting ([bug 282](282-a-spares-slow-answer.md)).

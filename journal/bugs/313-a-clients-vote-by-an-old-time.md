@@ -1,6 +1,6 @@
 # 313. A signer apart signed for a client by a time that its node had since corrected
 
-**Fixed** as far as a signer can tell, at a cost: see the end.
+**Fixed** as far as a signer can tell, at a cost: see the end. A node's [peers](../peers-time.md) now bar these votes before any spare has spoken. The expected failures show what is left without peers, which is [a limit](../../docs/limits.md#clocks).
 
 **Who found it.** A tester who attacked the fix of [340](340-time-read-before-the-head.md), on real processes.
 

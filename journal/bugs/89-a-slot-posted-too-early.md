@@ -1,6 +1,6 @@
 # 89. On an external chain, a slot that was posted too early costs its votes
 
-The guide is corrected. **The votes are still lost, and [no fix for that is safe](no-fix.md#a-slot-that-came-too-early).**
+**Fixed** by [the nonce in each post](../peers-time.md), which tells a repeated old post from a new one.
 
 **Who found it.** A tester of clients and beacon nodes, on real processes.
 
@@ -8,4 +8,4 @@ The guide is corrected. **The votes are still lost, and [no fix for that is safe
 
 **Cause.** The feed never takes such a slot for the present. It looks just like a chain that repeats its post until a slow clock lets it in, and by then an earlier life may have signed that slot.
 
-**Tests.** `known_issue_89_a_slot_that_was_posted_early_and_again_on_time_is_the_present` is expected to fail. `slots_that_had_to_wait_for_a_slow_clock_do_not_pass_for_the_present` makes the same calls, and demands the opposite.
+**Tests.** `a_slot_that_was_posted_early_and_again_on_time_is_the_present`, and `a_post_that_had_to_wait_for_a_slow_clock_does_not_pass_for_the_present` for the other past.

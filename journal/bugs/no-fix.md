@@ -107,11 +107,15 @@ A signer that lets the prompt answer lift the bar was built, and votes twice in 
 
 ### A slot that came too early
 
+This held only for posts without a nonce, and is [fixed](../peers-time.md).
+
 Bug [89](89-a-slot-posted-too-early.md). An external chain posts a slot before the node's clock has reached it, and again once it has. In one past the first post was early. In the other it was on time, and the clock is slow, so the
 second is old news. A signer takes the feed's first report for the present. If that were this slot, one that had just started on an old disk would go on to sign slots that its last life had signed through another node.
 The node cannot know which of the signers that ask it have just started.
 
 ### Posts that are all late
+
+This held only for posts without a nonce, and is [fixed](../peers-time.md).
 
 Bug [150](150-first-report-read-late.md). Here it is the signature that cannot be saved. An external chain posts its slots unasked. In one past all clocks are right, every post is on time, and a signer starts on an empty disk in slot S.
 It must vote at some time, say in slot S + k. In the other, every post reaches the node k slots late, the clocks of node and signer are slow by as much, and the last life has voted in S + k, through a node that had its posts on time.

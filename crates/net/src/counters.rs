@@ -36,7 +36,7 @@ pub enum Dropped {
     /// Received: from a node with other constants.
     #[error("its sender's network differs from ours")]
     OtherNetwork,
-    /// Received: a challenge or a welcome that answers no recent hello.
+    /// Received: a challenge or a welcome that answers no recent hello, or the time when we did not ask.
     #[error("we did not ask for it")]
     Unasked,
     /// Received: a stranger's hello, or a part of a split payload.

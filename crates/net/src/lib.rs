@@ -1,7 +1,7 @@
 //! Authenticated, encrypted datagrams between any two nodes, with no handshake. The wire is in `docs/datagrams.md`.
 //!
 //! - A payload arrives whole and at most once, or not at all, and in any order. Nothing is acknowledged or sent again.
-//! - Two roster nodes with inbound ports exchange nothing but payloads, whether either has just restarted or not.
+//! - Two roster nodes with inbound ports need exchange nothing but payloads, whether either has just restarted or not.
 //! - Anyone else keeps a return path open with a hello each second. No payload goes to an address that is neither on
 //!   the roster nor proved.
 //! - A packet counts against a peer only once it is known to be that peer's, fresh, and no replay.

@@ -10,15 +10,19 @@ pub const MAX_PAYLOAD: usize = MAX_DATAGRAM - OVERHEAD;
 pub(crate) const IP_AND_UDP: usize = 48;
 pub(crate) const HELLO_BYTES: usize = OVERHEAD + KEY + size_of::<Cookie>();
 pub(crate) const CHALLENGE_BYTES: usize = OVERHEAD + size_of::<Cookie>();
+pub(crate) const TIME_QUESTION_BYTES: usize = OVERHEAD + KEY + size_of::<Nonce>();
+pub(crate) const TIME_ANSWER_BYTES: usize = OVERHEAD + size_of::<Nonce>();
 pub(crate) const WELCOME_BYTES: usize = OVERHEAD + size_of::<u64>();
 const HEADER: usize = 16;
 const KEY: usize = 32;
 
-// A challenge is all that an unproved address is ever sent.
-const _: () = assert!(CHALLENGE_BYTES < HELLO_BYTES);
+// A challenge and the time are all that an unproved address is ever sent.
+const _: () = assert!(CHALLENGE_BYTES < HELLO_BYTES && TIME_ANSWER_BYTES < TIME_QUESTION_BYTES);
 
 pub(crate) type Tag = [u8; 16];
 pub(crate) type Cookie = [u8; 16];
+/// What ties an answer on the time to its question. It lies where a cookie does.
+pub(crate) type Nonce = [u8; 16];
 /// A public key's first bytes, by which a packet names its sender. Several keys may have the same.
 pub(crate) type Hint = [u8; 4];
 /// The start of a digest of the sender's [`Constants`](crate::Constants).
@@ -44,6 +48,10 @@ pub(crate) enum Kind {
     Fellows = 0x16,
     /// One part of a proof, which is taken whatever its sender's constants are.
     Proof = 0x17,
+    /// "What time is it?" Taken whatever its stamp and its sender's constants are.
+    TimeQuestion = 0x18,
+    /// "It is this packet's stamp."
+    TimeAnswer = 0x19,
     /// "Whose votes have entered the network through you?"
     Question = 0x1a,
     /// One part of the answer.
@@ -104,17 +112,19 @@ impl<'a> Packet<'a> {
             Kind::Welcome => (WELCOME_BYTES..=WELCOME_BYTES, HEADER),
             Kind::Hello => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
             Kind::Challenge => (CHALLENGE_BYTES..=CHALLENGE_BYTES, rest.len()),
+            Kind::TimeQuestion => (TIME_QUESTION_BYTES..=TIME_QUESTION_BYTES, rest.len()),
+            Kind::TimeAnswer => (TIME_ANSWER_BYTES..=TIME_ANSWER_BYTES, rest.len()),
         };
         let (clear, sealed) = rest.split_at_checked(clear_bytes)?;
         lengths.contains(&datagram.len()).then_some(Self { header, clear, sealed, tag })
     }
 
-    /// A hello's key, if it is the one that the header hints at.
+    /// A hello's or a time question's key, if it is the one that the header hints at.
     pub(crate) fn key(&self) -> Option<[u8; KEY]> {
         self.clear[HEADER..].first_chunk().copied().filter(|key| key.starts_with(&self.header.sender))
     }
 
-    /// A hello's or a challenge's cookie.
+    /// A hello's or a challenge's cookie, or the nonce of a question or an answer on the time.
     pub(crate) fn cookie(&self) -> Option<Cookie> {
         self.clear[HEADER..].last_chunk().copied()
     }
@@ -147,6 +157,8 @@ mod tests {
                 (40, 40),
                 (32, 1232),
                 (32, 1232),
+                (80, 80),
+                (48, 48),
                 (32, 1232),
                 (32, 1232)
             ]

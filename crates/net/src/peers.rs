@@ -89,6 +89,7 @@ pub(crate) struct Entry {
     pub(crate) banned_until: Duration,
     pub(crate) bytes: Quota,
     pub(crate) hellos: Quota,
+    pub(crate) time_questions: Quota,
     /// Its own parts of its class's [shares](crate::share).
     pub(crate) taken: Quota,
     pub(crate) sent: Quota,
@@ -100,7 +101,7 @@ pub(crate) struct Entry {
 
 impl Entry {
     fn new(key: PublicKey, standing: Standing) -> Box<Self> {
-        let (window, bytes, hellos, taken, sent, keys) = Default::default();
+        let (window, bytes, hellos, time_questions, taken, sent, keys) = Default::default();
         let [banned_until, tell_from, report_from] = [Duration::ZERO; 3];
         let (address, path) = (None, None);
         Box::new(Self {
@@ -112,6 +113,7 @@ impl Entry {
             banned_until,
             bytes,
             hellos,
+            time_questions,
             taken,
             sent,
             tell_from,

@@ -12,12 +12,14 @@ use parking_lot::Mutex;
 use protocol::{
     Aggregate, CommitteeIndex, Membership, PeerHealth, Refusal, SlotView, Source, Time, Value, Verdict,
 };
+use signer::PeersTime;
 use strum::IntoEnumIterator;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
 use types::{Hash256, NodeId, Slot, ValidatorIndex};
 
 use crate::beacon_chain::BeaconChain;
+use crate::datagrams::Tally;
 pub(crate) use crate::gate::Submission;
 use crate::gate::{Gate, Post};
 use crate::history::{Ended, Held, History, Standing, Unchecked};
@@ -131,6 +133,8 @@ pub(crate) struct Shared {
     /// None until the first slot is prepared.
     pub(crate) pulse: Mutex<Option<Pulse>>,
     pub(crate) started: Instant,
+    /// Stays silent under a transport that does not ask.
+    pub(crate) peers_time: Mutex<Tally>,
     /// As the last slot ended. A core may begin each slot knowing nothing of its peers.
     pub(crate) last_peers: Mutex<Vec<PeerHealth>>,
     /// Roster peers that lately had another network file: in which slot, and how it differed.
@@ -191,6 +195,7 @@ impl Handle {
             is_leaving: AtomicBool::default(),
             unanswered_in: Mutex::default(),
             pulse: Mutex::default(),
+            peers_time: Mutex::new(Tally(PeersTime::Silent)),
             last_peers: Mutex::default(),
             disagreements: Mutex::default(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
@@ -263,6 +268,11 @@ impl Handle {
     /// The slot by the node's clock; none before genesis.
     pub fn current_slot(&self) -> Option<Slot> {
         self.chain().spec().slot_at(self.clock().unix_time())
+    }
+
+    /// The time by its roster peers' clocks.
+    pub(crate) fn peers_time(&self) -> PeersTime {
+        self.0.peers_time.lock().at(Instant::now())
     }
 
     /// The node's identity.

@@ -18,6 +18,9 @@
 //! A feed's slot may be a guess that leans on a wrong clock, so a feed also gives bounds on the time. The ceiling keeps
 //! within 250 ms of the earlier, and `H` is at least what the [later](Latest) allows for that.
 //!
+//! Clock and feed can be behind alike, as on a restored machine. So `H` is also at least what the node's [peers](Reached)
+//! say, and nothing new is signed until they have been asked. Their word only adds a floor, and never moves the ceiling.
+//!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
 //! if the last life left a [note](crate::stop) in `H` itself.
@@ -32,7 +35,7 @@ use std::time::Duration;
 
 use types::{Epoch, FeedKind, Slot, Spec};
 
-use crate::Refusal;
+use crate::{Reached, Refusal};
 
 /// Reads the time: since the Unix epoch, unless it is said to be monotonic.
 pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
@@ -125,6 +128,10 @@ pub(crate) struct Horizon {
     floor_by_feed: Slot,
     /// The floor by the feeds' present bounds on the time. It falls as they become tighter.
     floor_by_bounds: Slot,
+    /// The floor by what the peers now say. Only they can take it back, so one wrong clock bars nothing for good.
+    floor_by_peers: Slot,
+    /// Whether the peers have yet to be heard, or given up on.
+    awaits_peers: bool,
     /// The floor that those make, and that of votes.
     first_slot: Slot,
     first_vote: Slot,
@@ -149,6 +156,8 @@ impl Horizon {
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
             floor_by_bounds: Slot(0),
+            floor_by_peers: Slot(0),
+            awaits_peers: false,
             first_slot: Slot(0),
             first_vote: Slot(0),
             resumes_at: None,
@@ -184,15 +193,21 @@ impl Horizon {
 
     /// Takes the last word of each feed. Any one of them may be the only true one.
     pub(crate) fn bound(&mut self, words: &[Latest]) {
-        let (spec, started) = (&self.spec, self.started);
-        let floor = |time: Duration, at: Duration| {
-            slot_after(spec.slot_at(time.saturating_add(started).saturating_sub(at)))
-        };
+        let floor = |time, at| self.slot_after_start(time, at);
         let present = words.iter().map(|it| floor(it.time.saturating_add(LEAD), it.asked_at)).max();
         // A bound also falls when the one beacon node whose clock is right stops answering.
         let lasting = words.iter().map(|it| floor(it.time.saturating_sub(GRAIN), it.heard_at)).max();
         self.floor_by_bounds = present.unwrap_or(self.floor_by_bounds);
         self.floor_by_feed = self.floor_by_feed.max(lasting.unwrap_or(Slot(0)));
+        self.read_clock();
+    }
+
+    /// Takes the last word of each node's peers, or none while no node has done asking them.
+    pub(crate) fn hear_peers(&mut self, words: Option<&[Reached]>) {
+        // An earlier life may have signed that long before a slot began.
+        let floor = |it: &Reached| self.slot_after_start(it.time.saturating_add(LEAD), it.by);
+        self.floor_by_peers = words.into_iter().flatten().map(floor).max().unwrap_or(self.floor_by_peers);
+        self.awaits_peers = words.is_none();
         self.read_clock();
     }
 
@@ -213,7 +228,7 @@ impl Horizon {
         let by_clock = self.floor_if((self.clock)(), uptime);
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
-        let first = first.max(self.floor_by_bounds);
+        let first = first.max(self.floor_by_bounds).max(self.floor_by_peers);
         let first_vote = self.resumes_at.filter(|slot| *slot == first).unwrap_or(self.with_a_new_duty(first));
         (self.first_slot, self.first_vote) = (first, first_vote);
     }
@@ -234,14 +249,15 @@ impl Horizon {
         Some(Ceiling::at(&self.spec, self.first_slot.checked_sub(1)?))
     }
 
-    /// Whether the feed has spoken. Until then the floors rest on the clock alone.
+    /// Whether the feed has spoken, and the peers have been asked. Until then the floors may be too low.
     pub(crate) fn has_caught_up(&self) -> bool {
-        self.begun_by_feed.is_some()
+        self.begun_by_feed.is_some() && !self.awaits_peers
     }
 
-    /// The latest slot that has come by both clock and feed.
+    /// The latest slot that has come by both clock and feed. None until it has caught up.
     pub(crate) fn current(&self) -> Option<Slot> {
-        slot_after(self.spec.slot_at((self.clock)())).min(self.begun_by_feed?).checked_sub(1)
+        let begun = self.begun_by_feed.filter(|_| self.has_caught_up())?;
+        slot_after(self.spec.slot_at((self.clock)())).min(begun).checked_sub(1)
     }
 
     pub(crate) fn bars_membership(&mut self, slot: Slot) -> Option<Refusal> {
@@ -325,6 +341,11 @@ impl Horizon {
 
     fn uptime(&self) -> Duration {
         (self.monotonic)().saturating_sub(self.started)
+    }
+
+    /// The first slot that had not begun when this life did, if the time was `time` at the monotonic time `at`.
+    fn slot_after_start(&self, time: Duration, at: Duration) -> Slot {
+        slot_after(self.spec.slot_at(time.saturating_add(self.started).saturating_sub(at)))
     }
 
     /// The first slot that no earlier life could have signed, if the time was `time` at this `uptime`.

@@ -30,8 +30,8 @@ pub enum Refusal {
     },
     /// The same for longer than a start explains. Only [`as_reported`](Self::as_reported) gives it.
     #[error(
-        "a clock was far ahead, this machine's or a beacon node's, so the signer signs nothing until slot {first}; \
-         correct that clock, and then restart the signer"
+        "a clock was far ahead, this machine's or a beacon node's, or this machine's is far behind its peers', so the \
+         signer signs nothing until slot {first}; correct the wrong clock, and then restart the signer"
     )]
     BarredForLong {
         /// The first slot for which it can sign.

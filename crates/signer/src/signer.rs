@@ -15,8 +15,8 @@ use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
 use crate::{
-    Bls, Clock, Duty, Key, Latest, Observer, Progress, Record, RecordError, Refusal, Scheme, Statement, Step,
-    Store,
+    Bls, Clock, Duty, Key, Latest, Observer, Progress, Reached, Record, RecordError, Refusal, Scheme,
+    Statement, Step, Store,
 };
 
 /// The previous slot for late votes, the current one, the next, and one to spare.
@@ -218,6 +218,12 @@ impl<S: Scheme> Signer<S> {
     pub fn bound(&mut self, words: &[Latest]) {
         self.horizon.bound(words);
         self.arrivals.lots().for_each(|(_, horizon)| horizon.bound(words));
+    }
+
+    /// Tells it what each node's peers say of the time. With none, because they are still being asked, it signs nothing new.
+    pub fn hear_peers(&mut self, words: Option<&[Reached]>) {
+        self.horizon.hear_peers(words);
+        self.arrivals.lots().for_each(|(_, horizon)| horizon.hear_peers(words));
     }
 
     /// Tells it that these validators are in another signer too. For the rest of this life, in slots that are not

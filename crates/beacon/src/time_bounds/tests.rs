@@ -382,13 +382,13 @@ fn vote_in_slot_2(world: &World) {
 }
 
 #[test]
-#[should_panic(expected = "it votes twice in one epoch")]
-fn known_issue_231_a_slow_clock_that_every_beacon_node_shares_reopens_no_slot() {
+fn a_slow_clock_that_every_beacon_node_shares_reopens_no_slot_if_the_peers_are_right() {
     let (world, slow) = (World::new(12_000, 2), Teller { slow_by: 7000, ..RIGHT });
     vote_in_slot_2(&world);
     world.set_errors(-7000);
     world.go_to(28_000);
     let (feed, mut signer) = (world.feed(), world.signer());
+    signer.hear_peers(Some(&[signer::Reached { time: MS(world.now()), by: MS(world.now()) }]));
     for at in [28_000, 32_000] {
         world.go_to(at);
         (0..2).for_each(|rank| world.answer(&feed, rank, slow, 0, 0));

@@ -6,6 +6,7 @@
 
 mod error;
 mod files;
+mod present;
 #[cfg(test)]
 mod tests;
 mod update;
@@ -23,6 +24,7 @@ use types::{AttestationData, Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
 pub use self::error::FeedError;
 use self::files::{Files, Recent};
+use self::present::Present;
 use self::update::invalid;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate};
 use crate::{EpochInfo, Feed, Network, NetworkError};
@@ -44,7 +46,7 @@ pub struct FeedStatus {
     pub changes: u64,
     /// The latest epoch that it has.
     pub epoch: Option<Epoch>,
-    /// The latest slot that it has been told of since it started, and that was not first refused as too early.
+    /// The latest slot that it has been told of since it started.
     pub slot: Option<Slot>,
 }
 
@@ -62,12 +64,7 @@ struct State {
     epochs: BTreeMap<Epoch, (EpochUpdate, EpochInfo)>,
     values: BTreeMap<Slot, Vec<AttestationData>>,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
-    slot: Option<Slot>,
-    /// When that slot was first posted.
-    posted_at: Instant,
-    /// Slots that the chain announced too early for our clock. If they are taken later, our clock is behind, and
-    /// they are old news: a signer that took them for the present could sign what an earlier life signed.
-    early: BTreeSet<Slot>,
+    present: Option<Present>,
 }
 
 /// See the [module](self).
@@ -95,9 +92,7 @@ impl ExternalFeed {
             moved_among: BTreeMap::new(),
             epochs: BTreeMap::new(),
             values: BTreeMap::new(),
-            slot: None,
-            posted_at: Instant::now(),
-            early: BTreeSet::new(),
+            present: None,
         };
         let feed = ExternalFeed {
             spec: network.spec.clone(),
@@ -111,8 +106,7 @@ impl ExternalFeed {
         let mut updates: Vec<_> = feed.files.changes().chain(recent.epochs).collect();
         updates.sort_by_key(|update| update.epoch);
         updates.into_iter().for_each(|update| feed.take_up(update, now));
-        recent.slots.into_iter().for_each(|update| drop(feed.give_slot(update, now)));
-        feed.write().slot = None;
+        recent.slots.into_iter().for_each(|update| drop(feed.take_values(update, now)));
         feed.write().unsaved.clear();
         Ok(feed)
     }
@@ -193,14 +187,20 @@ impl ExternalFeed {
         Ok(())
     }
 
-    /// Takes the news that a slot has begun, and its values so far.
-    pub fn give_slot(&self, update: SlotUpdate, now: Duration) -> Result<(), FeedError> {
+    /// Takes the news that a slot is running, and its values so far. The chain said so `nonce_age` ago at most.
+    pub fn give_slot(&self, update: SlotUpdate, nonce_age: Duration, now: Duration) -> Result<(), FeedError> {
+        let (slot, arrived) = (update.slot, Instant::now());
+        self.take_values(update, now)?;
+        let present = &mut self.write().present;
+        if present.is_none_or(|last| last.slot < slot) {
+            *present = Some(Present::new(&self.spec, *present, slot, nonce_age, arrived));
+        }
+        Ok(())
+    }
+
+    fn take_values(&self, update: SlotUpdate, now: Duration) -> Result<(), FeedError> {
         let SlotUpdate { slot, values: given } = update;
         if self.spec.slot_at(now + CLOCK_MARGIN) < Some(slot) {
-            let early = &mut self.write().early;
-            if early.insert(slot) && early.len() > SLOTS_KEPT {
-                early.pop_first();
-            }
             return Err(invalid(
                 "slot",
                 format!("{slot} has not begun by this node's clock; check both clocks"),
@@ -233,10 +233,6 @@ impl ExternalFeed {
         if state.values.len() > SLOTS_KEPT {
             state.values.pop_first();
         }
-        if state.slot < Some(slot) && !state.early.contains(&slot) {
-            (state.slot, state.posted_at) = (Some(slot), Instant::now());
-            state.early.clear();
-        }
         Ok(())
     }
 
@@ -256,7 +252,7 @@ impl ExternalFeed {
     pub fn status(&self) -> FeedStatus {
         let state = self.read();
         let changes = (state.changes.len() - state.unsaved.len()) as u64;
-        FeedStatus { changes, epoch: state.last_epoch(), slot: state.slot }
+        FeedStatus { changes, epoch: state.last_epoch(), slot: state.present.map(|it| it.slot) }
     }
 
     fn read(&self) -> RwLockReadGuard<'_, State> {
@@ -301,15 +297,11 @@ impl State {
 
 impl Feed for ExternalFeed {
     fn current_slot(&self, _: Duration) -> Option<Slot> {
-        self.read().slot
+        self.read().present.map(|it| it.slot)
     }
 
-    /// The next post may be overdue. The time is then as far past that slot as its post is old, and our clock says where.
     fn time_bounds(&self, now: Duration) -> Option<Range<Duration>> {
-        let state = self.read();
-        let start = self.spec.slot_start(state.slot?);
-        let at_least = start.saturating_add(state.posted_at.elapsed());
-        Some(start..now.clamp(at_least, at_least.saturating_add(self.spec.slot_duration())))
+        Some(self.read().present?.bounds(&self.spec, now, Instant::now()))
     }
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {

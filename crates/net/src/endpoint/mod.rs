@@ -3,6 +3,7 @@
 //! Upon a datagram, call [`Endpoint::receive`]. After any call, and at [`Endpoint::next_due`], call
 //! [`Endpoint::transmit`] and send what it gives; then take the [events](Endpoint::poll_event).
 
+mod clocks;
 mod outgoing;
 mod receive;
 mod send;

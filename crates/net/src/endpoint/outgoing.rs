@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use types::NodeId;
 
 use crate::fellows::Introduction;
-use crate::packet::{CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, Tag};
+use crate::keys::PairKeys;
+use crate::packet::{
+    CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, Nonce, TIME_ANSWER_BYTES, TIME_QUESTION_BYTES, Tag,
+};
 use crate::{Peer, Size};
 
 pub(super) enum Outgoing {
@@ -13,6 +16,8 @@ pub(super) enum Outgoing {
     Hello { to: NodeId },
     HelloToFellow { to: Introduction },
     Challenge { to: SocketAddr, cookie: Cookie, echo: Tag },
+    TimeQuestion { to: NodeId, nonce: Nonce },
+    TimeAnswer { to: SocketAddr, keys: PairKeys, nonce: Nonce },
     Raw { to: SocketAddr, bytes: Vec<u8> },
 }
 
@@ -25,6 +30,8 @@ impl Outgoing {
             Self::Sealed { body, .. } => Size::of(body.len()),
             Self::Hello { .. } | Self::HelloToFellow { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
             Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },
+            Self::TimeQuestion { .. } => Size { datagrams: 1, bytes: TIME_QUESTION_BYTES },
+            Self::TimeAnswer { .. } => Size { datagrams: 1, bytes: TIME_ANSWER_BYTES },
             Self::Raw { bytes, .. } => Size { datagrams: 1, bytes: bytes.len() },
         }
     }

@@ -39,6 +39,8 @@ impl Endpoint {
             Packet::parse(datagram).ok_or(Dropped::Malformed).and_then(|packet| match packet.header.kind {
                 Kind::Hello => self.on_hello(now, from, &packet),
                 Kind::Challenge => self.on_challenge(now, &packet),
+                Kind::TimeQuestion => self.on_time_question(now, from, &packet),
+                Kind::TimeAnswer => self.on_time_answer(now, &packet),
                 _ => self.on_sealed(now, &packet, payloads),
             });
         if let Err(why) = taken {
@@ -309,6 +311,6 @@ impl Endpoint {
     }
 }
 
-fn spend(quota: &mut Quota, rate: Rate, now: Now) -> Result<(), Dropped> {
+pub(super) fn spend(quota: &mut Quota, rate: Rate, now: Now) -> Result<(), Dropped> {
     if quota.spend(rate, 1, now.steady) { Ok(()) } else { Err(Dropped::OverQuota) }
 }

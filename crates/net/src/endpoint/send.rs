@@ -216,6 +216,17 @@ impl Endpoint {
             Outgoing::Challenge { to, cookie, echo } => {
                 datagrams.push(to, [header(Kind::Challenge), cookie, echo].as_flattened());
             }
+            Outgoing::TimeQuestion { to, nonce } => {
+                let (addresses, keys) = ways_to(Peer::Node(to))?;
+                let clear = [&header(Kind::TimeQuestion)[..], &own.public().0, &nonce].concat();
+                for address in addresses {
+                    datagrams.push_with(address, |out| _ = keys.seal(&clear, &[], out));
+                }
+            }
+            Outgoing::TimeAnswer { to, keys, nonce } => {
+                let clear = [header(Kind::TimeAnswer), nonce];
+                datagrams.push_with(to, |out| _ = keys.seal(clear.as_flattened(), &[], out));
+            }
             Outgoing::Raw { to, bytes } => datagrams.push(to, &bytes),
         }
         Some(())

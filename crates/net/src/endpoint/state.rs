@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use types::NodeId;
 
+use super::clocks::Question;
 use super::outgoing::Outgoing;
 use crate::calls::Calls;
 use crate::constants::InForce;
@@ -68,6 +69,15 @@ pub enum Event {
         /// How far its stamp was ahead of our clock.
         ahead_micros: i64,
     },
+    /// The answer to a [question on the time](Endpoint::ask_time).
+    Time {
+        /// Who was asked.
+        node: NodeId,
+        /// Its clock, at some moment between the question and now.
+        unix_micros: u64,
+        /// How long ago it was asked.
+        round_trip: Duration,
+    },
 }
 
 /// Quotas that belong to no one peer.
@@ -77,6 +87,7 @@ pub(super) struct SharedQuotas {
     pub(super) agreements: Quota,
     pub(super) clock_checks: Quota,
     pub(super) constants_sent: Quota,
+    pub(super) time_questions: Quota,
 }
 
 /// The transport's state.
@@ -89,6 +100,8 @@ pub struct Endpoint {
     pub(super) fellows: Fellows,
     /// Named guests, and strangers. Neither are told of the others.
     pub(super) askers: [Askers; 2],
+    /// Oldest first.
+    pub(super) questions: VecDeque<Question>,
     pub(super) cookies: Cookies,
     pub(super) stamper: Stamper,
     pub(super) pacer: Pacer<Outgoing>,
@@ -115,6 +128,7 @@ impl Endpoint {
             calls: Calls::default(),
             fellows: Fellows::default(),
             askers: Default::default(),
+            questions: VecDeque::new(),
             cookies: Cookies::new(cookie_secret),
             stamper: Stamper::default(),
             pacer: Pacer::new(config.uplink),

@@ -195,6 +195,11 @@ impl Socket {
         self.endpoint.send_inquiry(self.now(), to, inquiry, lifetime)
     }
 
+    /// See [`Endpoint::ask_time`].
+    pub fn ask_time(&mut self, node: NodeId) {
+        self.endpoint.ask_time(self.now(), node, rand::random());
+    }
+
     /// See [`Endpoint::send_raw`].
     pub fn send_raw(&mut self, to: Peer, bytes: &[u8]) {
         self.endpoint.send_raw(self.now(), to, bytes);

@@ -14,16 +14,19 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
-use chain::external::{EpochUpdate, ExternalFeed, FeedError};
+use chain::external::{EpochUpdate, ExternalFeed, FeedError, SlotUpdate};
+use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{info, warn};
+use types::{AttestationData, Slot};
 
 use super::error::{ApiError, ApiResult};
 use super::format::{Body, data};
 use super::guard::{self, Intake, Writers};
+use super::nonce::Nonces;
 use super::quoted::quoted;
 use super::state::{Api, WRITE_LIMIT, blocking};
 use crate::{ApiConfig, Handle};
@@ -32,10 +35,21 @@ use crate::{ApiConfig, Handle};
 const CHANGE_PATIENCE: Duration = Duration::from_secs(5);
 const RECENT_PATIENCE: Duration = Duration::from_millis(250);
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SlotPost {
+    nonce: Option<String>,
+    #[serde(with = "serde_utils::quoted_u64")]
+    slot: Slot,
+    #[serde(default)]
+    values: Vec<AttestationData>,
+}
+
 #[derive(Clone)]
 struct Inlet {
     feed: Arc<ExternalFeed>,
     node: Handle,
+    nonces: Nonces,
     /// Held while a thread writes, so that a disk which hangs takes no more than one from the votes.
     disk: Arc<Mutex<()>>,
     is_save_due: Arc<AtomicBool>,
@@ -57,7 +71,13 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
         .route("/sealcast/v1/chain/slots", post(slot))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .route_layer(from_fn_with_state(Writers::Token(token.into()), guard::writers_only))
-        .with_state(Inlet { feed, node: node.clone(), disk: Arc::default(), is_save_due: Arc::default() }))
+        .with_state(Inlet {
+            feed,
+            node: node.clone(),
+            nonces: Nonces::new(),
+            disk: Arc::default(),
+            is_save_due: Arc::default(),
+        }))
 }
 
 async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {
@@ -80,7 +100,13 @@ async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {
 }
 
 async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
-    inlet.feed.give_slot(body.json(r#"{"slot", "values"}"#)?, inlet.node.clock().unix_time())?;
+    const FIX: &str = "read `nonce` from GET /sealcast/v1/chain, and then post the running slot with it";
+    let SlotPost { nonce, slot, values } = body.json(r#"{"nonce", "slot", "values"}"#)?;
+    let nonce = nonce.ok_or_else(|| FeedError::Invalid(format!("nonce: it is missing; {FIX}")))?;
+    let foreign =
+        || FeedError::Conflict(format!("nonce: this node has not given it since it started; {FIX}"));
+    let nonce_age = inlet.nonces.age(&nonce).ok_or_else(foreign)?;
+    inlet.feed.give_slot(SlotUpdate { slot, values }, nonce_age, inlet.node.clock().unix_time())?;
     inlet.node.feed_changed()?;
     Ok(inlet.save().await)
 }
@@ -110,6 +136,7 @@ impl Inlet {
             "changes": quoted(status.changes),
             "epoch": status.epoch.map(quoted),
             "slot": status.slot.map(quoted),
+            "nonce": self.nonces.issue(),
         }))
     }
 }

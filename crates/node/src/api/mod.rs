@@ -23,6 +23,7 @@ mod head;
 mod liveness;
 mod memo;
 mod node_peers;
+mod nonce;
 pub mod overview;
 mod page;
 mod peers;

@@ -8,7 +8,7 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use protocol::{CommitteeIndex, Peer, Refusal};
 use serde::Serialize;
 use serde_json::json;
-use signer::remote::{ROUGH_SLOT, TIME_BOUNDS};
+use signer::remote::{ROUGH_SLOT, time_headers};
 use types::{NodeId, Slot};
 
 use super::connections::Trust;
@@ -80,14 +80,16 @@ fn is_well(api: &Api) -> bool {
 
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
     let (feed, now) = (api.node.chain().feed(), api.node.clock().chain_time());
-    let (head, rough) = match feed.rough_slot(now) {
+    let told = feed.rough_slot(now);
+    let (head, rough) = match told {
         Some((slot, 0)) => (slot, None),
         // A signer that knows nothing of the header must not take such a slot for the present.
         rough => (Slot(0), rough.map(|(slot, unsure_by)| (ROUGH_SLOT, format!("{slot}+{unsure_by}")))),
     };
-    let bounds =
-        feed.time_bounds(now).map(|it| (it.start.as_millis(), it.end.as_nanos().div_ceil(1_000_000)));
-    let bounds = bounds.map(|(earliest, latest)| (TIME_BOUNDS, format!("{earliest}-{latest}")));
+    // Of a feed that tells only its slot, no more is known than that this has begun.
+    let slot_start = told.map(|(slot, _)| api.spec().slot_start(slot));
+    let bounds = feed.time_bounds(now).or(slot_start.map(|start| start..start));
+    let times = time_headers(bounds, api.node.peers_time());
     // Clients rank their beacon nodes by it. The head stays the chain's present slot, which a signer apart relies on.
     let lag = api.node.beacon_nodes().map_or(0, |pool| pool.sync_distance(head));
     let status = data(json!({
@@ -97,7 +99,7 @@ pub(super) async fn syncing(State(api): State<Api>) -> Response {
         "is_optimistic": false,
         "el_offline": api.node.beacon_nodes().is_some_and(|pool| pool.is_execution_offline()),
     }));
-    (AppendHeaders(rough.into_iter().chain(bounds)), status).into_response()
+    (AppendHeaders(rough.into_iter().chain(times)), status).into_response()
 }
 
 pub(super) async fn version() -> Response {

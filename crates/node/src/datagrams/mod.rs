@@ -14,6 +14,8 @@ mod reader;
 mod setup;
 #[cfg(test)]
 mod tests;
+mod time_poll;
+mod timekeeper;
 
 use std::collections::VecDeque;
 use std::io;
@@ -35,6 +37,8 @@ use self::metrics::DatagramMetrics;
 use self::port::OwnPort;
 use self::reader::Reader;
 pub use self::setup::Setup;
+pub(crate) use self::time_poll::Tally;
+use self::timekeeper::Timekeeper;
 use crate::{Clock, Contact, PeerInfo, Transport, identity};
 
 /// The core orders and paces what it sends, so a frame waits this long only if something is wrong.
@@ -55,6 +59,7 @@ pub struct Datagrams {
     clock: Clock,
     follower: Option<Follower>,
     own_port: Option<OwnPort>,
+    timekeeper: Option<Timekeeper>,
     dial_lasts: Duration,
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
@@ -71,6 +76,7 @@ impl Datagrams {
     pub fn new(mut setup: Setup) -> io::Result<Self> {
         let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
         let (follower, own_port) = (setup.follower.take(), setup.own_port.take());
+        let timekeeper = setup.timekeeper.take();
         let socket = setup.bind()?;
         Ok(Self {
             reader: Reader::new(),
@@ -78,6 +84,7 @@ impl Datagrams {
             clock,
             follower,
             own_port,
+            timekeeper,
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
@@ -102,6 +109,9 @@ impl Datagrams {
         }
         if let Some(own_port) = &mut self.own_port {
             own_port.poll(&mut self.socket, &mut self.reader, cx);
+        }
+        if let Some(timekeeper) = &mut self.timekeeper {
+            timekeeper.poll(&mut self.socket, self.heard.clock_ahead(), cx);
         }
         self.payloads.clear();
         self.reader.read(&mut self.socket, &mut self.payloads, cx);
@@ -139,6 +149,11 @@ impl Datagrams {
             }
             Event::Proof(peer, proof) if self.proofs.len() < MOST_PROOFS => {
                 self.proofs.push_back((from_net(peer), proof))
+            }
+            Event::Time { node, unix_micros, round_trip } => {
+                if let Some(timekeeper) = &mut self.timekeeper {
+                    timekeeper.answered(node, Duration::from_micros(unix_micros), round_trip);
+                }
             }
             Event::Inquiry(peer, inquiry) if self.inquiries.len() < MOST_INQUIRIES => {
                 self.inquiries.push_back((from_net(peer), inquiry))
@@ -180,6 +195,9 @@ impl Transport for Datagrams {
     fn set_roster(&mut self, contacts: Vec<Contact>) {
         if let Some(own_port) = &mut self.own_port {
             own_port.roster_changed(&contacts, self.socket.local_address().port());
+        }
+        if let Some(timekeeper) = &mut self.timekeeper {
+            timekeeper.roster_changed(&contacts);
         }
         let usable = |Contact { node, identity, address }| {
             let key = identity::public_key(&identity).map(net::PublicKey);

@@ -7,7 +7,7 @@ use chain::{Feed, Registry};
 use protocol::{Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
-use signer::{Ballot, Duty, Latest, Progress, Refusal, Signer};
+use signer::{Ballot, Duty, Latest, PeersTime, Progress, Reached, Refusal, Signer};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
@@ -119,6 +119,16 @@ impl Host for NodeHost {
         let asked_at = monotonic();
         let bounds = self.node.chain().feed().time_bounds(self.node.clock().chain_time());
         Vec::from_iter(bounds.map(|bounds| Latest { time: bounds.end, asked_at, heard_at: monotonic() }))
+    }
+
+    fn peers_time(&mut self, monotonic: &signer::Clock) -> Option<Vec<Reached>> {
+        // In this order, a pause in between can only raise the floor.
+        let by = monotonic();
+        match self.node.peers_time() {
+            PeersTime::Asking => None,
+            PeersTime::Silent => Some(Vec::new()),
+            PeersTime::Told(time) => Some(vec![Reached { time, by }]),
+        }
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use types::{PublicKeyBytes, SingleAttestation, Slot, ValidatorIndex};
 
-use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, tell};
+use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, post_slot, tell};
 use crate::signer::{held, without_keys};
 use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
@@ -512,8 +512,11 @@ fn votes_that_a_caller_gets_before_the_node_has_their_value_are_counted_once_it_
     // Nobody votes unasked.
     hooks.signer.script = Some(Arc::new(|_| None));
     let tell = |path: &str, body: Value| {
-        let path = format!("/sealcast/v1/chain/{path}");
-        assert_eq!(wait_for("the API", || net.post(0, &path, Some(TOKEN), &body)).0, 200);
+        let post = || match path {
+            "slots" => post_slot(&net, 0, &body),
+            _ => net.post(0, &format!("/sealcast/v1/chain/{path}"), Some(TOKEN), &body),
+        };
+        assert_eq!(wait_for("the API", post).0, 200);
     };
     let heads = [0, 1].map(|head| DevChain { values: 2, ..CHAIN }.value(&net.network.spec, Slot(1), head));
     with_hooks(&net.configs[0], hooks, || {

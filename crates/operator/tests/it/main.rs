@@ -24,6 +24,7 @@ mod posts;
 mod process;
 mod released;
 mod restarts;
+mod restored;
 mod roster;
 mod signer;
 mod splits;

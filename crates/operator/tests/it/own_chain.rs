@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use types::{Epoch, FeedKind, Slot, ValidatorIndex};
 
 use crate::signer::held;
-use crate::support::{refuses, wait_for};
+use crate::support::{http, refuses, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
 pub(crate) const TOKEN: &str = "chain-secret";
@@ -27,9 +27,23 @@ pub(crate) fn fed_from_outside(shape: Shape) -> Testnet {
     net
 }
 
-fn post(net: &Testnet, node: usize, path: &str, body: &Value) {
-    let (status, reply) = wait_for("the API", || net.post(node, path, Some(TOKEN), body));
+fn post(node: usize, body: &Value, mut send: impl FnMut() -> Option<(u16, Value)>) {
+    let (status, reply) = wait_for("the API", &mut send);
     assert_eq!(status, 200, "node {node}: {body}: {reply}");
+}
+
+/// A fresh one, if the node answers.
+pub(crate) fn nonce(net: &Testnet, node: usize) -> Option<Value> {
+    let client = http();
+    let reply = client.get(net.url(node, "/sealcast/v1/chain")).bearer_auth(TOKEN).send().ok()?;
+    Some(reply.json::<Value>().ok()?["data"]["nonce"].take())
+}
+
+/// Posts a slot with a fresh nonce. The status and the reply, if the node answers.
+pub(crate) fn post_slot(net: &Testnet, node: usize, body: &Value) -> Option<(u16, Value)> {
+    let mut body = body.clone();
+    body["nonce"] = nonce(net, node)?;
+    net.post(node, "/sealcast/v1/chain/slots", Some(TOKEN), &body)
 }
 
 pub(crate) fn tell_epochs(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(Epoch, Value)]) {
@@ -40,7 +54,7 @@ pub(crate) fn tell_epochs(net: &Testnet, up: &[usize], slot: Option<u64>, change
             body["epoch"] = json!(epoch.to_string());
             body["seed"] = json!(CHAIN.shuffling_seed(epoch));
             body["changes_before"] = json!(changes.iter().filter(|(at, _)| *at < epoch).count().to_string());
-            post(net, node, "/sealcast/v1/chain/epochs", &body);
+            post(node, &body, || net.post(node, "/sealcast/v1/chain/epochs", Some(TOKEN), &body));
         }
     }
 }
@@ -51,7 +65,7 @@ pub(crate) fn tell(net: &Testnet, up: &[usize], slot: Option<u64>, changes: &[(E
     for (&node, slot) in up.iter().filter_map(|node| Some((node, slot?))) {
         let body =
             json!({"slot": slot.to_string(), "values": [CHAIN.value(&net.network.spec, Slot(slot), 0)]});
-        post(net, node, "/sealcast/v1/chain/slots", &body);
+        post(node, &body, || post_slot(net, node, &body));
     }
 }
 
@@ -173,6 +187,22 @@ fn only_the_chain_can_feed_a_node() {
     }
     net.configs[0].api.chain_token_file = None;
     refuses(&mut net.command(0), &["external", "--chain-token-file"]);
+}
+
+#[test]
+fn a_slot_is_taken_only_with_a_nonce_of_the_nodes_present_life() {
+    let mut net = fed_from_outside(Shape { nodes: 1, ..Shape::default() });
+    net.begin_in(0);
+    net.start(0);
+    let old = wait_for("the API", || nonce(&net, 0));
+    net.stop(0, Signal::KILL);
+    net.start(0);
+    let new = wait_for("the API", || nonce(&net, 0));
+    for (nonce, status) in [(Value::Null, 400), (old, 409), (new, 200)] {
+        let body = json!({"nonce": nonce, "slot": "0"});
+        let (got, reply) = net.post(0, "/sealcast/v1/chain/slots", Some(TOKEN), &body).unwrap();
+        assert!(got == status && reply.to_string().contains("nonce"), "{got}: {reply}");
+    }
 }
 
 /// To open a named pipe that nobody reads never ends, as a write to a disk that hangs does not.

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use types::{AttestationData, Hash256, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use crate::answers::{has_voted, liveness, post_vote};
-use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, tell, tell_epochs};
+use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell, tell_epochs};
 use crate::signer::{held, without_keys};
 use crate::support::{unix_time, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
@@ -377,12 +377,7 @@ fn slot_on_two_forks(net: &Testnet) -> Option<u64> {
     tell_epochs(net, &[0], Some(slot), &[]);
     let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
     let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours.clone() };
-    net.post(
-        0,
-        "/sealcast/v1/chain/slots",
-        Some(TOKEN),
-        &json!({"slot": slot.to_string(), "values": [other, ours]}),
-    );
+    post_slot(net, 0, &json!({"slot": slot.to_string(), "values": [other, ours]}));
     has_voted(net, slot, 0);
     let fate: Value =
         serde_json::from_str(&net.get(0, &format!("/sealcast/v1/votes/{slot}?id=0"))?.1).ok()?;
@@ -445,7 +440,7 @@ fn answers_for_a_small_fork(net: &Testnet, others: &[usize]) -> [Option<bool>; 3
         let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
         let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours.clone() };
         let values = json!({"slot": slot.to_string(), "values": [other, ours]});
-        net.post(2, "/sealcast/v1/chain/slots", Some(TOKEN), &values);
+        post_slot(net, 2, &values);
         let is_witnessed = has_voted(net, slot, 1) == [Some(false); 3];
         let fate: Value =
             serde_json::from_str(&net.get(2, &format!("/sealcast/v1/votes/{slot}?id=0"))?.1).ok()?;

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::sync::oneshot;
 use types::{AttestationData, Slot};
 
-use crate::own_chain::{CHAIN, TOKEN, fed_from_outside};
+use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, post_slot};
 use crate::support::wait_for;
 use crate::testnet::{Shape, Testnet};
 
@@ -54,7 +54,7 @@ fn tell(net: &Testnet, head: u32) {
     }
     let body =
         json!({"slot": slot.to_string(), "values": [CHAIN.value(&net.network.spec, Slot(slot), head)]});
-    net.post(0, "/sealcast/v1/chain/slots", Some(TOKEN), &body);
+    post_slot(net, 0, &body);
 }
 
 #[test]

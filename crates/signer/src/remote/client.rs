@@ -1,6 +1,5 @@
 //! The calls that a signer makes to one node's HTTP API.
 
-use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -19,6 +18,7 @@ use types::{
     ValidatorIndex,
 };
 
+use super::status::{ROUGH_SLOT, Status};
 use crate::manager::Blind;
 use crate::{CommitteeAggregate, Duty, Membership};
 
@@ -31,10 +31,6 @@ pub(super) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subsc
 pub const DEPENDENT_ROOT: &str = "sealcast-dependent-root";
 /// The header by which it says that the value's block is of an earlier slot.
 pub const OLD_BLOCK: &str = "sealcast-old-block";
-/// The header in which a node that is unsure of the chain's slot says one that has begun, and how many more may have: `41+1`.
-pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
-/// The header in which a node gives its feed's bounds on the time, in milliseconds since the Unix epoch: `9950-10120`.
-pub const TIME_BOUNDS: &str = "sealcast-time-bounds";
 /// The header by which a node says that it cannot tell who voted only because it is [`Blind`].
 pub const BLIND: &str = "sealcast-blind";
 /// The header by which a signer says what it is, so that its node lets it wait behind no other client.
@@ -236,24 +232,16 @@ impl Client {
         Ok(self.call(self.http.get(self.at("/eth/v1/node/health"))).await?.status().is_success())
     }
 
-    /// The latest slot that has begun by the node's chain feed, how many more may have, and its bounds on the time.
-    pub(super) async fn chain_slot(&self) -> Result<Option<((Slot, u64), Option<Range<Duration>>)>> {
+    /// How far it takes its chain and the time to have come.
+    pub(super) async fn status(&self) -> Result<Option<Status>> {
         #[derive(Deserialize)]
         struct Syncing {
             #[serde(with = "quoted_u64")]
             head_slot: Slot,
         }
         let response = self.call(self.http.get(self.at("/eth/v1/node/syncing"))).await?;
-        let rough = response.headers().get(ROUGH_SLOT).and_then(|rough| {
-            let (slot, unsure_by) = rough.to_str().ok()?.split_once('+')?;
-            Some((Slot(slot.parse().ok()?), unsure_by.parse().ok()?))
-        });
-        let bounds = response.headers().get(TIME_BOUNDS).and_then(|bounds| {
-            let (earliest, latest) = bounds.to_str().ok()?.split_once('-')?;
-            Some(Duration::from_millis(earliest.parse().ok()?)..Duration::from_millis(latest.parse().ok()?))
-        });
-        let status = Self::data_in::<Syncing>(response).await?;
-        Ok(status.map(|status| (rough.unwrap_or((status.head_slot, 0)), bounds)))
+        let headers = response.headers().clone();
+        Self::data_in::<Syncing>(response).await?.map(|it| Status::read(it.head_slot, &headers)).transpose()
     }
 
     /// How many slots its chain's latest block is behind. None while it is unsure of the slot.

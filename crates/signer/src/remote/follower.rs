@@ -26,6 +26,7 @@ use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, SINGLES};
 use super::gateway::{Gateways, Way};
 use super::host::{Duties, Knowledge, Parcel};
 use super::metrics::Metrics;
+use super::status::Status;
 use super::witness::{TIME_KEEPS, Witness};
 use crate::service::Mailbox;
 use crate::{Aggregator, Clock, Progress};
@@ -76,9 +77,8 @@ pub(super) struct Follower {
 impl Follower {
     /// Never returns. Each time that the node comes back, it gets the current slot's votes again.
     pub(super) async fn run(self, outbox: Receiver<Arc<Parcel>>) {
-        let knows_time = self.spec.feed != FeedKind::Development;
         let (witness, every) = (self.witness(), self.spec.slot_duration() / ASK_TIME_DIVISOR);
-        let time = OptionFuture::from(knows_time.then(|| witness.keep_asking(every)));
+        let time = OptionFuture::from(self.has_own_time().then(|| witness.keep_asking(every)));
         join3(self.keep_connected(outbox), self.repeat_look_ups(), time).await;
     }
 
@@ -143,6 +143,11 @@ impl Follower {
         }
     }
 
+    /// Whether the chain tells the time. The development chain's is only the node's clock.
+    fn has_own_time(&self) -> bool {
+        self.spec.feed != FeedKind::Development
+    }
+
     fn witness(&self) -> Witness<'_> {
         Witness { node: &self.node, rank: self.rank, knowledge: &self.knowledge, monotonic: &self.monotonic }
     }
@@ -188,25 +193,27 @@ impl Follower {
                 continue;
             }
             // The development chain's slot is only the node's clock. To believe one that has leapt would bar us until then.
-            let is_credible = |((chain_slot, unsure_by), _): &((Slot, u64), _)| {
-                self.spec.feed != FeedKind::Development || chain_slot.saturating_add(*unsure_by) <= slot + 1
+            let is_credible = |status: &Status| {
+                self.spec.feed != FeedKind::Development
+                    || status.slot.saturating_add(status.unsure_by) <= slot + 1
             };
-            if let Some(((guess, unsure_by), bounds)) = self.node.chain_slot().await?.filter(is_credible) {
-                if let Some(bounds) = &bounds {
-                    self.witness().note(bounds, key_changes, asked_at);
-                }
-                let progress = Progress { slot: Some(guess), unsure_by, source: None };
-                let progress = progress.within(&self.spec, bounds.as_ref());
-                let chain_slot = progress.slot.unwrap_or(guess);
+            if let Some(status) = self.node.status().await?.filter(is_credible) {
+                self.witness().note(&status, key_changes, asked_at);
+                let progress =
+                    Progress { slot: Some(status.slot), unsure_by: status.unsure_by, source: None };
+                let progress = progress.within(&self.spec, status.bounds.as_ref());
+                let chain_slot = progress.slot.unwrap_or(status.slot);
                 // At once, since the head waits for the slot's block, and that may be waiting for our signature.
                 if chain_slot > Slot(0) {
                     self.knowledge.hear(progress, None, key_changes, asked_at);
                 }
-                let is_wanted = chain_slot >= slot && self.has_say_in(slot);
+                // With the head we stop asking for this slot, so what the signer needs besides must be known by then.
+                let knows_time = status.bounds.is_some() && self.knowledge.peers_time().is_some();
+                let is_wanted = chain_slot >= slot && knows_time && self.has_say_in(slot);
                 let told_at = (self.monotonic)();
                 let head = if is_wanted { self.fetch_head(slot).await? } else { None };
                 // A node holds that question open, and may meanwhile hear from the only clock that is right.
-                if head.is_some() && bounds.is_some() && (self.monotonic)() > told_at + TIME_KEEPS {
+                if head.is_some() && self.has_own_time() && (self.monotonic)() > told_at + TIME_KEEPS {
                     self.witness().ask().await?;
                 }
                 // Its slot is a later one if one of its beacon nodes' clocks is ahead.

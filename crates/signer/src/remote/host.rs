@@ -1,6 +1,7 @@
 //! What the nodes have told us, as the signer's thread reads it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -17,7 +18,7 @@ use types::{
 use super::client::Announcement;
 use super::metrics::Metrics;
 use crate::worker::Host;
-use crate::{Ballot, Clock, Duty, Key, Latest, Membership, Progress, Refusal, Signer};
+use crate::{Ballot, Clock, Duty, Key, Latest, Membership, PeersTime, Progress, Reached, Refusal, Signer};
 
 /// What the signer has released, on its way to a node.
 #[derive(Default)]
@@ -56,6 +57,8 @@ struct Known {
     asked_at: Option<Duration>,
     /// Each node's last word on how late it can be, by its place in the list.
     latest: BTreeMap<usize, Latest>,
+    /// The last word of each node's peers, once any node has done asking them.
+    peers_time: Option<BTreeMap<usize, Reached>>,
     heads: BTreeMap<Slot, AttestationData>,
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How many of the keys have one.
@@ -75,6 +78,7 @@ impl Knowledge {
             progress: None,
             asked_at: None,
             latest: BTreeMap::new(),
+            peers_time: None,
             heads: BTreeMap::new(),
             indices,
             validators: 0,
@@ -126,6 +130,28 @@ impl Knowledge {
         if key_changes == known.key_changes && !is_overtaken {
             known.latest.insert(rank, latest);
         }
+    }
+
+    /// Takes a word that was given within the monotonic times `given`. A node that has restarted, or has lost its peers,
+    /// takes back nothing that they said.
+    pub(super) fn hear_peers(&self, rank: usize, word: PeersTime, given: Range<Duration>) {
+        let peers_time = &mut self.lock().peers_time;
+        match word {
+            PeersTime::Asking => {}
+            PeersTime::Silent => _ = peers_time.get_or_insert_default(),
+            PeersTime::Told(time) => {
+                let words = peers_time.get_or_insert_default();
+                // It moves the last word no further than it must, so a slow answer neither bars more nor less.
+                let expected =
+                    words.get(&rank).map(|last| last.by.saturating_add(time).saturating_sub(last.time));
+                let by = expected.unwrap_or_default().min(given.end).max(given.start);
+                words.insert(rank, Reached { time, by });
+            }
+        }
+    }
+
+    pub(super) fn peers_time(&self) -> Option<Vec<Reached>> {
+        Some(self.lock().peers_time.as_ref()?.values().copied().collect())
     }
 
     pub(super) fn latest(&self) -> Vec<Latest> {
@@ -256,6 +282,10 @@ impl Host for RemoteHost {
         self.knowledge.latest()
     }
 
+    fn peers_time(&mut self, _: &Clock) -> Option<Vec<Reached>> {
+        self.knowledge.peers_time()
+    }
+
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
         let known = self.knowledge.lock();
         let duties = &known.duties.get(&signer.spec.epoch_of(slot))?.listed;
@@ -335,6 +365,22 @@ mod tests {
             knowledge.latest()[0].time.as_secs()
         });
         assert_eq!(answers, [100, 100, 60, 90]);
+    }
+
+    #[test]
+    fn the_peers_word_is_awaited_and_then_outlasts_slow_answers_and_a_restart_of_the_node() {
+        let (knowledge, second) = (Knowledge::new(&[]), Duration::from_secs);
+        let ahead_after = |word: PeersTime<u64>, asked_at, heard_at| {
+            knowledge.hear_peers(0, word.map(second), second(asked_at)..second(heard_at));
+            knowledge.peers_time().map(|words| (words[0].time - words[0].by).as_secs())
+        };
+        assert_eq!(ahead_after(PeersTime::Asking, 0, 0), None);
+        assert_eq!(ahead_after(PeersTime::Told(103), 1, 5), Some(102));
+        assert_eq!(ahead_after(PeersTime::Told(106), 6, 6), Some(100));
+        assert_eq!(ahead_after(PeersTime::Told(110), 7, 15), Some(100));
+        assert_eq!(ahead_after(PeersTime::Asking, 16, 16), Some(100));
+        assert_eq!(ahead_after(PeersTime::Silent, 17, 17), Some(100));
+        assert_eq!(ahead_after(PeersTime::Told(68), 18, 18), Some(50), "the peers' clocks were put right");
     }
 
     #[test]

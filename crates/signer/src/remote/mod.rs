@@ -14,6 +14,7 @@ mod gateway;
 mod host;
 mod lookout;
 mod metrics;
+mod status;
 mod witness;
 
 use std::net::SocketAddr;
@@ -36,12 +37,13 @@ use tracing::{info, warn};
 use types::FeedKind;
 
 use self::client::Client;
-pub use self::client::{BLIND, DEPENDENT_ROOT, FROM_SIGNER, OLD_BLOCK, ROUGH_SLOT, TIME_BOUNDS};
+pub use self::client::{BLIND, DEPENDENT_ROOT, FROM_SIGNER, OLD_BLOCK};
 use self::follower::Follower;
 use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};
 use self::lookout::Nodes;
 use self::metrics::Metrics;
+pub use self::status::{PEERS_TIME, ROUGH_SLOT, TIME_BOUNDS, time_headers};
 use self::witness::Witnesses;
 use crate::manager::KeyManager;
 use crate::service::Service;

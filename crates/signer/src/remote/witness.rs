@@ -2,7 +2,6 @@
 //! gives every head first.
 
 use std::convert::Infallible;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +12,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::client::Client;
 use super::host::Knowledge;
-use crate::{Clock, Latest};
+use super::status::Status;
+use crate::{Clock, Latest, PeersTime};
 
 /// How soon a node that has given no bounds is asked again.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -77,17 +77,22 @@ impl Witness<'_> {
         }
     }
 
-    /// False if the node gives no bounds.
+    /// False if the node gives no bounds yet, or is still asking its peers.
     pub(super) async fn ask(&self) -> Result<bool> {
         let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
-        let (_, bounds) = self.node.chain_slot().await?.context("it is busy")?;
-        Ok(bounds.map(|bounds| self.note(&bounds, key_changes, asked_at)).is_some())
+        let status = self.node.status().await?.context("it is busy")?;
+        self.note(&status, key_changes, asked_at);
+        Ok(status.bounds.is_some() && status.peers != PeersTime::Asking)
     }
 
     /// Takes an answer that has just come. `key_changes` and `asked_at` are as of its question.
-    pub(super) fn note(&self, bounds: &Range<Duration>, key_changes: u64, asked_at: Duration) {
-        let latest = Latest { time: bounds.end, asked_at, heard_at: (self.monotonic)() };
-        self.knowledge.bound(self.rank, latest, key_changes);
+    pub(super) fn note(&self, status: &Status, key_changes: u64, asked_at: Duration) {
+        let heard_at = (self.monotonic)();
+        self.knowledge.hear_peers(self.rank, status.peers, asked_at..heard_at);
+        if let Some(bounds) = &status.bounds {
+            let latest = Latest { time: bounds.end, asked_at, heard_at };
+            self.knowledge.bound(self.rank, latest, key_changes);
+        }
     }
 }
 
@@ -96,23 +101,26 @@ mod tests {
     use std::sync::atomic::AtomicU64;
     use std::sync::atomic::Ordering::Relaxed;
 
+    use axum::response::IntoResponse;
     use axum::{Json, Router};
     use serde_json::json;
     use tokio::net::TcpListener;
     use tokio::sync::watch;
     use tokio::time::sleep;
 
-    use super::super::client::TIME_BOUNDS;
+    use super::super::status::time_headers;
     use super::*;
+
+    fn reply(latest_ms: u64) -> impl IntoResponse {
+        let headers = time_headers(Some(Duration::ZERO..Duration::from_millis(latest_ms)), PeersTime::Silent);
+        (headers, Json(json!({ "data": { "head_slot": "1" } })))
+    }
 
     /// The node's later bound goes from one figure to the other, and the signer must learn both.
     async fn hears_both(latest_ms: [u64; 2], every: Duration, in_between: fn(&Knowledge)) {
         let (port, told) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicU64::new(0)));
         let (url, bound) = (format!("http://{}", port.local_addr().unwrap()), told.clone());
-        let answer = async move || {
-            let status = Json(json!({ "data": { "head_slot": "1" } }));
-            ([(TIME_BOUNDS, format!("0-{}", bound.load(Relaxed)))], status)
-        };
+        let answer = async move || reply(bound.load(Relaxed));
         tokio::spawn(axum::serve(port, Router::new().fallback(answer)).into_future());
         let node = &Client::new(&url, None, None, Duration::from_secs(600)).unwrap();
         let (knowledge, monotonic): (_, &Clock) = (&Knowledge::new(&[]), &(Arc::new(Duration::default) as _));
@@ -141,7 +149,7 @@ mod tests {
         let url = format!("http://{}", port.local_addr().unwrap());
         let answer = async move || {
             let ms = latest_ms.clone().wait_for(Option::is_some).await.ok().and_then(|ms| *ms).unwrap_or(0);
-            ([(TIME_BOUNDS, format!("0-{ms}"))], Json(json!({ "data": { "head_slot": "1" } })))
+            reply(ms)
         };
         tokio::spawn(axum::serve(port, Router::new().fallback(answer)).into_future());
         let began = Instant::now();

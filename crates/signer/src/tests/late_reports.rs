@@ -96,15 +96,37 @@ fn a_request_straight_after_an_import_gives_the_new_key_no_report_from_before_it
     assert!(!is_told, "it takes the last slot for the one in which it came");
 }
 
-/// An external chain posts its slots unasked, so nothing says how long one was on its way.
-#[test]
-#[should_panic(expected = "a slot that was posted late is taken for the present")]
-fn known_issue_150_a_first_slot_that_is_posted_late_reopens_no_slot() {
+/// The last life voted in `LAST`. This one's clock and feed are two slots behind, and it has an empty disk.
+fn restored() -> (Rig, Signer, Reached) {
     let rig = Rig::new();
+    assert_eq!(rig.refused(&mut rig.start_in(LAST - 2, 0), LAST, &ALL), []);
+    fs::remove_file(rig.file()).unwrap();
     rig.set_clock(LAST, 1400);
-    rig.clock_error_ms.store(-6000, Relaxed);
-    let mut signer = rig.try_start().unwrap();
-    rig.set_clock(LAST + 2, 1200);
-    signer.follow(Progress { slot: Some(LAST), unsure_by: 0, source: Some(LAST.0 - 1) });
-    assert_eq!(signer.first_slot(), LAST + 1, "a slot that was posted late is taken for the present");
+    rig.clock_error_ms.store(-8000, Relaxed);
+    let (mut signer, now) = (rig.try_start().unwrap(), Duration::from_millis(rig.now_ms.load(Relaxed)));
+    rig.tell(&mut signer, LAST - 2);
+    rig.set_clock(LAST + 2, 1400);
+    rig.tell(&mut signer, LAST);
+    (rig, signer, Reached { time: now, by: now })
+}
+
+#[test]
+fn peers_bar_what_a_slow_clock_and_a_slow_feed_would_reopen() {
+    let (rig, mut signer, truth) = restored();
+    for words in [None, Some(&[truth][..]), Some(&[])] {
+        signer.hear_peers(words);
+        tempt(&rig, &mut signer, LAST..=LAST);
+        assert!(signer.horizon.bars_block(LAST).is_some() && signer.horizon.bars_seal(LAST + 1).is_some());
+    }
+    assert_eq!(signer.first_slot(), LAST + 1);
+}
+
+#[test]
+fn peers_lift_no_bar_but_their_own_and_open_no_slot() {
+    let (_rig, mut signer, truth) = restored();
+    let (own, hour) = (signer.first_slot(), Duration::from_secs(3600));
+    signer.hear_peers(Some(&[Reached { time: truth.time + hour, ..truth }]));
+    assert_eq!((signer.first_slot(), signer.horizon.current()), (LAST + 901, Some(LAST)));
+    signer.hear_peers(Some(&[Reached { time: Duration::ZERO, ..truth }]));
+    assert_eq!((signer.first_slot(), signer.horizon.current()), (own, Some(LAST)));
 }

@@ -1,5 +1,6 @@
 //! Endpoints on a virtual network and clock, where a test sees every datagram and may send any from anywhere.
 
+mod clocks;
 mod fellows;
 mod guests;
 mod hostile;

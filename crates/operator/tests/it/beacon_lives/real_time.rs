@@ -150,10 +150,10 @@ fn a_signer_apart_takes_the_time_from_a_spare_node_that_gives_it_no_head() {
     let (answers, port) = (Arc::new(AtomicU64::new(0)), tokio::net::TcpListener::bind("127.0.0.1:0"));
     let (port, count) = (runtime.block_on(port).unwrap(), answers.clone());
     let answer = async move || {
-        let now = (unix_time() + Duration::from_secs(6)).as_millis();
+        let now = unix_time() + Duration::from_secs(6);
         count.fetch_add(1, Relaxed);
         let status = axum::Json(serde_json::json!({ "data": { "head_slot": "0" } }));
-        ([(signer::remote::TIME_BOUNDS, format!("{now}-{now}"))], status)
+        (signer::remote::time_headers(Some(now..now), signer::PeersTime::Silent), status)
     };
     let apart = signer::remote::Config {
         network: net.configs[0].network.clone(),
@@ -192,8 +192,11 @@ fn a_signer_apart_asks_the_time_again_after_a_head_that_it_had_to_wait_for() {
         let (may_hold, held, questions) = &state;
         questions.fetch_add(u64::from(uri.path() == "/eth/v1/node/syncing"), Relaxed);
         if let Some(slot) = held.get().filter(|_| uri.path() == "/eth/v1/node/syncing") {
-            let (now, data) = (unix_time().as_millis(), serde_json::json!({ "head_slot": slot.to_string() }));
-            let bounds = [(signer::remote::TIME_BOUNDS, format!("{now}-{}", now + 3_600_000))];
+            let (now, data) = (unix_time(), serde_json::json!({ "head_slot": slot.to_string() }));
+            let bounds = signer::remote::time_headers(
+                Some(now..now + Duration::from_secs(3600)),
+                signer::PeersTime::Silent,
+            );
             return (bounds, axum::Json(serde_json::json!({ "data": data }))).into_response();
         }
         if uri.path().ends_with("/attestation_data") && may_hold.load(Relaxed) {

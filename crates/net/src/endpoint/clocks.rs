@@ -1,0 +1,81 @@
+//! Asking a roster node the time. It works whatever the two clocks and networks are, and needs no return path.
+//!
+//! A question may be a replay or have a false source address. So it changes nothing but a quota, and its answer is shorter.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use types::NodeId;
+
+use super::outgoing::Outgoing;
+use super::receive::spend;
+use super::state::{Endpoint, Event};
+use crate::packet::{Nonce, Packet};
+use crate::peers::Standing;
+use crate::quota::Rate;
+use crate::{Dropped, Now, Peer, Priority, PublicKey};
+
+/// One roster node's or named guest's questions. An honest one asks four times in a row at most.
+const QUESTIONS: Rate = Rate::per_second(8);
+/// Those of everyone else together, each of which takes a key agreement: about 2 ms of CPU a second.
+const STRANGERS_QUESTIONS: Rate = Rate::per_second(32);
+/// Beyond this many, the oldest unanswered question is forgotten.
+const OPEN_QUESTIONS: usize = 256;
+
+/// One of our questions that has had no answer yet.
+pub(super) struct Question {
+    to: NodeId,
+    nonce: Nonce,
+    asked_at: Duration,
+}
+
+impl Endpoint {
+    /// Asks once, and reports an answer as [`Event::Time`]. `nonce` must be random.
+    pub fn ask_time(&mut self, now: Now, to: NodeId, nonce: [u8; 16]) {
+        if self.questions.len() == OPEN_QUESTIONS {
+            self.questions.pop_front();
+        }
+        self.questions.push_back(Question { to, nonce, asked_at: now.steady });
+        self.queue_own(now, Outgoing::TimeQuestion { to, nonce }, Priority::High);
+    }
+
+    pub(super) fn on_time_question(
+        &mut self,
+        now: Now,
+        from: SocketAddr,
+        question: &Packet<'_>,
+    ) -> Result<(), Dropped> {
+        let (key, nonce) = question.key().map(PublicKey).zip(question.cookie()).ok_or(Dropped::Malformed)?;
+        let entry = self.peers.find(&key).and_then(|peer| self.peers.get_mut(peer));
+        let (own, plain) = (&self.config.identity, &mut self.plain);
+        let (keys, priority) = match entry {
+            Some(entry) if matches!(entry.standing, Standing::Node | Standing::Named) => {
+                let keys = entry.keys(own).filter(|keys| keys.open(question, plain)).cloned();
+                let keys = keys.ok_or(Dropped::Forged)?;
+                spend(&mut entry.time_questions, QUESTIONS, now)?;
+                (keys, Priority::Normal)
+            }
+            _ => {
+                spend(&mut self.quotas.time_questions, STRANGERS_QUESTIONS, now)?;
+                let keys = own.agree(&key).filter(|keys| keys.open(question, plain));
+                (keys.ok_or(Dropped::Forged)?, Priority::Low)
+            }
+        };
+        self.queue_own(now, Outgoing::TimeAnswer { to: from, keys, nonce }, priority);
+        Ok(())
+    }
+
+    pub(super) fn on_time_answer(&mut self, now: Now, answer: &Packet<'_>) -> Result<(), Dropped> {
+        let nonce = answer.cookie();
+        let place = self.questions.iter().position(|it| Some(it.nonce) == nonce).ok_or(Dropped::Unasked)?;
+        let Question { to: node, asked_at, .. } = self.questions[place];
+        let keys = self.peers.get(Peer::Node(node)).and_then(|entry| entry.keys(&self.config.identity));
+        if !keys.is_some_and(|keys| keys.open(answer, &mut self.plain)) {
+            return Err(Dropped::Forged);
+        }
+        self.questions.remove(place);
+        let round_trip = now.steady.saturating_sub(asked_at);
+        self.report(Event::Time { node, unix_micros: answer.header.stamp, round_trip });
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! Runs a node's [`TimePoll`] on its socket, and publishes the result for its signers.
+
+use std::pin::Pin;
+use std::task::Context;
+use std::time::{Duration, Instant};
+
+use net::Socket;
+use tokio::time::{Sleep, sleep};
+use types::{FeedKind, NodeId};
+
+use super::time_poll::TimePoll;
+use crate::{Contact, Handle};
+
+pub(super) struct Timekeeper {
+    node: Handle,
+    poll: TimePoll,
+    /// None until there is a roster.
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Timekeeper {
+    /// From now on, signers wait for it.
+    pub(super) fn new(node: Handle) -> Self {
+        let mut poll = TimePoll::new(node.chain().spec().slot_duration(), Instant::now());
+        // The roster comes with the first slot's committees, and a lone node's signer need not wait for those.
+        let network = node.network();
+        let may_grow = network.spec.feed == FeedKind::External || !network.changes.is_empty();
+        if !may_grow && network.roster.active().all(|(_, entry)| entry.peer_id == node.peer_id()) {
+            poll.set_peers(Vec::new());
+        }
+        let timekeeper = Self { node, poll, timer: None };
+        timekeeper.publish();
+        timekeeper
+    }
+
+    pub(super) fn roster_changed(&mut self, contacts: &[Contact]) {
+        let others = contacts.iter().filter(|contact| contact.identity != self.node.peer_id());
+        self.poll.set_peers(others.map(|contact| contact.node).collect());
+        self.timer.get_or_insert_with(|| Box::pin(sleep(Duration::ZERO)));
+        self.publish();
+    }
+
+    pub(super) fn answered(&mut self, node: NodeId, time: Duration, round_trip: Duration) {
+        self.poll.answered(Instant::now(), node, time, round_trip);
+        self.publish();
+    }
+
+    /// Asks what is due, and sees to it that the task is woken when more is.
+    pub(super) fn poll(&mut self, socket: &mut Socket, seems_ahead_s: f64, cx: &mut Context<'_>) {
+        while self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
+            let due = self.poll.take_due(Instant::now(), self.node.clock().unix_time(), seems_ahead_s);
+            due.into_iter().for_each(|node| socket.ask_time(node));
+            self.timer.iter_mut().for_each(|timer| timer.as_mut().reset(self.poll.next_due().into()));
+            self.publish();
+        }
+    }
+
+    fn publish(&self) {
+        *self.node.0.peers_time.lock() = self.poll.tally(Instant::now());
+    }
+}

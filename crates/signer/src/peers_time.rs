@@ -1,0 +1,34 @@
+//! What other machines say of the time. It can hold a signer back, and never lets it sign more: see `horizon.rs`.
+
+use std::time::Duration;
+
+/// What a node has learnt by asking its roster peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeersTime<T = Duration> {
+    /// It is waiting for their first answers.
+    Asking,
+    /// It has no peers, or none has answered.
+    Silent,
+    /// Most of those that answered have come to this time, since the Unix epoch.
+    Told(T),
+}
+
+impl<T> PeersTime<T> {
+    /// The same, with the time in another form.
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> PeersTime<U> {
+        match self {
+            Self::Asking => PeersTime::Asking,
+            Self::Silent => PeersTime::Silent,
+            Self::Told(time) => PeersTime::Told(convert(time)),
+        }
+    }
+}
+
+/// Another machine's clock had come to `time` by the monotonic time `by`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reached {
+    /// Since the Unix epoch.
+    pub time: Duration,
+    /// By the signer's monotonic clock.
+    pub by: Duration,
+}

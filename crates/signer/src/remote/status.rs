@@ -1,0 +1,97 @@
+//! What a node tells a signer of the chain's slot and the time, in the headers of `/eth/v1/node/syncing`.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use reqwest::header::HeaderMap;
+use types::Slot;
+
+use crate::PeersTime;
+
+/// The header in which a node that is unsure of the chain's slot says one that has begun, and how many more may have: `41+1`.
+pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
+/// The header in which it gives its feed's bounds on the time, in milliseconds since the Unix epoch: `9950-10120`, or `none`.
+pub const TIME_BOUNDS: &str = "sealcast-time-bounds";
+/// The header in which it gives the time by its peers' clocks: `10040`, `none` or `asking`.
+pub const PEERS_TIME: &str = "sealcast-peers-time";
+const NONE: &str = "none";
+const ASKING: &str = "asking";
+
+/// The two headers that every reply must have.
+pub fn time_headers(bounds: Option<Range<Duration>>, peers: PeersTime) -> [(&'static str, String); 2] {
+    let rounded_up = |time: Duration| time.as_nanos().div_ceil(1_000_000);
+    let bounds = bounds.map_or(NONE.into(), |it| format!("{}-{}", it.start.as_millis(), rounded_up(it.end)));
+    let peers = match peers {
+        PeersTime::Asking => ASKING.into(),
+        PeersTime::Silent => NONE.into(),
+        PeersTime::Told(time) => time.as_millis().to_string(),
+    };
+    [(TIME_BOUNDS, bounds), (PEERS_TIME, peers)]
+}
+
+/// One reply.
+#[derive(Debug, PartialEq)]
+pub(super) struct Status {
+    /// The latest that has begun by the node's feed, and how many more may have.
+    pub slot: Slot,
+    pub unsure_by: u64,
+    /// None until the feed has spoken.
+    pub bounds: Option<Range<Duration>>,
+    pub peers: PeersTime,
+}
+
+impl Status {
+    /// Fails without the headers on the time, since to go on would take a protection away in silence.
+    pub(super) fn read(head_slot: Slot, headers: &HeaderMap) -> Result<Self> {
+        let millis = |text: &str| text.parse().ok().map(Duration::from_millis);
+        let rough = header(headers, ROUGH_SLOT, |text| {
+            let (slot, unsure_by) = text.split_once('+')?;
+            Some((Slot(slot.parse().ok()?), unsure_by.parse().ok()?))
+        });
+        let (slot, unsure_by) = if headers.contains_key(ROUGH_SLOT) { rough? } else { (head_slot, 0) };
+        let bounds = header(headers, TIME_BOUNDS, |text| match text.split_once('-') {
+            Some((earliest, latest)) => Some(Some(millis(earliest)?..millis(latest)?)),
+            None => (text == NONE).then_some(None),
+        })?;
+        let peers = header(headers, PEERS_TIME, |text| match text {
+            ASKING => Some(PeersTime::Asking),
+            NONE => Some(PeersTime::Silent),
+            time => millis(time).map(PeersTime::Told),
+        })?;
+        Ok(Status { slot, unsure_by, bounds, peers })
+    }
+}
+
+fn header<T>(headers: &HeaderMap, name: &str, parse: impl FnOnce(&str) -> Option<T>) -> Result<T> {
+    headers.get(name).and_then(|value| parse(value.to_str().ok()?)).with_context(|| {
+        format!(
+            "its reply has no valid {name} header; upgrade the node, or let its proxy pass that header on"
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(headers: &[(&'static str, String)]) -> Result<Status> {
+        let headers = headers.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        Status::read(Slot(3), &headers.collect())
+    }
+
+    #[test]
+    fn what_a_node_writes_is_read_and_a_reply_that_lacks_a_header_is_refused() {
+        let ms = Duration::from_millis;
+        for (bounds, peers) in [
+            (None, PeersTime::Asking),
+            (None, PeersTime::Silent),
+            (Some(ms(5)..ms(9)), PeersTime::Told(ms(7))),
+        ] {
+            let headers = time_headers(bounds.clone(), peers);
+            assert_eq!(read(&headers).unwrap(), Status { slot: Slot(3), unsure_by: 0, bounds, peers });
+            assert!(read(&headers[1..]).unwrap_err().to_string().contains(TIME_BOUNDS));
+            assert!(read(&headers[..1]).unwrap_err().to_string().contains(PEERS_TIME));
+        }
+    }
+}
