@@ -47,6 +47,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
 | [chain-time](chain-time.md) | What can a signer know of the true time, from each source and over each hop? |
 | [peers-time](peers-time.md) | What stops a restored machine whose clock and chain are behind alike, and what is left? |
+| [begun-record](begun-record.md) | How can a signer that missed genesis vote on a chain that waits for it? |
 | [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
 | [asking-who-voted](asking-who-voted.md) | How can a node say that a key has not voted, without inferring that from silence? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |

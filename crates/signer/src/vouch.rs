@@ -28,9 +28,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// How many of a signer's keys a vouch covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouched {
-    /// Keys of which the record holds a vote.
+    /// Keys of which the record holds a vote, or for which it was begun before they could have voted.
     pub covered: u64,
-    /// Keys of which it holds none. For them the disk is empty, and nobody can vouch for that.
+    /// The others. For them the disk is empty, and nobody can vouch for that.
     pub without_votes: u64,
 }
 

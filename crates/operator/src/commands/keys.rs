@@ -1,5 +1,6 @@
 //! `sealcast keys`: keystores, deposits and signing history. No secret is ever a flag or printed.
 
+mod begin_record;
 mod folder;
 mod history;
 mod import;
@@ -151,6 +152,9 @@ enum Action {
         #[arg(long, value_name = "DIR")]
         keystores: Option<PathBuf>,
     },
+    /// Begin a stopped signer's record before genesis, or before its keys are activated, so that it can be vouched for
+    /// even if they have yet to vote
+    BeginRecord(begin_record::Args),
     /// Tell a running signer that its disk is current, so that it votes on a chain that is not justifying. This lasts
     /// until it stops. If the disk was restored, or the keys have since signed elsewhere, THEY CAN BE SLASHED
     Vouch {
@@ -179,6 +183,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             println!("wrote {} deposits to {}", keys.len(), file.display());
         }
         Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
+        Action::BeginRecord(args) => begin_record::run(args)?,
         Action::Vouch { data_dir } => vouch(&data_dir)?,
         Action::ImportHistory { history, keystores } => history.import(keystores.as_deref())?,
     }

@@ -14,6 +14,7 @@ mod embedding;
 mod https;
 mod keymanager;
 mod keys;
+mod launch;
 mod network_file;
 mod node;
 mod outlets;

@@ -108,7 +108,8 @@ impl Record {
             use postcard::from_bytes;
             match *row {
                 Row::Keys => from_bytes(bytes).map(|row| owner = row),
-                Row::Marks => rows::read_marks(bytes).map(|row| (history.marks, history.only_imported) = row),
+                Row::Marks => rows::read_marks(bytes)
+                    .map(|row| (history.marks, (history.only_imported, history.begun)) = row),
                 Row::Stop => rows::read_stop(bytes).map(|row| last_stop = row),
                 Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
@@ -226,9 +227,18 @@ impl Record {
         self.history.votes.get(&slot).into_iter().flatten().map(|votes| (&votes.value[..], &votes.keys))
     }
 
+    /// Notes that these keys have cast no vote yet, so that they can be vouched for before their first. The caller must
+    /// know that from the chain: that the record lacks their votes shows nothing.
+    pub fn begin(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
+        let keys: KeySet = keys.iter().map(|key| self.enrol(key)).collect();
+        self.history.begun |= keys;
+        self.unsynced.insert(Row::Marks);
+        self.sync()
+    }
+
     /// The keys that can be vouched for. In the place of a damaged record, an import may be older than what was lost.
     pub(crate) fn vouchable(&self) -> KeySet {
-        if self.store.keeps_damaged() { KeySet::new() } else { self.voters() }
+        if self.store.keeps_damaged() { KeySet::new() } else { self.voters() | &self.history.begun }
     }
 
     /// The keys of which it holds any vote, their own or an imported one.
@@ -301,7 +311,8 @@ impl Record {
     }
 
     fn changes(&self) -> Changes {
-        let History { marks, only_imported, kept: _, votes, seals, memberships, blocks } = &self.history;
+        let History { marks, only_imported, begun, kept: _, votes, seals, memberships, blocks } =
+            &self.history;
         let mut rows = self.unsynced.clone();
         if self.rewrite {
             rows.extend([Row::Keys, Row::Marks]);
@@ -315,7 +326,7 @@ impl Record {
                 let keys: Vec<u8> = self.keys.iter().flat_map(|key| key.0).collect();
                 postcard::to_stdvec(&(self.genesis_validators_root.0, keys))
             }
-            Row::Marks => postcard::to_stdvec(&(marks, only_imported)),
+            Row::Marks => postcard::to_stdvec(&(marks, only_imported, begun)),
             Row::Stop => rows::write_stop(self.last_stop.as_ref()),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),

@@ -14,8 +14,8 @@ fn read_both<A: DeserializeOwned, B: DeserializeOwned + Default>(bytes: &[u8]) -
     Ok((first, if rest.is_empty() { B::default() } else { postcard::from_bytes(rest)? }))
 }
 
-/// The marks, and the keys of which all votes are imported ones.
-pub(super) fn read_marks(bytes: &[u8]) -> postcard::Result<(Marks, KeySet)> {
+/// The marks, the keys of which all votes are imported ones, and those that were entered before they could have voted.
+pub(super) fn read_marks(bytes: &[u8]) -> postcard::Result<(Marks, (KeySet, KeySet))> {
     read_both(bytes)
 }
 

@@ -49,6 +49,20 @@ struct Data<T> {
     data: T,
 }
 
+/// A validator as a node lists it.
+#[derive(Deserialize)]
+pub(super) struct ListedValidator {
+    index: Quoted<ValidatorIndex>,
+    pub validator: Validator,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Validator {
+    pub pubkey: PublicKeyBytes,
+    #[serde(with = "quoted_u64")]
+    pub activation_epoch: Epoch,
+}
+
 /// The value to vote for, by one node.
 pub(super) struct Head {
     pub value: AttestationData,
@@ -212,6 +226,12 @@ impl Client {
 
     /// Fails unless the node is on our chain and lets us write.
     pub(super) async fn greet(&self, spec: &Spec) -> Result<()> {
+        self.check_network(spec).await?;
+        self.submit::<()>(MEMBERSHIPS, &[]).await.map(drop)
+    }
+
+    /// Fails unless the node is on our chain.
+    pub(super) async fn check_network(&self, spec: &Spec) -> Result<()> {
         #[derive(Deserialize)]
         struct Genesis {
             #[serde(with = "quoted_u64")]
@@ -224,7 +244,7 @@ impl Client {
                 == (spec.genesis_time, spec.genesis_validators_root),
             Blind("it is on another network: check both network files".into())
         );
-        self.submit::<()>(MEMBERSHIPS, &[]).await.map(drop)
+        Ok(())
     }
 
     /// Whether it has a chain to vote on.
@@ -283,23 +303,17 @@ impl Client {
         Ok(listed.map(|it| it.header.message.parent_root))
     }
 
+    /// Those of the keys that are validators, or are about to be.
+    pub(super) async fn validators(&self, keys: &[PublicKeyBytes]) -> Result<Option<Vec<ListedValidator>>> {
+        self.ask("/eth/v1/beacon/states/head/validators", keys, |ids| json!({ "ids": ids })).await
+    }
+
     /// The indices of those keys that are validators.
     pub(super) async fn indices(
         &self,
         keys: &[PublicKeyBytes],
     ) -> Result<Option<Vec<(PublicKeyBytes, ValidatorIndex)>>> {
-        #[derive(Deserialize)]
-        struct Listed {
-            index: Quoted<ValidatorIndex>,
-            validator: Validator,
-        }
-        #[derive(Deserialize)]
-        struct Validator {
-            pubkey: PublicKeyBytes,
-        }
-        let listed = self
-            .ask::<_, Listed, _>("/eth/v1/beacon/states/head/validators", keys, |ids| json!({ "ids": ids }))
-            .await?;
+        let listed = self.validators(keys).await?;
         Ok(listed.map(|listed| listed.into_iter().map(|it| (it.validator.pubkey, it.index.value)).collect()))
     }
 

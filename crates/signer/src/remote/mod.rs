@@ -8,6 +8,7 @@
 //! A node is trusted for duties and heads, as any validator client trusts its node. It cannot get a conflicting
 //! signature out of the record.
 
+mod activation;
 mod client;
 mod follower;
 mod gateway;
@@ -36,6 +37,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 use types::FeedKind;
 
+pub use self::activation::not_yet_active;
 use self::client::Client;
 pub use self::client::{BLIND, DEPENDENT_ROOT, FROM_SIGNER, OLD_BLOCK};
 use self::follower::Follower;

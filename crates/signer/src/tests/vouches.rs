@@ -52,6 +52,20 @@ fn a_vouch_covers_one_life_and_only_keys_whose_votes_the_record_holds() {
 }
 
 #[test]
+fn a_record_that_was_begun_can_be_vouched_for_until_it_is_lost() {
+    const WAITS: Option<&str> = Some("needs_vouch");
+    let (rig, key) = (Rig::new(), Key::<Bls>::from(SecretKey::interop(0)).name());
+    Record::open(rig.dir.path(), rig.spec.genesis_validators_root).unwrap().begin(&[key]).unwrap();
+    let mut signer = restart(&rig, Slot(9));
+    assert_eq!(vote(&rig, &mut signer, Slot(10)), [WAITS, WAITS], "it lifts nothing by itself");
+    assert_eq!(signer.vouch().unwrap(), Vouched { covered: 1, without_votes: 7 });
+    assert_eq!(vote(&rig, &mut signer, Slot(10)), [None, WAITS]);
+    drop(signer);
+    fs::remove_file(rig.file()).unwrap();
+    assert_eq!(restart(&rig, Slot(10)).vouch().unwrap().covered, 0);
+}
+
+#[test]
 fn an_old_history_in_the_place_of_a_damaged_record_cannot_be_vouched_for() {
     let rig = stalled();
     let open = || Record::open(rig.dir.path(), rig.spec.genesis_validators_root).unwrap();

@@ -36,9 +36,25 @@ pub(super) fn nothing_to_vouch_for(data_dir: &Path) -> String {
     }
     format!(
         "the record in {} holds no vote of these keys, and an empty disk cannot be vouched for; \
-         wait for the chain to justify, or bring their current history with `sealcast keys import-history`",
+         wait for the chain to justify, or bring their current history with `sealcast keys import-history`. \
+         For keys that are not active yet, there is `sealcast keys begin-record`",
         data_dir.display()
     )
+}
+
+/// The public keys that a folder's keystores state. It needs no password.
+pub(super) fn stated_keys(keystores: &Path) -> Result<Vec<PublicKeyBytes>> {
+    let mut held = Vec::new();
+    for (path, keystore) in keystores_in(keystores)? {
+        held.push(keystore.public_key().with_context(|| {
+            format!(
+                "{} states no public key, so its history could be left out; copy the keystores to a new folder \
+                 with `sealcast keys import`, which adds that, and give that folder as --keystores",
+                path.display()
+            )
+        })?);
+    }
+    Ok(held)
 }
 
 impl History {
@@ -77,16 +93,7 @@ impl History {
                 self.data_dir().display()
             )
         })?;
-        let mut held = Vec::new();
-        for (path, keystore) in keystores_in(keystores)? {
-            held.push(keystore.public_key().with_context(|| {
-                format!(
-                    "{} states no public key, so its history could be left out; copy the keystores to a new folder \
-                     with `sealcast keys import`, which adds that, and give that folder as --keystores",
-                    path.display()
-                )
-            })?);
-        }
+        let held = stated_keys(keystores)?;
         let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
         record.include(&held);

@@ -1,0 +1,79 @@
+//! `sealcast keys begin-record`: notes in a signing record that keys have not voted yet, so that it can be vouched for.
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use chain::Network;
+use signer::{CLOCK_MARGIN, InteropKeys, Record, record_dir};
+use types::PublicKeyBytes;
+
+use super::history::stated_keys;
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    /// The folder of keystores [default: keystores, unless there are --interop-keys]
+    #[arg(long, value_name = "DIR")]
+    keystores: Option<PathBuf>,
+    /// Development keys, such as 0-99,250
+    #[arg(long, value_name = "INDICES")]
+    interop_keys: Option<InteropKeys>,
+    /// The network file
+    #[arg(long, value_name = "FILE", default_value = "network.toml")]
+    network: PathBuf,
+    /// The data folder of the node or signer that will have these keys
+    #[arg(long, value_name = "DIR", default_value = "data")]
+    data_dir: PathBuf,
+    /// After genesis, a node that follows the chain and can say which keys are not active yet
+    #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:5052")]
+    node: String,
+    /// The certificates to trust for an https node, in place of the machine's
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+pub(super) fn run(args: Args) -> Result<()> {
+    let (spec, keys) = (Network::load(&args.network)?.spec, args.keys()?);
+    let clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let new = if spec.slot_at(clock() + CLOCK_MARGIN).is_none() {
+        keys.clone()
+    } else {
+        let asking = signer::remote::not_yet_active(&args.node, args.ca_file.as_deref(), &spec, &keys, clock);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(asking).with_context(|| {
+            format!(
+                "genesis has passed, so a record is begun only for keys that a node shows not to be active yet, \
+                 and --node {} cannot tell",
+                args.node
+            )
+        })?
+    };
+    ensure!(
+        !new.is_empty(),
+        "these keys have been activated, so they may have voted and it is too late to begin their record; \
+         bring their history with `sealcast keys import-history`, or wait for the chain to justify"
+    );
+    Record::open(&record_dir(&args.data_dir), spec.genesis_validators_root)?.begin(&new)?;
+    println!(
+        "began the record of {} keys in {}; sign with them only from that --data-dir",
+        new.len(),
+        std::path::absolute(&args.data_dir)?.display()
+    );
+    if new.len() < keys.len() {
+        println!("left out {} keys that have been activated", keys.len() - new.len());
+    }
+    Ok(())
+}
+
+impl Args {
+    fn keys(&self) -> Result<Vec<PublicKeyBytes>> {
+        let interop = self.interop_keys.iter().flat_map(|keys| keys.keys(None));
+        let mut keys = Vec::from_iter(interop.map(|key| PublicKeyBytes::from(key.public())));
+        let default = self.interop_keys.is_none().then(|| "keystores".into());
+        if let Some(folder) = self.keystores.clone().or(default) {
+            keys.extend(stated_keys(&folder)?);
+        }
+        ensure!(!keys.is_empty(), "found no keystore; give the signer's --keystores");
+        Ok(keys)
+    }
+}
