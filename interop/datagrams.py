@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
 PAYLOAD, PART, CONSTANTS, HELLO, CHALLENGE, WELCOME = range(0x10, 0x16)
+TIME_QUESTION, TIME_ANSWER = 0x18, 0x19
 PRIME = 2**255 - 19
 PIECE = 1198
 
@@ -73,6 +74,19 @@ class Pair:
         hello = self.seal(HELLO, clear=self.public + cookie)
         self.hellos = [*self.hellos[-3:], hello[-16:]]
         return hello
+
+    def time_question(self, nonce: bytes) -> bytes:
+        return self.seal(TIME_QUESTION, clear=self.public + nonce)
+
+    def time_in(self, answer: bytes, nonce: bytes) -> int | None:
+        """The peer's Unix time in microseconds, if this is its answer to the question with that nonce."""
+        if len(answer) != 48 or answer[0] != TIME_ANSWER or answer[16:32] != nonce:
+            return None
+        try:
+            self.receiving.decrypt(answer[4:16], answer[32:], answer[:32])
+        except InvalidTag:
+            return None
+        return int.from_bytes(answer[8:16])
 
     def challenge(self, hello, cookie):
         return self.header(CHALLENGE) + cookie + hello[-16:]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from datagrams import CHALLENGE, CONSTANTS, HELLO, PAYLOAD, WELCOME, Message, Pair, key_between, public_key
+from datagrams import CHALLENGE, CONSTANTS, HELLO, PAYLOAD, WELCOME, Message, Pair, key_between, public_key, unix_micros
 from network import SEALCAST
 
 ROOT = Path(__file__).parent.parent
@@ -101,6 +101,14 @@ def test_a_stranger_calls_and_is_answered(start):
     assert echo.next(pair).kind == WELCOME
     echo.send(pair.payload(b"vote"))
     assert echo.next(pair) == Message(PAYLOAD, b"vote", True)
+
+
+@pytest.mark.parametrize("secret", [A, GUEST])
+def test_anyone_is_told_the_time_whatever_its_clock_says(start, secret):
+    echo, pair, nonce = start(), Pair(secret, public_key(B), NETWORK, clock=lambda: 1), bytes(range(16))
+    asked = unix_micros()
+    echo.send([pair.time_question(nonce)])
+    assert asked <= pair.time_in(echo.socket.recv(1500), nonce) <= unix_micros()
 
 
 def test_a_caller_takes_our_challenge_and_welcome(start):
