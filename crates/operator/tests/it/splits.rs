@@ -585,12 +585,7 @@ fn no_node_denies_a_vote_on_the_fork_of_a_node_that_it_never_deals_with() {
         tell_epochs(&net, &[6], Some(slot), &[]);
         let ours = CHAIN.value(&net.network.spec, Slot(slot), 0);
         let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..ours };
-        net.post(
-            6,
-            "/sealcast/v1/chain/slots",
-            Some(TOKEN),
-            &json!({"slot": slot.to_string(), "values": [other]}),
-        );
+        post_slot(&net, 6, &json!({"slot": slot.to_string(), "values": [other]}));
         net.wait_for_slot(slot + 1);
         held(&net, 6, slot).filter(|votes| *votes == 1)?;
         for (node, plain) in plain.iter_mut().enumerate() {

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rustc_hash::FxHashSet;
+use serde::Deserialize;
 use tokio::time::sleep;
-use types::{PublicKeyBytes, Spec};
+use types::{Epoch, PublicKeyBytes, Spec};
 
 use super::client::Client;
 use crate::{CLOCK_MARGIN, PeersTime};
@@ -16,20 +17,35 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const TRIES: u32 = 30;
 const TRY_EVERY: Duration = Duration::from_millis(100);
 
+#[derive(Deserialize)]
+struct Listed {
+    validator: Validator,
+}
+
+#[derive(Deserialize)]
+struct Validator {
+    pubkey: PublicKeyBytes,
+    #[serde(with = "serde_utils::quoted_u64")]
+    activation_epoch: Epoch,
+}
+
 /// Those of `keys` that the chain has not activated. Fails unless the node is in the latest epoch that any clock shows:
 /// ours, its feed's or its peers'.
 pub async fn not_yet_active(
     url: &str,
+    token: Option<String>,
     ca_file: Option<&Path>,
     spec: &Spec,
     keys: &[PublicKeyBytes],
     clock: impl Fn() -> Duration,
 ) -> Result<Vec<PublicKeyBytes>> {
-    let node = Client::new(url, None, ca_file, TIMEOUT)?;
+    let node = Client::new(url, token, ca_file, TIMEOUT)?;
     node.check_network(spec).await?;
     for _ in 0..TRIES {
         let status = node.status().await?.context("it is busy")?;
-        let listed = node.validators(keys).await?;
+        // A beacon chain's head state lists an activation four epochs ahead, but may itself be old.
+        let has_head = node.sync_distance().await?.is_some_and(|slots| slots <= spec.slots_per_epoch);
+        let listed = node.validators::<Listed>(keys).await?.filter(|_| has_head);
         let peers = match status.peers {
             PeersTime::Asking => None,
             PeersTime::Silent => Some(Duration::ZERO),

@@ -49,20 +49,6 @@ struct Data<T> {
     data: T,
 }
 
-/// A validator as a node lists it.
-#[derive(Deserialize)]
-pub(super) struct ListedValidator {
-    index: Quoted<ValidatorIndex>,
-    pub validator: Validator,
-}
-
-#[derive(Deserialize)]
-pub(super) struct Validator {
-    pub pubkey: PublicKeyBytes,
-    #[serde(with = "quoted_u64")]
-    pub activation_epoch: Epoch,
-}
-
 /// The value to vote for, by one node.
 pub(super) struct Head {
     pub value: AttestationData,
@@ -303,8 +289,11 @@ impl Client {
         Ok(listed.map(|it| it.header.message.parent_root))
     }
 
-    /// Those of the keys that are validators, or are about to be.
-    pub(super) async fn validators(&self, keys: &[PublicKeyBytes]) -> Result<Option<Vec<ListedValidator>>> {
+    /// The entries of those keys that are validators, or are about to be.
+    pub(super) async fn validators<T: DeserializeOwned>(
+        &self,
+        keys: &[PublicKeyBytes],
+    ) -> Result<Option<Vec<T>>> {
         self.ask("/eth/v1/beacon/states/head/validators", keys, |ids| json!({ "ids": ids })).await
     }
 
@@ -313,7 +302,16 @@ impl Client {
         &self,
         keys: &[PublicKeyBytes],
     ) -> Result<Option<Vec<(PublicKeyBytes, ValidatorIndex)>>> {
-        let listed = self.validators(keys).await?;
+        #[derive(Deserialize)]
+        struct Listed {
+            index: Quoted<ValidatorIndex>,
+            validator: Validator,
+        }
+        #[derive(Deserialize)]
+        struct Validator {
+            pubkey: PublicKeyBytes,
+        }
+        let listed = self.validators::<Listed>(keys).await?;
         Ok(listed.map(|listed| listed.into_iter().map(|it| (it.validator.pubkey, it.index.value)).collect()))
     }
 

@@ -27,6 +27,9 @@ pub(super) struct Args {
     /// After genesis, a node that follows the chain and can say which keys are not active yet
     #[arg(long, value_name = "URL", default_value = "http://127.0.0.1:5052")]
     node: String,
+    /// A file with the bearer token that the node wants for writes, which it needs beside a beacon chain
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// The certificates to trust for an https node, in place of the machine's
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
@@ -38,7 +41,9 @@ pub(super) fn run(args: Args) -> Result<()> {
     let new = if spec.slot_at(clock() + CLOCK_MARGIN).is_none() {
         keys.clone()
     } else {
-        let asking = signer::remote::not_yet_active(&args.node, args.ca_file.as_deref(), &spec, &keys, clock);
+        let token = args.token_file.as_deref().map(signer::read_token).transpose()?;
+        let asking =
+            signer::remote::not_yet_active(&args.node, token, args.ca_file.as_deref(), &spec, &keys, clock);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(asking).with_context(|| {
             format!(
