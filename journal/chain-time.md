@@ -41,7 +41,7 @@ One beacon node's readings are carried forward by the monotonic clock, widened b
 | a node holds the question for the head open | after 100 ms of that, the signer asks the time again before it votes |
 | one of a signer's nodes answers before another | each is asked eight times a slot, its last word is kept, and the highest counts |
 | a key is added | it is told only what was asked after it came, and every node is asked at once |
-| **an external chain's post** | **nothing**, if every post so far was late and the clocks are slow by as much. [No signer can tell](bugs/no-fix.md#posts-that-are-all-late) |
+| **an external chain's post** | **nothing**, if every post so far was late and the clocks are slow by as much. We thought that [no signer can tell](bugs/no-fix.md#posts-that-are-all-late). A post now has [a nonce](peers-time.md#the-nonce), which bounds its delay |
 
 The floor by `latest` falls again as that becomes tighter, since the new bound is as true as the old. But it also falls when the one right beacon node has been silent for two slots, and is forgotten.
 So every bound counts for good too, less a second. Only in that case, and within that second, does the floor rest on the other clocks.
