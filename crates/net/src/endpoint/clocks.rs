@@ -3,14 +3,13 @@
 //! A question may be a replay or have a false source address. So it changes nothing but a quota, and its answer is shorter.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use types::NodeId;
 
 use super::outgoing::Outgoing;
 use super::receive::spend;
-use super::state::{Endpoint, Event};
-use crate::packet::{Nonce, Packet};
+use super::state::{Endpoint, Event, Question};
+use crate::packet::Packet;
 use crate::peers::Standing;
 use crate::quota::Rate;
 use crate::{Dropped, Now, Peer, Priority, PublicKey};
@@ -21,13 +20,6 @@ const QUESTIONS: Rate = Rate::per_second(8);
 const STRANGERS_QUESTIONS: Rate = Rate::per_second(32);
 /// Beyond this many, the oldest unanswered question is forgotten.
 const OPEN_QUESTIONS: usize = 256;
-
-/// One of our questions that has had no answer yet.
-pub(super) struct Question {
-    to: NodeId,
-    nonce: Nonce,
-    asked_at: Duration,
-}
 
 impl Endpoint {
     /// Asks once, and reports an answer as [`Event::Time`]. `nonce` must be random.

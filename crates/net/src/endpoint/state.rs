@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use types::NodeId;
 
-use super::clocks::Question;
 use super::outgoing::Outgoing;
 use crate::calls::Calls;
 use crate::constants::InForce;
 use crate::cookie::Cookies;
 use crate::fellows::{Askers, Fellows};
+use crate::packet::Nonce;
 use crate::parts::Reassembly;
 use crate::peers::Peers;
 use crate::quota::Quota;
@@ -78,6 +78,13 @@ pub enum Event {
         /// How long ago it was asked.
         round_trip: Duration,
     },
+}
+
+/// One of our questions on the time that has had no answer yet.
+pub(super) struct Question {
+    pub(super) to: NodeId,
+    pub(super) nonce: Nonce,
+    pub(super) asked_at: Duration,
 }
 
 /// Quotas that belong to no one peer.
