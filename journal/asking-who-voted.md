@@ -17,7 +17,7 @@ Each mend had added a kind of word to rule 18, which every node sent in the last
 
 Only the third row was calculated. None but the chosen one was built.
 
-**Cost** (calculated, for 2,500 nodes): 2,500 datagrams each way for each epoch that is asked about, 230 kB out, over half a second. A silent node is sent five. The answer comes 250 ms after the epoch's end at the soonest,
+**Cost** (calculated, for 2,500 nodes): 2,500 datagrams each way for each epoch that is asked about, 230 kB out, over half a second. A silent node is sent five, and eight more go to its relays. The answer comes 250 ms after the epoch's end at the soonest,
 and about 1.5 s later if any node is silent. With no watch nothing is sent. If every node of that network watches at once, each sends and takes 5,000 datagrams an epoch, behind all of the core's frames.
 A builder must first call each node, and holds a stranger's place at each for 12 s. None of this was run on more than eight real nodes.
 
@@ -45,8 +45,9 @@ Two cases are decided the other way, on purpose:
 - **Answers come in pages.** To merge runs until they fit would have kept the idle keys between them from ever passing.
 - **The node must still have witnessed the slot itself.** That covers a vote which spread before its node died. It has a price now that no word explains a digest: a node that compares with a peer which counts a small fork's votes and ours has not witnessed that slot.
 - **`votes/{slot}` heeds names and not silence.** Its `not_seen` is about this node, and is read to find dead operators. The page and the metrics ask nobody, so they can call a duty `missed` whose key voted late at another node, or on its fork.
+- **Relays.** As first built, a node behind NAT could answer only those that it was calling, so its keys passed no watch elsewhere, and a network with a third of such nodes passed none at all. To lower the quorum would have traded safety for that.
+  To have such a node call the asker does not help an asker that is behind NAT too. So repeated questions also go through the node's row, and those answers are signed, or a relay could speak for an operator.
 
 ## Left open
 
-A roster node with no inbound port can answer only nodes that it is calling. In a small network that is most, and in a large one few. So its keys pass a watch only at that node itself, and a large network with a third of its nodes behind NAT passes none.
-Answers that are signed, and relayed by the nodes which it calls, would mend that, and spare a builder its calls.
+A builder has no id on the roster, so it uses no relay, and must call every node itself. Relays were run only among four real nodes; that the first two by rank are being called in a row of 64 is by reading.

@@ -6,9 +6,12 @@
 #[path = "../../crates/node/src/inquiry/wire.rs"]
 mod wire;
 
-use wire::{Answer, Question};
+use wire::{Answer, Question, Route};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let Some((route, message)) = Route::split(bytes) else { return };
+    assert_eq!(Route::join(route, message), bytes);
+    let bytes = message;
     if let Some(question) = Question::decode(bytes) {
         assert_eq!(question.encode(), bytes);
     }

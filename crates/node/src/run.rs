@@ -124,7 +124,12 @@ async fn serve(
     let network_runtime = single_threaded_runtime()?;
     let transport = {
         let _inside = network_runtime.enter();
-        stack.transport(Endpoint { config, node: &handle, identity, shaper: hooks.shaper.take() })
+        stack.transport(Endpoint {
+            config,
+            node: &handle,
+            identity: identity.clone(),
+            shaper: hooks.shaper.take(),
+        })
     };
     let network_runtime = Background(Some(network_runtime));
     let checker =
@@ -132,8 +137,16 @@ async fn serve(
     let calendar = Calendar::new(handle.clone(), stack.clone(), verifier);
     let (on_reshuffle, gives_receipts) = (calendar.on_reshuffle(), stack.gives_receipts());
     let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);
-    let parts =
-        Parts { handle: handle.clone(), requests, summaries, stack, checker, transport: transport?, hooks };
+    let parts = Parts {
+        handle: handle.clone(),
+        identity,
+        requests,
+        summaries,
+        stack,
+        checker,
+        transport: transport?,
+        hooks,
+    };
 
     let (stop, stopped) = oneshot::channel::<()>();
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;

@@ -13,8 +13,8 @@ use crate::handle::Request;
 use crate::history::room;
 use crate::inquiry::{Doubt, Replies, Subject};
 
-/// Longer than a round takes in which none of 2,500 nodes answers.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// Longer than a round takes in which half of 2,500 nodes do not answer.
+const PATIENCE: Duration = Duration::from_secs(6);
 
 /// Why the others were not asked.
 #[derive(Clone, Copy, Debug, thiserror::Error)]

@@ -146,7 +146,9 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
         ids.iter().map(answer).collect::<ApiResult<Vec<_>>>()
     });
     let mut answers = answers.await?;
-    let is_absent = |it: &Answer| matches!(it.why.outcome, Outcome::Missed | Outcome::NotSeen);
+    // A vote that was refused here keeps the reason for that.
+    let absent = [Fate::NoVote, Fate::NoVoteUnjustified, Fate::NotSeen].map(|fate| fate.reason());
+    let is_absent = |it: &Answer| absent.contains(&it.why.reason);
     if answers.iter().any(is_absent) {
         let testimony = Testimony::of(&api.node, api.spec().epoch_of(slot)).await;
         let may_have_voted = |validator| match &testimony {

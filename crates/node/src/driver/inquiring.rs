@@ -4,30 +4,39 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use chain::PeerId;
 use futures::FutureExt;
 use net::{Quota, Rate};
-use protocol::{Peer, Time};
+use protocol::{CommitteeIndex, Peer, Time};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep_until};
+use types::NodeId;
 
 use super::publisher::Publisher;
 use crate::history::room;
-use crate::inquiry::{Answer, Asker, Question, Replies, Subject};
-use crate::{Handle, Inquiry, Transport};
+use crate::identity::Identity;
+use crate::inquiry::relay::{self, Relay};
+use crate::inquiry::{Answer, Ask, Asker, Question, Replies, Route, Subject};
+use crate::{Contact, Handle, Inquiry, Transport};
 
 /// Bytes of answers to one peer. An honest one needs a few hundred in an epoch, or 3 for each of many scattered keys.
 const ANSWERS: Rate = Rate { per_second: 64 << 10, burst: 256 << 10 };
-/// What the smallest answer counts as.
+/// What the smallest answer counts as, and so does the check of one that this peer has relayed.
 const LEAST_ANSWER: usize = 1 << 10;
+/// Among how many nodes relays are sought.
+const CANDIDATES: usize = 16;
 /// How this node names itself while it is off the roster. No guest has that number.
 const OWN_GUEST: Peer = Peer::Guest(u32::MAX);
 
 pub(super) struct Inquiries {
     handle: Handle,
+    identity: Identity,
+    roster: FxHashMap<NodeId, PeerId>,
     asker: Asker,
+    relay: Relay,
     /// Emptied in each turn, which reads a bounded number of datagrams.
-    questions: Vec<(Peer, Question)>,
+    received: Vec<(Peer, Inquiry)>,
     /// Of the peers that were answered lately.
     spent: FxHashMap<Peer, Quota>,
     began: Instant,
@@ -35,10 +44,10 @@ pub(super) struct Inquiries {
 }
 
 impl Inquiries {
-    pub(super) fn new(handle: Handle) -> Self {
-        let (spec, (questions, spent, alarm)) = (handle.chain().spec(), Default::default());
+    pub(super) fn new(handle: Handle, identity: Identity) -> Self {
+        let (spec, (roster, relay, received, spent, alarm)) = (handle.chain().spec(), Default::default());
         let asker = Asker::new(spec, room(spec.slots_per_epoch as usize));
-        Self { handle, asker, questions, spent, began: Instant::now(), alarm }
+        Self { handle, identity, roster, asker, relay, received, spent, began: Instant::now(), alarm }
     }
 
     pub(super) fn begin(
@@ -56,21 +65,16 @@ impl Inquiries {
         self.asker.ask((self.began.elapsed(), age), subject, guests, client);
     }
 
+    pub(super) fn set_roster(&mut self, contacts: &[Contact]) {
+        self.roster = contacts.iter().map(|contact| (contact.node, contact.identity)).collect();
+    }
+
     /// Takes what has come. Ready if there is something to [`send`](Self::send).
     pub(super) fn poll(&mut self, transport: &mut dyn Transport, cx: &mut Context<'_>) -> Poll<()> {
-        while let Some((from, inquiry)) = transport.take_inquiry() {
-            match inquiry {
-                Inquiry::Question(bytes) => {
-                    self.questions.extend(Question::decode(&bytes).map(|it| (from, it)))
-                }
-                Inquiry::Answer(bytes) => {
-                    Answer::decode(&bytes).into_iter().for_each(|it| self.asker.take(from, &it))
-                }
-            }
-        }
+        self.received.extend(std::iter::from_fn(|| transport.take_inquiry()));
         let now = self.began.elapsed();
         let due = self.asker.next_due(now);
-        if due.is_some_and(|due| due <= now) || !self.questions.is_empty() {
+        if due.is_some_and(|due| due <= now) || !self.received.is_empty() {
             return Poll::Ready(());
         }
         self.alarm = due.map(|due| Box::pin(sleep_until(self.began + due)));
@@ -82,25 +86,77 @@ impl Inquiries {
         let (us, steady) = (self.own_name(), self.began.elapsed());
         let times = (now.since(Time(0)), self.handle.0.started.elapsed());
         let answer = |question| publisher.witness.answer(question, times, publisher.estranged.first());
-        // Two builders have nothing to ask each other.
-        for (to, question) in
-            self.questions.drain(..).filter(|it| matches!(it.0, Peer::Node(_)) || us != OWN_GUEST)
+        for (from, inquiry) in std::mem::take(&mut self.received) {
+            let reply = match inquiry {
+                Inquiry::Question(bytes) => self.on_question(from, bytes, answer),
+                Inquiry::Answer(bytes) => self.on_answer(from, bytes),
+            };
+            reply.into_iter().for_each(|(to, inquiry)| transport.send_inquiry(to, inquiry));
+        }
+        while let Some(Ask { to, question, relays }) =
+            self.asker.next_question(steady, |node| called_by(&self.handle, node))
         {
-            let quota = self.spent.entry(to).or_default();
-            if quota.wait(ANSWERS, 0, steady).is_zero()
-                && let Some(bytes) = answer(question).map(|answer| answer.encode())
-            {
-                quota.charge(ANSWERS, bytes.len().max(LEAST_ANSWER) as u64, steady);
-                transport.send_inquiry(to, Inquiry::Answer(bytes));
+            let mut send = |to, route| {
+                transport.send_inquiry(to, Inquiry::Question(Route::join(route, &question.encode())))
+            };
+            if to == us {
+                answer(question).into_iter().for_each(|answer| self.asker.take(us, &answer));
+                continue;
+            }
+            send(to, None);
+            if let (Peer::Node(asker), Peer::Node(witness)) = (us, to) {
+                relays.into_iter().for_each(|relay| send(Peer::Node(relay), Some(Route { asker, witness })));
             }
         }
-        while let Some((to, question)) = self.asker.next_question(steady) {
-            if to != us {
-                transport.send_inquiry(to, Inquiry::Question(question.encode()));
-            } else if let Some(answer) = answer(question) {
-                self.asker.take(us, &answer);
-            }
+    }
+
+    /// Answers it, or passes it on.
+    fn on_question(
+        &mut self,
+        from: Peer,
+        bytes: Vec<u8>,
+        answer: impl Fn(Question) -> Option<Answer>,
+    ) -> Option<(Peer, Inquiry)> {
+        let (us, now) = (self.own_name(), self.began.elapsed());
+        let (route, question) = Route::split(&bytes)?;
+        let question = Question::decode(question)?;
+        // Only roster nodes relay, and two builders have nothing to ask each other.
+        if matches!(from, Peer::Guest(_)) && (route.is_some() || us == OWN_GUEST) {
+            return None;
         }
+        if let Some(route) = route.filter(|route| Peer::Node(route.witness) != us) {
+            let passes = from == Peer::Node(route.asker) && self.relay.passes_question(route, now);
+            return passes.then_some((Peer::Node(route.witness), Inquiry::Question(bytes)));
+        }
+        let quota =
+            Some(self.spent.entry(from).or_default()).filter(|it| it.wait(ANSWERS, 0, now).is_zero())?;
+        let mut answer = answer(question)?.encode();
+        if route.is_some() {
+            answer = relay::sign(&self.identity, self.handle.chain().spec(), &answer);
+        }
+        quota.charge(ANSWERS, answer.len().max(LEAST_ANSWER) as u64, now);
+        Some((from, Inquiry::Answer(Route::join(route, &answer))))
+    }
+
+    /// Takes it, or passes it on.
+    fn on_answer(&mut self, from: Peer, bytes: Vec<u8>) -> Option<(Peer, Inquiry)> {
+        let (witness, answer) = match Route::split(&bytes)? {
+            (None, answer) => (from, answer),
+            (Some(route), _) if Peer::Node(route.asker) != self.own_name() => {
+                let passes = from == Peer::Node(route.witness) && self.relay.passes_answer(route);
+                return passes.then_some((Peer::Node(route.asker), Inquiry::Answer(bytes)));
+            }
+            (Some(Route { witness, .. }), signed) => {
+                let (now, quota) = (self.began.elapsed(), self.spent.entry(from).or_default());
+                let may_check = matches!(from, Peer::Node(_))
+                    && self.asker.awaits(Peer::Node(witness))
+                    && quota.spend(ANSWERS, LEAST_ANSWER as u64, now);
+                let identity = self.roster.get(&witness).filter(|_| may_check)?;
+                (Peer::Node(witness), relay::verify(identity, self.handle.chain().spec(), signed)?)
+            }
+        };
+        self.asker.take(witness, &Answer::decode(answer)?);
+        None
     }
 
     /// Forgets the quotas that are full again.
@@ -112,4 +168,19 @@ impl Inquiries {
     fn own_name(&self) -> Peer {
         self.handle.node_id().map_or(OWN_GUEST, Peer::Node)
     }
+}
+
+/// The first of a node's row for some committee, and then of any row. It brings its votes to those that it can reach.
+fn called_by(handle: &Handle, node: NodeId) -> Vec<NodeId> {
+    let (Some(us), Some(view)) = (handle.node_id(), handle.0.views.borrow().last().cloned()) else {
+        return Vec::new();
+    };
+    let (topology, committee) = (view.topology(), rand::random_range(0..view.committees.len().max(1)));
+    let row =
+        topology.row_of(node).into_iter().flat_map(|row| topology.ranking(row, committee as CommitteeIndex));
+    let mut nodes = Vec::new();
+    for other in row.chain(topology.rows().iter().flatten().copied()).take(CANDIDATES) {
+        nodes.extend((other != us && !nodes.contains(&other)).then_some(other));
+    }
+    nodes
 }

@@ -18,6 +18,8 @@ use super::wire::{Answer, Question};
 
 /// With a tenth of all datagrams lost, one node in 4,000 is taken for silent.
 const WAVES: u32 = 5;
+/// How many of the nodes that have answered are to pass a repeated question on: as many as a row has mergers.
+const RELAYS: usize = 2;
 /// Between waves: this, or a tenth of a slot if that is less. A round outlasts the longest round trip that is promised.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// For all inquiries together: 4 Mbit/s, and half a second for 2,500 nodes.
@@ -34,6 +36,14 @@ pub(crate) struct Subject {
     pub(crate) stopped: Vec<NodeId>,
     /// How many validators there are.
     pub(crate) validators: u32,
+}
+
+/// A question to send.
+pub(crate) struct Ask {
+    pub(crate) to: Peer,
+    pub(crate) question: Question,
+    /// It goes through these as well.
+    pub(crate) relays: Vec<NodeId>,
 }
 
 struct Inquiry {
@@ -53,8 +63,8 @@ struct Inquiry {
 }
 
 impl Inquiry {
-    fn question_for(&self, peer: Peer) -> (Peer, Question) {
-        (peer, Question { slot: self.slot, from: self.replies.page_due_from(peer) })
+    fn question_for(&self, peer: Peer) -> Question {
+        Question { slot: self.slot, from: self.replies.page_due_from(peer) }
     }
 
     fn end_round(&mut self, rests_until: Duration) {
@@ -126,10 +136,14 @@ impl Asker {
         inquiry.waiting.push(client);
     }
 
+    pub(crate) fn awaits(&self, peer: Peer) -> bool {
+        self.inquiries.iter().any(|it| it.pending.contains(&peer))
+    }
+
     /// An answer counts after its round too.
     pub(crate) fn take(&mut self, peer: Peer, answer: &Answer) {
         let is_due =
-            |it: &&mut Inquiry| it.pending.contains(&peer) && it.question_for(peer).1 == answer.question;
+            |it: &&mut Inquiry| it.pending.contains(&peer) && it.question_for(peer) == answer.question;
         let Some(inquiry) = self.inquiries.iter_mut().rfind(is_due) else { return };
         if !Arc::make_mut(&mut inquiry.replies).take(peer, answer, inquiry.validators) {
             inquiry.unasked.push(peer);
@@ -139,7 +153,12 @@ impl Asker {
     }
 
     /// The next question to send now. The latest slot goes first, so that no reader of old ones holds up a watch.
-    pub(crate) fn next_question(&mut self, now: Duration) -> Option<(Peer, Question)> {
+    /// `called_by` gives the nodes that one behind NAT is likeliest to be calling.
+    pub(crate) fn next_question(
+        &mut self,
+        now: Duration,
+        called_by: impl Fn(NodeId) -> Vec<NodeId>,
+    ) -> Option<Ask> {
         for inquiry in self.inquiries.iter_mut().filter(|it| it.unasked.is_empty() && !it.waiting.is_empty())
         {
             match inquiry.waves_left.checked_sub(1) {
@@ -157,7 +176,14 @@ impl Asker {
         }
         let peer = inquiry.unasked.pop()?;
         inquiry.due = inquiry.due.max(now + self.pause);
-        Some(inquiry.question_for(peer))
+        let mut relays = match peer {
+            Peer::Node(node) if inquiry.waves_left < WAVES - 1 => called_by(node),
+            _ => Vec::new(),
+        };
+        relays.retain(|relay| !inquiry.pending.contains(&Peer::Node(*relay)));
+        relays.truncate(RELAYS);
+        self.sent.charge(QUESTIONS, relays.len() as u64, now);
+        Some(Ask { to: peer, question: inquiry.question_for(peer), relays })
     }
 
     /// When to look for the next question.

@@ -3,18 +3,20 @@
 //!
 //! - [`Witness`] answers, from what this process has taken in. It names validators by index, under any value.
 //! - [`Asker`] asks each roster node until it answers, and keeps the [`Replies`].
+//! - A node that does not answer at once is also asked through a [`relay`].
 //! - A name is a peer's bare word. It can keep a key from being called idle, and never makes one live.
 //!
 //! Nothing is sent unless a client or a signer asks about a key that is in no aggregate. No part has I/O or reads a clock.
 
 mod asker;
+pub(crate) mod relay;
 mod replies;
 #[cfg(test)]
 mod tests;
 mod wire;
 mod witness;
 
-pub(crate) use asker::{Asker, Subject};
+pub(crate) use asker::{Ask, Asker, Subject};
 pub(crate) use replies::{Doubt, Replies};
-pub(crate) use wire::{Answer, Question};
+pub(crate) use wire::{Answer, Question, Route};
 pub(crate) use witness::Witness;

@@ -117,7 +117,7 @@ impl Replies {
         let (answered, asked) = (self.whole.len(), self.awaited.len());
         match operators.into_iter().find(is_silent) {
             Some(operator) => Err(Doubt::SilentOperator { validator, operator }),
-            None if 3 * answered <= 2 * asked => Err(Doubt::FewAnswers { answered, asked }),
+            None if asked > 0 && 3 * answered <= 2 * asked => Err(Doubt::FewAnswers { answered, asked }),
             None => Ok(()),
         }
     }

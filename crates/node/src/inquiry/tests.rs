@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use types::{NodeId, Slot, Spec, ValidatorIndex};
 
 use super::*;
+use crate::identity::{from_secret, peer_id};
 
 const SLOT: Slot = Slot(10);
 const VALIDATORS: u32 = 100_000;
@@ -64,7 +65,7 @@ impl Network {
         let (client, mut replies) = oneshot::channel();
         self.asker.ask((self.now, Duration::ZERO), subject, Vec::new, client);
         loop {
-            while let Some((to, question)) = self.asker.next_question(self.now) {
+            while let Some(Ask { to, question, .. }) = self.asker.next_question(self.now, |_| Vec::new()) {
                 self.exchange(to, question);
             }
             if let Ok(replies) = replies.try_recv() {
@@ -169,6 +170,35 @@ fn two_thirds_of_the_roster_are_not_enough_unless_the_rest_is_named_as_stopped()
         (net.nodes[2].is_reachable, net.stopped) = (false, Vec::from_iter(stopped));
         assert_eq!(clear(&net.ask(), 7, 0), expected);
     }
+}
+
+#[test]
+fn an_empty_roster_leaves_nobody_to_wait_for() {
+    assert_eq!(clear(&Network::new(0, 0).ask(), 7, 0), Ok(()));
+}
+
+#[test]
+fn a_relay_can_neither_alter_an_answer_nor_give_one_of_its_own_or_of_another_chain() {
+    let [witness, other] = [[1; 32], [2; 32]].map(from_secret);
+    let signed = relay::sign(&witness, &spec(), b"nobody");
+    assert_eq!(relay::verify(&peer_id(&witness), &spec(), &signed), Some(&b"nobody"[..]));
+    let other_chain = Spec { genesis_time: 1, ..spec() };
+    for forged in [
+        signed[..signed.len() - 1].to_vec(),
+        signed[..10].to_vec(),
+        relay::sign(&other, &spec(), b"nobody"),
+        relay::sign(&witness, &other_chain, b"nobody"),
+    ] {
+        assert_eq!(relay::verify(&peer_id(&witness), &spec(), &forged), None);
+    }
+}
+
+#[test]
+fn a_relay_passes_on_few_questions_and_one_answer_for_each() {
+    let (mut relay, route) = (relay::Relay::default(), Route { asker: NodeId(0), witness: NodeId(1) });
+    assert_eq!((0..1000).filter(|_| relay.passes_question(route, Duration::ZERO)).count(), 128);
+    assert!(!relay.passes_answer(Route { asker: NodeId(2), ..route }));
+    assert_eq!((0..1000).filter(|_| relay.passes_answer(route)).count(), 128);
 }
 
 #[test]

@@ -9,6 +9,38 @@ use unsigned_varint::{decode, encode};
 pub(super) const RUNS_PER_PAGE: usize = 2048;
 const NO_NODE: u32 = u32::MAX;
 
+/// The two ends of a question or an answer that goes by way of a third node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    pub(crate) asker: NodeId,
+    pub(crate) witness: NodeId,
+}
+
+impl Route {
+    /// Puts a route before a message, or the byte that says that it has none.
+    pub(crate) fn join(route: Option<Self>, message: &[u8]) -> Vec<u8> {
+        match route {
+            Some(Self { asker, witness }) => {
+                [&[1][..], &asker.0.to_be_bytes(), &witness.0.to_be_bytes(), message].concat()
+            }
+            None => [&[0], message].concat(),
+        }
+    }
+
+    pub(crate) fn split(bytes: &[u8]) -> Option<(Option<Self>, &[u8])> {
+        match bytes.split_first()? {
+            (0, message) => Some((None, message)),
+            (1, bytes) => {
+                let (asker, bytes) = bytes.split_first_chunk()?;
+                let (witness, message) = bytes.split_first_chunk()?;
+                let [asker, witness] = [asker, witness].map(|id| NodeId(u32::from_be_bytes(*id)));
+                Some((Some(Self { asker, witness }), message))
+            }
+            _ => None,
+        }
+    }
+}
+
 /// "Once this slot has ended: whose votes have entered through you in its epoch, from this validator on?"
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Question {

@@ -99,6 +99,22 @@ fn a_node_with_one_of_four_down_says_who_did_not_vote_and_of_that_nodes_keys_onc
     wait_for_a_plain_no(&net, 0);
 }
 
+/// Nodes 1 and 3 have roster addresses at which nobody listens, as behind NAT, so neither can reach the other.
+#[test]
+fn a_node_with_no_inbound_port_hears_from_an_operator_that_has_none_either() {
+    let mut net = network(4);
+    for node in [1, 3] {
+        let mut entry = net.network.roster.nodes()[node].clone();
+        entry.address = format!("/ip4/127.0.0.1/udp/{node}").parse().unwrap();
+        net.network.roster.upsert(entry);
+        net.configs[node].inbound_port = false;
+    }
+    net.network.save(&net.configs[0].network).unwrap();
+    net.configs[3].signer.interop_keys = [ValidatorIndex(10)].into_iter().collect();
+    (0..4).for_each(|node| net.start(node));
+    wait_for_a_plain_no(&net, 9);
+}
+
 #[test]
 fn the_larger_side_of_a_split_says_nothing_of_the_validators_of_a_row_that_it_has_lost() {
     // Nodes 0 and 7 are one row of four.
