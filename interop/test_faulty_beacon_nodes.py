@@ -1454,10 +1454,11 @@ def test_366_a_signer_apart_publishes_no_invalid_aggregate_if_its_node_restarts_
             assert bls.FastAggregateVerify(keys, vote_root(aggregate["data"]), signature), f"slot {slot}'s aggregate is invalid"
 
 
-@story
-def test_366_it_places_its_votes_by_the_committee_that_a_reorg_has_given_them(rig):
-    """While the node is down, a reorg turns slot 6's committee round. The signer has its first five members."""
+def assert_its_votes_are_placed_anew(rig, is_node_down):
+    """After the votes, a reorg turns slot 6's committee round. The signer has its first five members."""
     [only], is_reshuffled = rig.beacon_nodes("main"), []
+    head = only.head
+    only.head = lambda limit=1e9: head(limit if is_reshuffled else min(limit, 5))
     members, dependent_root = only.members, only.dependent_root
     only.members = lambda slot: members(slot)[:: -1 if is_reshuffled and slot == 6 else 1]
     only.dependent_root = lambda epoch: root("turned") if is_reshuffled and epoch == 1 else dependent_root(epoch)
@@ -1465,14 +1466,27 @@ def test_366_it_places_its_votes_by_the_committee_that_a_reorg_has_given_them(ri
     rig.signer(node, keys="16-20", flags=["--batches"])
     rig.until(6)
     wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
-    rig.started["a"].kill()
-    rig.started["a"].wait()
+    value = only.value(6)
+    if is_node_down:
+        rig.started["a"].kill()
+        rig.started["a"].wait()
     is_reshuffled.append(True)
-    rig.until(7.1)
-    rig.start("a", *rig.started["a"].args)
+    if is_node_down:
+        rig.until(7.1)
+        rig.start("a", *rig.started["a"].args)
     assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=4 * SECONDS) == ["0xf801"]
     [signature] = [it["aggregate"]["signature"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "6"]
-    assert bls.FastAggregateVerify([public_key(it) for it in range(16, 21)], vote_root(only.value(6)), bytes.fromhex(signature[2:]))
+    assert bls.FastAggregateVerify([public_key(it) for it in range(16, 21)], vote_root(value), bytes.fromhex(signature[2:]))
+
+
+@story
+def test_366_it_places_its_votes_by_the_committee_that_a_reorg_has_given_them_while_its_node_was_down(rig):
+    assert_its_votes_are_placed_anew(rig, is_node_down=True)
+
+
+@story
+def test_30_it_does_so_beside_a_node_that_has_kept_the_old_committee(rig):
+    assert_its_votes_are_placed_anew(rig, is_node_down=False)
 
 
 @story

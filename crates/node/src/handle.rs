@@ -139,7 +139,7 @@ pub(crate) struct Shared {
     pub(crate) last_peers: Mutex<Vec<PeerHealth>>,
     /// Roster peers that lately had another network file: in which slot, and how it differed.
     pub(crate) disagreements: Mutex<BTreeMap<NodeId, (Slot, String)>>,
-    growth: broadcast::Sender<(Slot, CommitteeIndex)>,
+    pub(crate) growth: broadcast::Sender<(Slot, CommitteeIndex)>,
     /// When each duty of the last three slots last grew.
     grew_at: Mutex<BTreeMap<(Slot, CommitteeIndex), Time>>,
     pub(crate) splits: broadcast::Sender<Split>,
@@ -415,24 +415,6 @@ impl Handle {
     /// Beside a beacon chain, a digest of the committees that the slot's bits are of.
     pub(crate) fn digest_of(&self, slot: Slot) -> Option<Hash256> {
         self.beacon_chain().and_then(|chain| chain.digest_of(slot))
-    }
-
-    /// The committees of which an earlier life has served aggregates that this one lists.
-    pub(crate) fn served_before(&self, slot: Slot) -> Vec<CommitteeIndex> {
-        let (digest, earlier) = (self.digest_of(slot), self.0.history.lock().earlier(slot));
-        let earlier = earlier.filter(|it| it.committees == digest);
-        earlier.iter().flat_map(|it| &*it.aggregates).map(|best| best.committee).collect()
-    }
-
-    /// Adds a duty's growth to what an earlier life has served of it. The smaller the steps, the more of them fit.
-    pub(crate) fn join_earlier(&self, slot: Slot, own: impl FnOnce() -> Vec<Aggregate<Signature>>) {
-        let (digest, view) = (self.digest_of(slot), self.view(slot));
-        self.0.history.lock().join(slot, digest, || view.map(|it| Best::all(&it, own())).unwrap_or_default());
-    }
-
-    /// Has the event streams describe what an earlier life has served of a slot, which may never grow in this one.
-    pub(crate) fn tell_of_earlier(&self, slot: Slot) {
-        self.served_before(slot).into_iter().for_each(|committee| _ = self.0.growth.send((slot, committee)));
     }
 
     async fn held_in_this_life(

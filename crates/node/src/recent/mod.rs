@@ -8,13 +8,13 @@
 //! does: what cannot be written, or not soon, is dropped with a warning.
 
 mod files;
+mod left;
 mod records;
 mod served;
 mod syncer;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::fs::{File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
@@ -39,6 +39,7 @@ use tracing::{info, warn};
 use types::{Hash256, Seats, Slot, Spec};
 
 use self::files::Files;
+pub(crate) use self::left::Left;
 use self::records::KeptSlot;
 pub(crate) use self::records::KeptVote;
 use self::served::{Line, Served};
@@ -72,16 +73,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// A single or a batch that the API has counted, and the slot that gives its seats their meaning.
 pub(crate) type Counted = (Arc<SlotView>, Arc<Message>);
-
-/// What earlier lives have left.
-#[derive(Default)]
-pub(crate) struct Left {
-    pub(crate) votes: Vec<KeptVote>,
-    /// Oldest first.
-    pub(crate) slots: Vec<(Slot, Ended)>,
-    /// What readers were given while the last few ran.
-    pub(crate) served: Vec<(Slot, Ended)>,
-}
 
 enum Job {
     /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
@@ -363,13 +354,13 @@ impl Writer {
     fn read(&mut self) -> Left {
         // Nothing tells which of the builders' folders was this one's in its last life, so it reads them all.
         let others = if self.has_identity { Vec::new() } else { self.take_a_builders_folder() };
-        let mut left = read(&mut self.votes, &mut self.slots, &mut self.served);
+        let mut left = Left::read(&mut self.votes, &mut self.slots, &mut self.served);
         left.served.iter().for_each(|(slot, it)| self.aggregates.lock().served.note_written(*slot, it));
         for folder in others {
             let mut files = [self.votes.clone(), self.slots.clone(), self.served.clone()];
             files.iter_mut().for_each(|it| it.move_to(&folder));
             let [votes, slots, served] = &mut files;
-            left.add(read(votes, slots, served));
+            left.add(Left::read(votes, slots, served));
         }
         left
     }
@@ -450,37 +441,5 @@ impl Drop for Writer {
     fn drop(&mut self) {
         // Closing it would not do while a child that the program is just starting has a copy.
         let _ = self.lock.as_ref().map(File::unlock);
-    }
-}
-
-fn read(votes: &mut Files, slots: &mut Files, served: &mut Files) -> Left {
-    let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
-    Left { votes, slots: read_slots(slots), served: read_slots(served) }
-}
-
-/// Each slot once, with the votes of all its lines, in the order in which they were last written.
-fn read_slots(files: &mut Files) -> Vec<(Slot, Ended)> {
-    let mut slots = Vec::<(Slot, Ended)>::new();
-    for (slot, line) in files.read::<KeptSlot>() {
-        let older = slots.extract_if(.., |(of, _)| *of == slot).map(|(_, older)| older);
-        let all = older.fold(Ended::from(line), Ended::and);
-        slots.push((slot, all));
-    }
-    slots
-}
-
-impl Left {
-    /// Takes in another builder's folder. Of two records of one slot, that with more votes comes first.
-    fn add(&mut self, other: Left) {
-        self.votes.extend(other.votes);
-        for (ours, others) in [(&mut self.slots, other.slots), (&mut self.served, other.served)] {
-            ours.extend(others);
-            ours.sort_by_cached_key(|(slot, ended)| {
-                (*slot, Reverse(ended.aggregates.iter().map(|best| best.bits.count()).sum::<usize>()))
-            });
-            let together =
-                |all: &[(Slot, Ended)]| all.iter().cloned().reduce(|(slot, a), (_, b)| (slot, a.and(b)));
-            *ours = ours.chunk_by(|a, b| a.0 == b.0).filter_map(together).collect();
-        }
     }
 }
