@@ -17,7 +17,7 @@ Only the last was built.
 | Refuse to start with no record, as Lighthouse does | It misses an old disk and a wrong folder that has a record, and breaks the promise that an empty disk costs only time |
 | A field in each keystore | It would move with the key, but rewrites what may be a key's only copy, for each import |
 | A file for each key | Two syncs for each key of an import (calculated), where one file has two for all |
-| **One checksummed file in the folder of keystores** | Chosen. Each import rewrites it, at about 330 bytes a key (calculated) |
+| **One checksummed file in the folder of keystores** | Chosen. Each import rewrites it, at about 300 bytes a key (calculated) |
 
 ## Decisions
 

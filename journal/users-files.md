@@ -22,4 +22,4 @@ Keystores were told by name and place, so an import left some out in silence, an
 
 A `.json` file that is not JSON still fails both, since it may be a damaged keystore.
 
-Adding a key by the Keymanager API compressed the public key of every key that was held. The folder now keeps a set of their names.
+Adding a key by the Keymanager API compressed the public key of every key that was held. The folder now keeps a set of their names. Five lots of 1,500 trivial keystores took 1.7, 3.2, 5.8, 7.1 and 10.0 s of CPU before, and 0.6 to 0.7 s each after (measured once each, on a busy machine).

@@ -29,7 +29,7 @@ pub enum KeystoreError {
     #[error("it is not an EIP-2335 keystore: {0}")]
     Malformed(String),
     /// The checksum does not match.
-    #[error("the password is wrong (or the file is damaged): check the password")]
+    #[error("the password is wrong (or the file is damaged): check the password, in which spaces count")]
     WrongPassword,
 }
 
@@ -62,6 +62,11 @@ impl Password {
     /// Whether nothing is left after normalising.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Whether it begins or ends with a space, which is part of it and cannot be seen in its file.
+    pub fn has_outer_spaces(&self) -> bool {
+        self.0.trim() != self.as_str()
     }
 
     pub(crate) fn as_str(&self) -> &str {

@@ -84,6 +84,13 @@ fn each_clients_folders_are_imported_and_all_else_in_them_is_named() {
 }
 
 #[test]
+fn a_space_that_ends_a_password_is_told_of() {
+    let (desk, _) = Desk::new();
+    desk.write("echoed", "open sesame \r\n");
+    refuses(&mut desk.command("keys new --password-file echoed"), &["ends with a space", "spaces count"]);
+}
+
+#[test]
 fn an_unknown_setting_and_an_address_that_is_not_udp_are_refused_by_name() {
     let (desk, _) = Desk::new();
     let peer = desk.run("identity new node.key");

@@ -185,11 +185,23 @@ impl Folder {
 
     /// Makes the changes to its history durable.
     pub(crate) fn save_history(&mut self) -> Result<(), KeyError> {
-        // A folder with no key may itself be new.
-        if self.history.is_changed() && self.opened.is_empty() {
-            chain::disk::sync_above(&self.dir).map_err(blame(&self.dir))?;
+        if self.history.is_changed() {
+            self.sync_surroundings()?;
         }
         self.history.save()
+    }
+
+    /// Makes durable what the folder's files are of no use without: the password, and the folder's own name.
+    fn sync_surroundings(&mut self) -> Result<(), KeyError> {
+        if !self.is_password_synced {
+            chain::disk::sync_given_file(&self.password_file).map_err(blame(&self.password_file))?;
+            self.is_password_synced = true;
+        }
+        // A folder with no key may itself be new.
+        if self.opened.is_empty() {
+            chain::disk::sync_above(&self.dir).map_err(blame(&self.dir))?;
+        }
+        Ok(())
     }
 
     /// Fails if the next start would not open what is stored now. A pipe, or a file that was taken away, says nothing.
@@ -241,14 +253,7 @@ impl Folder {
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
         let was_there = path.exists() || self.names.contains(&key.name());
         let mut write = || {
-            if !self.is_password_synced {
-                chain::disk::sync_given_file(&self.password_file).map_err(blame(&self.password_file))?;
-                self.is_password_synced = true;
-            }
-            // A folder with no key may itself be new.
-            if self.opened.is_empty() {
-                chain::disk::sync_above(&self.dir).map_err(blame(&self.dir))?;
-            }
+            self.sync_surroundings()?;
             if let Some(file) = &password_file {
                 files::replace(file, password.as_str().as_bytes()).map_err(blame(file))?;
             }

@@ -26,6 +26,11 @@ impl Folder {
         let password = Password::read(&self.password_file)
             .with_context(|| format!("cannot read password file {file}"))?;
         ensure!(!password.is_empty(), "password file {file} is empty; write a password in it");
+        if password.has_outer_spaces() {
+            eprintln!(
+                "The password in {file} begins or ends with a space, and the keystores open only with that space."
+            );
+        }
         // One of them may be damaged, and each try takes a second.
         let held = self.held()?;
         if let Some((path, first)) = held.first()
