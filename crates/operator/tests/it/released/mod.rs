@@ -61,7 +61,7 @@ fn the_record_keys_identity_and_chain_changes_of_0_1_0_are_read_as_they_were_wri
 
 fn served(api: SocketAddr, slot: Slot) -> Option<Value> {
     let reply = http().get(format!("http://{api}/sealcast/v1/aggregates/{slot}")).send().ok()?;
-    Some(reply.json::<Value>().ok()?["data"][0].take()).filter(|aggregate| !aggregate.is_null())
+    reply.json::<Value>().ok()?["data"].get(0).cloned()
 }
 
 fn config_in(folder: &Path) -> Config {
