@@ -28,7 +28,7 @@ use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
 use crate::tasks::Tasks;
-use crate::{Aggregates, Best, Clock, Equivocation, Metrics, PeerInfo};
+use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
 
 /// One slot, ready for the core.
 #[derive(Clone)]
@@ -357,23 +357,6 @@ impl Handle {
     /// The views that there are, oldest first. Changes once the core has a new one and its values.
     pub fn views(&self) -> watch::Receiver<Vec<Arc<SlotView>>> {
         self.0.views.subscribe()
-    }
-
-    /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared, if the node is
-    /// still catching up with it, or if it has ended and the node was not there for it.
-    pub async fn aggregates(&self, slot: Slot) -> Result<Option<Aggregates>, Busy> {
-        Ok(self.held(slot).await?.or_else(|| self.restored(slot)).and_then(|held| self.served(slot, held)))
-    }
-
-    /// The same, for some committees only.
-    pub async fn aggregates_of(
-        &self,
-        slot: Slot,
-        committees: Vec<CommitteeIndex>,
-    ) -> Result<Option<Aggregates>, Busy> {
-        let restored = || Some(self.restored(slot)?.only(&committees));
-        let held = self.held_of(slot, committees.clone()).await?.or_else(restored);
-        Ok(held.and_then(|held| self.served(slot, held)))
     }
 
     /// A slot's final aggregates from an earlier life, unless that life's clock was ahead and the slot is still to end.

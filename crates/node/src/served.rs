@@ -5,10 +5,11 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
+use protocol::CommitteeIndex;
 use types::Slot;
 
 use crate::history::{Held, Standing};
-use crate::{Best, Handle};
+use crate::{Best, Busy, Handle};
 
 /// A slot's best aggregates, by committee. It dereferences to them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,6 +31,23 @@ impl Deref for Aggregates {
 }
 
 impl Handle {
+    /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared, if the node is
+    /// still catching up with it, or if it has ended and the node was not there for it.
+    pub async fn aggregates(&self, slot: Slot) -> Result<Option<Aggregates>, Busy> {
+        Ok(self.held(slot).await?.or_else(|| self.restored(slot)).and_then(|held| self.served(slot, held)))
+    }
+
+    /// The same, for some committees only.
+    pub async fn aggregates_of(
+        &self,
+        slot: Slot,
+        committees: Vec<CommitteeIndex>,
+    ) -> Result<Option<Aggregates>, Busy> {
+        let restored = || Some(self.restored(slot)?.only(&committees));
+        let held = self.held_of(slot, committees.clone()).await?.or_else(restored);
+        Ok(held.and_then(|held| self.served(slot, held)))
+    }
+
     /// What is held of `slot` with its mark, if that may be given out as the slot's.
     pub(crate) fn served(&self, slot: Slot, held: Held) -> Option<Aggregates> {
         let (witnessed, overlapping) = (self.is_witnessed(slot, &held), held.overlapping.clone());
