@@ -158,6 +158,55 @@ fn a_bar_that_no_start_explains_is_reported_as_a_failure() {
     }
 }
 
+/// A host in slot 5 whose node is still asking its peers the time. It passes on the size of each ballot.
+struct Asking(AttestationData, Sender<usize>);
+
+impl Host for Asking {
+    fn progress(&mut self) -> Option<Progress> {
+        Some(Progress { slot: Some(Slot(5)), unsure_by: 0, source: Some(self.0.source.epoch) })
+    }
+
+    fn peers_time(&mut self, _: &Clock) -> Option<Vec<Reached>> {
+        None
+    }
+
+    fn duties(&mut self, slot: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        (slot == Slot(5)).then(Vec::new)
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        Some(self.0.clone())
+    }
+
+    fn submit(&mut self, _: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
+        ballots.iter().for_each(|ballot| self.1.send(ballot.voters().len()).unwrap());
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {}
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+    fn missed(&mut self, _: Slot, _: u64) {}
+    fn synced(&mut self, _: Duration) {}
+}
+
+#[test]
+fn while_the_peers_are_asked_recorded_batches_go_out_whole_and_nothing_new_does() {
+    for has_voted in [true, false] {
+        let (rig, (told, heard)) = (Rig::new(), channel());
+        let mut signer = rig.sealed_for(Slot(5));
+        if has_voted {
+            rig.cast(&mut signer, Slot(5), &[]);
+            drop(signer);
+            signer = rig.start();
+        }
+        let host = Asking(rig.value(Slot(5), 0), told);
+        let mut worker = Worker::new(signer, Routine { batches: true, script: None }, host);
+        while worker.step().is_none() {}
+        let mut sizes = Vec::from_iter(heard.try_iter());
+        sizes.sort_unstable();
+        assert_eq!(sizes, if has_voted { vec![1, 3, 4] } else { Vec::new() });
+    }
+}
+
 /// A record that is not read until the test says so.
 struct Stalled(FileStore, Receiver<()>);
 
