@@ -48,6 +48,12 @@ Two cases are decided the other way, on purpose:
 - **Relays.** As first built, a node behind NAT could answer only those that it was calling, so its keys passed no watch elsewhere, and a network with a third of such nodes passed none at all. To lower the quorum would have traded safety for that.
   To have such a node call the asker does not help an asker that is behind NAT too. So repeated questions also go through the node's row, and those answers are signed, or a relay could speak for an operator.
 
+## What the audit said
+
+Its runs `unseen`, and those of `honest` that ask for plain answers, passed (measured, once each). In `pauses`, `steady_nodes_tell_outcomes` broke in 9 of 331 cases, and no other clause did.
+All nine were of slot 13. Those printed lacked one vote, which a node that had been paused cast at 3,963 ms, and which some nodes held. The others said `unknown`, where that clause demands `not_seen`.
+We take the clause to be wrong for a vote that another node holds. It has not been changed.
+
 ## Left open
 
 A builder has no id on the roster, so it uses no relay, and must call every node itself. Relays were run only among four real nodes; that the first two by rank are being called in a row of 64 is by reading.
