@@ -63,3 +63,8 @@ aggregates are due. The cost is that those votes are on the chain's gossip too. 
 - **A power cut, or a disk that is full or hangs.** What is served outlives the power only if it was synced first, so a reader would have to wait for the disk, and a disk that hangs would stop delivery, which is promised.
   Aggregates can be gathered again from peers, so the reader goes first. At a start, a disk that has not answered yet cannot be told from one that never will. The node takes new votes after a second, since it is owed them from two.
   A confirmed batch is then still at the peer that took it, or on the disk, but a rival may have its place here.
+
+## What was run
+
+Against the binary of `1eafe69`, the test of the rival failed in its third life, and the test of the outlets at its first restart (measured, one run each).
+Both pass now, as do the real nodes under every fault and the stories of 366, 367 and 30. What the write adds to a reading's time was not measured.
