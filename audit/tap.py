@@ -49,6 +49,12 @@ def decode_list(path, body):
     return [decode_item(path, body[start:end]) for start, end in zip(starts, [*starts[1:], len(body)])]
 
 
+def passed_on(answer: aiohttp.ClientResponse) -> web.StreamResponse:
+    """A reply with the node's status, and those of its headers that a signer needs."""
+    own = {name: value for name, value in answer.headers.items() if name.lower().startswith("sealcast-")}
+    return web.StreamResponse(status=answer.status, headers=own | {"Content-Type": answer.content_type})
+
+
 async def serve(client, node):
     async def relay(request):
         body = await request.read()
@@ -62,7 +68,7 @@ async def serve(client, node):
         with contextlib.suppress(*FAILURES):
             target = url(node, request.path_qs)
             async with client.http.request(request.method, target, trace_request_ctx=times, **options) as answer:
-                response = web.StreamResponse(status=answer.status, headers={"Content-Type": answer.content_type})
+                response = passed_on(answer)
                 if request.path in FIELDS:  # noted first, since the signer may be killed before it hears
                     reply, status = await answer.read(), answer.status
                 await response.prepare(request)

@@ -41,7 +41,7 @@ def relay(net, released, longer):
                     for duty in reply["data"]:
                         duty["committee_length"] = str(int(duty["committee_length"]) + longer())
                     return web.json_response(reply)
-                response = web.StreamResponse(status=answer.status, headers={"Content-Type": answer.content_type})
+                response = tap.passed_on(answer)
                 await response.prepare(request)
                 async for chunk in answer.content.iter_any():
                     await response.write(chunk)

@@ -112,6 +112,8 @@ impl Follower {
         aggregating: &mut BTreeSet<Slot>,
     ) -> Result<Infallible> {
         self.node.greet(&self.spec).await?;
+        // A node that leaves out the headers on the time never counts as connected.
+        self.node.status().await?;
         let mut notices = pin!(self.node.notices().await?);
         info!(node = %self.node.url, "connected");
         reported.clear();
