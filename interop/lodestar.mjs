@@ -92,14 +92,17 @@ const vote = ({ validatorIndex, committeeIndex }) => ({
 const signedAttestations = duties.map(vote);
 (await api.beacon.submitPoolAttestationsV2({ signedAttestations })).assertOk();
 
-// An aggregate with a true vote that is nowhere else is acknowledged, and not counted.
+// An aggregate with a true vote that is nowhere else is refused, and not counted.
 const bundle = ssz.electra.SignedAggregateAndProof.defaultValue();
 const { aggregate } = bundle.message;
 Object.assign(aggregate, { data, signature: vote(bystander).signature });
 const BitArray = aggregate.committeeBits.constructor;
 aggregate.aggregationBits = BitArray.fromSingleBit(bystander.committeeLength, bystander.validatorCommitteeIndex);
 aggregate.committeeBits.set(bystander.committeeIndex, true);
-(await api.validator.publishAggregateAndProofsV2({ signedAggregateAndProofs: [bundle] })).assertOk();
+const publish = (node) => node.validator.publishAggregateAndProofsV2({ signedAggregateAndProofs: [bundle] });
+const refusal = (await publish(api)).error();
+assert.ok(refusal instanceof ApiError && refusal.status === 400);
+assert.match(refusal.message, /has not counted/);
 
 // At two-thirds slot, both nodes have exactly the six votes.
 await sleepUntil(startOf(slot + 2 / 3));
@@ -115,6 +118,9 @@ for (const node of [api, other]) {
     const voters = aggregationBits.intersectValues(validators);
     assert.ok(bls.verify(signature, message, bls.aggregatePublicKeys(voters.map((voter) => keys[voter]))));
     counted.push(...voters);
+    // One whose votes are all counted is taken.
+    bundle.message.aggregate = reply.value();
+    (await publish(node)).assertOk();
   }
   assert.deepEqual(counted.sort(), VALIDATORS);
 }
