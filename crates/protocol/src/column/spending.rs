@@ -20,7 +20,7 @@ pub(super) enum Need {
     Extras = 4,
 }
 
-/// How much of one thing has been spent lately. It goes by no slot's start, since clocks differ on that.
+/// How much of one thing has been spent: in the last slot's length of time, or since it was last renewed.
 #[derive(Debug)]
 pub(super) struct Spending {
     pub(super) ceiling: u64,
@@ -47,6 +47,11 @@ impl Spending {
         {
             self.total -= spent;
         }
+    }
+
+    /// Forgets all that was spent.
+    pub(super) fn renew(&mut self, now: Time) {
+        (self.parts, self.total) = ([(now, 0)].into(), 0);
     }
 
     pub(super) fn allows(&self, need: Need) -> bool {
