@@ -11,7 +11,7 @@ from link import Link, public_key
 
 NAME_BYTES = 32
 VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
-SEATING, DIGEST, BETWEEN, UNREACHED, WANT, PROBE, ACK, GOT, CLOCK = 6, 7, 8, 9, 11, 12, 13, 14, 15
+SEATING, DIGEST, BETWEEN, UNREACHED, LAG, WANT, PROBE, ACK, GOT, CLOCK = 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
 # Details, as they lie in an item's first byte: of votes, and of a request.
 ANSWER, WAVE, LATE_ANSWER = 2 << 4, 3 << 4, 4 << 4
 FOLLOW, REST, ONLY, FINE = 0, 1 << 4, 2 << 4, 3 << 4
@@ -127,6 +127,8 @@ class Peer:
                 self.acked.set()
             elif kind == CLOCK:
                 self.note("clock", slot=slot, behind=(milliseconds() - frame.short() + 32768) % 65536 - 32768)
+            elif kind == LAG:
+                pass
             elif kind == GOT:
                 self.note("got", slot=slot, committee=frame.number(), seat=frame.number())
             else:

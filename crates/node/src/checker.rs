@@ -25,6 +25,8 @@ type Part = (Vec<Claim<Signature>>, oneshot::Sender<Checked>);
 pub(crate) struct Checked {
     /// One for each claim, in order.
     pub(crate) outcomes: Vec<Outcome<Signature>>,
+    /// The CPU time of its longest part.
+    pub(crate) work: Duration,
     /// The CPU time that strangers' bad claims took. Good ones are votes, which the node must check anyway.
     pub(crate) wasted: Vec<(Peer, Duration)>,
 }
@@ -71,6 +73,7 @@ impl Checker {
         while let Some(part) = self.awaited.last_mut() {
             let part = std::task::ready!(part.poll_unpin(cx)).expect("a checker thread has died");
             self.checked.outcomes.extend(part.outcomes);
+            self.checked.work = self.checked.work.max(part.work);
             self.checked.wasted.extend(part.wasted);
             self.awaited.pop();
             if self.awaited.is_empty() {
@@ -86,8 +89,9 @@ fn work(parts: &Receiver<Part>, verifier: &Verifier, handle: &Handle) {
         let stopwatch = Stopwatch::start();
         let outcomes = verifier.check(&claims);
         let senders = claims.iter().map(|claim| claim.sender);
-        let wasted = blame(senders.zip(&outcomes), stopwatch.cpu_time());
-        let _ = reply.send(Checked { outcomes, wasted });
+        let work = stopwatch.cpu_time();
+        let wasted = blame(senders.zip(&outcomes), work);
+        let _ = reply.send(Checked { outcomes, work, wasted });
         let signatures =
             |claim: &Claim<_>| u64::from(claim.vote.is_some()) + 2 * u64::from(claim.seal.is_some());
         handle.metrics().signatures_checked.inc_by(claims.iter().map(signatures).sum());

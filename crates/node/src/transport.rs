@@ -79,6 +79,9 @@ pub trait Transport: Send {
     /// Says that a stranger's frames have taken this much CPU time, so that fewer are taken from it.
     fn charge(&mut self, _stranger: Peer, _work: Duration) {}
 
+    /// Reads frames that arrive densely no more often than this.
+    fn set_pause(&mut self, _pause: Duration) {}
+
     /// Sends all that is queued.
     fn flush(&mut self);
 

@@ -1,4 +1,4 @@
-//! The most that an honest node spends in any slot's length of time, whatever others do.
+//! The most that an honest node spends in a slot, whatever others do.
 
 use types::NodeId;
 

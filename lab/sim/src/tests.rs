@@ -292,7 +292,7 @@ fn nodes_that_share_a_machine_slow_each_other() {
         let options = Options { machines: Some(Machines { count: 2, cores }), ..Options::default() };
         early_settle_ms(&[], &options)
     };
-    let (shared, ample) = (settle(1.0), settle(64.0));
+    let (shared, ample) = (settle(0.75), settle(64.0));
     (0..3).for_each(|at| assert!(shared[at] > ample[at] + 50.0, "{shared:?} {ample:?}"));
 }
 

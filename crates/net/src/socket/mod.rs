@@ -86,10 +86,15 @@ pub struct Options {
     pub shaper: Box<dyn Shaper>,
 }
 
+impl Options {
+    /// The default of [`read_interval`](Self::read_interval).
+    pub const READ_INTERVAL: Duration = Duration::from_millis(4);
+}
+
 impl Default for Options {
     fn default() -> Self {
         let clock = || micros(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        Self { read_interval: Duration::from_millis(4), clock: Box::new(clock), shaper: Box::new(Unshaped) }
+        Self { read_interval: Self::READ_INTERVAL, clock: Box::new(clock), shaper: Box::new(Unshaped) }
     }
 }
 
@@ -264,6 +269,11 @@ impl Socket {
             self.endpoint.receive(now, from, datagram, payloads);
         }
         Ok(more)
+    }
+
+    /// Changes [`Options::read_interval`].
+    pub fn set_read_interval(&mut self, interval: Duration) {
+        self.options.read_interval = interval;
     }
 
     /// The next event. [`wait`](Self::wait) does not sleep until all are taken.

@@ -272,6 +272,10 @@ impl Transport for Datagrams {
         self.socket.charge(to_net(stranger), work);
     }
 
+    fn set_pause(&mut self, pause: Duration) {
+        self.socket.set_read_interval(pause.max(net::Options::READ_INTERVAL));
+    }
+
     fn flush(&mut self) {
         self.socket.flush();
         self.metrics.publish(self.socket.endpoint().counters());

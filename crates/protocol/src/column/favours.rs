@@ -31,9 +31,7 @@ pub(super) fn favour<P>(entry: &Entry, duties: &[Duty<P>], scene: &Scene, io: &I
     };
     let is_orphan = || {
         let home = scene.committee(message.committee).common_home(&message.seats);
-        home.is_some_and(|home| {
-            scene.place.topology.mergers(home, message.committee).all(|it| io.peers.is_silent(it))
-        })
+        home.is_some_and(|home| scene.place.mergers(home, message.committee).all(|it| io.peers.is_silent(it)))
     };
     let kind = || if io.peers.is_troubled() || is_orphan() { Favour::InNeed } else { Favour::Plain };
     (!duties[usize::from(message.committee)].i_merge).then(kind)

@@ -71,7 +71,7 @@ impl<P: Point> SlotState<P> {
         // Rule 20.
         let due = if io.is_leaving && self.cells.has_news() { io.now } else { due };
         let is_second = |duty: &Duty<P>| {
-            let first = place.topology.mergers(place.row, duty.committee).next();
+            let first = place.mergers(place.row, duty.committee).next();
             first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
         };
         let quiet_until = if self.merged().all(is_second) && !io.is_leaving {
@@ -97,17 +97,15 @@ impl<P: Point> SlotState<P> {
             if scene.times.is_mending && io.peers.is_scarce() {
                 to.retain(|node| !io.peers.is_silent(*node));
             }
-            if place.me.and_then(|me| place.topology.rank(me, duty.committee)) == Some(1) {
+            if place.me.and_then(|me| place.rank(me, duty.committee)) == Some(1) {
                 to.reverse();
             }
             to.sort_by_cached_key(|node| Reverse(io.peers.distance(place.region_of(*node))));
             let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
-            duty.cells.send(
-                &Wave { committee, pool, held_back, to: &to, owed: duty.holding.owed(), is_for_twin },
-                &mut duty.forwards,
-                scene,
-                io,
-            );
+            let (owed, may_push_merges) = (duty.holding.owed(), place.i_merge_first(committee));
+            let wave = Wave { committee, pool, held_back, to: &to, owed, is_for_twin, may_push_merges };
+            duty.cells.send(&wave, &mut duty.forwards, scene, io);
+            duty.takeover.add_cells(duty.cells.take_for_askers());
             // Other rows' pieces wait for one-third slot.
             if duty.cells.is_fresh() {
                 self.cells.hold_until(scene.times.third.max(quiet_until));

@@ -26,8 +26,15 @@ impl Merger {
             self.cells.gather(&message(seats(seat..seat + 1)), count(&mut self.pool, seat..seat + 1));
         }
         let (pool, held_back) = (&self.pool, &self.held_back);
-        let wave =
-            Wave { committee: 0, pool, held_back, to: &[NodeId(4)], owed: &self.owed, is_for_twin: false };
+        let wave = Wave {
+            committee: 0,
+            pool,
+            held_back,
+            to: &[NodeId(4)],
+            owed: &self.owed,
+            is_for_twin: false,
+            may_push_merges: true,
+        };
         self.cells.send(&wave, &mut self.forwards, &self.scene, &mut self.io);
         &mut self.io
     }

@@ -69,6 +69,8 @@ fn a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_
         node.submit(200);
         node.run_until(1500);
         assert!(node.given(200).contains(&MERGER));
+        // With no total at all, it would give the column up.
+        node.hear(node.supplier(), [sum(0..200, Delivery::Answer)]);
         node.run_until(2600);
         let is_it = |item: &Item| matches!(item, Item::Votes(it, ..) if it.seats.contains(Seat(200)));
         assert_eq!(node.who_got(is_it).iter().filter(|to| **to == MERGER).count(), 2, "from {me}");

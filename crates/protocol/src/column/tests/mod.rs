@@ -17,6 +17,7 @@ mod fetch;
 mod forwards;
 mod holding;
 mod hostile;
+mod lag;
 mod late;
 mod leaving;
 mod memory;
