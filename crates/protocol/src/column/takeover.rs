@@ -80,10 +80,13 @@ impl<P: Point> SlotState<P> {
         let shares = self.duties.iter().map(|duty| duty.held() as f64 / size(duty));
         let mut shares = Vec::from_iter(shares.take_while(|_| is_time).filter(|it| it.is_finite()));
         shares.sort_by(f64::total_cmp);
-        // A lone committee has none to be compared with, and only a vote that no sum shows proves that there are any.
-        let has_proof = |duty: &Duty<P>| !duty.i_merge && !duty.carrier.unshown().is_empty();
+        // A lone committee has none to be compared with. It must have votes, and no sum at all, for two rounds longer
+        // than a column that is merely slow is given to send one.
+        let has_proof =
+            |duty: &Duty<P>| !duty.i_merge && !duty.walk.has_any_sum() && !duty.carrier.unshown().is_empty();
+        let is_overdue = io.now >= scene.times.first_round + 2 * scene.times.round();
         let usual = match shares[..] {
-            [_] if self.duties.iter().any(has_proof) => io.turnout,
+            [_] if is_overdue && self.duties.iter().any(has_proof) => io.turnout,
             [] | [_] => 0.0,
             _ => shares[shares.len() / 2],
         };
