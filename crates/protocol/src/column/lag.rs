@@ -98,6 +98,11 @@ impl Lag {
         TICK * (0..=MOST).rev().find(is_median).unwrap_or(0).into()
     }
 
+    /// Whether over half have as much lag as can be said, or more.
+    pub(super) fn is_worst(&self) -> bool {
+        self.agreed() == TICK * MOST.into()
+    }
+
     /// How long frames and timers wait for each other. On a crowded core a wakeup costs more than the frames that it reads.
     pub(super) fn pause(&self, slot: Duration) -> Duration {
         let is_short = self.own() > 0 || !self.agreed().is_zero();
