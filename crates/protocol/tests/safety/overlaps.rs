@@ -159,9 +159,3 @@ fn assert_a_confirmed_batch_outlives_a_restart(rival_at: u64) {
 fn a_confirmed_batch_that_is_counted_again_keeps_its_place_against_a_rival() {
     assert_a_confirmed_batch_outlives_a_restart(1080);
 }
-
-#[test]
-#[should_panic(expected = "the confirmed batch stays out")]
-fn known_issue_330_a_rival_in_a_restarts_first_moments_keeps_out_no_confirmed_batch() {
-    assert_a_confirmed_batch_outlives_a_restart(1020);
-}

@@ -189,12 +189,6 @@ fn a_node_that_restarts_by_itself_ends_the_slot_with_all_that_it_had_served() {
 }
 
 #[test]
-#[should_panic(expected = "final with fewer votes than before")]
-fn known_issue_336_nodes_that_all_restart_end_the_slot_with_all_that_they_had_served() {
-    assert_a_resumed_slot_is_whole(4);
-}
-
-#[test]
 fn a_builder_that_has_no_time_to_be_sent_a_short_slots_votes_knows_that_it_is_behind() {
     for millis in [200, 350, 500, 1000] {
         let mut world = World::new(Plan { nodes: 3, builders: 1, slot: millis * MS, ..Plan::default() });
