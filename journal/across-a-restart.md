@@ -40,7 +40,8 @@ The cost: a client that reads only `data` can get the smaller of the two, in the
 The step is the difference of two verified sums, of which one holds the other. So a single that is confirmed after the restart is in `data` whenever it was counted by itself.
 
 The checker's clause `served_is_accepted` held a reading against what its own life had accepted, which forbids this. It now also allows what an earlier life had accepted in that slot,
-and lets this life's votes be missing only from an aggregate that holds such a vote and overlaps this life's.
+and reads `overlapping`: each of this life's votes must be in the best aggregate or in a valid sum beside it, which overlaps it in part. Delivery is still judged by `data` alone.
+A first version excused all of this life's votes where two such sums overlapped, so it would have passed a node that never served the second. A second reader replaced it.
 
 ## Seats
 

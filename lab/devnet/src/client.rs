@@ -24,6 +24,13 @@ struct Data<T> {
 }
 
 #[derive(Deserialize)]
+struct Listed {
+    data: Vec<Served>,
+    #[serde(default)]
+    overlapping: Vec<Served>,
+}
+
+#[derive(Deserialize)]
 struct Served {
     #[serde(with = "quoted_u64")]
     committee_index: u64,
@@ -171,16 +178,16 @@ impl Client {
     }
 }
 
-/// Apart from the request, so that parsing one node's reply does not delay the read of another.
-pub(super) fn parse_aggregates(body: &[u8]) -> serde_json::Result<Vec<Aggregate>> {
-    let served = serde_json::from_slice::<Data<Vec<Served>>>(body)?.data.into_iter();
+/// The best aggregates, and those beside them. Apart from the request, so that parsing one node's reply does not delay the read of another.
+pub(super) fn parse_aggregates(body: &[u8]) -> serde_json::Result<[Vec<Aggregate>; 2]> {
+    let Listed { data, overlapping } = serde_json::from_slice(body)?;
     let aggregate = |it: Served| Aggregate {
         committee: it.committee_index as u32,
         data: evidence::vote_data(&it.data),
         members: Members::Bits(it.aggregation_bits),
         signature: it.signature,
     };
-    Ok(served.map(aggregate).collect())
+    Ok([data, overlapping].map(|served| served.into_iter().map(aggregate).collect()))
 }
 
 /// A message's committee, and the message as the checker takes it.

@@ -89,15 +89,20 @@ impl Observed {
         tokio::task::yield_now().await;
         let parsed = body.map_err(anyhow::Error::from).and_then(|body| match body {
             Some(body) => Ok(parse_aggregates(&body)?),
-            None => Ok(Vec::new()),
+            None => Ok(Default::default()),
         });
         // Whether a read that failed was owed is for the checker to say.
-        let aggregates = parsed
+        let [aggregates, overlapping] = parsed
             .inspect_err(|error| tracing::debug!(node.id = self.id, slot = slot.0, ?error, "no reading"))
             .ok()?;
         self.record_at(
             at,
-            Entry::Read(Box::new(Reading { slot: slot.0, replied, aggregates: aggregates.clone() })),
+            Entry::Read(Box::new(Reading {
+                slot: slot.0,
+                replied,
+                aggregates: aggregates.clone(),
+                overlapping,
+            })),
         );
         Some(aggregates)
     }
@@ -132,7 +137,12 @@ mod tests {
         let heartbeat = Arc::new(Heartbeat::create(&file, b"run").unwrap());
         let node = Observed::new(setup, 0, watch::channel(Status::default()).1, heartbeat).unwrap();
         let replied = clock::now();
-        node.record(Entry::Read(Box::new(Reading { slot: 0, replied, aggregates: Vec::new() })));
+        node.record(Entry::Read(Box::new(Reading {
+            slot: 0,
+            replied,
+            aggregates: Vec::new(),
+            overlapping: Vec::new(),
+        })));
         assert!(Heartbeat::last(&file, b"run") >= Some(replied));
     }
 }

@@ -107,7 +107,12 @@ impl Diary {
                     },
                     Note::Read { slot, aggregates: places } => {
                         let aggregates = places.into_iter().map(|it| aggregates.get(it)).collect();
-                        Entry::Read(Box::new(Reading { slot, replied: at, aggregates }))
+                        Entry::Read(Box::new(Reading {
+                            slot,
+                            replied: at,
+                            aggregates,
+                            overlapping: Vec::new(),
+                        }))
                     }
                     Note::Other(entry) => entry,
                 };

@@ -3,7 +3,7 @@
 use super::bench::Bench;
 use super::intake::{Intake, LAG};
 use crate::clause::Clause;
-use crate::record::{Form, Members, Micros, Reading, Runs, Signature, Source, Submission};
+use crate::record::{Aggregate, Form, Members, Micros, Reading, Runs, Signature, Source, Submission};
 use crate::summary::Sample;
 use crate::timeline::{MS, RESTART_GRACE, Span};
 
@@ -20,6 +20,20 @@ struct Served {
     life: Option<usize>,
     over: bool,
     sums: Vec<Vec<(Runs, Signature)>>,
+    /// Those listed beside them, each with its committee and value.
+    overlapping: Vec<(u32, usize, Runs)>,
+}
+
+impl Served {
+    fn beside(&self, committee: u32, value: usize) -> impl Iterator<Item = &Runs> {
+        self.overlapping.iter().filter(move |it| (it.0, it.1) == (committee, value)).map(|it| &it.2)
+    }
+
+    /// The seats in the best aggregate or beside it.
+    fn listed(&self, committee: u32, value: usize) -> Runs {
+        let best = self.sums[committee as usize][value].0.clone();
+        self.beside(committee, value).fold(best, |all, seats| all.union(seats))
+    }
 }
 
 /// Judges the API's reply to a message for a slot that was over by then, and says whether it was.
@@ -113,15 +127,7 @@ fn decode(bench: &mut Bench<'_>, sent: Micros, reading: &Reading, earlier: Optio
         vec![vec![(Runs::default(), Signature::default()); duties.values().len()]; duties.committees.len()];
     for aggregate in &reading.aggregates {
         let index = aggregate.committee as usize;
-        bench.turn_to(sent, Some(aggregate.committee));
-        let members = duties.committees.get(index).and_then(|committee| match &aggregate.members {
-            Members::Bits(bits) => committee.seats(bits),
-            Members::Seats(seats) => Some(seats.clone()),
-        });
-        let Some(members) = members else {
-            bench.require(Clause::Verifies, false, || "served a bitlist that fits no committee".to_owned());
-            continue;
-        };
+        let Some(members) = seats_in(bench, sent, aggregate) else { continue };
         let (value, sum) = (duties.value_saying(&aggregate.data), (members, aggregate.signature));
         if sum.0.is_empty()
             || earlier.zip(value).is_none_or(|(earlier, value)| earlier.sums[index][value] != sum)
@@ -137,8 +143,29 @@ fn decode(bench: &mut Bench<'_>, sent: Micros, reading: &Reading, earlier: Optio
             }
         }
     }
+    let mut overlapping = Vec::new();
+    for aggregate in &reading.overlapping {
+        let Some(members) = seats_in(bench, sent, aggregate) else { continue };
+        let value = duties.value_saying(&aggregate.data);
+        bench.require_sum("served", aggregate.committee, value, &members, &aggregate.signature);
+        overlapping.extend(value.map(|value| (aggregate.committee, value, members)));
+    }
     let life = Some(bench.lives.life_at(sent)).filter(|&life| life == bench.lives.life_at(reading.replied));
-    Served { sent, replied: reading.replied, life, over: bench.clock_passed(duties.moments.end, sent), sums }
+    let over = bench.clock_passed(duties.moments.end, sent);
+    Served { sent, replied: reading.replied, life, over, sums, overlapping }
+}
+
+fn seats_in(bench: &mut Bench<'_>, sent: Micros, aggregate: &Aggregate) -> Option<Runs> {
+    bench.turn_to(sent, Some(aggregate.committee));
+    let committee = bench.duties.committees.get(aggregate.committee as usize);
+    let members = committee.and_then(|committee| match &aggregate.members {
+        Members::Bits(bits) => committee.seats(bits),
+        Members::Seats(seats) => Some(seats.clone()),
+    });
+    if members.is_none() {
+        bench.require(Clause::Verifies, false, || "served a bitlist that fits no committee".to_owned());
+    }
+    members
 }
 
 fn hold_against_trace(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], served: &Served) {
@@ -157,13 +184,16 @@ fn hold_against_trace(bench: &mut Bench<'_>, intakes: &mut [Intake<'_>], served:
         let least = intake.held(Span::new(born, served.sent.saturating_sub(lag)));
         let most = intake.held(Span::new(born, served.replied + 1));
         let earlier = intake.held(Span::new(0, born));
-        for (value, (seats, _)) in sums.iter().enumerate() {
-            // What an earlier life served stays, and a sum that overlaps it in part cannot be added to it.
-            let kept = seats.minus(&least[value]);
-            let is_kept_apart = kept.minus(&earlier[value]) != kept;
-            let hidden = least[value].minus(seats);
-            let overlaps = is_kept_apart && hidden != least[value];
-            let hidden = if overlaps { Runs::default() } else { hidden };
+        for (value, (best, _)) in sums.iter().enumerate() {
+            // Only what an earlier life served can keep a sum out of the best aggregate, by overlapping it in part.
+            for other in served.beside(committee, value) {
+                let in_part = best.intersects(other) && !best.is_subset(other) && !other.is_subset(best);
+                bench.require(Clause::ServedIsAccepted, in_part && best.intersects(&earlier[value]), || {
+                    format!("value {value}: listed seats {other:?} apart from {best:?} without cause")
+                });
+            }
+            let seats = served.listed(committee, value);
+            let hidden = least[value].minus(&seats);
             let invented = if trace_is_whole {
                 seats.minus(&most[value]).minus(&earlier[value])
             } else {
@@ -192,7 +222,8 @@ fn compare(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
     for ((committee, before), after) in (0..).zip(&earlier.sums).zip(&later.sums) {
         bench.turn_to(later.sent, Some(committee));
         for (value, (before, after)) in before.iter().zip(after).enumerate() {
-            let lost = before.0.minus(&after.0);
+            let unlisted = earlier.listed(committee, value).minus(&later.listed(committee, value));
+            let lost = before.0.minus(&after.0).union(&unlisted);
             bench.require(Clause::NeverShrinks, lost.is_empty(), || {
                 format!("value {value} lost seats {lost:?}")
             });
@@ -200,10 +231,12 @@ fn compare(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
                 let detail = || {
                     format!(
                         "value {value} went from seats {:?} to {:?} after the slot's end",
-                        before.0, after.0
+                        earlier.listed(committee, value),
+                        later.listed(committee, value)
                     )
                 };
-                bench.require(Clause::OverFrozen, before == after, detail);
+                let same_beside = earlier.beside(committee, value).eq(later.beside(committee, value));
+                bench.require(Clause::OverFrozen, before == after && same_beside, detail);
             }
         }
     }

@@ -268,6 +268,9 @@ pub struct Reading {
     /// When the reply came.
     pub replied: Micros,
     pub aggregates: Vec<Aggregate>,
+    /// What a restarted node lists beside a best aggregate, because the two overlap in part.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overlapping: Vec<Aggregate>,
 }
 
 /// A best aggregate.

@@ -1,5 +1,7 @@
 //! Promise 1. Most tests have a node count validator 23, who is not due to vote, after the deadline.
 
+use std::ops::Range;
+
 use sealcast_check::Clause::*;
 use sealcast_check::Statement;
 use sealcast_check::record::*;
@@ -227,6 +229,53 @@ fn a_restarted_node_may_serve_what_its_last_life_accepted_and_nothing_else() {
         }
         story.breaks(broken);
     }
+}
+
+/// Node 2 has had seats 0 to 22, is restarted, and accepts a sum of 22 and 23. It lists these in its last two readings.
+fn restarted_and_listing(readings: [&[Range<u32>]; 2]) -> Story {
+    let mut story = Story::healthy();
+    story.fault(FaultKind::Crash, &[2], 2_200..2_300);
+    story.asks(2, 5, 2_400, &story.merge(22..24));
+    story.does(
+        2,
+        2_500,
+        Event::Accepted { from: Source::Peer(5), message: story.merge(22..24), answer: true },
+    );
+    for (ms, listed) in [3_300, 3_600].into_iter().zip(readings) {
+        story.lists(2, ms, &Vec::from_iter(listed.iter().map(|it| story.aggregate(0, it.clone().into()))));
+    }
+    story
+}
+
+#[test]
+fn a_sum_that_overlaps_an_earlier_lifes_must_be_listed_beside_it() {
+    let (both, earlier) = (&[0..23, 22..24][..], std::slice::from_ref(&(0..23)));
+    restarted_and_listing([both; 2]).passes();
+    restarted_and_listing([earlier; 2]).breaks(&[ServedIsAccepted]);
+    restarted_and_listing([both, earlier]).breaks(&[NeverShrinks, ServedIsAccepted, OverFrozen]);
+}
+
+#[test]
+fn a_sum_that_is_listed_apart_without_cause_is_caught() {
+    for listed in [[0..22, 22..24], [0..24, 22..24], [22..23, 22..24]] {
+        restarted_and_listing([&listed; 2]).breaks(&[ServedIsAccepted]);
+    }
+    let mut never_restarted = Story::healthy();
+    for ms in [3_300, 3_600] {
+        never_restarted.lists(2, ms, &[0..22, 21..23].map(|it| never_restarted.aggregate(0, it.into())));
+    }
+    never_restarted.breaks(&[NeverShrinks, ServedIsAccepted, Delivered]);
+}
+
+#[test]
+fn a_false_sum_beside_the_best_aggregate_is_caught() {
+    let mut story = restarted_and_listing([&[0..23, 22..24]; 2]);
+    let [best, mut other] = [0..23, 22..24].map(|it| story.aggregate(0, it.into()));
+    other.signature = best.signature;
+    for ms in [3_300, 3_600] {
+        story.lists(2, ms, &[best.clone(), other.clone()]);
+    }
+    story.breaks(&[Verifies]);
 }
 
 #[test]

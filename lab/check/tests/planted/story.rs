@@ -341,7 +341,12 @@ impl Story {
                 self.add(
                     node,
                     ms,
-                    Entry::Read(Box::new(Reading { slot: SLOT, replied: at(ms + 2), aggregates })),
+                    Entry::Read(Box::new(Reading {
+                        slot: SLOT,
+                        replied: at(ms + 2),
+                        aggregates,
+                        overlapping: Vec::new(),
+                    })),
                 );
             }
         }
@@ -359,10 +364,15 @@ impl Story {
 
     /// Makes a node serve this instead, in the reading at `ms`.
     pub(crate) fn serves(&mut self, node: NodeId, ms: i64, aggregate: Aggregate) {
+        self.lists(node, ms, &[aggregate]);
+    }
+
+    /// The same for the first, with the others beside it.
+    pub(crate) fn lists(&mut self, node: NodeId, ms: i64, all: &[Aggregate]) {
         self.read();
         for (_, record) in self.records.iter_mut().filter(|(of, record)| *of == node && record.at == at(ms)) {
             if let Entry::Read(reading) = &mut record.entry {
-                reading.aggregates = vec![aggregate.clone()];
+                (reading.aggregates, reading.overlapping) = (all[..1].into(), all[1..].into());
             }
         }
     }
