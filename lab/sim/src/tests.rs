@@ -292,8 +292,11 @@ fn nodes_that_share_a_machine_slow_each_other() {
         let options = Options { machines: Some(Machines { count: 2, cores }), ..Options::default() };
         early_settle_ms(&[], &options)
     };
-    let (shared, ample) = (settle(0.75), settle(64.0));
-    (0..3).for_each(|at| assert!(shared[at] > ample[at] + 50.0, "{shared:?} {ample:?}"));
+    let ample = settle(64.0);
+    // The last figure is a builder's, whose fixed wait hides a small delay.
+    for (shared, figures) in [(settle(1.0), 0..2), (settle(0.75), 0..3)] {
+        figures.for_each(|at| assert!(shared[at] > ample[at] + 50.0, "{shared:?} {ample:?}"));
+    }
 }
 
 #[test]

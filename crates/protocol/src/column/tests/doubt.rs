@@ -78,6 +78,21 @@ fn a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_
 }
 
 #[test]
+fn with_no_total_at_all_it_goes_to_the_next_columns_mergers_instead() {
+    for me in [FOLLOWER, 1000] {
+        let mut node = Node::without(Small, me, []);
+        node.scene().is_alarmed = true;
+        node.submit(200);
+        node.run_until(1500);
+        assert!(node.given(200).contains(&MERGER));
+        node.run_until(2100);
+        let given = node.given(200);
+        assert_eq!(node.scene().place.takeovers(0), 1, "from {me}");
+        assert!([11, 15].iter().all(|next| given.contains(next)), "from {me}: {given:?}");
+    }
+}
+
+#[test]
 fn a_clients_vote_leaves_its_only_merger_at_once() {
     for is_twin_lost in [false, true] {
         let mut node = Node::without(Small, MERGER, is_twin_lost.then_some(7));
