@@ -50,8 +50,8 @@ class Stage(Net):
         self.forked = set()  # their chains know only head 2, which no other does
         owned = [keys and f"{keys[0]}-{keys[-1]}" for keys in self.keys]
         super().__init__(folder, port, seed, owned, self.size, 4000, 1, "--external-feed")
-        constants = tomllib.loads((folder / "network.toml").read_text())["chain"]
-        self.chain, self.singles = OneCommittee(seed, constants, self.size), cache(self._singles)
+        self.constants = tomllib.loads((folder / "network.toml").read_text())["chain"]
+        self.chain, self.singles = OneCommittee(seed, self.constants, self.size), cache(self._singles)
 
     def api(self, node):
         return self.port + 50 + node

@@ -1,0 +1,146 @@
+"""`--aimed asked`: a vote that only one node has seen is never denied, and what a node has served stays."""
+
+import contextlib
+import signal
+
+import hosts
+from workload import BATCHES
+
+from .restored import Machines
+from .unseen import cut, denials
+
+NODES = 7
+OPERATOR = 6  # it merges nothing
+
+
+@contextlib.contextmanager
+def lossy(net, node, percent):
+    """Both ways."""
+    rules = (f"udp {end} {net.port + node} numgen random mod 100 < {percent} drop; " for end in ("sport", "dport"))
+    hosts.shell(f"nft 'table ip loss{net.port} {{ chain in {{ type filter hook input priority 0; {''.join(rules)}}}; }}'")
+    try:
+        yield
+    finally:
+        hosts.shell(f"nft delete table ip loss{net.port}")
+
+
+def network(make, voter=OPERATOR):
+    """The operator's first key votes through `voter`, on a fork. Returns that key, and the first whole slot."""
+    net = make(NODES, kind=Machines)
+    net.forked.add(voter)
+    key = net.keys[OPERATOR][0]
+    for node in range(NODES):
+        net.boot(node, f"--interop-keys {key if node == voter else net.keys[node][1]}")
+    return net, key, net.slot() + 3
+
+
+def is_idle(net, node, slot, key):
+    status, reply = net.call(net.api(node), f"/eth/v1/validator/liveness/{slot}", [str(key)])
+    is_told = status == 200 and not reply["data"][0]["is_live"]
+    return None if is_told else f"node {node} does not call key {key} idle in slot {slot}: {str(reply)[:200]}"
+
+
+def a_key_on_a_forked_spare_is_not_denied_under_loss(make):
+    """The spare is on no roster, and loses a fifth of its packets. An idle key is still called so."""
+    net, key, first = network(make, voter=NODES)
+    net.boot(NODES, f"--interop-keys {key}")
+    with lossy(net, NODES, 20):
+        for slot in range(first + 1, first + 7):
+            net.until(slot + 0.7)
+            yield None if net.has_signed(NODES, slot, key) else "not tried: nobody voted on the fork"
+            net.until(slot + 1.1)
+            yield from denials(net, range(NODES), slot, [key])
+            yield is_idle(net, 2, slot, key + 5)
+
+
+def a_key_on_a_forked_operator_is_not_denied_under_loss(make):
+    net, key, first = network(make)
+    with lossy(net, OPERATOR, 70):
+        for slot in range(first, first + 12, 3):
+            net.until(slot + 0.7)
+            yield None if net.has_signed(OPERATOR, slot, key) else "not tried: nobody voted on the fork"
+            net.until(slot + 1.1)
+            yield from denials(net, net.rng.sample(range(OPERATOR), 3), slot, [key])
+
+
+def restarted(make, lives, voter=OPERATOR):
+    """The voter is cut off while it votes, and back at once. It is asked about when the slot has ended."""
+    net, key, slot = network(make, voter)
+    for disk, behind in lives:
+        net.until(slot - 0.02)
+        with cut(net, [voter], set(range(NODES)) - {voter}):
+            while not (has_voted := net.has_signed(voter, slot, key)) and net.now() < slot + 0.5:
+                net.until(net.now() + 0.005)
+            net.kill(f"node-{voter}", disk)
+        yield None if has_voted else "not tried: nobody voted on the fork"
+        net.boot(voter, f"--interop-keys {key}", behind)
+        net.until(slot + 1.5)
+        for denial in denials(net, [0, 2, 3], slot, [key]):
+            yield denial and f"back on its {disk} disk, {behind} s behind: {denial}"
+        if behind:
+            net.kill(f"node-{voter}")
+            net.boot(voter, f"--interop-keys {key}")
+        slot = net.slot() + 3
+    net.until(slot + 1.2)
+    yield is_idle(net, 2, slot, key + 5)
+
+
+def an_operator_that_restarts_in_the_epoch_denies_no_vote(make):
+    yield from restarted(make, [("own", 0), ("empty", 0)])
+
+
+def an_operator_that_restarts_with_a_slow_clock_denies_no_vote(make):
+    yield from restarted(make, [("empty", 0.24), ("empty", 1.2), ("own", 1.2)])
+
+
+def a_paused_operator_denies_no_vote(make):
+    net, key, first = network(make)
+    child = net.children[f"node-{OPERATOR}"]
+    for slot in first, first + 4:
+        net.until(slot + 0.6)
+        yield None if net.has_signed(OPERATOR, slot, key) else "not tried: nobody voted on the fork"
+        child.send_signal(signal.SIGSTOP)
+        net.until(slot + 1.05)
+        yield from denials(net, [0, 3], slot, [key])
+        child.send_signal(signal.SIGCONT)
+        yield from denials(net, range(OPERATOR), slot, [key])
+
+
+def served_votes_outlive_restarts(make):
+    """A node serves a batch from a peer, which then dies. It restarts twice, cut off, and is given a rival batch."""
+    net = make(3, kind=Machines)
+    for node in range(3):
+        net.boot(node)
+    for victim in 0, 2, 1:
+        slot, others = net.slot() + 3, [node for node in range(3) if node != victim]
+        value, name = net.chain.value(slot, 0), f"node-{victim}"
+        served, rival = (net.chain.batch(0, list(members), value) for members in (range(1, 6), range(5, 20)))
+        net.until(slot + 0.05)
+        net.call(net.api(others[0]), BATCHES, [served])
+        while not (before := net.held(victim, slot)) and net.now() < slot + 0.5:
+            net.until(net.now() + 0.002)
+        with cut(net, [victim], others):
+            for _ in range(2):
+                net.kill(name)
+                net.boot(victim)
+                net.until(net.now() + 0.04)
+                net.call(net.api(victim), BATCHES, [rival])
+            yield None if before else "not tried: nothing was served"
+        for moment in 0.95, 1.3, 1.6:
+            net.until(slot + moment)
+            status, held = net.reading(victim, slot)[0], net.held(victim, slot)
+            is_kept = before <= held or (status == 503 and moment < 1)
+            yield None if is_kept else f"node {victim} at {moment}: {status}, without {sorted(before - held)}"
+            if moment == 1.3:
+                net.kill(name)
+                net.boot(victim)
+
+
+CLAUSES = [
+    an_operator_that_restarts_with_a_slow_clock_denies_no_vote,
+    a_key_on_a_forked_operator_is_not_denied_under_loss,
+    a_key_on_a_forked_spare_is_not_denied_under_loss,
+    an_operator_that_restarts_in_the_epoch_denies_no_vote,
+    a_paused_operator_denies_no_vote,
+    served_votes_outlive_restarts,
+]
