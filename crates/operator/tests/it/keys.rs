@@ -153,6 +153,11 @@ fn exported_keys_sign_in_no_data_folder_until_a_history_as_late_is_imported_into
         ("keys export-history again.json", [false, false]),
         ("keys import keystores --password-file password --keystores moved", [false, false]),
         ("keys import moved --password-file password", [true, true]),
+        ("keys export-history first.json", [false, false]),
+        ("keys import-history first.json --data-dir new", [false, true]),
+        ("keys export-history second.json --data-dir new", [false, false]),
+        ("keys import-history second.json --data-dir third", [false, false]),
+        ("keys import-history second.json --data-dir data", [true, false]),
     ] {
         desk.run(line);
         assert_eq!(may_sign(), expected, "{line}");

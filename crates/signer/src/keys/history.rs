@@ -4,7 +4,7 @@
 //! It is one file beside the keystores. Change it only under the folder's [lock](super::KeystoresLock). A signing record
 //! can be replaced by an empty one and this cannot, so a file that is damaged is refused and never set aside.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -47,12 +47,12 @@ struct Entry {
     exported: Option<Export>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Export {
     /// The highest target that it gave the key. A history that ends sooner is an older one, and brings no key back.
     target: Option<Epoch>,
-    /// The data folder of the signer that the key has left.
-    from: String,
+    /// The data folders of the signers that the key has left, and not come back to.
+    from: BTreeSet<String>,
     /// Whether it has since been imported for these keystores and another data folder.
     has_moved: bool,
 }
@@ -133,30 +133,32 @@ impl KeptHistory {
     pub fn retire(&mut self, network: Hash256, keys: &[PublicKeyBytes], exported: &Floors, data_dir: &Path) {
         let from = name_of(data_dir);
         for key in keys {
-            let export = &mut self.entry(network, *key).exported;
-            // It has signed nothing since an earlier export, so that one is as good.
-            if export.as_ref().is_none_or(|it| it.has_moved) {
-                *export =
-                    Some(Export { target: exported.of(key).target(), from: from.clone(), has_moved: false });
+            let (export, target) = (&mut self.entry(network, *key).exported, exported.of(key).target());
+            let export = export.get_or_insert(Export { target, ..Export::default() });
+            // Otherwise it has signed nothing since an earlier export, so that one is as good.
+            if std::mem::take(&mut export.has_moved) {
+                export.target = target;
             }
+            export.from.insert(from.clone());
         }
     }
 
     /// The keys that a signer on `data_dir` must not sign with.
     pub fn retired(&self, network: Hash256, data_dir: &Path) -> Vec<PublicKeyBytes> {
         let name = name_of(data_dir);
-        let bars = |export: &Export| !export.has_moved || export.from == name;
+        let bars = |export: &Export| !export.has_moved || export.from.contains(&name);
         self.on(network).filter(|it| it.exported.as_ref().is_some_and(bars)).map(|it| it.pubkey).collect()
     }
 
-    /// Lets a signer on `data_dir` have the retired keys whose history has come back. The one that they left stays barred,
-    /// unless it is that one.
+    /// Lets a signer on `data_dir` have the retired keys whose history has come back. The others that they have
+    /// left stay barred.
     pub fn take_back(&mut self, network: Hash256, imported: &Floors, data_dir: &Path) {
         let name = name_of(data_dir);
         for (key, floor) in imported.iter() {
             let Some(entry) = self.entries.get_mut(&(network.0, key.0)) else { continue };
-            if let Some(export) = entry.exported.take_if(|export| floor.target() >= export.target) {
-                entry.exported = (export.from != name).then_some(Export { has_moved: true, ..export });
+            if let Some(mut export) = entry.exported.take_if(|export| floor.target() >= export.target) {
+                export.from.remove(&name);
+                entry.exported = (!export.from.is_empty()).then_some(Export { has_moved: true, ..export });
                 self.is_changed = true;
             }
         }
