@@ -24,14 +24,19 @@ def lossy(net, node, percent):
         hosts.shell(f"nft delete table ip loss{net.port}")
 
 
-def network(make, voter=OPERATOR):
-    """The operator's first key votes through `voter`, on a fork. Returns that key, and the first whole slot."""
+def network(make, forked=None):
+    """Returns it, its first whole slot, and the operator's keys. Each votes once, since an earlier vote leaves a doubt."""
     net = make(NODES, kind=Machines)
-    net.forked.add(voter)
-    key = net.keys[OPERATOR][0]
+    net.forked.add(forked)
     for node in range(NODES):
-        net.boot(node, f"--interop-keys {key if node == voter else net.keys[node][1]}")
-    return net, key, net.slot() + 3
+        net.boot(node, f"--interop-keys {net.keys[node][0]}" * (node != OPERATOR))
+    return net, net.slot() + 3, iter(net.keys[OPERATOR])
+
+
+def vote(net, node, slot, key):
+    net.until(slot + 0.02)
+    status, reply = net.post(node, slot, range(key, key + 1), 2 if node in net.forked else 0)
+    return None if status == 200 else f"not tried: node {node} refused the vote: {str(reply)[:200]}"
 
 
 def is_idle(net, node, slot, key):
@@ -42,47 +47,43 @@ def is_idle(net, node, slot, key):
 
 def a_key_on_a_forked_spare_is_not_denied_under_loss(make):
     """The spare is on no roster, and loses a fifth of its packets. An idle key is still called so."""
-    net, key, first = network(make, voter=NODES)
-    net.boot(NODES, f"--interop-keys {key}")
+    net, first, keys = network(make, forked=NODES)
+    net.boot(NODES)
     with lossy(net, NODES, 20):
-        for slot in range(first + 1, first + 7):
-            net.until(slot + 0.7)
-            yield None if net.has_signed(NODES, slot, key) else "not tried: nobody voted on the fork"
-            net.until(slot + 1.1)
+        for slot, key in zip(range(first + 1, first + 9), keys):
+            yield vote(net, NODES, slot, key)
+            net.until(slot + 1.01)
             yield from denials(net, range(NODES), slot, [key])
-            yield is_idle(net, 2, slot, key + 5)
+            yield is_idle(net, 2, slot, key + 50)
 
 
 def a_key_on_a_forked_operator_is_not_denied_under_loss(make):
-    net, key, first = network(make)
+    net, first, keys = network(make, forked=OPERATOR)
     with lossy(net, OPERATOR, 70):
-        for slot in range(first, first + 12, 3):
-            net.until(slot + 0.7)
-            yield None if net.has_signed(OPERATOR, slot, key) else "not tried: nobody voted on the fork"
-            net.until(slot + 1.1)
+        for slot, key in zip(range(first, first + 12, 3), keys):
+            yield vote(net, OPERATOR, slot, key)
+            net.until(slot + 1.01)
             yield from denials(net, net.rng.sample(range(OPERATOR), 3), slot, [key])
 
 
-def restarted(make, lives, voter=OPERATOR):
-    """The voter is cut off while it votes, and back at once. It is asked about when the slot has ended."""
-    net, key, slot = network(make, voter)
-    for disk, behind in lives:
-        net.until(slot - 0.02)
-        with cut(net, [voter], set(range(NODES)) - {voter}):
-            while not (has_voted := net.has_signed(voter, slot, key)) and net.now() < slot + 0.5:
-                net.until(net.now() + 0.005)
-            net.kill(f"node-{voter}", disk)
-        yield None if has_voted else "not tried: nobody voted on the fork"
-        net.boot(voter, f"--interop-keys {key}", behind)
-        net.until(slot + 1.5)
+def restarted(make, lives):
+    """The operator is cut off for the slot, is killed once it has taken a vote, and is back at once."""
+    net, slot, keys = network(make)
+    for (disk, behind), key in zip(lives, keys):
+        net.until(slot - 0.1)
+        with cut(net, [OPERATOR], range(OPERATOR)):
+            yield vote(net, OPERATOR, slot, key)
+            net.kill(f"node-{OPERATOR}", disk)
+            net.boot(OPERATOR, behind=behind)
+            net.until(slot + 1.35)
         for denial in denials(net, [0, 2, 3], slot, [key]):
             yield denial and f"back on its {disk} disk, {behind} s behind: {denial}"
         if behind:
-            net.kill(f"node-{voter}")
-            net.boot(voter, f"--interop-keys {key}")
-        slot = net.slot() + 3
+            net.kill(f"node-{OPERATOR}")
+            net.boot(OPERATOR)
+        slot = net.slot() + 2
     net.until(slot + 1.2)
-    yield is_idle(net, 2, slot, key + 5)
+    yield is_idle(net, 2, slot, next(keys))
 
 
 def an_operator_that_restarts_in_the_epoch_denies_no_vote(make):
@@ -94,11 +95,10 @@ def an_operator_that_restarts_with_a_slow_clock_denies_no_vote(make):
 
 
 def a_paused_operator_denies_no_vote(make):
-    net, key, first = network(make)
+    net, first, keys = network(make, forked=OPERATOR)
     child = net.children[f"node-{OPERATOR}"]
-    for slot in first, first + 4:
-        net.until(slot + 0.6)
-        yield None if net.has_signed(OPERATOR, slot, key) else "not tried: nobody voted on the fork"
+    for slot, key in zip([first, first + 4], keys):
+        yield vote(net, OPERATOR, slot, key)
         child.send_signal(signal.SIGSTOP)
         net.until(slot + 1.05)
         yield from denials(net, [0, 3], slot, [key])
