@@ -9,6 +9,7 @@ use futures::FutureExt;
 use net::{Quota, Rate};
 use protocol::{CommitteeIndex, Peer, Time};
 use rustc_hash::FxHashMap;
+use signer::PeersTime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep_until};
 use types::NodeId;
@@ -17,7 +18,7 @@ use super::publisher::Publisher;
 use crate::history::room;
 use crate::identity::Identity;
 use crate::inquiry::relay::{self, Relay};
-use crate::inquiry::{Answer, Ask, Asker, Question, Replies, Route, Subject};
+use crate::inquiry::{Answer, Ask, Asker, Question, Replies, Route, Subject, sure_uptime};
 use crate::{Contact, Handle, Inquiry, Transport};
 
 /// Bytes of answers to one peer. An honest one needs a few hundred in an epoch, or 3 for each of many scattered keys.
@@ -84,11 +85,15 @@ impl Inquiries {
     /// The core must have been drained at `now`, so that the witness has all votes of the slots that have ended.
     pub(super) fn send(&mut self, now: Time, publisher: &Publisher, transport: &mut dyn Transport) {
         let (us, steady) = (self.own_name(), self.began.elapsed());
-        let times = (now.since(Time(0)), self.handle.0.started.elapsed());
-        let answer = |question| publisher.witness.answer(question, times, publisher.estranged.first());
+        let (now, uptime) = (now.since(Time(0)), self.handle.0.started.elapsed());
+        let answer = |question, peers| {
+            let times = (now, sure_uptime(now, uptime, peers));
+            publisher.witness.answer(question, times, publisher.estranged.first())
+        };
         for (from, inquiry) in std::mem::take(&mut self.received) {
+            let peers = self.handle.peers_time();
             let reply = match inquiry {
-                Inquiry::Question(bytes) => self.on_question(from, bytes, answer),
+                Inquiry::Question(bytes) => self.on_question(from, bytes, |it| answer(it, peers)),
                 Inquiry::Answer(bytes) => self.on_answer(from, bytes),
             };
             reply.into_iter().for_each(|(to, inquiry)| transport.send_inquiry(to, inquiry));
@@ -100,7 +105,10 @@ impl Inquiries {
                 transport.send_inquiry(to, Inquiry::Question(Route::join(route, &question.encode())))
             };
             if to == us {
-                answer(question).into_iter().for_each(|answer| self.asker.take(us, &answer));
+                // A node that is the whole roster has only its own clock.
+                let peers = Some(self.handle.peers_time()).filter(|it| matches!(it, PeersTime::Told(_)));
+                let own = answer(question, peers.unwrap_or(PeersTime::Told(now)));
+                own.into_iter().for_each(|answer| self.asker.take(us, &answer));
                 continue;
             }
             send(to, None);

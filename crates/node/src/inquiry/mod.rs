@@ -19,4 +19,4 @@ mod witness;
 pub(crate) use asker::{Ask, Asker, Subject};
 pub(crate) use replies::{Doubt, Replies};
 pub(crate) use wire::{Answer, Question, Route};
-pub(crate) use witness::Witness;
+pub(crate) use witness::{Witness, sure_uptime};

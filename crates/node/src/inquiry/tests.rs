@@ -5,6 +5,7 @@ use std::time::Duration;
 use protocol::Peer;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use signer::PeersTime;
 use tokio::sync::oneshot;
 use types::{NodeId, Slot, Spec, ValidatorIndex};
 
@@ -234,6 +235,24 @@ fn scattered_keys_come_in_pages_and_none_is_denied_before_its_page() {
     replies.take(Peer::Node(NodeId(0)), &first, VALIDATORS);
     let is_open = |validator| replies.have_no_sign_of(ValidatorIndex(validator)).is_err();
     assert_eq!([1, 4093, 4097].map(is_open), [false, false, true]);
+}
+
+#[test]
+fn a_slow_clock_does_not_date_a_start_within_the_epoch_before_it() {
+    let (began, ms) = (spec().slot_start(SLOT), Duration::from_millis);
+    let asked = spec().slot_start(SLOT + 2);
+    let is_whole = |started: Duration, behind: Duration, peers| {
+        let now = asked - behind;
+        let times = (now, sure_uptime(now, asked - started, peers));
+        Witness::new(&spec(), 64).answer(Question { slot: SLOT, from: 0 }, times, None).unwrap().is_whole
+    };
+    for peers in [PeersTime::Told(asked - ms(200)), PeersTime::Asking, PeersTime::Silent] {
+        for behind in [0, 240, 1200, 2000].map(ms) {
+            assert!(!is_whole(began + ms(100), behind, peers), "{behind:?} behind, {peers:?}");
+            assert!(is_whole(began - ms(2500), behind, peers), "{behind:?} behind, {peers:?}");
+        }
+    }
+    assert!(is_whole(began - ms(500), ms(0), PeersTime::Told(asked)));
 }
 
 #[test]

@@ -3,10 +3,24 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use net::CLOCK_TOLERANCE;
 use roaring::RoaringBitmap;
+use signer::{CLOCK_MARGIN, PeersTime};
 use types::{Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
 use super::wire::{Answer, Question, RUNS_PER_PAGE};
+
+/// The part of `uptime` for which no earlier life can have been taking votes, counted back from `now` by our clock.
+///
+/// A clock that is behind dates the start too early. With no word from the `peers`, all that bounds its error is that an
+/// asker's packets are being taken.
+pub(crate) fn sure_uptime(now: Duration, uptime: Duration, peers: PeersTime) -> Duration {
+    let behind = match peers {
+        PeersTime::Told(time) => time.saturating_sub(now),
+        PeersTime::Asking | PeersTime::Silent => CLOCK_TOLERANCE,
+    };
+    uptime.saturating_sub(behind.saturating_add(CLOCK_MARGIN))
+}
 
 pub(crate) struct Witness {
     spec: Spec,
@@ -35,7 +49,7 @@ impl Witness {
         }
     }
 
-    /// None until the slot has ended. `now` is the Unix time, and the process has run for `uptime`.
+    /// None until the slot has ended. `now` is the Unix time, and the process has [surely](sure_uptime) run for `uptime`.
     pub(crate) fn answer(
         &self,
         question: Question,
