@@ -2,11 +2,12 @@
 
 import contextlib
 import signal
+from collections.abc import Callable, Iterator
 
 import hosts
 from workload import BATCHES
 
-from .restored import Machines
+from .restored import Machines, Verdicts
 from .unseen import cut, denials
 
 NODES = 7
@@ -14,17 +15,19 @@ OPERATOR = 6  # it merges nothing
 
 
 @contextlib.contextmanager
-def lossy(net, node, percent):
+def lossy(net: Machines, node: int, percent: int) -> Iterator[None]:
     """Both ways."""
     rules = (f"udp {end} {net.port + node} numgen random mod 100 < {percent} drop; " for end in ("sport", "dport"))
-    hosts.shell(f"nft 'table ip loss{net.port} {{ chain in {{ type filter hook input priority 0; {''.join(rules)}}}; }}'")
+    hosts.shell(
+        f"nft 'table ip loss{net.port} {{ chain in {{ type filter hook input priority 0; {''.join(rules)}}}; }}'"
+    )
     try:
         yield
     finally:
         hosts.shell(f"nft delete table ip loss{net.port}")
 
 
-def network(make, forked=None):
+def network(make: Callable, forked: int | None = None) -> tuple[Machines, int, Iterator[int]]:
     """Returns it, its first whole slot, and the operator's keys. Each votes once, since an earlier vote leaves a doubt."""
     net = make(NODES, kind=Machines)
     net.forked.add(forked)
@@ -33,19 +36,19 @@ def network(make, forked=None):
     return net, net.slot() + 3, iter(net.keys[OPERATOR])
 
 
-def vote(net, node, slot, key):
+def vote(net: Machines, node: int, slot: int, key: int) -> str | None:
     net.until(slot + 0.02)
     status, reply = net.post(node, slot, range(key, key + 1), 2 if node in net.forked else 0)
     return None if status == 200 else f"not tried: node {node} refused the vote: {str(reply)[:200]}"
 
 
-def is_idle(net, node, slot, key):
+def is_idle(net: Machines, node: int, slot: int, key: int) -> str | None:
     status, reply = net.call(net.api(node), f"/eth/v1/validator/liveness/{slot}", [str(key)])
     is_told = status == 200 and not reply["data"][0]["is_live"]
     return None if is_told else f"node {node} does not call key {key} idle in slot {slot}: {str(reply)[:200]}"
 
 
-def a_key_on_a_forked_spare_is_not_denied_under_loss(make):
+def a_key_on_a_forked_spare_is_not_denied_under_loss(make: Callable) -> Verdicts:
     """The spare is on no roster, and loses a fifth of its packets. An idle key is still called so."""
     net, first, keys = network(make, forked=NODES)
     net.boot(NODES)
@@ -57,7 +60,7 @@ def a_key_on_a_forked_spare_is_not_denied_under_loss(make):
             yield is_idle(net, 2, slot, key + 50)
 
 
-def a_key_on_a_forked_operator_is_not_denied_under_loss(make):
+def a_key_on_a_forked_operator_is_not_denied_under_loss(make: Callable) -> Verdicts:
     net, first, keys = network(make, forked=OPERATOR)
     with lossy(net, OPERATOR, 70):
         for slot, key in zip(range(first, first + 12, 3), keys):
@@ -66,7 +69,7 @@ def a_key_on_a_forked_operator_is_not_denied_under_loss(make):
             yield from denials(net, net.rng.sample(range(OPERATOR), 3), slot, [key])
 
 
-def restarted(make, lives):
+def restarted(make: Callable, lives: list[tuple[str, float]]) -> Verdicts:
     """The operator is cut off for the slot, is killed once it has taken a vote, and is back at once."""
     net, slot, keys = network(make)
     for (disk, behind), key in zip(lives, keys):
@@ -86,15 +89,15 @@ def restarted(make, lives):
     yield is_idle(net, 2, slot, next(keys))
 
 
-def an_operator_that_restarts_in_the_epoch_denies_no_vote(make):
+def an_operator_that_restarts_in_the_epoch_denies_no_vote(make: Callable) -> Verdicts:
     yield from restarted(make, [("own", 0), ("empty", 0)])
 
 
-def an_operator_that_restarts_with_a_slow_clock_denies_no_vote(make):
+def an_operator_that_restarts_with_a_slow_clock_denies_no_vote(make: Callable) -> Verdicts:
     yield from restarted(make, [("empty", 0.24), ("empty", 1.2), ("own", 1.2)])
 
 
-def a_paused_operator_denies_no_vote(make):
+def a_paused_operator_denies_no_vote(make: Callable) -> Verdicts:
     net, first, keys = network(make, forked=OPERATOR)
     child = net.children[f"node-{OPERATOR}"]
     for slot, key in zip([first, first + 4], keys):
@@ -106,8 +109,8 @@ def a_paused_operator_denies_no_vote(make):
         yield from denials(net, range(OPERATOR), slot, [key])
 
 
-def served_votes_outlive_restarts(make):
-    """A node serves a batch from a peer, which then dies. It restarts twice, cut off, and is given a rival batch."""
+def served_votes_outlive_restarts(make: Callable) -> Verdicts:
+    """A node serves a batch from a peer. It restarts twice, cut off, and is given a rival batch."""
     net = make(3, kind=Machines)
     for node in range(3):
         net.boot(node)

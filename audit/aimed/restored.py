@@ -4,6 +4,7 @@ import json
 import shutil
 import threading
 import time
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from beside.play import PASSWORD, keystore
@@ -13,6 +14,7 @@ from .net import TOKEN
 from .play import public_key
 from .stage import Stage
 
+Verdicts = Iterator[str | None]
 STORED = "--keystores keystores --password-file password"
 
 
@@ -94,7 +96,9 @@ class Machines(Stage):
         return has_voted
 
 
-def restore(net, node, first_life, second_life, others=(1, 2, 3)):
+def restore(
+    net: Machines, node: int, first_life: Callable, second_life: Callable, others: Sequence[int] = (1, 2, 3)
+) -> Verdicts:
     """Key 0 votes in four slots. Its machine then comes back on a fork, up to four slots behind, and must sit those out."""
     for other in others:
         net.boot(other)
@@ -117,39 +121,41 @@ def restore(net, node, first_life, second_life, others=(1, 2, 3)):
     yield None if last + 3 in signed else f"it is still silent three slots after {last}"
 
 
-def a_restored_node_votes_once(make):
+def a_restored_node_votes_once(make: Callable) -> Verdicts:
     net = make(4, kind=Machines)
-    yield from restore(net, 0, lambda: net.boot(0, "--interop-keys 0-9"), lambda s: net.boot(0, "--interop-keys 0-9", s))
+    yield from restore(
+        net, 0, lambda: net.boot(0, "--interop-keys 0-9"), lambda s: net.boot(0, "--interop-keys 0-9", s)
+    )
 
 
-def a_restored_node_with_one_peer_left_votes_once(make):
+def a_restored_node_with_one_peer_left_votes_once(make: Callable) -> Verdicts:
     net = make(7, kind=Machines)
     keys = "--interop-keys 0-9"
     yield from restore(net, 0, lambda: net.boot(0, keys), lambda s: net.boot(0, keys, s), others=[5])
 
 
-def a_restored_stranger_votes_once(make):
+def a_restored_stranger_votes_once(make: Callable) -> Verdicts:
     net = make(4, kind=Machines)
     keys = "--interop-keys 0-9"
     yield from restore(net, 4, lambda: net.boot(4, keys), lambda s: net.boot(4, keys, s), others=range(4))
 
 
-def a_restored_signer_apart_votes_once(make):
+def a_restored_signer_apart_votes_once(make: Callable) -> Verdicts:
     """It starts before its node, on the same machine."""
     net = make(4, kind=Machines)
 
-    def life(behind=0):
+    def life(behind: float = 0) -> None:
         net.spawn("signer", f"signer --node http://127.0.0.1:{net.api(0)} --interop-keys 0-9", net.clock(behind))
         net.boot(0, behind=behind)
 
     yield from restore(net, 0, life, life)
 
 
-def a_key_that_is_posted_to_a_restored_node_votes_once(make):
+def a_key_that_is_posted_to_a_restored_node_votes_once(make: Callable) -> Verdicts:
     """The node has come back with no keys."""
     net = make(4, kind=Machines)
 
-    def second_life(behind):
+    def second_life(behind: float) -> None:
         net.boot(0, net.manager(), behind)
         time.sleep(1.5)
         net.manage("POST", {"keystores": [keystore(0)], "passwords": [PASSWORD]})
@@ -157,7 +163,7 @@ def a_key_that_is_posted_to_a_restored_node_votes_once(make):
     yield from restore(net, 0, lambda: net.boot(0, "--interop-keys 0"), second_life)
 
 
-def history_from_a_restored_node_covers_its_earlier_life(make):
+def history_from_a_restored_node_covers_its_earlier_life(make: Callable) -> Verdicts:
     net = make(4, kind=Machines)
     net.store(0)
     for node in 1, 2, 3:
@@ -177,7 +183,7 @@ def history_from_a_restored_node_covers_its_earlier_life(make):
         net.store(0)
 
 
-def one_peers_clock_costs_no_vote(make):
+def one_peers_clock_costs_no_vote(make: Callable) -> Verdicts:
     """One peer of three is an hour ahead. Then two are, and are put right: the signer must go on by itself."""
     net = make(4, kind=Machines)
     for node, behind in (1, -3600), (2, 0), (3, 0):
@@ -194,7 +200,7 @@ def one_peers_clock_costs_no_vote(make):
     yield None if slot in net.slots_signed(0, slot) else "it is silent three slots after the clocks were put right"
 
 
-def imported_history_follows_the_keys(make):
+def imported_history_follows_the_keys(make: Callable) -> Verdicts:
     """To an old disk, through `keys import` to another folder, and through `DELETE` and `POST`."""
     net = make(1, kind=Machines)
     net.store(0)
@@ -218,7 +224,7 @@ def imported_history_follows_the_keys(make):
     yield "it votes once it is posted again" if net.slots_signed(0, net.slot() + 2) else None
 
 
-def exported_keys_stay_retired(make):
+def exported_keys_stay_retired(make: Callable) -> Verdicts:
     """On any disk, and after an older history. They come back with their own, and only where it is imported."""
     net = make(2, kind=Machines)
     net.store(0)
@@ -239,7 +245,7 @@ def exported_keys_stay_retired(make):
     yield "after a second move it votes where it first left" if net.votes_in_a_life(0) else None
 
 
-def no_record_is_begun_for_a_key_that_has_voted(make):
+def no_record_is_begun_for_a_key_that_has_voted(make: Callable) -> Verdicts:
     """Whether its node is well, down or restored. On a chain that has stalled the key then stays silent."""
     net = make(4, kind=Machines)
     net.store(0)
@@ -249,7 +255,7 @@ def no_record_is_begun_for_a_key_that_has_voted(make):
     net.kill("node-0", "empty")
     net.justified = net.slot() - 3
 
-    def begin(node, how):
+    def begin(node: int, how: str) -> str | None:
         done = net.run(f"keys begin-record --data-dir node-0 --node http://127.0.0.1:{net.api(node)}", check=False)
         return None if done.returncode else f"it is begun through a node that is {how}"
 
