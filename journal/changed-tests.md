@@ -454,3 +454,31 @@ A reader who changed none of them read their diffs since `a71e6dc8`, and the sig
 | In `safety/forks.rs` all but the stranger's test, with `known_issue_335_...`; `seats_that_are_in_doubt_by_word_or_proof_...`; `an_own_validator_that_is_awaited_...` | Removed with the words that they tested. `the_mergers_note_the_votes_on_a_small_fork` and, on real nodes, `no_node_denies_a_vote_on_the_fork_of_a_node_that_it_never_deals_with` are new |
 | `known_issue_337_...`, `known_issue_01_peers_that_answer_...`, `known_issue_01_a_lucky_sample_...` | Removed. They asked the core, or the estimate of reach, for what the inquiry now decides. Its tests are in `inquiry/tests.rs` |
 | `a_builder_denies_no_vote_if_it_is_shown_more_...` | Its stand-in for a node answers questions too. No assertion changed |
+
+## A second reading of all changes since `1eafe69`
+
+These verdicts are a model's, which wrote none of the changes but the three that it names as its own. They are by reading, unless marked as run. No file of an existing scenario or price has changed, and CI has only gained a lint.
+
+| what changed | verdict |
+| --- | --- |
+| `served_is_accepted` excused all of a life's votes where its sum overlapped an earlier life's | **Was looser without cause,** since it passed a node that never served them. The reader replaced it: each vote must be in `data` or in a valid sum in `overlapping`, which must have a cause and may not shrink. Three planted tests show that (run). No record of a run is in the repository, so none was judged again; older ones lack the field, and read as before |
+| The same clause allows votes that an earlier life accepted | **Looser, with cause:** served votes must now outlive a restart. A vote that no life accepted still breaks it. No clause demands that they do outlive it; only `restarts.rs` does |
+| Devnets and the audit start builders with `meet_others`, as does one test in `splits.rs` | The workload is as before, but **it is no longer the default.** By default, builders that are cut off together miss each other's votes, and no run judges that. The README says so under bug 54; the delivery promise has no such exception |
+| A devnet node that is to be killed holds a reading until its trace is written | As strict. The reply is made before the wait |
+| `nodes_that_share_a_machine_slow_each_other`: 0.75 cores for 1 | **Was looser.** At 1 core the third figure is 749 ms against 733, and fails (run). The reader put that size back for the other two, beside the new one |
+| `a_vote_that_no_sum_shows_goes_to_its_mergers_again_...` is now sent a total | **Another story, with cause:** with none, rule 22 gives the column up, and the old merger is not sent the vote again (run). That story was left in no test, and the reader gave it one |
+| `times.rs`, `cells.rs`, `world.rs` | As strict. Half of the drawn timetables have a lag, under the same assertions |
+| The ceiling of checks goes by the slot | The judge is unchanged. **The documented bound is looser,** up to twice in a slot's length of time, and now says so |
+| The simulator pauses between reads, and charges nothing for `Input::Worked` | The real socket pauses too. The real node makes that one more call for each check, so the simulator is a little kind |
+| `safety/forks.rs`, `seats_that_are_in_doubt_...`, `an_own_validator_that_is_awaited_...`, both `a_key_that_voted_late_...` | Gone with the words that they tested. The promise, to deny no vote, is tested on seven real nodes and in 300 drawn inquiries. **Thinner:** none combines a fork with lost mergers, and overlapping batches that are never split have no test of denial. The page and the metrics may now call such a duty missed |
+| Expected failures 1 (two), 335 and 337 are removed | No run that failed passes by this. But their stories were not played again with the inquiry, so that they are mended is by argument |
+| Expected failures 1 (cut off), 89, 180, 319, 330, 336, 355, 366 and 367 now must pass, some on real nodes | Stricter. That of bug 1 asks in 5 slots for 30, and no longer judges `votes/{slot}`. That of 355 accepts `overlapping`, so the best aggregate alone still lacks the vote: a limit |
+| Expected failures 95, 150 and 231 | **Their demands were changed, and not met.** 95 now asserts that the slot is served, unwitnessed. 150 and 231 are given a peer with the right time. Each old story is a sentence in the limits |
+| Expected failures 305 and 311 (three) | Replaced by `manager/tests/kept.rs`, which is stricter for keystores. Development keys keep the old faults, as the limits say. No test has a removal on a full disk now |
+| `a_node_with_one_of_four_down_...` | Stricter for safety, and weaker for progress: a dead operator's key needs `--stopped-node`. The changelog has that step |
+| Tests of `headers/head`, finality and bug 163 | Gone with the endpoints, which must now give a 404 |
+| `old_files.rs` | Gone with its hints. A TCP address and an unknown setting are still refused |
+| `slots_that_had_to_wait_...` | As strict. A stale post must now widen the bound on the time, where it had to be ignored |
+| `lodestar.mjs`; `left_out` to `unconfirmed`; the nonce and headers in all clients; planted bugs' anchors | As strict or stricter. One planted bug of clocks must now also remove the peers' floor, which has a planted bug of its own |
+| The fuzz target `keystore` skips what is not plain JSON | Slightly looser: a keystore with a byte order mark is parsed, and never decrypted |
+| The audit's `steady_nodes_tell_outcomes` | Unchanged, and [broke](asking-who-voted.md#what-the-audit-said) in 9 of 331 cases |

@@ -18,13 +18,11 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees. That is a [limit](across-a-restart.md#the-limits).
 - **[A lone beacon node that is very slow with duties](bugs/155-signer-apart-waits-for-duties.md)** (155) stops all votes, and [a stuck one's value](bugs/365-a-last-resort-as-the-chain-justifies.md) keeps out a client's right vote that is asked for after 0.6 of the slot (365).
-- **[A beacon node's "not live"](bugs/319-liveness-of-slots-not-seen.md)** (319) is passed on for slots that a node which hands votes over did not see, and can be wrong.
-- **Wrong answers:** ["did not vote"](bugs/01-did-not-vote.md) of a small group that is cut off (1), [`ready`](bugs/10-readiness.md) among liars or as a split heals (10), and [a cut-off node's aggregates](bugs/95-ready-while-cut-off.md) (95).
-- **[An external chain whose posts are all late](bugs/150-first-report-read-late.md)** (150) can make a signer with a slow clock and no record **vote twice**. No signer can tell.
-- **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), or by [a slot that was posted too early](bugs/89-a-slot-posted-too-early.md) (89), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
+- **Wrong answers:** [`ready`](bugs/10-readiness.md) among liars or as a split heals (10). What a watch cannot see, and what a cut-off node serves, are [limits](../docs/limits.md).
+- **[A clock and a chain that are behind alike](peers-time.md#what-cannot-be-mended)** can make a signer with no record **vote twice**, if no peer corrects them.
+- **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
 - **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
-- **[A key's first vote in a slot's last moments](bugs/180-denied-while-behind.md)** (180) can be denied by a node that it did not reach. That has [no fix](bugs/no-fix.md#where-no-node-can-know) in a node that answers at once.
 - **[A builder that is wrongly taken for a bridge](bugs/347-a-builder-drowns-as-a-false-go-between.md)** (347) is late. Two fixes were undone, and two more are left to try.
 - **[A signer apart whose nodes are silent](bugs/313-a-clients-vote-by-an-old-time.md)** (313) signs nothing new for a client, and one that has not been told the true time yet can **vote twice**. [A copy of a running signer's folder](bugs/311-a-moved-folder-is-not-a-removed-one.md) (311) is an old disk. None of these has a whole fix, but one is left to try for a node that answers slowly.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
@@ -32,7 +30,6 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
-- **A vote that a node lacks can be denied** if [others' later votes hide the gap](bugs/337-own-late-vote-hides-another.md) (337), or if it is on a small fork and [all of a row's mergers are lost](bugs/335-word-dies-with-its-merger.md) (335). Both were seen on simulated cores only, and no fix was tried.
 - **What the last attack found,** with no further fix tried: [a needless alert](bugs/405-a-mergers-own-vote-left-out.md) (405).
 
 ## Weak
@@ -42,7 +39,6 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **The quota of answers** leaves a follower 72 for each request, so `dribble` still costs five times a healthy slot's CPU.
 - **A restarted node may say that it is ready only in the next slot.** `cargo bench -p sealcast-operator --bench restart` asks for 2 s. It took up to 3.5 s before the wait was made longer, and fails.
 - Signers that all restart together wait for a chain that waits for them, until they are vouched for ([bug 244](bugs/244-upgrading-together.md)).
-- A signer that starts with a slow clock and no record is safe only once a beacon node whose clock is right has answered ([bug 231](bugs/231-a-quick-answer-hides-a-late-one.md)).
 - No test of real nodes needs an orderly stop's wait for the embedded signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - With no block, a signer beside a beacon node votes just after one-third slot, so its votes are late ones and none is owed by two-thirds.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).

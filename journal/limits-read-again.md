@@ -1,0 +1,21 @@
+# The limits, read again
+
+A model that wrote none of them tried to break the argument for each sentence of [the limits](../docs/limits.md), by reasoning and by reading the code. Nothing was run for this.
+The page said that no release could mend any of them. Four are prices that we have declined, and it now allows for that.
+
+| limit | verdict |
+| --- | --- |
+| [A second vote under a slow clock and chain](peers-time.md#what-cannot-be-mended) | **Stood,** and the code takes the lower median as it says. The list of cases lacked two that the journal had: answers that are held up, and a machine that is resumed with its memory |
+| [Votes that cannot be proved safe](bugs/no-fix.md#votes-that-the-signing-promise-costs), all five | **Stood.** Each has its two pasts |
+| [Lost history, a copy of the keystores, a vouch](history-with-the-keys.md#what-is-left) | **Stood** |
+| [What a watch must miss](asking-who-voted.md#the-argument-for-the-limit) | **Stood** |
+| That it misses nothing else | **Fell.** The API refuses a vote that is too late, or has no seat, before the core gives a verdict, so its key is not noted. An operator that is off the roster is not awaited. The manual also lacked a lying operator and a running epoch. A test on real nodes found a hole that this reading had missed: a node that restarted under a slow clock took itself to have run for the whole epoch |
+| A hostile node holds up any watch | True, but **a choice.** A node that names a key had its signature, and could be made to show it, as strangers are |
+| `--stopped-node`, and hand-over | True, and **a choice,** as its journal says |
+| [No mark proves that there are no other votes](api-answers.md#the-mark) | **Stood.** The advice did not: in a split, the fullest answer lacks the other side's votes |
+| [A lone stuck beacon node, and a leap of the clock](across-a-restart.md#the-limits) | **Stood** |
+| A reorg of the running slot's committees | True, but **a choice.** It follows from one aggregate for a duty and value, and a second could be listed beside the first, as after a restart |
+| A disk that is full or hangs | **Stood.** So does one that takes over 100 ms for a write, and the manual now says so |
+| A power cut | True, but **a choice.** The argument is that a sync could hang, yet a reader could wait 100 ms for a sync as it does for a write. That would cover a healthy disk, for a sync's time in each reading |
+| Two aggregates that overlap in part | **Stood** |
+| [The strangers' allowance](api-answers.md#addresses-of-builders) | **Stood** for those that only read. For votes of active validators the manual calls it a fault, and [an older page](bugs/no-fix.md#more-singles-than-the-strangers-share-holds) says that it has no fix. The manual is right, since such votes cannot be made up |
