@@ -461,7 +461,7 @@ These verdicts are a model's, which wrote none of the changes but the three that
 
 | what changed | verdict |
 | --- | --- |
-| `served_is_accepted` excused all of a life's votes where its sum overlapped an earlier life's | **Was looser without cause,** since it passed a node that never served them. The reader replaced it: each vote must be in `data` or in a valid sum in `overlapping`, which must have a cause and may not shrink. Three planted tests show that (run). No record of a run is in the repository, so none was judged again; older ones lack the field, and read as before |
+| `served_is_accepted` excused all of a life's votes where its sum overlapped an earlier life's | **Was looser without cause,** since it passed a node that never served them. The reader replaced it: each vote must be in `data` or in a valid sum in `overlapping`, which must have a cause and may not shrink. Three planted tests show that (run). On 13 real nodes with eleven quick restarts every clause held, though no reply had that field. The same run by `1eafe69` gets the same counts from both checkers (measured, once each) |
 | The same clause allows votes that an earlier life accepted | **Looser, with cause:** served votes must now outlive a restart. A vote that no life accepted still breaks it. No clause demands that they do outlive it; only `restarts.rs` does |
 | Devnets and the audit start builders with `meet_others`, as does one test in `splits.rs` | The workload is as before, but **it is no longer the default.** By default, builders that are cut off together miss each other's votes, and no run judges that. The README says so under bug 54; the delivery promise has no such exception |
 | A devnet node that is to be killed holds a reading until its trace is written | As strict. The reply is made before the wait |
@@ -481,4 +481,4 @@ These verdicts are a model's, which wrote none of the changes but the three that
 | `slots_that_had_to_wait_...` | As strict. A stale post must now widen the bound on the time, where it had to be ignored |
 | `lodestar.mjs`; `left_out` to `unconfirmed`; the nonce and headers in all clients; planted bugs' anchors | As strict or stricter. One planted bug of clocks must now also remove the peers' floor, which has a planted bug of its own |
 | The fuzz target `keystore` skips what is not plain JSON | Slightly looser: a keystore with a byte order mark is parsed, and never decrypted |
-| The audit's `steady_nodes_tell_outcomes` | Unchanged, and [broke](asking-who-voted.md#what-the-audit-said) in 9 of 331 cases |
+| The audit's `steady_nodes_tell_outcomes` | It demanded `not_seen` of a vote that another node held, which is a guess, and [broke](asking-who-voted.md#what-the-audit-said) in 9 of 331 cases. **Its replacement is as strict:** `unknown` is allowed only for a vote that was cast and is not at that node, and is demanded if the operator could be asked |
