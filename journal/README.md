@@ -26,6 +26,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 
 | page | the question |
 | --- | --- |
+| [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |
+| [takeover](takeover.md) | Who sums a committee whose whole column is lost? |
 | [api-answers](api-answers.md) | What may the API claim, who waits behind whom, and who learns a builder's address? |
 | [served-not-accepted](served-not-accepted.md) | Why did a node seem to serve votes that it had never accepted? |
 | [naive-merging](naive-merging.md) | Does adding up what you hear, and gossiping the sum, really stall? |
