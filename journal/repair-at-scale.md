@@ -1,7 +1,7 @@
 # Repair at full size: one supplier, and cuts as the last resort
 
 This follows [repair.md](repair.md). All figures are simulated unless marked, and come from one slot or two of 2,500 nodes with one fault from `larchmont-faults`,
-or one attack from `larchmont-attacks`. Those of the final code are in [../docs/performance.md](../docs/performance.md#at-full-size-simulated).
+or one attack from `larchmont-attacks`. Those of the final code are in [../docs/performance.md](figures-of-0.1.0.md#at-full-size-simulated).
 
 ## The problem, and how we knew
 

@@ -12,7 +12,7 @@ And the simulated case turned out to have another cause, which is [bug 62](62-ga
 
 **Test.** `a_vote_whose_last_holder_is_a_follower_reaches_everyone`.
 
-**Cost.** Nothing in a healthy slot. Under attack, more is asked and answered. [What the fixes cost](../../docs/performance.md#what-the-fixes-cost) has the figures of all fixes together, in healthy slots and under faults.
+**Cost.** Nothing in a healthy slot. Under attack, more is asked and answered. [What the fixes cost](../figures-of-0.1.0.md#what-the-fixes-cost) has the figures of all fixes together, in healthy slots and under faults.
 
 **Attacked.** A second reader killed or restarted up to nine tenths of the nodes of 1,500 networks, at a random moment before one-third slot. Every node that had stayed up held, by the deadline, all that any survivor had at one-third slot.
 Three restarted nodes did not, in committees of one or two, and they are not owed that slot. The fuzzer's attackers, who make false requests and answer with crossing sums, cost no vote in 6,000 fresh fair networks.

@@ -12,7 +12,7 @@ A guest's own timetable waits as long, so that it does not take the silence for 
 Two tests of the simulator's own model compared the slowest node's settle time, which is now the builder's fixed wait, so they run without a builder.
 
 **Cost.** On `box-128` builders settle after 446 ms at worst, for 282, and the p99 of all nodes is 390 ms, for 293 (simulated). Where all votes are early, builders see them that much later again.
-On real nodes, with [all the fixes](../../docs/performance.md#what-the-fixes-cost), those figures are 437 ms for 372, and 388 for 357 (measured).
+On real nodes, with [all the fixes](../figures-of-0.1.0.md#what-the-fixes-cost), those figures are 437 ms for 372, and 388 for 357 (measured).
 
 **Attacked.** In the 1,500 networks of [bug 46](46-follower-is-last-holder.md)'s second reading, each with a builder, no builder was the only holder of an owed vote. The changed tests are sound. The old one asserted the faulty rule,
 and still asks the same of a roster follower. Those of the simulator's model keep their margins, and a builder's fixed wait has no part in what they compare. The planted bug `asks-strangers` is caught at its new anchor.

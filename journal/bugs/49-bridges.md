@@ -12,7 +12,7 @@ The simpler rule, to ask whoever differs, came with [bug 46](46-follower-is-last
 
 **Tests.** `votes_cross_a_bridge` and `late_votes_cross_a_bridge` in the simulator, `safety/bridges.rs` among whole cores, and `tests/bridge.rs` at one node.
 
-**Cost.** Two more items and two more kinds of request, in version 4 of the frames. A healthy slot has 8 more probes. A slot in which half of 128 nodes crash has their complaints and the probes that test them. See [the figures](../../docs/performance.md#what-the-fixes-cost).
+**Cost.** Two more items and two more kinds of request, in version 4 of the frames. A healthy slot has 8 more probes. A slot in which half of 128 nodes crash has their complaints and the probes that test them. See [the figures](../figures-of-0.1.0.md#what-the-fixes-cost).
 
 **What failed.** At first a busy merger looked like a split. In the shape of seed 156, which overloads its mergers, everyone then became a go-between and 4 of 8 seeds missed. So only a node that has lost a quarter of those it tried complains, and under load a peer's silence must have lasted.
 

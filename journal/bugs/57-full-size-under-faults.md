@@ -48,7 +48,7 @@ A tidy slot, crowded prices, a censor and whole scenarios were not run again at 
 
 **Tried and dropped:** letting a node that is behind ask for the committees that it follows, and skipping silent mergers in half splits.
 
-**Cost.** See [the figures](../../docs/performance.md#what-the-fixes-cost). With the first form, a slot with a fault sent 12% to 81% more bytes than at `2a7fa1c`. Most of a healthy slot's cost is the probes that notice a fault in time.
+**Cost.** See [the figures](../figures-of-0.1.0.md#what-the-fixes-cost). With the first form, a slot with a fault sent 12% to 81% more bytes than at `2a7fa1c`. Most of a healthy slot's cost is the probes that notice a fault in time.
 
 **Left.** Mergers at half speed have 600 to 1,000 pieces queued, a small region's two mergers are swamped by surveys, and a second split is noticed late. A stand-in could push its early orphans as one sum for each home.
 

@@ -32,7 +32,7 @@ With [bug 60's audit](60-censoring-fifth.md) too, in the first slot of `censor` 
 | on `1x32`, 7 seeds (101 on) | 103 | 1,017 | 87 |
 | with half a core each, 14 seeds | | 8 | 0 |
 
-**On real nodes after the mends,** at `315fa60`, three runs of each commit (measured; [all figures](../../docs/performance.md#what-the-fixes-cost)):
+**On real nodes after the mends,** at `315fa60`, three runs of each commit (measured; [all figures](../figures-of-0.1.0.md#what-the-fixes-cost)):
 - `box-128-attacks` has **34, 23 and 5,409 misses, where `2a7fa1c` has 5, 27 and 28.** Of the first two runs' 57, 47 are under `overlap`, 6 under `forge` and 4 under `censor`. A node sends 348 kB a slot, for 195, and uses 510 ms of CPU, for 373.
 - In the third run the machine's cores waited for their host at least seven times as long as in any other. It missed under seven of the nine attacks, and broke `late_spread` and `late_accepted` too. That is not traced, and the old code met no such run.
 - `box-128-faults` has 2 misses in that same round, as the half split heals. It has none in the other two, and none on three fresh seeds. `2a7fa1c` has none in all six, so they do not show that its earlier misses are mended.

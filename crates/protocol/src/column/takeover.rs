@@ -1,33 +1,18 @@
-//! Rule 22: when a committee's whole column is lost or silent, the next in the public order takes over.
+//! Rule 22, for one duty: the evidence that its column has failed, and the cells that a new merger owes the others.
 //!
-//! Each node decides that for itself, and then runs the three hops again with the new mergers. One that errs only
-//! follows a node that has the total anyway, and sends its originals to nodes that carry them on.
-//!
-//! It is nobody's turn to push a merge in the new column, so its mergers ask each other for their cells.
+//! It is nobody's turn to push a merge in a new column, so its mergers ask each other for their cells.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::duty::Duty;
-use super::io::{Io, Scene};
-use super::queue::Waiting;
-use super::state::SlotState;
-use super::times::SLACK;
-use crate::wire::{Mark, Want, WantKind};
-use crate::{CommitteeIndex, Message, Peer, Point, Source, Time};
-
-/// A column has failed if it has brought under one in so many of the votes that the others have. A censor leaves more.
-const LACKING: f64 = 3.0;
-/// A committee with fewer expected votes may well have none.
-const FEW_VOTES: f64 = 4.0;
-/// No slot has time for more.
-const MOST_TAKEOVERS: u8 = 3;
+use crate::wire::Mark;
+use crate::{Message, Peer, Time};
 
 /// So many more peers must lack a committee's votes than have them. Their suppliers are others than ours.
 const MAJORITY: u32 = 3;
 
 /// A committee has lacked votes in the last rounds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Suspicion {
     /// How many votes would end it.
     enough: usize,
@@ -37,14 +22,6 @@ struct Suspicion {
     unlike: u32,
 }
 
-impl Suspicion {
-    /// Replies can be lost or false, so each round in which yet more mergers gave nothing counts as one more.
-    fn is_proven(&self) -> bool {
-        self.alike + self.rounds > self.unlike + MAJORITY
-    }
-}
-
-/// One duty's part in that.
 #[derive(Debug, Default)]
 pub(super) struct Takeover {
     suspicion: Option<Suspicion>,
@@ -56,6 +33,35 @@ pub(super) struct Takeover {
 }
 
 impl Takeover {
+    /// A round has found fewer votes than this, or else nothing amiss.
+    pub(super) fn suspect(&mut self, enough: Option<usize>) {
+        let old = self.suspicion.unwrap_or_default();
+        self.suspicion = enough.map(|enough| Suspicion { enough, rounds: old.rounds + 1, ..old });
+    }
+
+    pub(super) fn is_suspicious(&self) -> bool {
+        self.suspicion.is_some()
+    }
+
+    /// A peer has replied with this mark, or with none because it holds what we do.
+    pub(super) fn compare(&mut self, mark: Option<&Mark>) {
+        let Some(it) = &mut self.suspicion else { return };
+        match mark {
+            Some(mark) if usize::from(mark.count) >= it.enough => it.unlike += 1,
+            _ => it.alike += 1,
+        }
+    }
+
+    /// Replies can be lost or false, so each round in which yet more mergers gave nothing counts as one more.
+    pub(super) fn is_due(&self, held: impl FnOnce() -> usize) -> bool {
+        self.suspicion.is_some_and(|it| it.alike + it.rounds > it.unlike + MAJORITY && held() < it.enough)
+    }
+
+    /// The next column has taken over, and needs until this time.
+    pub(super) fn begin(&mut self, until: Time) {
+        (self.suspicion, self.busy_until) = (None, until);
+    }
+
     pub(super) fn is_under_way(&self, now: Time) -> bool {
         now < self.busy_until
     }
@@ -68,121 +74,15 @@ impl Takeover {
     pub(super) fn add_asker(&mut self, peer: Peer) {
         self.askers.insert(peer, 0);
     }
-}
 
-impl<P: Point> SlotState<P> {
-    /// In each round, finds the committees that lack votes. Returns whether there are any.
-    pub(super) fn suspect_columns(&mut self, io: &mut Io<P>) -> bool {
-        let (scene, place) = (&self.scene, &self.scene.place);
-        let is_time = !place.has_spares_in_reach() && io.now >= scene.times.third && !io.peers.is_scarce();
-        // Only one committee's lack is its column's fault. If all lack votes, the votes or the network are slow.
-        let size = |duty: &Duty<P>| scene.committee(duty.committee).size() as f64;
-        let shares = self.duties.iter().map(|duty| duty.held() as f64 / size(duty));
-        let mut shares = Vec::from_iter(shares.take_while(|_| is_time).filter(|it| it.is_finite()));
-        shares.sort_by(f64::total_cmp);
-        // A lone committee has none to be compared with. It must have votes, and no sum at all, for two rounds longer
-        // than a column that is merely slow is given to send one.
-        let has_proof =
-            |duty: &Duty<P>| !duty.i_merge && !duty.walk.has_any_sum() && !duty.carrier.unshown().is_empty();
-        let is_overdue = io.now >= scene.times.first_round + 2 * scene.times.round();
-        let usual = match shares[..] {
-            [_] if is_overdue && self.duties.iter().any(has_proof) => io.turnout,
-            [] | [_] => 0.0,
-            _ => shares[shares.len() / 2],
-        };
-        for duty in &mut self.duties {
-            let expected = usual * size(duty);
-            let enough = (expected / LACKING).ceil() as usize;
-            let is_suspect = expected >= FEW_VOTES
-                && duty.held() < enough
-                && !duty.takeover.is_under_way(io.now)
-                && place.takeovers(duty.committee) < MOST_TAKEOVERS;
-            let rounds = duty.takeover.suspicion.map_or(0, |it| it.rounds);
-            let (alike, unlike) = duty.takeover.suspicion.map_or((0, 0), |it| (it.alike, it.unlike));
-            duty.takeover.suspicion =
-                is_suspect.then_some(Suspicion { enough, rounds: rounds + 1, alike, unlike });
+    /// Has each asker that is in the column sent the cells that it has not had.
+    pub(super) fn answer(
+        &mut self,
+        is_in_column: impl Fn(Peer) -> bool,
+        mut send: impl FnMut(Peer, &Arc<Message>),
+    ) {
+        for (peer, had) in self.askers.iter_mut().filter(|(peer, _)| is_in_column(**peer)) {
+            self.cells[std::mem::replace(had, self.cells.len())..].iter().for_each(|cell| send(*peer, cell));
         }
-        self.replace_failed_columns(io);
-        self.duties.iter().any(|duty| duty.takeover.suspicion.is_some())
-    }
-
-    /// A peer has answered our digest with these marks, or with none because it holds what we do.
-    pub(super) fn compare_suspicions(&mut self, marks: &[Mark], io: &mut Io<P>) {
-        for (at, duty) in self.duties.iter_mut().enumerate() {
-            let Some(it) = &mut duty.takeover.suspicion else { continue };
-            match marks.get(at) {
-                Some(mark) if usize::from(mark.count) >= it.enough => it.unlike += 1,
-                _ => it.alike += 1,
-            }
-        }
-        self.replace_failed_columns(io);
-    }
-
-    fn replace_failed_columns(&mut self, io: &mut Io<P>) {
-        let has_failed = |duty: &&Duty<P>| {
-            duty.takeover.suspicion.is_some_and(|it| it.is_proven() && duty.held() < it.enough)
-        };
-        let failed = Vec::from_iter(self.duties.iter().filter(has_failed).map(|duty| duty.committee));
-        failed.iter().for_each(|committee| self.take_over(*committee, io));
-        if !failed.is_empty() {
-            self.meet_mates(io);
-        }
-    }
-
-    fn take_over(&mut self, committee: CommitteeIndex, io: &mut Io<P>) {
-        // We may be wrong, so the old column's witnesses get our originals too.
-        self.duties[usize::from(committee)].doubt_gatherers();
-        self.carry(io);
-        Arc::make_mut(&mut self.scene.place).take_over(committee);
-        let (scene, duty) = (&self.scene, &mut self.duties[usize::from(committee)]);
-        // Its mergers have checked no seals ahead.
-        let path = scene.times.first_round.since(scene.times.third) + SLACK;
-        duty.takeover.busy_until = (io.now + path).min(scene.times.due_after(io.now) - 4 * SLACK);
-        duty.takeover.suspicion = None;
-        let mut waiting = duty.turn_to_new_column(scene, io);
-        if duty.i_merge {
-            let wanted = scene.committee(committee).all();
-            let want = Want { committee, kind: WantKind::Cells, wanted, loose: Default::default() };
-            for node in scene.place.column(committee) {
-                duty.asks.ask(Peer::Node(node), want.clone(), scene, io);
-            }
-        }
-        waiting.extend(self.queue.take_held_if(|it| it.message.committee == committee));
-        self.enqueue_fullest_first(waiting, io);
-    }
-
-    /// Gives the other new mergers the cells that they have asked for and not had.
-    pub(super) fn answer_with_cells(&mut self, io: &mut Io<P>) {
-        for Duty { takeover, holding, committee, .. } in self.duties.iter_mut().filter(|duty| duty.i_merge) {
-            let is_in_column = |peer: Peer| self.scene.place.merger_for(peer, *committee).is_some();
-            for (peer, had) in takeover.askers.iter_mut().filter(|(peer, _)| is_in_column(**peer)) {
-                for cell in &takeover.cells[std::mem::replace(had, takeover.cells.len())..] {
-                    self.server.answer(*peer, cell, false, holding.owed(), &self.scene, io);
-                }
-            }
-        }
-    }
-}
-
-impl<P: Point> Duty<P> {
-    /// Begins anew with the mergers that the scene now names. Returns the sums that were waiting for their turn.
-    fn turn_to_new_column(&mut self, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
-        // The sources of what we gathered for the old column may be gone.
-        for (_, piece) in self.pool.since(0).filter(|(_, it)| self.i_merge && it.is_first_hand) {
-            let home = scene.committee(self.committee).common_home(&piece.seats);
-            let is_carried = !piece.seats.is_disjoint(self.carrier.loose());
-            if let (Some(original), Some(home), Source::Peer(_)) = (&piece.original, home, piece.from)
-                && !is_carried
-            {
-                self.carrier.carry(original.clone(), home, None, false);
-            }
-        }
-        self.i_merge = scene.place.i_merge(self.committee);
-        let waiting = std::mem::take(&mut self.walk).into_waiting();
-        self.cells = Default::default();
-        self.carrier.choose_anew();
-        self.carry_at = io.now;
-        self.follow(scene, io);
-        waiting
     }
 }

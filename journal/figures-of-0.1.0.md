@@ -1,4 +1,4 @@
-# Performance: the figures, what is still open, and how to repeat them
+# The figures of 0.1.0 and before
 
 Each figure is marked *measured* (real processes, signatures, sockets and disks) or *simulated*. Costs are means for a node and slot. A *miss* is one node and duty that lacks an owed vote at the deadline.
 Only [what the fixes cost](#what-the-fixes-cost) has figures from after the bug fixes. The other sections are older, and none of their seeds was tuned on. [The first grid's figures](../experiments/first-grid/performance.md) have a page of their own.
@@ -8,9 +8,9 @@ A censor causes tens of thousands there. So did `crowded` prices on older code, 
 
 ## What the fixes cost
 
-These compare `2a7fa1c` with the code after [the bug fixes](../journal/bugs/README.md), as "before → after". **At 128 nodes a healthy slot sends 26% more bytes in 73% more frames, and builders settle 73 ms later.
+These compare `2a7fa1c` with the code after [the bug fixes](bugs/README.md), as "before → after". **At 128 nodes a healthy slot sends 26% more bytes in 73% more frames, and builders settle 73 ms later.
 Under attack, nodes send 2 to 4 times the bytes, and still miss: 12 to 40 times a run at `849333f`, and 5,409 times in a run at `315fa60` in which the machine was short of CPU. At 2,500 nodes, faults cause far fewer misses, for 12% to 81% more bytes.**
-No cost or new miss was traced to one fix, except the [builders' wait](../journal/bugs/48-builder-is-last-holder.md).
+No cost or new miss was traced to one fix, except the [builders' wait](bugs/48-builder-is-last-holder.md).
 
 **Measured,** after at `849333f`: 128 real nodes on a virtual machine of 32 cores that ran nothing else, with three alternating runs of each commit, on the file's own seed.
 Misses are given for each run. The other figures are medians, with the range for p99. No run is left out. `box-128-faults`, `-thin` and `-siege` were not measured on this code.
@@ -24,7 +24,7 @@ Misses are given for each run. The other figures are medians, with the range for
 They waited 5 and 33 s in its other rounds, and 5 to 11 s in the new code's. So the new code met no such round, and nothing shows that the 5,409 misses below would not recur.
 Under attack it sends about 16% more bytes in 12% more frames than `315fa60` did, which is not traced.
 
-| `box-128-attacks` at `849333f` | misses | `delivered_from_attackers` ([61](../journal/bugs/61-attackers-honest-validators.md)) | `late_delivered` ([55](../journal/bugs/55-late-votes.md)) |
+| `box-128-attacks` at `849333f` | misses | `delivered_from_attackers` ([61](bugs/61-attackers-honest-validators.md)) | `late_delivered` ([55](bugs/55-late-votes.md)) |
 | --- | --- | --- | --- |
 | first run | 23 under `overlap` (slots 5, 6), 6 under `withhold` (12) | 9,695, nearly all under `overlap` | 2,868, the same |
 | second run | 36 under `overlap`, 4 under `withhold` | 9,941, all under `overlap` | 3,748, nearly all under `overlap` |
@@ -49,7 +49,7 @@ That is the likely cause of their misses, but it was not traced, and the old cod
 
 What the new code broke, run by run. Slots are counted as in the scenario's file.
 
-| scenario | misses | `delivered_from_attackers` ([61](../journal/bugs/61-attackers-honest-validators.md)) | `late_delivered` ([55](../journal/bugs/55-late-votes.md)) |
+| scenario | misses | `delivered_from_attackers` ([61](bugs/61-attackers-honest-validators.md)) | `late_delivered` ([55](bugs/55-late-votes.md)) |
 | --- | --- | --- | --- |
 | `box-128-faults`, third run | 2 in slot 13, as the half split heals | | |
 | `box-128-attacks`, first run | 4 under `censor` (slot 1), 30 under `overlap` (5, 6) | 9,866, nearly all under `overlap` | 1,946, the same |
@@ -61,12 +61,12 @@ What the new code broke, run by run. Slots are counted as in the scenario's file
 The third run of `box-128-attacks` also broke `late_spread` twice, under `censor`, and `late_accepted` 13 times, under `equivocate`. The old code broke `late_spread` once in each run of that scenario. No other clause broke.
 Each commit was judged by its own checker, and the old one lacks the two clauses in the table. So the old code passes `-thin` and `-siege` and the new code fails them, but that does not show that it delivers less.
 
-At `92d1a4b`, before [bug 59's mends](../journal/bugs/59-slow-repair.md), the same comparison gave 141 to 209 misses under attack, 2,557 frames and 440 kB, against 8 to 12 misses at `2a7fa1c`.
+At `92d1a4b`, before [bug 59's mends](bugs/59-slow-repair.md), the same comparison gave 141 to 209 misses under attack, 2,557 frames and 440 kB, against 8 to 12 misses at `2a7fa1c`.
 
 **Simulated:** 2,500 nodes, one run for each figure. A case scores one slot after one of warm-up, and the two cuts score two. Misses that rose are bold.
-"After" is the first form of [bug 57](../journal/bugs/57-full-size-under-faults.md)'s rules, shortly before `22992a0`, on seed 4001. Tracing its misses gave seven more mends.
+"After" is the first form of [bug 57](bugs/57-full-size-under-faults.md)'s rules, shortly before `22992a0`, on seed 4001. Tracing its misses gave seven more mends.
 The last column is from trees with some or all of those, shortly before `92d1a4b`, and only misses were kept from those runs. **The mends were tuned on seeds 4001, 4005 and 4006.**
-*Late* counts breaks of `late_delivered`, a clause that the old checker lacks ([known issue 55](../journal/bugs/55-late-votes.md)). A lone figure is "after", and has no "before".
+*Late* counts breaks of `late_delivered`, a clause that the old checker lacks ([known issue 55](bugs/55-late-votes.md)). A lone figure is "after", and has no "before".
 
 | case | misses | late | settle p99, ms | frames | kB | CPU, ms | misses with the later mends (seeds) |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -77,7 +77,7 @@ The last column is from trees with some or all of those, shortly before `92d1a4b
 | a split heals, at the usual prices | 0 | 0 | 1,133 | 1,278 | 431 | 511 | 0, 0, 0 (4006 to 4008), but **1,976** (4006) before them |
 | a crash on a realistic day | 1 | 0 | 1,043 | 2,296 | 851 | 740 | 0 (4006) |
 | the vote splits on a realistic day | 3 | 0 | 941 | 1,839 | 933 | 729 | 0, 0 (4001, 4005) |
-| [a cut as the cells leave](../journal/bugs/58-cut-off-as-cells-leave.md), seed 1, after at `22992a0` | 5 → 0 | 0 | 859 | 1,046 | 229 → 280 | 450 | 0 (4001) |
+| [a cut as the cells leave](bugs/58-cut-off-as-cells-leave.md), seed 1, after at `22992a0` | 5 → 0 | 0 | 859 | 1,046 | 229 → 280 | 450 | 0 (4001) |
 
 **At `a71e6dc`, on fresh seeds,** simulated, with one run each. The seed is 523725850, and the censor's 281573173.
 
@@ -101,19 +101,19 @@ On `larchmont`, builders then settled after 417 ms at worst, for 341. With the l
 
 **10,000 fresh small networks, simulated,** at `5d2422a` (`sealcast sim --random 4000000..4010000 --size small`). 9,864 owed a vote, and none broke counting, forwarding or signing.
 Six missed: 4001483, 4002570, 4003357, 4005000, 4008151 and 4009757. In five a vote never came. The first three have no attacker, but keys in two signers and a cut or crash at one-third slot.
-They were [bug 404](../journal/bugs/404-a-lost-mergers-cells.md), and pass now. The others are not traced.
+They were [bug 404](bugs/404-a-lost-mergers-cells.md), and pass now. The others are not traced.
 138 broke `late_delivered`, all but 6 with an attacker, and 190 broke `delivered_from_attackers`. One of those also broke `late_accepted`, and 4001571, whose only roster node attacks, broke `something_owed`.
 
 **10,000 more, simulated,** at `fd87f4c` (`8100000..8110000`). 9,866 owed a vote, and none broke counting, forwarding or signing. Four missed, all with an attacker, and all four miss at `a71e6dc` too.
 In 8100702 and 8105496, under `overlap`, votes never came. In 8106838 and 8107679, under `censor`, they came late. None is traced. 132 broke `late_delivered`, and 183 broke `delivered_from_attackers`.
 
 **Small random networks, simulated,** shortly before `22992a0`: none of 500 fresh seeds (600000 on) missed, but 5 broke `late_delivered` and 6 `delivered_from_attackers`.
-They send about 27 kB, for about 15 before that commit's rules. One shape that overloads its mergers [got worse](../journal/bugs/59-slow-repair.md).
+They send about 27 kB, for about 15 before that commit's rules. One shape that overloads its mergers [got worse](bugs/59-slow-repair.md).
 
 ## At full size, simulated
 
 2,500 nodes and 400,000 validators, whole scenarios, `quiet` prices, seeds from 4001 on, at `928011d`. "Before" is `bca48ce`, on other seeds. Its simulator also charged more for preparing a slot
-and for checks, and the node has since become cheaper in both ([keys-by-operator](../journal/keys-by-operator.md)), so not all of the gain is the [new rules'](../journal/owed-first.md).
+and for checks, and the node has since become cheaper in both ([keys-by-operator](keys-by-operator.md)), so not all of the gain is the [new rules'](owed-first.md).
 
 | scenario | settle p99, ms | frames | kB | CPU, ms | misses | before: misses; p99; frames; kB; CPU |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -138,7 +138,7 @@ Attacks by a fifth of the nodes, slot by slot, with one slot of warm-up. A slot 
 | `overlap` | **13, 11, 6** | 3,713 | 1,552 | 1,214 | 691, 443, 273 |
 | `censor` | **23,472, 407, 278, 133** | 3,742 | 2,038 | 1,219 | 20,303, 1,615, 391 |
 
-So a censor makes nearly 1 sample in 5 miss in its first slot, 1 in 300 in its second, and 1 in 1,000 in its fourth. A few late votes did not spread either. [Attacks on single rules](../journal/attacking-the-core.md) are apart, and were run on older code.
+So a censor makes nearly 1 sample in 5 miss in its first slot, 1 in 300 in its second, and 1 in 1,000 in its fourth. A few late votes did not spread either. [Attacks on single rules](attacking-the-core.md) are apart, and were run on older code.
 
 ## 128 nodes
 
@@ -164,9 +164,9 @@ The misses on this page leave out attackers' own validators, as the checker then
 
 - **34 of 10,000** random small networks fail (seeds 140000 on). At `bca48ce`, 32 did.
 - The 500-node sweeps were not all run again. Shortly before `928011d`, these missed: `censor` alone, 1 of 8 small splits, and 7 of 18 attacks with a fault in one run of them all, and `junk` with a crash in a later one.
-  At `9eeb6e8` all 6 bridges missed, which was before the mends of [bug 49](../journal/bugs/49-bridges.md).
+  At `9eeb6e8` all 6 bridges missed, which was before the mends of [bug 49](bugs/49-bridges.md).
 
-[journal/open.md](../journal/open.md) has what is known of the causes.
+[journal/open.md](open.md) has what is known of the causes.
 
 ## On many machines
 
@@ -185,4 +185,4 @@ sealcast devnet scenarios/box-128.toml              # 32 cores
 bench/yardsticks.py                                 # flat, subnets and grid on real processes; 32 cores
 ```
 
-[real-machines.md](../journal/real-machines.md#on-your-own-hosts) has the commands for many hosts.
+[real-machines.md](real-machines.md#on-your-own-hosts) has the commands for many hosts.
