@@ -228,11 +228,10 @@ fn known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_da
     assert_keeps(Delivered, [case!("57-half-split-on-a-day")]);
 }
 
-/// With half a core each they miss seldom, if at all. On one machine of 32 cores, as measured, they do from the start.
+/// With half a core each, and on one machine of 32 cores.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_59_128_nodes_deliver_under_attack() {
+fn a_tidy_day_of_128_nodes_is_delivered_under_attack() {
     let whole = case!("../../../scenarios/box-128-attacks");
     let start = Scenario { slots: 2, warmup_slots: 1, ..whole.clone() };
     let crowded = Options { machines: Some(Machines { count: 1, cores: 32.0 }), ..Options::default() };
@@ -253,20 +252,20 @@ fn known_issue_59_small_networks_repair_in_time() {
     assert_keeps(Delivered, seeds.map(small));
 }
 
-/// It has no crash and no attack. About one seed in eight misses, as a rule at one node while some clocks are skewed.
+/// A saved seed, which used to miss at one node while some clocks were skewed.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_59_128_nodes_deliver_on_thin_links() {
+fn thin_links_deliver_on_seed_9() {
     assert_keeps(Delivered, [Scenario { seed: 9, slots: 11, ..case!("../../../scenarios/box-128-thin") }]);
 }
 
-/// A saved seed, in which one node gets one vote late at these prices. Its shape does so on about one seed in twelve.
+/// A fifth of the nodes censor a realistic day.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
-fn known_issue_59_seed_534_is_delivered_at_the_first_rounds_prices() {
-    assert!(!any_breaks(&Options::first_round(), Delivered, [small(534)]), "`delivered` is broken");
+fn known_issue_59_a_realistic_day_is_delivered_under_attack() {
+    let whole = case!("../../../scenarios/box-128-day-attacks");
+    assert_keeps(Delivered, [Scenario { slots: 1, warmup_slots: 1, ..whole }]);
 }
 
 /// This part of bug 60 is mended.

@@ -160,10 +160,7 @@ fn three_hundred_random_networks_keep_the_promises() {
 #[test]
 #[ignore = "long"]
 fn seeds_that_ever_failed_keep_the_promises() {
-    // At the other prices this one is a known issue, of bug 59.
-    let trial = Trial::run(small(534), &Options::default());
-    assert!(passes(&trial), "{trial}");
-    assert_all_pass(EVER_FAILED.iter().copied().filter(|seed| *seed != 534).map(small));
+    assert_all_pass(EVER_FAILED.iter().copied().map(small));
 }
 
 /// The roster has one node. It restarts, and its builder still holds the votes of its last life.

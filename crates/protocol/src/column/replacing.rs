@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use super::duty::Duty;
 use super::io::{Io, Scene};
+use super::place::ENOUGH_MERGERS;
 use super::queue::Waiting;
 use super::state::SlotState;
 use super::times::SLACK;
@@ -62,7 +63,15 @@ impl<P: Point> SlotState<P> {
     }
 
     fn replace_failed_columns(&mut self, io: &mut Io<P>) {
-        let has_failed = |duty: &&Duty<P>| duty.takeover.is_due(|| duty.held());
+        // A split makes all committees uneven, and differently at each node. Then only a column that is gone has failed.
+        let is_gone = |duty: &Duty<P>| {
+            let mut column = self.scene.place.column(duty.committee);
+            let silent = column.clone().filter(|node| io.peers.is_silent(*node)).count();
+            !duty.i_merge && silent >= ENOUGH_MERGERS && !column.any(|node| io.peers.is_live(node))
+        };
+        let has_failed = |duty: &&Duty<P>| {
+            duty.takeover.is_due(|| duty.held()) && (!io.peers.has_been_troubled() || is_gone(duty))
+        };
         let failed = Vec::from_iter(self.duties.iter().filter(has_failed).map(|duty| duty.committee));
         failed.iter().for_each(|committee| self.take_over(*committee, io));
         if !failed.is_empty() {
