@@ -99,12 +99,12 @@ class Machines(Stage):
 def restore(
     net: Machines, node: int, first_life: Callable, second_life: Callable, others: Sequence[int] = (1, 2, 3)
 ) -> Verdicts:
-    """Key 0 votes in four slots. Its machine then comes back on a fork, up to four slots behind, and must sit those out."""
+    """Key 0 votes in five slots. Its machine then comes back on a fork, up to four slots behind, and must sit those out."""
     for other in others:
         net.boot(other)
     first_life()
-    last = net.slot() + 5
-    net.until(last - 3.5)
+    last = net.slot() + 6
+    net.until(last - 4.5)  # what the copy holds may be sent again, so the slow clock must not go back to it
     names = [name for name in (f"node-{node}", "signer") if name in net.children]
     for name in names:
         shutil.copytree(net.folder / name, net.folder / f"{name}.old", ignore_dangling_symlinks=True)
