@@ -52,7 +52,7 @@ Two cases are decided the other way, on purpose:
 
 Its runs `unseen`, and those of `honest` that ask for plain answers, passed (measured, once each). In `pauses`, `steady_nodes_tell_outcomes` broke in 9 of 331 cases, and no other clause did.
 All nine were of slot 13. Those printed lacked one vote, which a node that had been paused cast at 3,963 ms, and which some nodes held. The others said `unknown`, where that clause demands `not_seen`.
-We take the clause to be wrong for a vote that another node holds. It has not been changed.
+We take the clause to be wrong for a vote that another node holds. An independent tester [agreed, and replaced it](promise-checks.md#after-the-fixes-of-wrong-answers).
 
 ## Left open
 

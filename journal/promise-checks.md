@@ -7,7 +7,7 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 
 ```bash
 cargo build --release -p sealcast-operator && cp target/release/sealcast-operator /tmp/checked
-SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 33 runs on fresh seeds, 25 minutes on six cores, 2 GB under runs/
+SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 35 runs on fresh seeds, over 25 minutes on six cores, 2 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
@@ -16,9 +16,61 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## After the fixes of wrong answers
+
+A part of the audit, and two new runs, `restored` and `asked`, played by someone who wrote none of those fixes. The dev profile, on six shared cores, under a load of 11 to 70 on 32.
+No signer signed a conflict, no aggregate was false, and no confirmed vote was lost. One wrong answer and one lesser fault were found and mended, and one refusal is open.
+
+### What was found
+
+1. **A vote was denied.** An operator that is cut off takes a vote, is killed, and is back within the epoch on an empty disk, with its clock 240 ms or 1.2 s behind. By that clock it had started before the epoch, so it answered
+   the inquiry as whole, and `liveness` said `false` at all three nodes that were asked. A node now dates its start by its peers' time too, with 500 ms to spare (`ff5aa995`).
+   The clause passed twice before it failed: its key had voted on a fork in earlier slots, and the doubt from that hid the inquiry. Each key now votes once.
+2. **After a second move, keys signed again in the first data folder.** `sealcast-history` kept only the last folder that they had left. The lock and the restart horizon still held. It now keeps all (`80e67c67`).
+3. **Open: a node can refuse for good a slot that it has served.** It serves a batch, restarts at 0.36 and 0.42 of the slot while cut off, is given a batch that overlaps the first, and has peers again from 0.46.
+   It never counts as caught up, and gives a 503. `openapi.yaml` allows that, and the changelog's "stays on every outlet" does not. Restarts before a sixth of the slot keep the votes. The cause was not traced.
+
+By reading, a node other than the operator's that has restarted forgets its names, and nobody waits for it. `docs/limits.md` now says so. The two fixes are the tester's own, so no second tester has tried them.
+
+### The runs
+
+`c909d18f` is before the core's lag and takeover, `5d69eb39` has them, and `ff5aa995` has the two fixes too. Nothing was played on `9f6957d5`, which changes the takeover.
+
+| binary | run and seed | result |
+| --- | --- | --- |
+| `c909d18f` | pauses 206583244, restarts 316019211 | **failed.** The audit's proxy dropped the new time headers, so no signer apart voted (mended in `5b53a5a0`). The client was late 1 and 13 times, and 16 cases were undecided. In `pauses` the old clause on outcomes broke 12 times |
+| | plain 184474140, crashes 431472453 | stopped for that, with no verdict |
+| | restored 189093860 | **failed** by finding 2. Its nine other clauses held |
+| | asked 452442703 | **failed** by finding 3 |
+| `5d69eb39` | pauses 95724662, crashes 773785917, leaps 889351123, confirmed 340823984, keys 9305614, unseen 307453289 | passed |
+| | restarts 375964944 | **failed:** `steady_nodes_witness`, 1 of 486. Builder 13 called slot 34 unwitnessed, and did hold 2,592 votes where others had 2,596. So its answer was true. The clause stays as it is |
+| | plain 136569898 | **failed, with 236 cases undecided** (below) |
+| | asked 730646910 (the two clauses on restarts), 462436177 (all on denials) | the first passed, with the doubt that hid the fault; the second **failed** by finding 1 |
+| `ff5aa995` | `--episodes 0`, 506238371: 40 wrong clocks, 42 restarts, two hijacks | nothing broken or undecided, and every plant caught. It says FAIL, since so short a run leaves three clauses untried |
+| | asked 173768624 (restarts), 939996467 (spare), 571352518 (pause) | passed |
+| | asked 837048795 (served votes) | **failed** by finding 3 |
+| | restored 995253094, 229243903, 789360543, 723932623, 483594731, 569632201, 86957165, one clause each | passed |
+| | restored 509627926, two clauses | **failed** by a wrong clause (below). The new one passes on that seed |
+
+**`plain` shared its cores with the tester's own builds,** and the client was late for 267 of 1,065 readings. Its nine clauses on signing held, and so did all on counting but one that was undecided.
+These broke: `late_votes_spread` 27, `signers_vote` 50, `signers_batch` 24, `forwards_within_votes` 53, `probes_are_acked` 192 and `digests_are_as_documented` 194.
+Signers apart go through that client, and two readings within one slot allow no forward. The short run, with no build beside it, broke none of them. So starvation is the likely cause, but it is not proven, and a whole `plain` is still owed.
+
+Not played at all: `shared-keys`, `flood`, `beacon`, `stops`, and the aimed runs that are not named above. Their rows in the list keep the results of `fd87f4c`, as do the rows up to P129 of those that were played.
+
+The scripts that had shown the faults of 0.1.0 all pass, given the nonce and `keys begin-record`: eleven cases of wrong answers, the late launch, 200 readers, and 18 cases of files and streams at `c909d18f`; and the ceiling of checks at `ff5aa995`.
+There, too, a folder that 0.1.0 had written was taken over in mid-slot: it served the same votes, and its import still bound on an empty disk. The 19 tests of `interop/` on watches and liveness passed.
+
+### Two clauses that were replaced
+
+| clause | change | why |
+| --- | --- | --- |
+| `steady_nodes_tell_outcomes` | `unknown` is allowed only for a vote that was cast and is not at that node, and is demanded of it if the operator could be asked | It demanded `not_seen`. `watching.md` already said in 0.1.0 that a key which may have voted "at another node too late" is `unknown`. Judged again, the record of pauses 206583244 passes it, and both plants are caught. A second reader [accepted it](changed-tests.md) |
+| the clauses of P130 | The first life is one slot longer, so the slow clock cannot go back to the slot that the old disk holds | They took any vote in that slot for a second one. By its log the signer had refused the fork's value, and it sent the recorded vote again, as it should. No second reader has checked this change |
+
 ## The whole check at `fd87f4c`
 
-This is the last check, and that is the final code. The release build, eight runs at a time on eight cores of their own, under a load of 10 to 28 on 32. The reports name `c744655`, which adds only tests and prose.
+This is the last whole check, and that is the code of 0.1.0. The release build, eight runs at a time on eight cores of their own, under a load of 10 to 28 on 32. The reports name `c744655`, which adds only tests and prose.
 Each of the 33 runs was played once, on a fresh seed, and all finished. No clause was changed. 30 passed and 3 failed.
 In these runs no aggregate was false, no signer signed a conflict, no clause found a confirmed vote lost or a vote falsely denied, no process died or hung, and every plant was caught.
 
