@@ -154,9 +154,10 @@ impl Figures {
         }
     }
 
-    /// Whether votes were owed, and all came in time.
+    /// Whether votes were owed, and all came in time. Nodes that are too slow even to sign miss nothing, but never settle.
     pub(crate) fn delivered(&self) -> bool {
-        self.owed > 0 && self.misses == 0
+        let is_complete = !self.also_broken.contains_key(&Clause::Complete.to_string());
+        self.owed > 0 && self.misses == 0 && self.settle_p99_ms.is_some() && is_complete
     }
 }
 
@@ -177,6 +178,12 @@ mod tests {
         let expected =
             Figures { also_broken: [(PANIC.to_owned(), 3)].into(), ..run(3, Some(300.0), Some(20.0)) };
         assert_eq!(Figures::of_many(&all), expected);
+    }
+
+    #[test]
+    fn a_run_with_no_miss_that_never_settled_has_not_delivered() {
+        let run = |settle_p99_ms| Figures { owed: 64, settle_p99_ms, ..Figures::default() };
+        assert_eq!([Some(900.0), None].map(|it| run(it).delivered()), [true, false]);
     }
 
     #[test]
