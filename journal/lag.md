@@ -42,7 +42,7 @@ A lie needs half of a set that the roster fixes, and gains 120 ms at most. No at
 | a cap of 75 or 90 ms, not 120 | seed 12: 0 → 7 misses | on 16 machines 264 → 920 misses |
 | no lag in rounds or the last call | seed 12: 466 → 511 frames | |
 
-The pause is taken only while there is lag, since it adds 12 ms to a vote's way on an idle node. The lag is cut so that two rounds always fit, which the prototype did not ensure in a wide network.
+The pause is taken only while there is lag, since it adds 12 ms to a vote's way on an idle node. It also ends a slack before the deadline: a merger of `--random 6672` had missed by 7 ms, though any other change moved that seed too. The lag is cut so that two rounds always fit, which the prototype did not ensure in a wide network.
 
 ## The cost that we first missed
 
@@ -69,6 +69,10 @@ Dropping the lag in trouble feeds back: false trouble then removes the cure. So 
 The collapse ends there too, but misses remain with ample CPU as well, so they are repair's and not the timetable's. With a fifth of `box-128-day-attacks` withholding (seed 13, three slots, `fitted` on `1x32`),
 1,683 misses became 1,584 with audits of silent rows under lag, 1,754 with no holding back, and 1,290 with a cap of 75 ms. None was kept.
 A trace shows why: a source whose two mergers acknowledge and withhold turns to witnesses only 500 ms after one-third slot.
+
+**One case got worse, and is not mended.** In the scorecard's `censor/ample` (seed 840200) misses rose from 75 to 504, and lost late votes from 104 to 32,446, nearly all in the second, alarmed slot.
+With the lag ignored they are 90 and 672, so it is the timetable. It is not the takeover (297; 35,394 without), the holding back after the deadline (388; 31,618) or totals that are not repeated (485; 32,281).
+Ignoring the lag in an alarmed slot was not tried.
 
 ## On real processes
 

@@ -30,9 +30,13 @@ Those are the column and the first new merger of 26 rows.
 
 A lone committee has no other to compare with. We first took the last slot's turnout, and a column that was only slow with singles was given up (`--random 156`). It now needs no sum at all, for two more rounds.
 
+We also guessed that a split would leave all committees equally thin. It leaves them uneven, and differently at each node, so nodes gave up working columns (`--random 534`). After trouble a column must now be seen to be gone.
+
 ## What it does not mend
 
+- A column that acknowledges and withholds while there is also a split or a large crash.
 - A column that dies after its first totals have left. Late votes of that slot are then lost.
 - An attacker who takes a column and both new mergers of many neighbouring rows, or two whole columns. Neither was run.
 - A column that censors, and leaves over a third of the votes.
+- A lone committee is taken over so late that 1 crash in 6 left six nodes late (64 nodes).
 - Nothing is remembered, so each slot pays about 600 ms again.

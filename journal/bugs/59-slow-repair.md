@@ -60,3 +60,6 @@ We had a troubled merger ask its whole row for such votes. That passes the seed,
 
 **Tests,** which are expected to fail: `known_issue_59_128_nodes_deliver_under_attack`, `known_issue_59_128_nodes_deliver_on_thin_links`, `known_issue_59_small_networks_repair_in_time` and `known_issue_59_seed_534_is_delivered_at_the_first_rounds_prices`, in `lab/sim/src/known_issues.rs`.
 All are simulated. `.ci/run boxes` runs the real nodes. It needs 32 quiet cores and does not fail every time, so it is not one of CI's steps.
+
+**With [the lag](../lag.md),** three saved cases pass and are plain tests: `box-128-attacks`, seed 9 of `box-128-thin`, and seed 534 at the first round's prices. The last two are single seeds of shapes that still miss at times.
+`box-128-day-attacks` misses on every seed tried, and is the expected failure now.
