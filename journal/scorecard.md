@@ -66,3 +66,6 @@ such as the probes of rules 3, 10 and 12, but its timeline mostly can. From the 
 - The prices are the old ones. They do not model wakeups on shared cores or cold caches, so `short` finds the collapse but sends too few frames in it: 2,743 against 4,668 measured at full size.
 - One warm-up slot shows only the start of a collapse that feeds itself.
 - A card does not record the cases' text, so a change to a case needs a new baseline.
+
+**A wrong first result.** The first whole run gave the day a headroom of "3.67 or more". At twice the prices nodes were too slow to sign, so no vote was missed, and the bisection went upwards.
+A run now holds only if it also settles and its record is complete. Rows of `short` with `complete` broken understate their misses in the same way.
