@@ -27,6 +27,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | page | the question |
 | --- | --- |
 | [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |
+| [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
 | [takeover](takeover.md) | Who sums a committee whose whole column is lost? |
 | [api-answers](api-answers.md) | What may the API claim, who waits behind whom, and who learns a builder's address? |
 | [served-not-accepted](served-not-accepted.md) | Why did a node seem to serve votes that it had never accepted? |

@@ -484,3 +484,5 @@ These verdicts are a model's, which wrote none of the changes but the three that
 | The audit's `steady_nodes_tell_outcomes` | It demanded `not_seen` of a vote that another node held, which is a guess, and [broke](asking-who-voted.md#what-the-audit-said) in 9 of 331 cases. **Its replacement is as strict:** `unknown` is allowed only for a vote that was cast and is not at that node, and is demanded if the operator could be asked |
 | Three expected failures of bug 59 now must pass, and `box-128-day-attacks` is a new one | Stricter: the cases, seeds and prices are the same. Thin links and seed 534 are one saved seed each, so they do not show that their kind of miss has ended |
 | The audit's new run `restored` copies the disk a slot earlier | Its timing changed after a failure, and **the test was wrong:** it took a recorded vote that was sent again for a second one. As strict: the clock is as far behind, and the disk lacks one more vote |
+
+**The audit's restored machine** (`ba3e8a4`) now copies its disk a slot before the four that it comes back to. A second reader, a model, found it as strict: the same four slots are tried for a conflict, and a vote that the disk holds may rightly be sent again.

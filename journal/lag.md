@@ -70,7 +70,7 @@ The collapse ends there too, but misses remain with ample CPU as well, so they a
 1,683 misses became 1,584 with audits of silent rows under lag, 1,754 with no holding back, and 1,290 with a cap of 75 ms. None was kept.
 A trace shows why: a source whose two mergers acknowledge and withhold turns to witnesses only 500 ms after one-third slot.
 
-**One case got worse, and is not mended.** In the scorecard's `censor/ample` (seed 840200) misses rose from 75 to 504, and lost late votes from 104 to 32,446, nearly all in the second, alarmed slot.
+**One case got worse, and is not mended.** In the scorecard's `censor/ample` (seed 840200) misses rose from 75 to 504, and lost late votes from 104 to 32,446 (before the last two changes), nearly all in the second, alarmed slot.
 With the lag ignored they are 90 and 672, so it is the timetable. It is not the takeover (297; 35,394 without), the holding back after the deadline (388; 31,618) or totals that are not repeated (485; 32,281).
 Ignoring the lag in an alarmed slot was not tried.
 
@@ -85,6 +85,27 @@ The first version against `1eafe69`, three runs of each in turn on a quiet machi
 | `box-128`, 6 slots | none | 384 to 386 → **393 to 398** | 455 to 478 → 427 to 456 | 244 to 258 → 233 to 247 |
 
 Misses of the attackers' own validators' votes, which are counted apart, rose from about 6,100 to about 12,200. Nearly all are under `overlap`. A sample that lacks an honest vote too may have hidden them before; that was not checked.
+
+Just before the last two changes, on a busy host and seeds 840201 to 840203, `box-160-day` had 2, 4 and 0 misses, against 109,982, 107,259 and 13,264 (measured).
+
+## The scorecard, before and after
+
+Simulated, seed 840200: misses, and late votes lost in brackets. Rows that had no miss before or after are left out.
+
+| case | ample CPU | short |
+| --- | --- | --- |
+| day | 0 → 0 | 19,372 → 0 |
+| late block | 0 → 0 | 31,572 → 0 |
+| a column crashes | 3,144 → 3 | 51,876 → 0 |
+| a column withholds | 3,144 → 0 | 3,144 → 0 |
+| half split | 0 → 0 | 50,983 → **51,200** |
+| heal | 571 → 531 | 51,712 → 37,037 |
+| bridges | 6,210 → **7,345** | 51,195 → 51,077 |
+| overlap | 0 (1,116) → 0 (0) | 36 → 0 |
+| censor | 75 (104) → **903 (31,812)** | 71,438 → 17,476 |
+| day under attacks | 8,788 → 5,028 | 122,462 → 74,892 |
+
+Headroom went from 0.71 to 1.19 on the day, and from 0.59 to 1.00 in a late block. Before the takeover was barred in splits and the pause ended early, `heal/ample` had 91 misses and `censor/ample` 504. Which of the two cost that, or whether it is chance, is not known.
 
 ## The ceiling of checks
 
