@@ -17,14 +17,23 @@ impl Peer {
     /// Guests that the operator has named are numbered below this, and strangers from here on.
     pub const NAMED_GUESTS: u32 = 1 << 20;
 
+    /// A guest that has proved an active validator key has this number plus the validator's index. So its quotas and
+    /// its ban go by that key.
+    pub const MEMBERS: u32 = 1 << 31;
+
     /// Whether it is a guest that the operator has named.
     pub fn is_named_guest(self) -> bool {
         matches!(self, Peer::Guest(number) if number < Self::NAMED_GUESTS)
     }
 
-    /// Whether it is a guest that the operator has not named.
+    /// Whether it is a guest that the operator has not named. Members are among those: one owner may have very many keys.
     pub fn is_stranger(self) -> bool {
         matches!(self, Peer::Guest(Self::NAMED_GUESTS..))
+    }
+
+    /// Whether it is a guest that has proved an active validator key.
+    pub fn is_member(self) -> bool {
+        matches!(self, Peer::Guest(Self::MEMBERS..))
     }
 }
 
