@@ -1,11 +1,11 @@
 //! The registry: every validator's key, operator and active epochs.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use bls::{ProvenKey, PublicKey};
-use types::{Epoch, MAX_VALIDATORS, NodeId, PublicKeyBytes, ValidatorIndex};
+use types::{Epoch, MAX_VALIDATORS, NodeId, ValidatorIndex};
 
+use crate::joined_keys::JoinedKeys;
 use crate::{KeyTable, Validators};
 
 /// Why the registry refused a change.
@@ -22,12 +22,12 @@ pub enum RegistryError {
 
 /// The validators of genesis in a mapped table, and those that joined later in memory.
 ///
-/// An index is never reused. To change a registry that others are reading, clone it: the table is shared.
+/// An index is never reused. To change a registry that others are reading, clone it: the two share all that the change
+/// does not touch.
 #[derive(Clone, Debug)]
 pub struct Registry {
     table: Arc<KeyTable>,
-    joined: Vec<PublicKey>,
-    joined_indices: HashMap<PublicKeyBytes, ValidatorIndex>,
+    joined: JoinedKeys,
     validators: Arc<Validators>,
 }
 
@@ -38,7 +38,7 @@ impl Registry {
     /// If `validators` has another count than `table`.
     pub fn new(table: Arc<KeyTable>, validators: Validators) -> Self {
         assert_eq!(table.keys().len(), validators.count() as usize, "one key for each validator");
-        Self { table, joined: Vec::new(), joined_indices: HashMap::new(), validators: Arc::new(validators) }
+        Self { table, joined: JoinedKeys::default(), validators: Arc::new(validators) }
     }
 
     /// Operators and active epochs.
@@ -60,7 +60,6 @@ impl Registry {
     pub fn truncate(&mut self, count: u32) {
         let count = count.max(self.genesis_count());
         self.joined.truncate((count - self.genesis_count()) as usize);
-        self.joined_indices.retain(|_, validator| validator.0 < count);
         Arc::make_mut(&mut self.validators).truncate(count);
     }
 
@@ -73,7 +72,8 @@ impl Registry {
 
     /// The validator that has this key.
     pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
-        self.table.index_of(key).or_else(|| self.joined_indices.get(&key.into()).copied())
+        let joined = || Some(ValidatorIndex(self.genesis_count() + self.joined.place_of(key)?));
+        self.table.index_of(key).or_else(joined)
     }
 
     /// Adds a validator that votes from epoch `activation` on.
@@ -89,10 +89,18 @@ impl Registry {
         if self.count() == MAX_VALIDATORS {
             return Err(RegistryError::Full);
         }
-        let validator = Arc::make_mut(&mut self.validators).push(operator, activation);
-        self.joined.push(*key.key());
-        self.joined_indices.insert(key.key().into(), validator);
-        Ok(validator)
+        Ok(self.add_checked(*key.key(), operator, activation))
+    }
+
+    /// The same, for a key that is known to be proven and new, and to have room.
+    pub(crate) fn add_checked(
+        &mut self,
+        key: PublicKey,
+        operator: Option<NodeId>,
+        activation: Epoch,
+    ) -> ValidatorIndex {
+        self.joined.push(key);
+        Arc::make_mut(&mut self.validators).push(operator, activation)
     }
 
     /// Has `validator` vote no more from epoch `exit` on.

@@ -1,11 +1,11 @@
 //! All that the chain records about validators, but for their keys.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use types::{Epoch, NodeId, ValidatorIndex};
+
+use crate::paged::Paged;
 
 /// Validators with consecutive indices that one node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,24 +34,29 @@ impl From<OperatorRun> for Triple {
 }
 
 /// Each validator's operator and active epochs. It needs no keys, so a simulation can have one too.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Validators {
     count: u32,
-    /// Up to the last that has one. Shared, since a beacon chain adds validators with none in every epoch.
-    operators: Arc<Vec<NodeId>>,
-    /// Only for those that are not active from genesis and for ever.
-    lifetimes: BTreeMap<ValidatorIndex, Range<Epoch>>,
+    operators: Paged<NodeId>,
+    lifetimes: Paged<Range<Epoch>>,
 }
 
 const NO_OPERATOR: NodeId = NodeId(u32::MAX);
 const ALWAYS: Range<Epoch> = 0..Epoch::MAX;
 
+impl Default for Validators {
+    fn default() -> Self {
+        Self { count: 0, operators: Paged::new(NO_OPERATOR), lifetimes: Paged::new(ALWAYS) }
+    }
+}
+
 impl Validators {
     /// One validator for each item, with that operator, active from genesis.
     pub fn new(operators: impl IntoIterator<Item = Option<NodeId>>) -> Self {
         let mut validators = Self::default();
-        validators
-            .edit_operators(|all| all.extend(operators.into_iter().map(|node| node.unwrap_or(NO_OPERATOR))));
+        for operator in operators {
+            validators.push(operator, 0);
+        }
         validators
     }
 
@@ -65,30 +70,23 @@ impl Validators {
     pub(crate) fn assign(&mut self, runs: &[OperatorRun]) {
         for run in runs {
             let end = run.first.index() + run.count as usize;
-            self.edit_operators(|all| {
-                all.resize(all.len().max(end), NO_OPERATOR);
-                all[run.first.index()..end].fill(run.node);
-            });
+            self.operators.fill(run.first.index()..end, run.node);
+            self.count = self.count.max(end as u32);
         }
-    }
-
-    /// An edit that lengthens the list adds validators.
-    fn edit_operators(&mut self, edit: impl FnOnce(&mut Vec<NodeId>)) {
-        let all = Arc::make_mut(&mut self.operators);
-        edit(all);
-        self.count = self.count.max(all.len() as u32);
-        all.truncate(all.iter().rposition(|node| *node != NO_OPERATOR).map_or(0, |last| last + 1));
     }
 
     /// The operators as runs, for a network file.
     pub fn runs(&self) -> Vec<OperatorRun> {
-        let mut first = 0;
-        let runs = self.operators.chunk_by(|a, b| a == b).map(|same| {
-            let run = OperatorRun { first: ValidatorIndex(first), count: same.len() as u32, node: same[0] };
-            first += run.count;
-            run
-        });
-        runs.filter(|run| run.node != NO_OPERATOR).collect()
+        let mut runs = Vec::<OperatorRun>::new();
+        for (at, &node) in self.operators.unusual() {
+            match runs.last_mut() {
+                Some(run) if run.node == node && run.first.index() + run.count as usize == at => {
+                    run.count += 1
+                }
+                _ => runs.push(OperatorRun { first: ValidatorIndex::from_index(at), count: 1, node }),
+            }
+        }
+        runs
     }
 
     /// How many have ever been registered.
@@ -99,21 +97,21 @@ impl Validators {
     /// The node that runs `validator`, if the chain records one.
     #[inline]
     pub fn operator(&self, validator: ValidatorIndex) -> Option<NodeId> {
-        self.operators.get(validator.index()).copied().filter(|node| *node != NO_OPERATOR)
+        Some(*self.operators.get(validator.index())).filter(|node| *node != NO_OPERATOR)
     }
 
     /// From its activation epoch up to its exit epoch (`Epoch::MAX` if none is set); empty if it is unknown.
     pub fn lifetime(&self, validator: ValidatorIndex) -> Range<Epoch> {
-        let default = if validator.0 < self.count() { ALWAYS } else { 0..0 };
-        self.lifetimes.get(&validator).cloned().unwrap_or(default)
+        if validator.0 < self.count() { self.lifetimes.get(validator.index()).clone() } else { 0..0 }
     }
 
     /// The validators that vote in `epoch`, in order.
     pub fn active_in(&self, epoch: Epoch) -> Vec<ValidatorIndex> {
         let mut active = Vec::with_capacity(self.count as usize);
         let mut next = ValidatorIndex(0);
-        for (inactive, _) in self.lifetimes.iter().filter(|(_, lifetime)| !lifetime.contains(&epoch)) {
-            active.extend(ValidatorIndex::range(next..*inactive));
+        for (at, _) in self.lifetimes.unusual().filter(|(_, lifetime)| !lifetime.contains(&epoch)) {
+            let inactive = ValidatorIndex::from_index(at);
+            active.extend(ValidatorIndex::range(next..inactive));
             next = inactive.next();
         }
         active.extend(ValidatorIndex::range(next..ValidatorIndex(self.count())));
@@ -124,26 +122,22 @@ impl Validators {
         let validator = ValidatorIndex(self.count());
         self.count += 1;
         self.set_operator(validator, operator);
-        self.lifetimes.insert(validator, activation..Epoch::MAX);
+        self.lifetimes.set(validator.index(), activation..Epoch::MAX);
         validator
     }
 
     pub(crate) fn truncate(&mut self, count: u32) {
-        if self.operators.len() > count as usize {
-            self.edit_operators(|all| all.truncate(count as usize));
-        }
         self.count = self.count.min(count);
-        self.lifetimes.retain(|validator, _| validator.0 < count);
+        self.operators.reset_from(count as usize);
+        self.lifetimes.reset_from(count as usize);
     }
 
     pub(crate) fn set_exit(&mut self, validator: ValidatorIndex, exit: Epoch) {
-        self.lifetimes.entry(validator).or_insert(ALWAYS).end = exit;
+        self.lifetimes.set(validator.index(), self.lifetime(validator).start..exit);
     }
 
     pub(crate) fn set_operator(&mut self, validator: ValidatorIndex, operator: Option<NodeId>) {
-        if self.operator(validator) != operator {
-            self.assign(&[OperatorRun { first: validator, count: 1, node: operator.unwrap_or(NO_OPERATOR) }]);
-        }
+        self.operators.set(validator.index(), operator.unwrap_or(NO_OPERATOR));
     }
 }
 
