@@ -3,6 +3,7 @@
 use bls::{ProvenKey, SecretKey};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use serde_utils::quoted_u64::MaybeQuoted;
 use types::{PublicKeyBytes, SignatureBytes};
 
 /// A public key with its proof of possession. A deposits file is a JSON list of these.
@@ -12,12 +13,19 @@ pub struct Deposit {
     pub pubkey: PublicKeyBytes,
     /// Its signature over itself, under the scheme's tag for proofs.
     pub proof_of_possession: SignatureBytes,
+    /// What its votes weigh; 1 if none is given. The proof does not cover it, so it is the chain's to set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stake: Option<MaybeQuoted<u64>>,
 }
 
 impl Deposit {
     /// The deposit of this secret's key.
     pub fn new(secret: &SecretKey) -> Self {
-        Self { pubkey: secret.public_key().into(), proof_of_possession: secret.prove_possession().into() }
+        Self {
+            pubkey: secret.public_key().into(),
+            proof_of_possession: secret.prove_possession().into(),
+            stake: None,
+        }
     }
 
     /// Validates the key and checks its proof.

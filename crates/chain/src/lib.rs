@@ -18,6 +18,7 @@ mod roster;
 mod roster_change;
 mod schedule;
 mod shuffle;
+mod stakes;
 mod toml_file;
 mod validators;
 
@@ -34,5 +35,6 @@ pub use roster::{NumberedNode, Roster, RosterNode};
 pub use roster_change::RosterChange;
 pub use schedule::RosterSchedule;
 pub use shuffle::shuffle;
+pub use stakes::{StakeRun, Stakes};
 pub use toml_file::from_toml;
 pub use validators::{OperatorRun, Validators};

@@ -11,7 +11,7 @@ use types::{Bitlist, Epoch, FeedKind, Homes, MAX_COMMITTEE_SIZE, MAX_VALIDATORS,
 use crate::disk::write_atomically;
 use crate::{
     DevChain, KeyTable, KeyTableError, OperatorRun, PeerId, Registry, Roster, RosterChange, RosterNode,
-    Validators, from_toml,
+    StakeRun, Stakes, Validators, from_toml,
 };
 
 /// Why a network file could not be used.
@@ -68,6 +68,9 @@ pub struct RegistrySection {
     /// `[first validator, count, node]`, in order of validator. Empty if `homes = "index"`.
     #[serde(default)]
     pub operators: Vec<OperatorRun>,
+    /// `[first validator, count, stake of each]`, in order of validator. All others have a stake of 1.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stake: Vec<StakeRun>,
 }
 
 impl RegistrySection {
@@ -78,6 +81,7 @@ impl RegistrySection {
             keys: path.into(),
             keys_digest: table.digest(),
             operators,
+            stake: Vec::new(),
         }
     }
 }
@@ -119,6 +123,7 @@ impl Network {
     /// The validators of genesis, without their keys.
     pub fn validators(&self) -> Validators {
         Validators::from_runs(self.registry.validators, &self.registry.operators)
+            .with_stakes(Stakes::from_runs(&self.registry.stake))
     }
 
     /// The same validators, with their operators in `epoch`.
@@ -197,7 +202,28 @@ impl Network {
         self.roster.check()?;
         self.check_operators(&self.registry.operators, self.registry.validators, &self.roster)
             .map_err(|it| format!("registry.{it}"))?;
+        self.check_stake()?;
         self.check_changes()
+    }
+
+    fn check_stake(&self) -> Result<(), String> {
+        let (validators, mut free) = (self.registry.validators, 0);
+        for &StakeRun { first, count, stake } in &self.registry.stake {
+            let problem = if self.spec.feed == FeedKind::Beacon {
+                "is set, but a beacon chain's effective balances are its stake; remove it".into()
+            } else if first.0 < free || first.0.saturating_add(count) > validators {
+                format!(
+                    "must follow the run before it, within the {validators} validators; a run is [first validator, count, stake of each]"
+                )
+            } else if i64::try_from(stake).is_err() {
+                format!("has more than TOML's {}; count stake in a larger unit", i64::MAX)
+            } else {
+                free = first.0 + count;
+                continue;
+            };
+            return Err(format!("registry.stake: [{first}, {count}, {stake}] {problem}"));
+        }
+        Ok(())
     }
 
     /// How many validators a change may name. A beacon chain gains some that the key table lacks.

@@ -59,6 +59,18 @@ impl<T: Clone + PartialEq> Paged<T> {
         pages.flat_map(|(number, page)| (number * PAGE..).zip(page.iter())).filter(|it| *it.1 != self.usual)
     }
 
+    /// The same as runs of one value: the first place, how many, and the value.
+    pub(crate) fn runs(&self) -> Vec<(usize, u32, T)> {
+        let mut runs = Vec::<(usize, u32, T)>::new();
+        for (at, value) in self.unusual() {
+            match runs.last_mut() {
+                Some((first, count, same)) if same == value && *first + *count as usize == at => *count += 1,
+                _ => runs.push((at, 1, value.clone())),
+            }
+        }
+        runs
+    }
+
     fn page_mut(&mut self, number: usize) -> &mut [T; PAGE] {
         let pages = Arc::make_mut(&mut self.pages);
         pages.resize(pages.len().max(number + 1), None);

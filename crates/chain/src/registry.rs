@@ -1,4 +1,4 @@
-//! The registry: every validator's key, operator and active epochs.
+//! The registry: every validator's key, operator, stake and active epochs.
 
 use std::sync::Arc;
 
@@ -41,7 +41,7 @@ impl Registry {
         Self { table, joined: JoinedKeys::default(), validators: Arc::new(validators) }
     }
 
-    /// Operators and active epochs.
+    /// Operators, stakes and active epochs.
     pub fn validators(&self) -> &Arc<Validators> {
         &self.validators
     }
@@ -115,6 +115,11 @@ impl Registry {
         operator: Option<NodeId>,
     ) -> Result<(), RegistryError> {
         self.validators_with(validator).map(|validators| validators.set_operator(validator, operator))
+    }
+
+    /// Has the votes of `validator` weigh this much. Until then they weigh 1.
+    pub fn set_stake(&mut self, validator: ValidatorIndex, stake: u64) -> Result<(), RegistryError> {
+        self.validators_with(validator).map(|validators| validators.set_stake(validator, stake))
     }
 
     fn validators_with(&mut self, validator: ValidatorIndex) -> Result<&mut Validators, RegistryError> {

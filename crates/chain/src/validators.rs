@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use types::{Epoch, NodeId, ValidatorIndex};
 
 use crate::paged::Paged;
+use crate::stakes::Stakes;
 
 /// Validators with consecutive indices that one node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,12 +34,13 @@ impl From<OperatorRun> for Triple {
     }
 }
 
-/// Each validator's operator and active epochs. It needs no keys, so a simulation can have one too.
+/// Each validator's operator, stake and active epochs. It needs no keys, so a simulation can have one too.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Validators {
     count: u32,
     operators: Paged<NodeId>,
     lifetimes: Paged<Range<Epoch>>,
+    stakes: Stakes,
 }
 
 const NO_OPERATOR: NodeId = NodeId(u32::MAX);
@@ -46,7 +48,12 @@ const ALWAYS: Range<Epoch> = 0..Epoch::MAX;
 
 impl Default for Validators {
     fn default() -> Self {
-        Self { count: 0, operators: Paged::new(NO_OPERATOR), lifetimes: Paged::new(ALWAYS) }
+        Self {
+            count: 0,
+            operators: Paged::new(NO_OPERATOR),
+            lifetimes: Paged::new(ALWAYS),
+            stakes: Stakes::default(),
+        }
     }
 }
 
@@ -77,16 +84,20 @@ impl Validators {
 
     /// The operators as runs, for a network file.
     pub fn runs(&self) -> Vec<OperatorRun> {
-        let mut runs = Vec::<OperatorRun>::new();
-        for (at, &node) in self.operators.unusual() {
-            match runs.last_mut() {
-                Some(run) if run.node == node && run.first.index() + run.count as usize == at => {
-                    run.count += 1
-                }
-                _ => runs.push(OperatorRun { first: ValidatorIndex::from_index(at), count: 1, node }),
-            }
-        }
-        runs
+        let runs = self.operators.runs().into_iter();
+        runs.map(|(first, count, node)| OperatorRun { first: ValidatorIndex::from_index(first), count, node })
+            .collect()
+    }
+
+    /// The same validators, with these stakes.
+    #[must_use]
+    pub fn with_stakes(self, stakes: Stakes) -> Self {
+        Self { stakes, ..self }
+    }
+
+    /// What their votes weigh.
+    pub fn stakes(&self) -> &Stakes {
+        &self.stakes
     }
 
     /// How many have ever been registered.
@@ -130,6 +141,11 @@ impl Validators {
         self.count = self.count.min(count);
         self.operators.reset_from(count as usize);
         self.lifetimes.reset_from(count as usize);
+        self.stakes.truncate(count);
+    }
+
+    pub(crate) fn set_stake(&mut self, validator: ValidatorIndex, stake: u64) {
+        self.stakes.set(validator, stake);
     }
 
     pub(crate) fn set_exit(&mut self, validator: ValidatorIndex, exit: Epoch) {

@@ -26,7 +26,7 @@ pub use self::error::FeedError;
 use self::files::{Files, Recent};
 use self::present::Present;
 use self::update::invalid;
-pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate};
+pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
 use crate::{EpochInfo, Feed, Network, NetworkError};
 
 /// How far epochs are held at least, on either side of the current one. Each may have a registry of its own.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use serde_utils::quoted_u64::MaybeQuoted;
 use serde_utils::{quoted_u32, quoted_u64};
 use tree_hash::Hash256;
 use types::{
@@ -33,6 +34,9 @@ pub struct EpochUpdate {
     /// Validators that get another operator, and so another home.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moves: Vec<Move>,
+    /// Validators whose votes get another weight.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stakes: Vec<StakeChange>,
     /// Validators that vote no more.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exits: Vec<quoted_u32::Quoted<ValidatorIndex>>,
@@ -49,6 +53,21 @@ pub struct Joiner {
     /// The node that runs it, if the chain records that.
     #[serde(default)]
     pub operator: Option<PeerId>,
+    /// As in a [`Deposit`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stake: Option<MaybeQuoted<u64>>,
+}
+
+/// A validator's new stake.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StakeChange {
+    /// Whose.
+    #[serde(with = "quoted_u32")]
+    pub validator: ValidatorIndex,
+    /// All that it has from now on.
+    #[serde(with = "quoted_u64")]
+    pub stake: u64,
 }
 
 /// A validator's new operator.
@@ -81,7 +100,10 @@ impl EpochUpdate {
     }
 
     fn changes_registry(&self) -> bool {
-        !(self.deposits.is_empty() && self.moves.is_empty() && self.exits.is_empty())
+        !(self.deposits.is_empty()
+            && self.moves.is_empty()
+            && self.stakes.is_empty()
+            && self.exits.is_empty())
     }
 
     /// The epoch that this makes of the one before. What it does not change is shared.
@@ -101,18 +123,26 @@ impl EpochUpdate {
             return Ok(info);
         }
         let registry = Arc::make_mut(&mut info.registry);
-        let deposit =
-            |it: &Joiner| Deposit { pubkey: it.pubkey, proof_of_possession: it.proof_of_possession };
+        let deposit = |it: &Joiner| Deposit {
+            pubkey: it.pubkey,
+            proof_of_possession: it.proof_of_possession,
+            stake: it.stake,
+        };
         let keys = Deposit::check_all(&self.deposits.iter().map(deposit).collect::<Vec<_>>());
         let keys = keys.map_err(|(at, error)| invalid(&format!("deposits[{at}]"), error))?;
         for (at, (key, joiner)) in keys.into_iter().zip(&self.deposits).enumerate() {
             let added = registry.add(key, operator(spec, &info.roster, joiner.operator)?, self.epoch);
-            added.map_err(|error| invalid(&format!("deposits[{at}]"), error))?;
+            let weighed =
+                added.and_then(|new| joiner.stake.map_or(Ok(()), |it| registry.set_stake(new, it.value)));
+            weighed.map_err(|error| invalid(&format!("deposits[{at}]"), error))?;
         }
         for change in &self.moves {
             let moved =
                 registry.set_operator(change.validator, operator(spec, &info.roster, change.operator)?);
             moved.map_err(|error| invalid("moves", error))?;
+        }
+        for change in &self.stakes {
+            registry.set_stake(change.validator, change.stake).map_err(|error| invalid("stakes", error))?;
         }
         for validator in self.exits.iter().map(|it| it.value) {
             let exit = registry.validators().lifetime(validator).end.min(self.epoch);

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, ensure};
-use chain::{Deposit, DevChain, KeyTable, Network, RegistrySection, Roster};
+use chain::{Deposit, DevChain, KeyTable, Network, RegistrySection, Roster, Stakes};
 use sha2::{Digest, Sha256};
-use types::{FeedKind, Hash256, Homes, Spec};
+use types::{FeedKind, Hash256, Homes, Spec, ValidatorIndex};
 
 use super::beacon_network;
 use super::files::refuse_to_replace;
@@ -81,7 +81,7 @@ struct New {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct Keys {
-    /// JSON lists of {"pubkey", "proof_of_possession"}. Validators are numbered in this order
+    /// JSON lists of {"pubkey", "proof_of_possession"}, each with a "stake" unless that is 1. Validators are numbered in this order
     #[arg(long, value_name = "FILE", num_args = 1..)]
     deposits: Vec<PathBuf>,
     /// This many development keys, whose secrets everyone knows
@@ -116,7 +116,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         Action::Show { file } => roster::show(&file)?,
         Action::Table { file, keys } => {
             refuse_to_replace(&file)?;
-            let table = keys.table()?;
+            let (table, _) = keys.read()?;
             table.save(&file)?;
             println!("wrote {} keys to {}, digest {}", table.keys().len(), file.display(), table.digest());
         }
@@ -131,7 +131,7 @@ fn new(args: New) -> Result<()> {
     refuse_to_replace(&table_path)?;
     // Before the keys, which take minutes from a large chain.
     let followed = args.keys.beacon_node.as_deref().map(beacon_network::spec).transpose()?;
-    let table = args.keys.table()?;
+    let (table, stakes) = args.keys.read()?;
     let (spec, name) = match followed {
         Some(its_own) => its_own,
         None => (args.spec(&table)?, DEFAULT_NAME.into()),
@@ -142,7 +142,10 @@ fn new(args: New) -> Result<()> {
         development: DevChain::default(),
         protocol: Default::default(),
         changes: Vec::new(),
-        registry: RegistrySection::new(&table_path, &table, Vec::new()),
+        registry: RegistrySection {
+            stake: stakes.runs(),
+            ..RegistrySection::new(&table_path, &table, Vec::new())
+        },
         roster: Roster::default(),
     };
     network.check().map_err(anyhow::Error::msg)?;
@@ -182,19 +185,24 @@ impl New {
 }
 
 impl Keys {
-    fn table(&self) -> Result<KeyTable> {
+    fn read(&self) -> Result<(KeyTable, Stakes)> {
+        let mut stakes = Stakes::default();
         if let Some(count) = self.interop {
-            return Ok(KeyTable::interop(count)?);
+            return Ok((KeyTable::interop(count)?, stakes));
         }
         if let Some(url) = &self.beacon_node {
-            return beacon_network::key_table(url);
+            return Ok((beacon_network::key_table(url)?, stakes));
         }
         let mut keys = Vec::new();
         for path in &self.deposits {
-            keys.extend(Deposit::check_all(&read_deposits(path)?).map_err(|(at, error)| {
+            let deposits = read_deposits(path)?;
+            for (at, stake) in (keys.len()..).zip(&deposits).filter_map(|(at, it)| Some((at, it.stake?))) {
+                stakes.set(ValidatorIndex::from_index(at), stake.value);
+            }
+            keys.extend(Deposit::check_all(&deposits).map_err(|(at, error)| {
                 anyhow!("{}: deposit {at}: {error}; have its owner make it again", path.display())
             })?);
         }
-        Ok(KeyTable::build(&keys)?)
+        Ok((KeyTable::build(&keys)?, stakes))
     }
 }
