@@ -634,7 +634,7 @@ paths:
               required: true
               schema: {type: string}
             Sealcast-Peers-Time:
-              description: The time that most of the roster peers which answered have reached, in the same unit. It is `asking` until they have had half a second to answer, and `none` if none has. A remote signer needs this header too.
+              description: The time that most of the roster peers which answered have reached, in the same unit. It is `asking` until they have had half a second to answer, and `none` if the node is the whole roster. If none has answered, it is the time that the node was told earlier in this boot of its machine, or else `silent`, and keystores then sign nothing new. A remote signer needs this header too.
               required: true
               schema: {type: string}
           content:

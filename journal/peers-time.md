@@ -22,16 +22,29 @@ To ask in every slot, as first planned, would add those to each healthy slot for
 They are over half once in 30,000, and can then bar a signer until the next slot's sample (both calculated).
 
 An answer's stamp is taken as the time at which it *arrived*, which is too early by the way back. Taking it as of the question would be safe against any delay, but a peer that is 250 ms fast and 400 ms away would then cost an owed vote.
-So the floor adds 250 ms, an answer that took over 500 ms does not end the wait, and a node that has stood still asks again. What is left is a restart within 250 ms of a slot's start, after a vote in it, with the whole 500 ms on the way back.
+So the floor adds 250 ms, an answer that took over 500 ms is taken as of its question, and a node that has stood still asks again. What is left is a restart within 250 ms of a slot's start, after a vote in it, with the whole 500 ms on the way back.
 
 ## When nobody answers
 
-The first design had a signer with keystores and no record wait for a peer, or for its operator. We did not build that.
+At first a signer waited 500 ms and went on. We argued that a network's first node owes its votes, and that a wait would cover only the empty disk. That was a wrong choice: a restored machine whose network
+comes up a second after its services is the ordinary case, and it voted twice.
 
-- The first node of a network has no record and no peer, and neither has a new signer beside a beacon chain whose Sealcast peers are down. Both owe their votes.
-- It would cover only the empty disk. An old one is as dangerous, and looks healthy.
+| option | what it leaves |
+| --- | --- |
+| Go on after 500 ms | A double vote on an empty disk and on an old one |
+| Wait only with no record | The old disk, which looks healthy |
+| Wait if the record's inode has changed too | A snapshot of the whole disk, which is how machines are restored as a rule |
+| Wait at every start | Safe, but a crash during a split costs every vote until it heals |
+| Take the kernel's word that the clock is synchronised | It is not set in many containers and virtual machines, and a guest that follows its host's wrong clock has it set |
+| **Wait once in each boot** | Chosen. The only one built, beside the first |
 
-So a signer waits 500 ms, which its start bars anyway, and the node goes on asking twice a second. Only the ceiling waits: the feed's first report is read at once, since a later one would bar one more slot.
+The peers' answer is an offset from a clock that cannot be set, so it holds until that clock begins again. The node writes it down with the kernel's boot id. No disk has to be current for that: an old copy from this boot is as true as the last,
+and one from another boot is void. So a restart with no peer is now safer than before, since it also sees through a clock that was put back. The operator's word is the same note, so it needs no running node and cannot outlive a restore.
+
+The cost is the votes of a machine that reboots while it reaches no roster peer. On a chain of its own those reach no other roster node anyway. Beside a beacon chain they would have reached blocks, and there we put the signing promise first.
+Development keys do not wait, since anyone can get them slashed. A node that is the whole roster has nobody to ask.
+
+The node goes on asking twice a second. Only the ceiling waits: the feed's first report is read at once, since a later one would bar one more slot.
 A node has no roster until it has a slot's committees, so until then a signer with peers signs no block either.
 
 ## The nonce
@@ -44,7 +57,7 @@ A post that waited for a slow clock now shows its age, so the list of slots that
 
 ## What cannot be mended
 
-**Clock and chain are behind alike, and peers cannot correct them.** Take a signer on an empty disk whose node hears no peer, or only peers that agree with it. In one past all is right, and the others are down or not yet started.
+**Clock and chain are behind alike, and so is whoever confirms the time.** Take a signer on an empty disk whose node is the whole roster, or whose peers or operator agree with its clock. In one past all is right.
 In the other, it all happens k slots later, everything that it hears is k slots slow, and an earlier life has voted in those slots. Disk, clocks and messages are the same in both. A signer that ever votes in the first votes twice in the second,
 and the first is how every network begins. A remote signer knows only what its nodes have told it, so [the same holds](bugs/no-fix.md#a-time-that-a-node-has-not-told-yet) of what they have not told yet.
 A machine that is resumed with its memory is no start at all: it is a second copy of a running signer.

@@ -24,6 +24,7 @@ pub(crate) use crate::gate::Submission;
 use crate::gate::{Gate, Post};
 use crate::history::{Ended, Held, History, Standing, Unchecked};
 use crate::inquiry::{Replies, Subject};
+use crate::known_time::BootTime;
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
@@ -133,8 +134,9 @@ pub(crate) struct Shared {
     /// None until the first slot is prepared.
     pub(crate) pulse: Mutex<Option<Pulse>>,
     pub(crate) started: Instant,
-    /// Stays silent under a transport that does not ask.
+    /// Under a transport that does not ask, the node stays alone.
     pub(crate) peers_time: Mutex<Tally>,
+    pub(crate) booted_at: Mutex<Option<BootTime>>,
     /// As the last slot ended. A core may begin each slot knowing nothing of its peers.
     pub(crate) last_peers: Mutex<Vec<PeerHealth>>,
     /// Roster peers that lately had another network file: in which slot, and how it differed.
@@ -195,7 +197,8 @@ impl Handle {
             is_leaving: AtomicBool::default(),
             unanswered_in: Mutex::default(),
             pulse: Mutex::default(),
-            peers_time: Mutex::new(Tally(PeersTime::Silent)),
+            peers_time: Mutex::new(Tally(PeersTime::Alone)),
+            booted_at: Mutex::default(),
             last_peers: Mutex::default(),
             disagreements: Mutex::default(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
@@ -270,9 +273,12 @@ impl Handle {
         self.chain().spec().slot_at(self.clock().unix_time())
     }
 
-    /// The time by its roster peers' clocks.
+    /// The time by its roster peers' clocks, or while they are silent, by what is [known](crate::known_time) from before.
     pub(crate) fn peers_time(&self) -> PeersTime {
-        self.0.peers_time.lock().at(Instant::now())
+        match (self.0.peers_time.lock().at(Instant::now()), *self.0.booted_at.lock()) {
+            (PeersTime::Silent, Some(booted_at)) => PeersTime::Told(booted_at.now()),
+            (told, _) => told,
+        }
     }
 
     /// The node's identity.

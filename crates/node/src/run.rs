@@ -154,6 +154,7 @@ async fn serve(
     let (tell_left, left) = oneshot::channel();
     let recent_ended = spawn("recent", move || writer.run(tell_left))?;
     handle.spawn("restore", restore::run(handle.clone(), left));
+    handle.spawn("known time", crate::known_time::keep(handle.clone(), config.data_dir.clone()));
     handle.spawn("API", api.serve(handle.clone(), before_reading));
     let node = handle.clone();
     // If the core is too busy to hear of it, the next news brings it all.

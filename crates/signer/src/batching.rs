@@ -288,7 +288,7 @@ impl<S: Scheme> Signer<S> {
         self.plans.get(&slot).map(|plan| &plan.on_duty - absent).unwrap_or_default()
     }
 
-    fn on_duty(&self, slot: Slot, keys: &KeySet) -> impl Iterator<Item = ValidatorIndex> {
+    pub(crate) fn on_duty(&self, slot: Slot, keys: &KeySet) -> impl Iterator<Item = ValidatorIndex> {
         let groups = self.plans.get(&slot).into_iter().flat_map(|plan| &plan.groups);
         groups.flat_map(|group| validators_with(&group.voters, keys))
     }

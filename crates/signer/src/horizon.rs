@@ -19,7 +19,7 @@
 //! within 250 ms of the earlier, and `H` is at least what the [later](Latest) allows for that.
 //!
 //! Clock and feed can be behind alike, as on a restored machine. So `H` is also at least what the node's [peers](Reached)
-//! say, and nothing new is signed until they have been asked. Their word only adds a floor, and never moves the ceiling.
+//! say, and nothing new is signed while their word is awaited. Their word only adds a floor, and never moves the ceiling.
 //!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
@@ -252,6 +252,11 @@ impl Horizon {
     /// Whether the feed has spoken, and the peers have been asked. Until then the floors may be too low.
     pub(crate) fn has_caught_up(&self) -> bool {
         self.begun_by_feed.is_some() && !self.awaits_peers
+    }
+
+    /// Whether only the peers' word is missing for that.
+    pub(crate) fn lacks_only_peers(&self) -> bool {
+        self.begun_by_feed.is_some() && self.awaits_peers
     }
 
     /// The latest slot that has come by both clock and feed. None until it has caught up.

@@ -7,17 +7,34 @@ use std::time::Duration;
 pub enum PeersTime<T = Duration> {
     /// It is waiting for their first answers.
     Asking,
-    /// It has no peers, or none has answered.
+    /// It is the whole roster.
+    Alone,
+    /// No peer has answered since its machine booted, and its operator has not confirmed the time.
     Silent,
     /// Most of those that answered have come to this time, since the Unix epoch.
     Told(T),
 }
 
 impl<T> PeersTime<T> {
+    /// Whether a signer must wait for more. Development keys are public, so only keystores wait for silent peers.
+    pub fn holds_up(&self, has_keystores: bool) -> bool {
+        match self {
+            Self::Asking => true,
+            Self::Silent => has_keystores,
+            Self::Alone | Self::Told(_) => false,
+        }
+    }
+
+    /// The time, if there is one.
+    pub fn told(self) -> Option<T> {
+        if let Self::Told(time) = self { Some(time) } else { None }
+    }
+
     /// The same, with the time in another form.
     pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> PeersTime<U> {
         match self {
             Self::Asking => PeersTime::Asking,
+            Self::Alone => PeersTime::Alone,
             Self::Silent => PeersTime::Silent,
             Self::Told(time) => PeersTime::Told(convert(time)),
         }

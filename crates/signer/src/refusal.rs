@@ -20,6 +20,12 @@ pub enum Refusal {
         "the slot has not come yet, by this signer's clock or by its chain feed, or none of its nodes answers"
     )]
     NotYet,
+    /// Nothing shows that the clock and the chain are not both behind, as on a restored machine.
+    #[error(
+        "no roster peer has told the node the time since its machine booted, so the signer cannot tell which slots are \
+         over; let it reach a peer, or check the clock and run `sealcast keys confirm-time` on the node's data folder"
+    )]
+    TimeUnconfirmed,
     /// The slot is before the restart horizon.
     #[error(
         "the key may have signed for the slot before this signer started, or got it; it signs anew from slot {first}"

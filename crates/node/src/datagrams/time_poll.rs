@@ -15,7 +15,7 @@ use types::NodeId;
 
 /// If a fifth of a large roster lies, the liars are half of such a sample about once in 7,000.
 const SAMPLE: usize = 32;
-/// Silent peers hold up a signer for these, which is no longer than its start bars it anyway.
+/// A silent minority holds up a signer for these, which is no longer than its start bars it anyway.
 const TRIES: u32 = 4;
 const TRY_EVERY: Duration = Duration::from_millis(125);
 /// An answer that took longer still shows that its time has come, but the time may be much later.
@@ -94,7 +94,9 @@ impl TimePoll {
 
     pub(super) fn answered(&mut self, now: Instant, node: NodeId, time: Duration, round_trip: Duration) {
         let is_prompt = round_trip <= PROMPT;
-        let reading = Reading { time, heard_at: now };
+        // An answer that was held up may have been given as soon as it was asked for.
+        let age = if is_prompt { Duration::ZERO } else { round_trip };
+        let reading = Reading { time: time.saturating_add(age), heard_at: now };
         // A slow answer that gives an earlier time does not show that the last one was wrong.
         let stands = |old: &Answer| old.node == node && !is_prompt && old.reading.at(now) >= time;
         if !self.answers.iter().any(stands) {
@@ -140,6 +142,7 @@ impl TimePoll {
         Tally(match self.latest(now) {
             _ if !self.has_waited => PeersTime::Asking,
             Some(reading) => PeersTime::Told(reading),
+            None if self.peers.is_empty() => PeersTime::Alone,
             None => PeersTime::Silent,
         })
     }
@@ -214,7 +217,7 @@ mod tests {
         assert_eq!(rig.peers_ahead_s(), PeersTime::Asking);
         assert_eq!((rig.run(MS, |_| Some(0)), rig.peers_ahead_s()), (SAMPLE, PeersTime::Told(0)));
         assert_eq!(rig.run(100 * SLOT, |_| Some(0)), 0);
-        assert_eq!(Rig::new(0).peers_ahead_s(), PeersTime::Silent);
+        assert_eq!(Rig::new(0).peers_ahead_s(), PeersTime::Alone);
     }
 
     #[test]
@@ -247,6 +250,14 @@ mod tests {
         assert_eq!(rig.peers_ahead_s(), PeersTime::Told(14));
         rig.run(2 * SLOT, |_| Some(0));
         assert_eq!(rig.peers_ahead_s(), PeersTime::Told(0));
+    }
+
+    #[test]
+    fn an_answer_that_was_held_up_does_not_bear_out_a_slow_clock() {
+        let mut rig = Rig::new(1);
+        rig.run(SLOT, |_| None);
+        rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS);
+        assert_eq!(rig.peers_ahead_s(), PeersTime::Told(14));
     }
 
     #[test]

@@ -15,10 +15,7 @@ use super::wire::{Answer, Question, RUNS_PER_PAGE};
 /// A clock that is behind dates the start too early. With no word from the `peers`, all that bounds its error is that an
 /// asker's packets are being taken.
 pub(crate) fn sure_uptime(now: Duration, uptime: Duration, peers: PeersTime) -> Duration {
-    let behind = match peers {
-        PeersTime::Told(time) => time.saturating_sub(now),
-        PeersTime::Asking | PeersTime::Silent => CLOCK_TOLERANCE,
-    };
+    let behind = peers.told().map_or(CLOCK_TOLERANCE, |time| time.saturating_sub(now));
     uptime.saturating_sub(behind.saturating_add(CLOCK_MARGIN))
 }
 

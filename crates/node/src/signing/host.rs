@@ -7,7 +7,7 @@ use chain::{Feed, Registry};
 use protocol::{Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
-use signer::{Ballot, Duty, Latest, PeersTime, Progress, Reached, Refusal, Signer};
+use signer::{Ballot, Duty, Latest, Progress, Reached, Refusal, Signer};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
@@ -30,6 +30,7 @@ pub(super) struct NodeHost {
     signer: Mailbox,
     runtime: tokio::runtime::Handle,
     tap: Option<Tap>,
+    has_keystores: bool,
     /// The registry in which our keys were last looked for, and the validators found so far.
     registry: Weak<Registry>,
     validators: Vec<ValidatorIndex>,
@@ -44,6 +45,7 @@ impl NodeHost {
         node: Handle,
         signer: Mailbox,
         tap: Option<Tap>,
+        has_keystores: bool,
         sending: Arc<()>,
         running: oneshot::Sender<()>,
     ) -> Self {
@@ -53,6 +55,7 @@ impl NodeHost {
             signer,
             runtime,
             tap,
+            has_keystores,
             registry: Weak::new(),
             validators: Vec::new(),
             sending,
@@ -124,11 +127,8 @@ impl Host for NodeHost {
     fn peers_time(&mut self, monotonic: &signer::Clock) -> Option<Vec<Reached>> {
         // In this order, a pause in between can only raise the floor.
         let by = monotonic();
-        match self.node.peers_time() {
-            PeersTime::Asking => None,
-            PeersTime::Silent => Some(Vec::new()),
-            PeersTime::Told(time) => Some(vec![Reached { time, by }]),
-        }
+        let word = self.node.peers_time().map(|time| Reached { time, by });
+        (!word.holds_up(self.has_keystores)).then(|| Vec::from_iter(word.told()))
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

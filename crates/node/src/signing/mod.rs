@@ -99,7 +99,7 @@ impl Signing {
         let sending = Arc::new(());
         let senders = Arc::downgrade(&sending);
         let service = Service::start(signer, routine, |mailbox| {
-            NodeHost::new(node.clone(), mailbox, hooks.tap, sending, running)
+            NodeHost::new(node.clone(), mailbox, hooks.tap, settings.keystores.is_some(), sending, running)
         })?;
         node.spawn("signer's news", pass_on_news(node.clone(), service.mailbox().clone()));
         if let Some(chain) = node.beacon_chain().cloned() {

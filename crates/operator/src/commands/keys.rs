@@ -155,6 +155,13 @@ enum Action {
     /// Begin a stopped signer's record before genesis, or before its keys are activated, so that it can be vouched for
     /// even if they have yet to vote
     BeginRecord(begin_record::Args),
+    /// Tell a node that reaches no roster peer that this machine's clock is right, so that its signers vote. This lasts
+    /// until the machine reboots. If the clock is behind, as after a restore, THE KEYS CAN BE SLASHED
+    ConfirmTime {
+        /// The node's data folder
+        #[arg(long, value_name = "DIR", default_value = "data")]
+        data_dir: PathBuf,
+    },
     /// Tell a running signer that its disk is current, so that it votes on a chain that is not justifying. This lasts
     /// until it stops. If the disk was restored, or the keys have since signed elsewhere, THEY CAN BE SLASHED
     Vouch {
@@ -184,6 +191,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         }
         Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
         Action::BeginRecord(args) => begin_record::run(args)?,
+        Action::ConfirmTime { data_dir } => confirm_time(&data_dir)?,
         Action::Vouch { data_dir } => vouch(&data_dir)?,
         Action::ImportHistory { history, keystores } => history.import(keystores.as_deref())?,
     }
@@ -203,6 +211,20 @@ fn list(dir: &Path, network: Option<&Path>) -> Result<()> {
             Some(None) => println!("{public} not in the network file"),
         }
     }
+    Ok(())
+}
+
+fn confirm_time(data_dir: &Path) -> Result<()> {
+    ensure!(
+        data_dir.is_dir(),
+        "there is no folder {}; start the node, and give its --data-dir",
+        data_dir.display()
+    );
+    node::known_time::confirm(data_dir, node::Clock::default().unix_time())?;
+    println!(
+        "the node on {} takes this machine's clock to be right now",
+        std::path::absolute(data_dir)?.display()
+    );
     Ok(())
 }
 

@@ -345,12 +345,16 @@ fn a_key_that_is_watched_for_signs_only_after_a_node_with_peers_has_not_seen_it(
 
 /// Gives node 0 these keys in keystores, and no others.
 pub(crate) fn with_keystores(net: &mut Testnet, keys: std::ops::Range<u32>) {
-    let (keystores, password) = (net.path("keystores"), net.path("password"));
+    net.configs[0].signer = stored(net, "keystores", keys);
+}
+
+/// Settings for a signer with these keys, which are put in a new folder of keystores.
+pub(crate) fn stored(net: &Testnet, folder: &str, keys: std::ops::Range<u32>) -> Settings {
+    let (keystores, password) = (net.path(folder), net.path("password"));
     fs::create_dir(&keystores).unwrap();
     keys.for_each(|key| fs::write(keystores.join(format!("{key}.json")), keystore(key)).unwrap());
     fs::write(&password, PASSWORD).unwrap();
-    net.configs[0].signer =
-        Settings { keystores: Some(keystores), password_file: Some(password), ..Settings::default() };
+    Settings { keystores: Some(keystores), password_file: Some(password), ..Settings::default() }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! A machine that is restored without its disk, with its clock and its chain client behind alike. Only its peers know.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use node::signing::{Observer, Statement, Step};
 use node::{Clock, Hooks};
@@ -11,9 +11,10 @@ use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use types::{AttestationData, Slot, ValidatorIndex};
 
+use crate::keymanager::{stored, with_keystores};
 use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell_epochs};
-use crate::support::{unix_time, wait_for};
-use crate::testnet::{Shape, Testnet};
+use crate::support::{http, refuses, sealcast, unix_time, wait_for};
+use crate::testnet::{Shape, Testnet, free_address};
 
 /// The first key of the node's own signer, and of the remote one.
 const KEYS: [ValidatorIndex; 2] = [ValidatorIndex(0), ValidatorIndex(8)];
@@ -38,15 +39,54 @@ impl Votes {
         votes.dedup();
         votes
     }
+
+    fn assert_one_a_slot(&self) {
+        for key in KEYS {
+            let slots = Vec::from_iter(self.of(key).iter().map(|vote| vote.slot));
+            assert!(slots.is_sorted_by(|a, b| a < b), "validator {key} voted in {slots:?}");
+        }
+    }
 }
 
-/// Runs node 0 and a remote signer on empty disks, until each has voted in so many more slots.
-fn life(net: &Testnet, votes: &Votes, behind: Duration, head: u32, slots: usize) {
+/// One run of node 0 and a remote signer. They vote for `head`, and their disks are those of the last life that did.
+struct Life<'a> {
+    net: &'a Testnet,
+    votes: &'a Votes,
+    remote: &'a signer::Settings,
+    head: u32,
+    slots_behind: u32,
+}
+
+impl Life<'_> {
+    /// Runs until each has voted in so many more slots.
+    fn votes_in(&self, slots: usize) {
+        let wanted = KEYS.map(|key| (key, self.votes.of(key).len() + slots));
+        run(self, |_| wanted.iter().all(|(key, count)| self.votes.of(*key).len() >= *count));
+    }
+
+    /// Runs until each has said that it let a slot pass for want of the time.
+    fn waits_for_the_time(&self) {
+        let cast = || KEYS.map(|key| self.votes.of(key));
+        let says_so = |url: &String| {
+            let metrics = http().get(url).send().and_then(|reply| reply.text()).unwrap_or_default();
+            metrics.lines().any(|line| line.contains("time_unconfirmed") && !line.ends_with(" 0"))
+        };
+        let before = cast();
+        run(self, |metrics| cast() != before || metrics.iter().all(says_so));
+        assert_eq!(cast(), before);
+    }
+}
+
+/// `is_over` is given the URLs of both signers' metrics.
+fn run(&Life { net, votes, remote, head, slots_behind }: &Life, is_over: impl Fn(&[String]) -> bool) {
+    let (behind, address) = (net.network.spec.slot_duration() * slots_behind, free_address());
+    let metrics = [net.url(0, "/metrics"), format!("http://{address}/metrics")];
     let apart = signer::remote::Config {
         network: net.configs[0].network.clone(),
         data_dir: net.path(&format!("remote-{head}")),
         nodes: vec![net.url(0, "")],
-        signer: signer::Settings { interop_keys: "8-15".parse().unwrap(), ..Default::default() },
+        signer: remote.clone(),
+        metrics: Some(address),
         ..Default::default()
     };
     let config = node::Config { data_dir: net.path(&format!("node-{head}")), ..net.configs[0].clone() };
@@ -63,7 +103,6 @@ fn life(net: &Testnet, votes: &Votes, behind: Duration, head: u32, slots: usize)
         observer: Some(votes.observer()),
         ..Default::default()
     };
-    let wanted = KEYS.map(|key| (key, votes.of(key).len() + slots));
     std::thread::scope(|scope| {
         let _stop_when_dropped = (stop_node, stop_signer);
         scope.spawn(|| node::run(&config, hooks).unwrap());
@@ -76,7 +115,7 @@ fn life(net: &Testnet, votes: &Votes, behind: Duration, head: u32, slots: usize)
             tell_epochs(net, &[0], Some(slot), &[]);
             let value = CHAIN.value(&net.network.spec, Slot(slot), head);
             post_slot(net, 0, &json!({"slot": slot.to_string(), "values": [value]}));
-            wanted.iter().all(|(key, count)| votes.of(*key).len() >= *count).then_some(())
+            is_over(&metrics).then_some(())
         });
     });
 }
@@ -89,26 +128,67 @@ fn network() -> Testnet {
     net
 }
 
-#[test]
-fn peers_keep_both_kinds_of_signer_from_voting_twice() {
-    let (mut net, votes) = (network(), Votes::default());
+fn development_keys() -> signer::Settings {
+    signer::Settings { interop_keys: "8-15".parse().unwrap(), ..Default::default() }
+}
+
+/// Gives node 0 its key in a keystore, and returns the same for the remote signer.
+fn keystores(net: &mut Testnet) -> signer::Settings {
+    with_keystores(net, 0..1);
+    stored(net, "remote-keystores", 8..9)
+}
+
+fn start_the_peer(net: &mut Testnet) {
     net.start(1);
     // Once it has had a slot's committees, it answers.
     wait_for("the peer", || {
-        tell_epochs(&net, &[1], Some(net.slot()), &[]);
+        tell_epochs(net, &[1], Some(net.slot()), &[]);
         net.logged(1, "on the roster").pop()
     });
-    life(&net, &votes, Duration::ZERO, 0, SLOTS_BEHIND as usize - 1);
-    life(&net, &votes, net.network.spec.slot_duration() * SLOTS_BEHIND, 1, 1);
-    for key in KEYS {
-        let slots = Vec::from_iter(votes.of(key).iter().map(|vote| vote.slot));
-        assert!(slots.is_sorted_by(|a, b| a < b), "validator {key} voted in {slots:?}");
-    }
 }
 
 #[test]
-fn both_kinds_of_signer_vote_though_no_peer_is_up() {
-    let (net, votes) = (network(), Votes::default());
-    life(&net, &votes, Duration::ZERO, 0, 1);
+fn peers_keep_both_kinds_of_signer_from_voting_twice() {
+    let (mut net, votes) = (network(), &Votes::default());
+    start_the_peer(&mut net);
+    let first = Life { net: &net, votes, remote: &development_keys(), head: 0, slots_behind: 0 };
+    first.votes_in(SLOTS_BEHIND as usize - 1);
+    Life { head: 1, slots_behind: SLOTS_BEHIND, ..first }.votes_in(1);
+    votes.assert_one_a_slot();
+}
+
+#[test]
+fn development_keys_vote_though_no_peer_is_up() {
+    let (net, votes) = (&network(), &Votes::default());
+    Life { net, votes, remote: &development_keys(), head: 0, slots_behind: 0 }.votes_in(1);
     assert!(KEYS.iter().all(|key| !votes.of(*key).is_empty()));
+}
+
+#[test]
+fn with_no_peer_keystores_vote_only_once_the_operator_has_confirmed_the_time_since_the_last_boot() {
+    let (mut net, votes) = (network(), &Votes::default());
+    let remote = &keystores(&mut net);
+    let life = Life { net: &net, votes, remote, head: 0, slots_behind: 0 };
+    life.waits_for_the_time();
+    let confirm = ["keys", "confirm-time", "--data-dir"];
+    refuses(sealcast().args(confirm).arg(net.path("mistyped")), &["no folder", "mistyped"]);
+    assert!(sealcast().args(confirm).arg(net.path("node-0")).status().unwrap().success());
+    life.votes_in(1);
+
+    let (file, boot) = (net.path("node-0/known-time"), fs::read_to_string("/proc/sys/kernel/random/boot_id"));
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(boot.unwrap().trim(), "another")).unwrap();
+    Life { slots_behind: 60, ..life }.waits_for_the_time();
+}
+
+#[test]
+fn a_restart_needs_no_peer_and_goes_by_their_time_though_the_clock_is_put_back_and_the_records_are_lost() {
+    let (mut net, votes) = (network(), &Votes::default());
+    let remote = &keystores(&mut net);
+    start_the_peer(&mut net);
+    Life { net: &net, votes, remote, head: 0, slots_behind: 0 }.votes_in(SLOTS_BEHIND as usize - 1);
+    net.stop(1, rustix::process::Signal::KILL);
+    fs::create_dir(net.path("node-1")).unwrap();
+    fs::copy(net.path("node-0/known-time"), net.path("node-1/known-time")).unwrap();
+    Life { net: &net, votes, remote, head: 1, slots_behind: SLOTS_BEHIND }.votes_in(1);
+    votes.assert_one_a_slot();
 }

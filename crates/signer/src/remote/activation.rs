@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use types::{Epoch, PublicKeyBytes, Spec};
 
 use super::client::Client;
-use crate::{CLOCK_MARGIN, PeersTime};
+use crate::CLOCK_MARGIN;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough to get past the end of an epoch, or a node's start.
@@ -46,11 +46,7 @@ pub async fn not_yet_active(
         // A beacon chain's head state lists an activation four epochs ahead, but may itself be old.
         let has_head = node.sync_distance().await?.is_some_and(|slots| slots <= spec.slots_per_epoch);
         let listed = node.validators::<Listed>(keys).await?.filter(|_| has_head);
-        let peers = match status.peers {
-            PeersTime::Asking => None,
-            PeersTime::Silent => Some(Duration::ZERO),
-            PeersTime::Told(time) => Some(time),
-        };
+        let peers = (!status.peers.holds_up(true)).then(|| status.peers.told().unwrap_or_default());
         let latest = status.bounds.zip(peers).map(|(bounds, peers)| clock().max(bounds.end).max(peers));
         let latest = latest.and_then(|time| spec.slot_at(time.saturating_add(CLOCK_MARGIN)));
         let epoch = spec.epoch_of(status.slot);
@@ -63,5 +59,7 @@ pub async fn not_yet_active(
         }
         sleep(TRY_EVERY).await;
     }
-    bail!("it has not come to the present epoch; check its chain's feed, and both machines' clocks")
+    bail!(
+        "it has not come to the present epoch; check its chain's feed, its peers, and both machines' clocks"
+    )
 }

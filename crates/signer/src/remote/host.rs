@@ -49,6 +49,7 @@ pub(super) struct Duties {
 pub(super) struct Knowledge {
     known: Mutex<Known>,
     pub keys_changed: Notify,
+    pub has_keystores: bool,
 }
 
 struct Known {
@@ -86,7 +87,11 @@ impl Knowledge {
             duties: BTreeMap::new(),
             under_way: Vec::new(),
         });
-        Knowledge { known, keys_changed: Notify::new() }
+        Knowledge { known, keys_changed: Notify::new(), has_keystores: false }
+    }
+
+    pub(super) fn with_keystores(self, has_keystores: bool) -> Self {
+        Self { has_keystores, ..self }
     }
 
     fn lock(&self) -> MutexGuard<'_, Known> {
@@ -135,12 +140,10 @@ impl Knowledge {
     /// Takes a word that was given within the monotonic times `given`. A node that has restarted, or has lost its peers,
     /// takes back nothing that they said.
     pub(super) fn hear_peers(&self, rank: usize, word: PeersTime, given: Range<Duration>) {
-        let peers_time = &mut self.lock().peers_time;
-        match word {
-            PeersTime::Asking => {}
-            PeersTime::Silent => _ = peers_time.get_or_insert_default(),
-            PeersTime::Told(time) => {
-                let words = peers_time.get_or_insert_default();
+        if !word.holds_up(self.has_keystores) {
+            let mut known = self.lock();
+            let words = known.peers_time.get_or_insert_default();
+            if let Some(time) = word.told() {
                 // It moves the last word no further than it must, so a slow answer neither bars more nor less.
                 let expected =
                     words.get(&rank).map(|last| last.by.saturating_add(time).saturating_sub(last.time));

@@ -13,9 +13,10 @@ use crate::PeersTime;
 pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
 /// The header in which it gives its feed's bounds on the time, in milliseconds since the Unix epoch: `9950-10120`, or `none`.
 pub const TIME_BOUNDS: &str = "sealcast-time-bounds";
-/// The header in which it gives the time by its peers' clocks: `10040`, `none` or `asking`.
+/// The header in which it gives the time by its peers' clocks: `10040`, `none`, `silent` or `asking`.
 pub const PEERS_TIME: &str = "sealcast-peers-time";
 const NONE: &str = "none";
+const SILENT: &str = "silent";
 const ASKING: &str = "asking";
 
 /// The two headers that every reply must have.
@@ -24,7 +25,8 @@ pub fn time_headers(bounds: Option<Range<Duration>>, peers: PeersTime) -> [(&'st
     let bounds = bounds.map_or(NONE.into(), |it| format!("{}-{}", it.start.as_millis(), rounded_up(it.end)));
     let peers = match peers {
         PeersTime::Asking => ASKING.into(),
-        PeersTime::Silent => NONE.into(),
+        PeersTime::Alone => NONE.into(),
+        PeersTime::Silent => SILENT.into(),
         PeersTime::Told(time) => time.as_millis().to_string(),
     };
     [(TIME_BOUNDS, bounds), (PEERS_TIME, peers)]
@@ -56,7 +58,8 @@ impl Status {
         })?;
         let peers = header(headers, PEERS_TIME, |text| match text {
             ASKING => Some(PeersTime::Asking),
-            NONE => Some(PeersTime::Silent),
+            NONE => Some(PeersTime::Alone),
+            SILENT => Some(PeersTime::Silent),
             time => millis(time).map(PeersTime::Told),
         })?;
         Ok(Status { slot, unsure_by, bounds, peers })
@@ -85,6 +88,7 @@ mod tests {
         let ms = Duration::from_millis;
         for (bounds, peers) in [
             (None, PeersTime::Asking),
+            (None, PeersTime::Alone),
             (None, PeersTime::Silent),
             (Some(ms(5)..ms(9)), PeersTime::Told(ms(7))),
         ] {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::client::Client;
 use super::host::Knowledge;
 use super::status::Status;
-use crate::{Clock, Latest, PeersTime};
+use crate::{Clock, Latest};
 
 /// How soon a node that has given no bounds is asked again.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
@@ -77,12 +77,12 @@ impl Witness<'_> {
         }
     }
 
-    /// False if the node gives no bounds yet, or is still asking its peers.
+    /// False if the node gives no bounds yet, or still waits for its peers.
     pub(super) async fn ask(&self) -> Result<bool> {
         let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
         let status = self.node.status().await?.context("it is busy")?;
         self.note(&status, key_changes, asked_at);
-        Ok(status.bounds.is_some() && status.peers != PeersTime::Asking)
+        Ok(status.bounds.is_some() && !status.peers.holds_up(self.knowledge.has_keystores))
     }
 
     /// Takes an answer that has just come. `key_changes` and `asked_at` are as of its question.
@@ -112,7 +112,8 @@ mod tests {
     use super::*;
 
     fn reply(latest_ms: u64) -> impl IntoResponse {
-        let headers = time_headers(Some(Duration::ZERO..Duration::from_millis(latest_ms)), PeersTime::Silent);
+        let headers =
+            time_headers(Some(Duration::ZERO..Duration::from_millis(latest_ms)), crate::PeersTime::Silent);
         (headers, Json(json!({ "data": { "head_slot": "1" } })))
     }
 

@@ -111,6 +111,8 @@ fn a_node_that_is_upgraded_from_0_1_0_votes_with_all_but_the_barred_key_and_keep
         let aggregate = served(config.api.listen, spec.slot_at(unix_time())? - 1)?;
         Some(u8::from_str_radix(&aggregate["aggregation_bits"].as_str()?[2..], 16).ok()?.count_ones() - 1)
     };
+    // The upgrade step, since by now the roster has a second node, which is not up.
+    node::known_time::confirm(&config.data_dir, unix_time()).unwrap();
     while_running(&config, Clock::default(), || {
         assert_eq!(wait_for("votes", || voters_of_the_last_slot().filter(|voters| *voters >= 4)), 4);
         let kept = || KeptHistory::read(&keystores).unwrap().floors(spec.genesis_validators_root);
