@@ -129,7 +129,7 @@ impl Causes {
 
     /// The cause of each item of a frame.
     pub(super) fn of(&mut self, view: &SlotView, from: Address, to: Address, frame: &Frame) -> Vec<Cause> {
-        self.slots.retain(|slot, _| *slot + SLOTS_KEPT >= view.slot);
+        self.slots.retain(|slot, _| *slot >= view.slot.saturating_sub(SLOTS_KEPT));
         let exchanges = self.slots.entry(frame.slot).or_default();
         let row = |address| view.topology().row_of(NodeId(address));
         // One frame may hold a sum for each value, and none of those repeats another.
