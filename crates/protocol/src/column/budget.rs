@@ -25,9 +25,19 @@ const FOLLOWING: (usize, usize) = (2, 32);
 const POOL_OF_UPLINK: f64 = 0.75 / 16.0;
 const MOST_POOLED: f64 = (256 << 10) as f64;
 const SECOND: Duration = Duration::from_secs(1);
-/// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that. Strangers have
-/// one of their own, a quarter as large.
+/// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that. Members have
+/// one of their own, and other strangers one that is a quarter as large.
 const FUND: usize = 1 << 20;
+
+/// Which fund an asker draws on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Class {
+    #[default]
+    Stranger,
+    Member,
+    /// On the roster, or named by the operator.
+    Known,
+}
 
 /// What one asker has had.
 #[derive(Debug, Default)]
@@ -38,7 +48,7 @@ pub(super) struct Account {
     free_requests: usize,
     /// If it is a stranger, when its own part of the transport's share will be full again.
     refilled_at: Time,
-    is_known: bool,
+    class: Class,
 }
 
 impl Account {
@@ -50,12 +60,16 @@ impl Account {
             || committees
                 .any(|committee| place.i_merge(committee) && place.merger_for(peer, committee).is_some());
         let own = if place.row_of(peer).is_some() { OWN.max(OWN_IN_ALL / place.roster.len()) } else { OWN };
-        let is_known = place.row_of(peer).is_some() || peer.is_named_guest();
+        let class = match () {
+            () if place.row_of(peer).is_some() || peer.is_named_guest() => Class::Known,
+            () if peer.is_member() => Class::Member,
+            () => Class::Stranger,
+        };
         Account {
             spent: 0,
             free_requests: 0,
             refilled_at: Time(0),
-            is_known,
+            class,
             allowance: if is_mate { own.max(MATE) } else { own },
         }
     }
@@ -77,14 +91,14 @@ impl Account {
 
     /// A cut is dear, so none is made for a stranger, or for one who has had its share.
     pub(super) fn may_have_cuts(&self) -> bool {
-        self.is_known && self.spent <= self.allowance
+        self.class != Class::Stranger && self.spent <= self.allowance
     }
 }
 
-/// What has been spent beyond the allowances: on strangers, and on all others.
+/// What has been spent beyond the allowances: for each class.
 #[derive(Debug, Default)]
 pub(super) struct Fund {
-    spent: [usize; 2],
+    spent: [usize; 3],
     pool: StrangersPool,
 }
 
@@ -115,15 +129,14 @@ impl Fund {
     pub(super) fn can_pay(&self, account: &Account, scene: &Scene, now: Time) -> bool {
         let times = &scene.times;
         let share = now.since(times.third).div_duration_f64(times.deadline.since(times.third));
-        let size = if account.is_known { FUND } else { FUND / 4 };
+        let size = if account.class == Class::Stranger { FUND / 4 } else { FUND };
         account.spent < account.allowance
-            || (self.spent[usize::from(account.is_known)] as f64)
-                < size as f64 * (0.125 + 0.875 * share.min(1.5))
+            || (self.spent[account.class as usize] as f64) < size as f64 * (0.125 + 0.875 * share.min(1.5))
     }
 
     /// Whether an answer to this asker would leave now.
     pub(super) fn has_room(&self, account: &Account, now: Time) -> bool {
-        account.is_known || account.refilled_at < now + 2 * SECOND || self.pool.has_room(now)
+        account.class != Class::Stranger || account.refilled_at < now + 2 * SECOND || self.pool.has_room(now)
     }
 
     /// Whether strangers have used a good part of their pool.
@@ -134,7 +147,7 @@ impl Fund {
     /// An answer of so many bytes has left, on an uplink of so many a second.
     pub(super) fn send(&mut self, account: &mut Account, bytes: usize, uplink: f64, now: Time) {
         self.charge(account, bytes);
-        if account.is_known {
+        if account.class != Class::Stranger {
             return;
         }
         let own = account.refilled_at.max(now) + time_in_pool(bytes, uplink) * GUESTS as u32;
@@ -155,7 +168,6 @@ impl Fund {
     /// An answer is never cut short, so the last may overdraw.
     pub(super) fn charge(&mut self, account: &mut Account, bytes: usize) {
         account.spent += bytes;
-        self.spent[usize::from(account.is_known)] +=
-            bytes.min(account.spent.saturating_sub(account.allowance));
+        self.spent[account.class as usize] += bytes.min(account.spent.saturating_sub(account.allowance));
     }
 }

@@ -21,8 +21,10 @@ pub fn answers_for(wanted: usize, is_merger: bool) -> usize {
 /// and only if it has not left in a cell.
 pub(super) const TINY_COMMITTEE: usize = 8;
 
-/// As many guests as the transport has places for.
+/// As many strangers as have a part of their own in the transport's share.
 pub(super) const GUESTS: usize = 32;
+/// As many as it has places for.
+pub(super) const FOLLOWING_STRANGERS: usize = 256;
 
 /// Answers to a guest that the operator has not named, for one duty and value: a total and its patches.
 pub(super) const STRANGERS_ANSWERS: usize = 48;

@@ -49,3 +49,11 @@ fn a_builders_requests_do_not_use_up_what_its_answers_need() {
     });
     assert_eq!(asked_often, asked_once);
 }
+
+#[test]
+fn members_draw_on_a_fund_that_strangers_cannot_empty_and_leave_the_roster_s_alone() {
+    let (scene, mut fund) = (scene(3).0, Fund::default());
+    let [stranger, member, node] = [Peer::Guest(Peer::NAMED_GUESTS), Peer::Guest(Peer::MEMBERS), peer(24)]
+        .map(|peer| drain(&mut fund, &mut Account::new(peer, &scene), &scene, at(2000)));
+    assert!(member > 3 * stranger && node >= member);
+}
