@@ -2,10 +2,9 @@
 //!
 //! Each request is judged by its own headers, since a proxy sends everybody's over one connection.
 
-use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use axum::Router;
@@ -18,7 +17,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -149,16 +148,26 @@ fn one_by_one<F: Future<Output = ()> + Send + 'static>(routes: Router, pause: fn
 
 /// Takes each step of `work` in its turn, after all else that is ready on the thread.
 pub async fn step_by_step<F: Future>(line: &Mutex<()>, work: F) -> F::Output {
-    let mut work = pin!(work);
+    let (mut work, wakeup) = (pin!(work), Arc::new(Wakeup::default()));
+    let waker = Waker::from(wakeup.clone());
     loop {
         let turn = line.lock().await;
         yield_now().await;
-        if let Poll::Ready(output) = poll_fn(|task| Poll::Ready(work.as_mut().poll(task))).await {
+        if let Poll::Ready(output) = work.as_mut().poll(&mut Context::from_waker(&waker)) {
             return output;
         }
         drop(turn);
-        // Until `work` wakes this task.
-        futures::pending!();
+        wakeup.0.notified().await;
+    }
+}
+
+/// Tells work that can go on from a task that is merely polled again. Each step wakes the task, so it would never rest.
+#[derive(Default)]
+struct Wakeup(Notify);
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
     }
 }
 
@@ -174,6 +183,20 @@ mod tests {
     use tokio::net::TcpStream;
 
     use super::*;
+
+    #[tokio::test]
+    async fn work_that_waits_takes_no_step_however_often_its_task_is_polled() {
+        let (line, steps) = (Mutex::new(()), AtomicUsize::new(0));
+        let idle = std::future::poll_fn(|_| {
+            steps.fetch_add(1, Relaxed);
+            Poll::<()>::Pending
+        });
+        let mut stepping = pin!(step_by_step(&line, idle));
+        for _ in 0..20 {
+            assert!(futures::poll!(&mut stepping).is_pending());
+        }
+        assert_eq!(steps.load(Relaxed), 1);
+    }
 
     #[tokio::test]
     async fn a_trusted_request_waits_for_few_of_those_that_strangers_have_sent_before_it() {
