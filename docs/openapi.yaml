@@ -815,8 +815,17 @@ paths:
                 properties:
                   data:
                     type: object
-                    required: [changes, epoch, slot, nonce]
-                    properties: {changes: *uint, epoch: &latest {oneOf: [*uint, {type: "null"}]}, slot: *latest, nonce: {type: string}}
+                    required: [changes, boot_hash, epoch, slot, nonce, refused]
+                    properties:
+                      changes: *uint
+                      boot_hash: {description: The hash of its network file and those changes., $ref: "#/components/schemas/Root"}
+                      epoch: &latest {oneOf: [*uint, {type: "null"}]}
+                      slot: *latest
+                      nonce: {type: string}
+                      refused:
+                        description: The parts of a posted epoch that were left out. The rest took effect.
+                        type: array
+                        items: {type: object, required: [field, message], properties: {field: {type: string}, message: {type: string}}}
         default: *error
   /sealcast/v1/chain/epochs:
     post:

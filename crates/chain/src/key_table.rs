@@ -160,6 +160,11 @@ impl KeyTable {
         Ok(Self { map, count })
     }
 
+    /// The length of the file of a table with `count` keys.
+    pub fn file_length(count: u32) -> u64 {
+        length(count as usize) as u64
+    }
+
     /// The digest that a network file pins.
     pub fn digest(&self) -> Hash256 {
         Hash256::from_slice(&self.map[DIGEST_AT])

@@ -154,9 +154,14 @@ impl Network {
 
     /// The same for all copies of this file, wherever they are kept and however they are laid out.
     pub fn digest(&self) -> Hash256 {
+        Hash256::new(Sha256::digest(self.canonical_text()).into())
+    }
+
+    /// The text that the digest is of. It has no comments, and no path of a key table.
+    pub fn canonical_text(&self) -> String {
         let mut network = self.clone();
         network.registry.keys = PathBuf::new();
-        Hash256::new(Sha256::digest(toml::to_string(&network).unwrap_or_default()).into())
+        toml::to_string(&network).unwrap_or_default()
     }
 
     /// Maps the key table, and checks that it is the one that this file names.

@@ -83,16 +83,20 @@ impl Registry {
         operator: Option<NodeId>,
         activation: Epoch,
     ) -> Result<ValidatorIndex, RegistryError> {
-        if let Some(validator) = self.index_of(key.key()) {
-            return Err(RegistryError::Duplicate(validator));
-        }
-        if self.count() == MAX_VALIDATORS {
-            return Err(RegistryError::Full);
-        }
+        self.check_new(key.key())?;
         Ok(self.add_checked(*key.key(), operator, activation))
     }
 
-    /// The same, for a key that is known to be proven and new, and to have room.
+    /// Fails if the key is here already, or there is no room for it.
+    pub(crate) fn check_new(&self, key: &PublicKey) -> Result<(), RegistryError> {
+        match self.index_of(key) {
+            Some(validator) => Err(RegistryError::Duplicate(validator)),
+            None if self.count() == MAX_VALIDATORS => Err(RegistryError::Full),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds a key that is known to be proven and new.
     pub(crate) fn add_checked(
         &mut self,
         key: PublicKey,

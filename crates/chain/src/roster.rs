@@ -175,7 +175,7 @@ impl Roster {
 }
 
 /// An address's host and port, however they are spelt.
-fn endpoint(address: &Multiaddr) -> Vec<String> {
+pub(crate) fn endpoint(address: &Multiaddr) -> Vec<String> {
     let part = |part| match part {
         Protocol::Dns(name) | Protocol::Dns4(name) | Protocol::Dns6(name) => {
             name.trim_end_matches('.').to_ascii_lowercase()

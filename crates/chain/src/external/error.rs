@@ -13,3 +13,7 @@ pub enum FeedError {
     #[error("cannot save the change: {0}; send it again")]
     Disk(#[from] std::io::Error),
 }
+
+pub(super) fn invalid(field: &str, problem: impl std::fmt::Display) -> FeedError {
+    FeedError::Invalid(format!("{field}: {problem}"))
+}

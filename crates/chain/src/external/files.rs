@@ -1,4 +1,4 @@
-//! The feed's state on disk: each change for ever, and the latest seeds and values for a quick restart.
+//! The feed's JSON files: the latest seeds and values for a quick restart, and the changes that earlier releases saved.
 //!
 //! The chain can always send any of it again, so a file that is missing or damaged is only a gap to be filled. Each
 //! begins with the hash of the rest, so that damage shows. Those of older releases have none.
@@ -12,8 +12,8 @@ use sha2::{Digest, Sha256};
 use tracing::warn;
 use tree_hash::Hash256;
 
-use super::{EpochUpdate, SlotUpdate};
-use crate::disk::{make_unsynced, sync_above, write_atomically};
+use super::update::{EpochUpdate, SlotUpdate};
+use crate::disk::make_unsynced;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Recent {
@@ -30,19 +30,9 @@ impl Files {
         make_unsynced(dir, 0o777).map(|()| Files(dir.into()))
     }
 
-    fn change(&self, number: u64) -> PathBuf {
-        self.0.join(format!("change-{number:06}.json"))
-    }
-
-    /// In order, up to the first that cannot be read.
-    pub(super) fn changes(&self) -> impl Iterator<Item = EpochUpdate> {
-        // An earlier life may have been killed between naming its last change and syncing that name.
-        if self.change(0).exists()
-            && let Err(error) = fs::File::open(&self.0).and_then(|folder| folder.sync_all())
-        {
-            warn!(folder = %self.0.display(), %error, "cannot sync the chain's changes; check the disk");
-        }
-        (0..).map(|number| self.change(number)).map_while(|path| {
+    /// The changes that were saved in a file each, from number `first` up to the first that cannot be read.
+    pub(super) fn changes_from(&self, first: usize) -> impl Iterator<Item = EpochUpdate> {
+        (first..).map(|number| self.0.join(format!("change-{number:06}.json"))).map_while(|path| {
             let change = read(&path);
             if change.is_none() && path.exists() {
                 warn!(file = %path.display(), "a saved change cannot be read; the chain must send it again, and all later ones");
@@ -53,13 +43,6 @@ impl Files {
 
     pub(super) fn recent(&self) -> Recent {
         read(&self.0.join("recent.json")).unwrap_or_default()
-    }
-
-    pub(super) fn save_change(&self, update: &EpochUpdate) -> io::Result<()> {
-        if update.changes_before == 0 {
-            sync_above(&self.0)?;
-        }
-        write_atomically(&self.change(update.changes_before), &hashed(update)?)
     }
 
     /// Not synced: the signer is using the disk at this moment, and losing it costs only a resend.

@@ -4,30 +4,38 @@
 //! and roster for an epoch or does not have the epoch at all. Every update may be sent again. Readers never wait
 //! for a signature check or the disk, and a change takes effect even while the disk fails.
 
+mod change;
+mod epochs;
 mod error;
 mod files;
+mod listing;
+mod log;
 mod present;
 #[cfg(test)]
 mod tests;
 mod update;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
-use sha2::{Digest, Sha256};
 use tracing::warn;
 use tree_hash::Hash256;
 use types::{AttestationData, Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
+pub use self::change::Refused;
+use self::change::{Change, Checked};
+use self::epochs::{Epochs, Held};
 pub use self::error::FeedError;
+use self::error::invalid;
 use self::files::{Files, Recent};
+pub use self::listing::NodeRecord;
+use self::log::{Log, Position, Record};
 use self::present::Present;
-use self::update::invalid;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
-use crate::{EpochInfo, Feed, Network, NetworkError};
+use crate::{EpochInfo, Feed, Manifest, Network, NetworkError};
 
 /// How far epochs are held at least, on either side of the current one. Each may have a registry of its own.
 const EPOCHS_AHEAD: Epoch = 8;
@@ -38,12 +46,15 @@ const SLOTS_KEPT: usize = 64;
 const MAX_VALUES: usize = 16;
 /// The chain's clock may be 250 ms fast, and ours 250 ms slow.
 const CLOCK_MARGIN: Duration = Duration::from_millis(500);
+const MISFIT: &str = "a saved change does not fit the network file; the chain must send it again";
 
 /// How far a node has been told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FeedStatus {
     /// How many epochs with changes it has on its disk.
     pub changes: u64,
+    /// The hash of its network file and those changes, against which a newcomer checks a boot node.
+    pub boot_hash: Hash256,
     /// The latest epoch that it has.
     pub epoch: Option<Epoch>,
     /// The latest slot that it has been told of since it started.
@@ -51,17 +62,11 @@ pub struct FeedStatus {
 }
 
 struct State {
-    /// Registry and roster after the last change.
-    latest: EpochInfo,
-    /// Each change's epoch and digest.
-    changes: Vec<(Epoch, Hash256)>,
-    /// The last of those, which are not on the disk yet.
-    unsaved: VecDeque<Arc<EpochUpdate>>,
-    /// Registry and roster before each change whose epoch is still held, for earlier epochs that are given after it.
-    before_change: BTreeMap<Epoch, EpochInfo>,
-    /// The operators on both sides of every move.
-    moved_among: BTreeMap<ValidatorIndex, BTreeSet<Option<NodeId>>>,
-    epochs: BTreeMap<Epoch, (EpochUpdate, EpochInfo)>,
+    epochs: Epochs,
+    /// How many changes are on the disk. Those in an earlier release's files count before they are in the log.
+    saved: usize,
+    /// The last changes, which are not in the log yet.
+    unlogged: Vec<Arc<Record>>,
     values: BTreeMap<Slot, Vec<AttestationData>>,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
     present: Option<Present>,
@@ -72,6 +77,7 @@ pub struct ExternalFeed {
     spec: Spec,
     state: RwLock<State>,
     files: Files,
+    log: Log,
     /// Held for the whole of an epoch's update, which may check thousands of deposits.
     updating: Mutex<()>,
     saving: Mutex<()>,
@@ -81,44 +87,93 @@ impl ExternalFeed {
     /// Starts from the network file's genesis, and takes up what `dir` holds of earlier updates.
     pub fn open(network: &Network, dir: &Path, now: Duration) -> Result<Self, NetworkError> {
         let (registry, roster) = (Arc::new(network.open_registry()?), Arc::new(network.roster.clone()));
-        let latest = EpochInfo { seed: Hash256::ZERO, committees: None, registry, roster };
-        // A folder for each network, so that one's changes are never applied to another.
-        let name = format!("{:x}-{}", network.spec.genesis_validators_root, network.spec.genesis_time);
+        let genesis = EpochInfo { seed: Hash256::ZERO, committees: None, registry, roster };
+        let (folder, digest) = (folder(network, dir), network.digest());
         let state = State {
-            latest,
-            changes: Vec::new(),
-            unsaved: VecDeque::new(),
-            before_change: BTreeMap::new(),
-            moved_among: BTreeMap::new(),
-            epochs: BTreeMap::new(),
+            epochs: Epochs::new(digest, genesis.clone()),
+            saved: 0,
+            unlogged: Vec::new(),
             values: BTreeMap::new(),
             present: None,
         };
         let feed = ExternalFeed {
             spec: network.spec.clone(),
             state: RwLock::new(state),
-            files: Files::new(&dir.join(name))
-                .map_err(|error| NetworkError::FeedFolder(dir.into(), error))?,
+            files: Files::new(&folder).map_err(|error| NetworkError::FeedFolder(dir.into(), error))?,
+            log: Log::in_folder(&folder),
             updating: Mutex::default(),
             saving: Mutex::default(),
         };
-        let recent = feed.files.recent();
-        let mut updates: Vec<_> = feed.files.changes().chain(recent.epochs).collect();
-        updates.sort_by_key(|update| update.epoch);
-        updates.into_iter().for_each(|update| feed.take_up(update, now));
+        feed.log.sync_leftovers();
+        let (mut recent, mut fitting) = (feed.files.recent(), usize::MAX);
+        recent.epochs.sort_by_key(|update| update.epoch);
+        while let Err(error) = feed.restore(fitting, &recent.epochs) {
+            let epochs = &mut feed.write().epochs;
+            fitting = std::mem::replace(epochs, Epochs::new(digest, genesis.clone())).change_count();
+            warn!(number = fitting, %error, "{MISFIT}");
+        }
         recent.slots.into_iter().for_each(|update| drop(feed.take_values(update, now)));
-        feed.write().unsaved.clear();
         Ok(feed)
     }
 
+    /// Where a feed that is opened in `dir` keeps its log of changes.
+    pub fn log_path(network: &Network, dir: &Path) -> PathBuf {
+        Log::in_folder(&folder(network, dir)).path().into()
+    }
+
+    /// Takes up the log's first changes, then any that only an earlier release's files have, and the `plain` epochs among them.
+    fn restore(&self, most: usize, plain: &[EpochUpdate]) -> Result<(), FeedError> {
+        let mut plain = plain.iter().cloned().peekable();
+        let mut take_plain_before = |epoch| {
+            std::iter::from_fn(|| plain.next_if(|it| it.epoch < epoch)).for_each(|it| self.take_up(it));
+        };
+        // Reading ahead shows whether an epoch will be held. The others need no registry of their own.
+        let (mut log, mut ahead) = (self.log.read().take(most), VecDeque::new());
+        while let Some((change, end)) = ahead.pop_front().or_else(|| log.next()) {
+            let outdates = |(later, _): &(Change, Position)| {
+                later.epoch.saturating_sub(EPOCHS_AHEAD + self.epochs_behind()) > change.epoch
+            };
+            while !ahead.back().is_some_and(outdates)
+                && let Some(later) = log.next()
+            {
+                ahead.push_back(later);
+            }
+            take_plain_before(change.epoch);
+            self.replay(&change, end, !ahead.back().is_some_and(outdates))?;
+        }
+        let logged = self.read().epochs.change_count();
+        for update in self.files.changes_from(logged) {
+            take_plain_before(update.epoch);
+            self.take_up(update);
+        }
+        take_plain_before(Epoch::MAX);
+        let mut state = self.write();
+        state.saved = state.epochs.change_count();
+        Ok(())
+    }
+
+    fn replay(&self, change: &Change, end: Position, is_held: bool) -> Result<(), FeedError> {
+        let epochs = &mut self.write().epochs;
+        if is_held {
+            epochs.before_change.insert(change.epoch, epochs.latest.clone());
+        }
+        let moved = change.replay(&self.spec, &mut epochs.latest)?;
+        epochs.note(change, end, moved);
+        if is_held {
+            let held =
+                Held { info: epochs.latest.clone(), digest: change.digest, refused: Vec::new(), plain: None };
+            self.hold(epochs, change.epoch, held, change.epoch);
+        }
+        Ok(())
+    }
+
     /// What was acknowledged stands, even if the clock is now behind: it was within reach of that epoch once.
-    fn take_up(&self, update: EpochUpdate, now: Duration) {
+    fn take_up(&self, update: EpochUpdate) {
         let (epoch, has_changes) = (update.epoch, update.has_changes());
-        let current = self.epoch_at(now).max(epoch.saturating_sub(EPOCHS_AHEAD));
-        if let Err(error) = self.add_epoch(update, current)
+        if let Err(error) = self.add_epoch(update, epoch)
             && has_changes
         {
-            warn!(epoch, %error, "a saved change does not fit the network file; the chain must send it again");
+            warn!(epoch, %error, "{MISFIT}");
         }
     }
 
@@ -131,17 +186,29 @@ impl ExternalFeed {
     pub fn take_epoch(&self, update: EpochUpdate, now: Duration) -> Result<bool, FeedError> {
         let (epoch, has_changes) = (update.epoch, update.has_changes());
         self.add_epoch(update, self.epoch_at(now))?;
-        Ok(has_changes && self.read().unsaved.front().is_some_and(|first| first.epoch <= epoch))
+        let state = self.read();
+        Ok(has_changes && state.saved <= state.epochs.changes_before(epoch))
+    }
+
+    /// What was left out of an epoch, if that is still held and was first given since the node started.
+    pub fn refused_in(&self, epoch: Epoch) -> Vec<Refused> {
+        self.read().epochs.held.get(&epoch).map(|it| it.refused.clone()).unwrap_or_default()
+    }
+
+    /// What a boot hash stands for, if this feed has had that hash.
+    pub fn manifest(&self, boot_hash: Hash256) -> Option<Manifest> {
+        self.read().epochs.manifest(boot_hash)
     }
 
     /// Syncs the changes that are not on the disk yet, in order.
     pub fn save_changes(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
-        loop {
-            let Some(change) = self.read().unsaved.front().cloned() else { return Ok(()) };
-            self.files.save_change(&change)?;
-            self.write().unsaved.pop_front();
-        }
+        let records = self.read().unlogged.clone();
+        self.log.write(&records)?;
+        let mut state = self.write();
+        state.unlogged.drain(..records.len());
+        state.saved = state.epochs.change_count() - state.unlogged.len();
+        Ok(())
     }
 
     fn epoch_at(&self, now: Duration) -> Epoch {
@@ -152,39 +219,53 @@ impl ExternalFeed {
         let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
         let epoch = update.epoch;
         // Epochs up to the last one taken add no reach, and may be repeated whatever the clock says.
-        if epoch.saturating_sub(EPOCHS_AHEAD) > current && self.read().last_epoch() < Some(epoch) {
+        if epoch.saturating_sub(EPOCHS_AHEAD) > current && self.read().epochs.last() < Some(epoch) {
             return Err(invalid(
                 "epoch",
                 format!("this node is in {current}, and takes {EPOCHS_AHEAD} ahead"),
             ));
         }
-        let digest = Hash256::new(Sha256::digest(serde_json::to_vec(&update).unwrap_or_default()).into());
-        let Some(before) = self.read().basis_for(&update, digest)? else { return Ok(()) };
-        let info = update.applied_to(&self.spec, &before)?;
-        let mut state = self.write();
-        if update.has_changes() {
-            for validator in update.moves.iter().map(|it| it.validator) {
-                let sides = [&before, &info].map(|it| it.registry.validators());
-                let known = sides.into_iter().filter(|it| validator.0 < it.count());
-                state
-                    .moved_among
-                    .entry(validator)
-                    .or_default()
-                    .extend(known.map(|it| it.operator(validator)));
-            }
-            state.changes.push((epoch, digest));
-            state.unsaved.push_back(Arc::new(update.clone()));
-            state.before_change.insert(epoch, before);
-            state.latest = info.clone();
+        let digest = update.digest();
+        let Some(before) = self.read().epochs.basis_for(&update, digest)? else { return Ok(()) };
+        if !update.has_changes() {
+            let info = EpochInfo { seed: update.seed, ..before };
+            let held = Held { info, digest, refused: Vec::new(), plain: Some(update) };
+            self.hold(&mut self.write().epochs, epoch, held, current);
+            return Ok(());
         }
-        state.epochs.insert(epoch, (update, info));
+        let Checked { change, after, moved, refused } = Change::check(&update, digest, &self.spec, &before)?;
+        if let Some(Refused { field, message }) = refused.first() {
+            warn!(
+                epoch,
+                count = refused.len(),
+                first = field,
+                problem = message,
+                "records of an epoch are refused, and the rest is taken"
+            );
+        }
+        let mut end = self.read().epochs.end.clone();
+        let record = end.encode(&change);
+        let State { epochs, unlogged, .. } = &mut *self.write();
+        unlogged.push(Arc::new(record));
+        epochs.before_change.insert(epoch, before);
+        epochs.latest = after.clone();
+        epochs.note(&change, end, moved);
+        self.hold(epochs, epoch, Held { info: after, digest, refused, plain: None }, current);
+        Ok(())
+    }
+
+    /// Holds an epoch, and drops those that it shows to be old.
+    fn hold(&self, epochs: &mut Epochs, epoch: Epoch, held: Held, current: Epoch) {
+        epochs.held.insert(epoch, held);
         // Our clock may be far ahead, so the chain must have passed an epoch too.
         let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
-        // A kept slot's aggregates mean nothing without its committees.
-        let behind = EPOCHS_BEHIND.max((SLOTS_KEPT as u64).div_ceil(self.spec.slots_per_epoch));
-        state.epochs.retain(|held, _| *held >= surely_begun.saturating_sub(behind));
-        state.before_change.retain(|held, _| *held >= surely_begun.saturating_sub(EPOCHS_BEHIND));
-        Ok(())
+        epochs.held.retain(|held, _| *held >= surely_begun.saturating_sub(self.epochs_behind()));
+        epochs.before_change.retain(|held, _| *held >= surely_begun.saturating_sub(EPOCHS_BEHIND));
+    }
+
+    /// A kept slot's aggregates mean nothing without its committees.
+    fn epochs_behind(&self) -> Epoch {
+        EPOCHS_BEHIND.max((SLOTS_KEPT as u64).div_ceil(self.spec.slots_per_epoch))
     }
 
     /// Takes the news that a slot is running, and its values so far. The chain said so `nonce_age` ago at most.
@@ -240,7 +321,7 @@ impl ExternalFeed {
     pub fn save_recent(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
         let state = self.read();
-        let epochs = state.epochs.values().map(|(update, _)| update).filter(|it| !it.has_changes()).cloned();
+        let epochs = state.epochs.held.values().filter_map(|held| held.plain.clone());
         let slots =
             state.values.last_key_value().map(|(&slot, values)| SlotUpdate { slot, values: values.clone() });
         let recent = Recent { epochs: epochs.collect(), slots: slots.into_iter().collect() };
@@ -251,8 +332,12 @@ impl ExternalFeed {
     /// How far it has been told.
     pub fn status(&self) -> FeedStatus {
         let state = self.read();
-        let changes = (state.changes.len() - state.unsaved.len()) as u64;
-        FeedStatus { changes, epoch: state.last_epoch(), slot: state.present.map(|it| it.slot) }
+        FeedStatus {
+            changes: state.saved as u64,
+            boot_hash: state.epochs.boot_hash(state.saved),
+            epoch: state.epochs.last(),
+            slot: state.present.map(|it| it.slot),
+        }
     }
 
     fn read(&self) -> RwLockReadGuard<'_, State> {
@@ -264,35 +349,9 @@ impl ExternalFeed {
     }
 }
 
-impl State {
-    fn last_epoch(&self) -> Option<Epoch> {
-        self.epochs.keys().last().copied().max(self.changes.last().map(|(epoch, _)| *epoch))
-    }
-
-    /// What `update` builds on; none if it is a repeat, or too old to be held.
-    fn basis_for(&self, update: &EpochUpdate, digest: Hash256) -> Result<Option<EpochInfo>, FeedError> {
-        let epoch = update.epoch;
-        let (earlier, later) = self.changes.split_at(self.changes.partition_point(|(at, _)| *at < epoch));
-        let (count, next_change) = (earlier.len() as u64, later.first());
-        let held = self.epochs.get(&epoch).map(|(held, _)| held == update);
-        let change = next_change.filter(|(at, _)| *at == epoch).map(|(_, held)| *held == digest);
-        let problem = match held.or(change) {
-            Some(true) => return Ok(None),
-            Some(false) => format!("epoch {epoch} was given otherwise before, and cannot change"),
-            None if update.has_changes() && self.last_epoch() >= Some(epoch) => {
-                format!("epoch {epoch} comes after a later one; send epochs in order")
-            }
-            None if update.changes_before == count => {
-                let basis = next_change.map_or(Some(&self.latest), |(at, _)| self.before_change.get(at));
-                return Ok(basis.cloned());
-            }
-            None => format!(
-                "changes_before is {}, and this node has {count} before it; send every epoch with changes, in order",
-                update.changes_before
-            ),
-        };
-        Err(FeedError::Conflict(problem))
-    }
+/// One for each network, so that one's changes are never applied to another.
+fn folder(network: &Network, dir: &Path) -> PathBuf {
+    dir.join(format!("{:x}-{}", network.spec.genesis_validators_root, network.spec.genesis_time))
 }
 
 impl Feed for ExternalFeed {
@@ -305,11 +364,11 @@ impl Feed for ExternalFeed {
     }
 
     fn epoch(&self, epoch: Epoch) -> Option<EpochInfo> {
-        self.read().epochs.get(&epoch).map(|(_, info)| info.clone())
+        self.read().epochs.held.get(&epoch).map(|held| held.info.clone())
     }
 
     fn moved_among(&self, validator: ValidatorIndex) -> Vec<Option<NodeId>> {
-        self.read().moved_among.get(&validator).into_iter().flatten().copied().collect()
+        self.read().epochs.moved_among(validator)
     }
 
     fn values(&self, slot: Slot) -> Vec<AttestationData> {

@@ -14,7 +14,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
-use chain::external::{EpochUpdate, ExternalFeed, FeedError, SlotUpdate};
+use chain::external::{EpochUpdate, ExternalFeed, FeedError, Refused, SlotUpdate};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::Mutex;
@@ -66,7 +66,7 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
         "this network's feed is external: give --chain-token-file, with the token that the chain sends";
     let token = signer::read_token(config.chain_token_file.as_deref().context(missing)?)?;
     Ok(Router::new()
-        .route("/sealcast/v1/chain", get(async |State(inlet): State<Inlet>| inlet.status()))
+        .route("/sealcast/v1/chain", get(async |State(inlet): State<Inlet>| inlet.status(&[])))
         .route("/sealcast/v1/chain/epochs", post(epoch))
         .route("/sealcast/v1/chain/slots", post(slot))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
@@ -96,7 +96,8 @@ async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {
         timeout(CHANGE_PATIENCE, saving).await.map_err(hung)??;
         info!(epoch, "the registry or roster changes");
     }
-    Ok(inlet.save().await)
+    inlet.save().await;
+    Ok(inlet.status(&inlet.feed.refused_in(epoch)))
 }
 
 async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
@@ -108,12 +109,13 @@ async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
     let nonce_age = inlet.nonces.age(&nonce).ok_or_else(foreign)?;
     inlet.feed.give_slot(SlotUpdate { slot, values }, nonce_age, inlet.node.clock().unix_time())?;
     inlet.node.feed_changed()?;
-    Ok(inlet.save().await)
+    inlet.save().await;
+    Ok(inlet.status(&[]))
 }
 
 impl Inlet {
     /// One save at most waits behind the one that runs, and it writes what is then the latest.
-    async fn save(&self) -> Response {
+    async fn save(&self) {
         if !self.is_save_due.swap(true, SeqCst) {
             let Inlet { feed, disk, is_save_due, .. } = self.clone();
             let saving = tokio::spawn(async move {
@@ -127,16 +129,17 @@ impl Inlet {
             });
             _ = timeout(RECENT_PATIENCE, saving).await;
         }
-        self.status()
     }
 
-    fn status(&self) -> Response {
+    fn status(&self, refused: &[Refused]) -> Response {
         let status = self.feed.status();
         data(json!({
             "changes": quoted(status.changes),
+            "boot_hash": status.boot_hash,
             "epoch": status.epoch.map(quoted),
             "slot": status.slot.map(quoted),
             "nonce": self.nonces.issue(),
+            "refused": refused,
         }))
     }
 }

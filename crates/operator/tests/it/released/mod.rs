@@ -3,6 +3,8 @@
 //! The binary of 0.1.0 made all that is in `0.1.0`. It imported a history that bars one of five keys, ran a lone node
 //! into slot 9, and exported `history.json` and `seals.json` from a copy of its data. In `external` it took one change of
 //! a chain, and in `marked` it made a key under a password file with a byte order mark.
+//!
+//! In `0.1.0-changes`, the same binary took epochs 2 to 6 of a chain, with every kind of change.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -10,8 +12,8 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use chain::Network;
 use chain::external::ExternalFeed;
+use chain::{Feed, Network};
 use node::{Clock, Config, Hooks};
 use serde_json::{Value, json};
 use signer::keys::{KeptHistory, keystores_in, unlock};
@@ -57,6 +59,41 @@ fn the_record_keys_identity_and_chain_changes_of_0_1_0_are_read_as_they_were_wri
     let external = Network::load(&path("external/network.toml")).unwrap();
     let feed = ExternalFeed::open(&external, &path("external/data/chain"), external.spec.slot_start(Slot(3)));
     assert_eq!(feed.unwrap().status().changes, 1);
+}
+
+#[test]
+fn the_chain_changes_of_0_1_0_are_whole_before_and_after_they_move_into_the_log() {
+    let copy = copy_of("0.1.0-changes");
+    let (network, dir) =
+        (Network::load(&copy.path().join("network.toml")).unwrap(), copy.path().join("data/chain"));
+    let now = network.spec.slot_start(Slot(5));
+    let files = [0, 1, 2]
+        .map(|nth| ExternalFeed::log_path(&network, &dir).with_file_name(format!("change-00000{nth}.json")));
+    let posts = files.each_ref().map(|file| json_in(file)["data"].take());
+    for _ in 0..2 {
+        let feed = ExternalFeed::open(&network, &dir, now).unwrap();
+        // A chain may have published it, so every release must arrive at the same.
+        assert_eq!((feed.status().changes, &*feed.status().boot_hash.to_string()), (3, "BOOTHASH"));
+        let active = |epoch| json!(feed.epoch(epoch).unwrap().registry.validators().active_in(epoch));
+        assert_eq!(
+            json!([3, 4, 6].map(active)),
+            json!([[0, 1, 2, 3, 4, 5], [1, 2, 3, 4, 5], [1, 2, 3, 4, 6]])
+        );
+        let last = feed.epoch(6).unwrap();
+        assert_eq!(
+            json!(last.registry.validators().runs()),
+            json!([[0, 1, 0], [1, 1, 1], [2, 2, 0], [4, 1, 1], [6, 1, 0]])
+        );
+        assert_eq!(json!(last.roster.nodes()), posts[1]["nodes"]);
+        let key = types::PublicKeyBytes::from(last.registry.key(6.into()).unwrap());
+        assert_eq!(json!(key), posts[2]["deposits"][0]["pubkey"]);
+        for post in &posts {
+            feed.give_epoch(serde_json::from_value(post.clone()).unwrap(), now)
+                .expect("it is known for a repeat");
+        }
+        feed.save_changes().unwrap();
+        files.iter().for_each(|file| drop(fs::remove_file(file)));
+    }
 }
 
 fn served(api: SocketAddr, slot: Slot) -> Option<Value> {

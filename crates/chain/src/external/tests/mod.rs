@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use bls::SecretKey;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -5,6 +7,8 @@ use types::{NodeId, ValidatorIndex};
 
 use super::*;
 use crate::{Deposit, DevChain, KeyTable, PeerId, RegistrySection, Roster};
+
+mod growth;
 
 /// The age of a nonce that was read just before its post.
 const FRESH: Duration = Duration::ZERO;
@@ -160,8 +164,7 @@ fn a_bad_update_is_named_and_changes_nothing() {
         (json!({"deposits": [Deposit::new(&SecretKey::interop(3))]}), "already registered"),
         (json!({"exits": ["0", "99"]}), "no validator 99"),
         (json!({"exits": ["0", "1", "2", "3"]}), "empty or too large"),
-        (json!({"moves": [{"validator": "1", "operator": identity()}]}), "not on the roster"),
-        (json!({"nodes": [{"peer_id": identity(), "address": "/memory/1"}]}), "nodes"),
+        (json!({"moves": [{"validator": "99", "operator": null}]}), "moves"),
     ] {
         let error = rig.give(&feed, 5, 0, body).unwrap_err().to_string();
         assert!(error.contains(named), "{error}");
@@ -173,7 +176,10 @@ fn a_bad_update_is_named_and_changes_nothing() {
     {
         assert!(feed.give_slot(SlotUpdate { slot: Slot(slot), values }, FRESH, rig.now()).is_err());
     }
-    assert_eq!(feed.status(), FeedStatus { changes: 0, epoch: None, slot: None });
+    assert_eq!(
+        feed.status(),
+        FeedStatus { changes: 0, boot_hash: rig.network.digest(), epoch: None, slot: None }
+    );
 }
 
 #[test]
@@ -267,7 +273,7 @@ fn a_chain_may_send_its_whole_history_again_even_to_a_node_whose_clock_is_behind
             feed.give_epoch(serde_json::from_value(update).unwrap(), at(clock)).unwrap();
         }
         assert_eq!([59, 60].map(|epoch| active(&feed, epoch).unwrap()), [&[0, 3][..], &[0]]);
-        assert_eq!(feed.read().before_change.len(), 1);
+        assert_eq!(feed.read().epochs.before_change.len(), 1);
     }
 }
 
@@ -315,7 +321,7 @@ fn a_file_with_any_bit_flipped_is_a_gap_that_the_chain_can_fill() {
     rig.give(&feed, 5, 0, json!({})).unwrap();
     rig.give(&feed, 6, 0, json!({"exits": ["2"]})).unwrap();
     feed.save_recent().unwrap();
-    for (name, epoch) in [("recent.json", 5), ("change-000000.json", 6)] {
+    for (name, epoch) in [("recent.json", 5), ("changes-1.log", 6)] {
         let path = folder(&rig).join(name);
         let whole = std::fs::read(&path).unwrap();
         assert!(rig.open().epoch(epoch).is_some());
@@ -323,8 +329,7 @@ fn a_file_with_any_bit_flipped_is_a_gap_that_the_chain_can_fill() {
             let mut damaged = whole.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             std::fs::write(&path, damaged).unwrap();
-            let held =
-                if epoch == 5 { feed.files.recent().epochs.len() } else { feed.files.changes().count() };
+            let held = if epoch == 5 { feed.files.recent().epochs.len() } else { feed.log.read().count() };
             assert_eq!(held, 0, "{name} is believed with bit {bit} flipped");
         }
     }
@@ -348,7 +353,7 @@ fn the_files_of_a_release_that_wrote_no_hash_are_read() {
 #[test]
 fn a_change_takes_effect_while_the_disk_fails_and_is_acknowledged_only_after_that() {
     let rig = Rig::new();
-    let (feed, in_the_way) = (rig.open(), folder(&rig).join("change-000000.json"));
+    let (feed, in_the_way) = (rig.open(), folder(&rig).join("changes-1.log"));
     std::fs::create_dir(&in_the_way).unwrap();
     let changes = [(5, 0, json!({"exits": ["0"]})), (7, 1, json!({"exits": ["1"]}))];
     for (epoch, before, change) in changes.iter().chain(&changes).cloned() {

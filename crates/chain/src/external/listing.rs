@@ -1,0 +1,158 @@
+//! Which of an epoch's roster records are taken. Operators write them, so a bad one must cost nobody else.
+//!
+//! The outcome depends only on the roster and the records, and so is the same at every node.
+
+use std::collections::{BTreeMap, HashMap};
+
+use serde::{Deserialize, Serialize};
+
+use crate::roster::endpoint;
+use crate::{PeerId, Roster, RosterNode};
+
+/// One item of an epoch's `nodes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum NodeRecord {
+    /// It has the form of a roster's entry.
+    Entry(RosterNode),
+    /// It has not, and is refused.
+    Malformed(serde_json::Value),
+}
+
+impl NodeRecord {
+    fn checked(&self) -> Result<&RosterNode, String> {
+        match self {
+            Self::Entry(node) => node.check().map(|()| node),
+            Self::Malformed(json) => {
+                let cause = RosterNode::deserialize(json).err().map(|it| it.to_string()).unwrap_or_default();
+                Err(format!("it must be {{peer_id, address, region?, active?}}: {cause}"))
+            }
+        }
+    }
+}
+
+/// Gives the records that make a valid roster of `roster`, in order, and why each other is refused, by its place.
+pub(super) fn sift(roster: &Roster, records: &[NodeRecord]) -> (Vec<RosterNode>, BTreeMap<usize, String>) {
+    let mut sieve = Sieve { roster, standing: HashMap::new(), refused: BTreeMap::new() };
+    let mut entries = Vec::new();
+    for (at, record) in records.iter().enumerate() {
+        match record.checked() {
+            Ok(node) => {
+                entries.push((at, node));
+                sieve.standing.entry(node.peer_id).or_default().push((at, node));
+            }
+            Err(problem) => _ = sieve.refused.insert(at, problem),
+        }
+    }
+    let peers = || roster.nodes().iter().chain(entries.iter().map(|it| it.1)).map(|node| node.peer_id);
+    if !entries.is_empty() {
+        sieve.settle_addresses(peers().rev().collect());
+    }
+    for (at, node) in entries.iter().rev() {
+        if roster.active().next().is_none() || peers().any(|peer| sieve.claim_of(&peer).is_some()) {
+            break;
+        }
+        if !sieve.refused.contains_key(at) {
+            sieve.refuse_latest(&node.peer_id, "no node would be left".into());
+        }
+    }
+    let taken = entries.iter().filter(|(at, _)| !sieve.refused.contains_key(at));
+    (taken.map(|(_, node)| (*node).clone()).collect(), sieve.refused)
+}
+
+struct Sieve<'a> {
+    roster: &'a Roster,
+    /// Each node's records that are not refused, with their places. The last one counts.
+    standing: HashMap<PeerId, Vec<(usize, &'a RosterNode)>>,
+    refused: BTreeMap<usize, String>,
+}
+
+impl Sieve<'_> {
+    /// Of two nodes at one address, the one that had it keeps it, or else the one with the earlier record. The other
+    /// falls back to its former address, and so may turn out a third. Nodes can still swap addresses.
+    fn settle_addresses(&mut self, mut unsettled: Vec<PeerId>) {
+        let mut holders = HashMap::new();
+        while let Some(peer) = unsettled.pop() {
+            let Some((address, rank)) = self.claim_of(&peer) else { continue };
+            let holder = holders.entry(address).or_insert((rank, peer));
+            if holder.1 != peer {
+                let (_, loser) = (*holder).max((rank, peer));
+                *holder = (*holder).min((rank, peer));
+                let problem = format!("{} has that address; give each a host or a port of its own", holder.1);
+                self.refuse_latest(&loser, problem).then(|| unsettled.push(loser));
+            }
+        }
+    }
+
+    /// The address at which a node would be active, and the place of its record if that address is new to it.
+    fn claim_of(&self, peer: &PeerId) -> Option<(Vec<String>, Option<usize>)> {
+        let address_of = |node: &RosterNode| node.active.then(|| endpoint(&node.address));
+        let former = self.roster.id_of(peer).and_then(|id| address_of(self.roster.get(id)?));
+        let Some((at, node)) = self.standing.get(peer).and_then(|records| records.last()) else {
+            return Some((former?, None));
+        };
+        let address = address_of(node);
+        let rank = (address != former).then_some(*at);
+        Some((address?, rank))
+    }
+
+    /// False if it has no record left.
+    fn refuse_latest(&mut self, peer: &PeerId, problem: String) -> bool {
+        let latest = self.standing.get_mut(peer).and_then(Vec::pop);
+        latest.map(|(at, _)| self.refused.insert(at, problem)).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Port 0 leaves.
+    fn node((identity, port): (u8, u16)) -> RosterNode {
+        RosterNode {
+            peer_id: PeerId::from_bytes(&[0, 1, identity]).unwrap(),
+            address: format!("/ip4/192.0.2.1/udp/{}", port.max(1)).parse().unwrap(),
+            region: None,
+            active: port > 0,
+        }
+    }
+
+    /// The places of the refused records, where nodes 1 and 2 are at ports 1 and 2.
+    fn refused(records: &[(u8, u16)]) -> Vec<usize> {
+        let mut roster = Roster::try_from(vec![node((1, 1)), node((2, 2))]).unwrap();
+        let (taken, refused) =
+            sift(&roster, &Vec::from_iter(records.iter().map(|it| NodeRecord::Entry(node(*it)))));
+        assert_eq!(taken.len() + refused.len(), records.len());
+        taken.into_iter().for_each(|node| _ = roster.upsert(node));
+        assert!(roster.check().is_ok() && roster.active().next().is_some(), "{records:?}");
+        refused.into_keys().collect()
+    }
+
+    #[test]
+    fn an_address_stays_with_its_holder_or_goes_to_the_first_who_asks() {
+        assert_eq!(refused(&[(3, 1), (1, 1), (5, 7), (4, 7)]), [0, 3]);
+    }
+
+    #[test]
+    fn a_bad_record_spoils_neither_a_swap_nor_an_earlier_record_of_its_node() {
+        assert_eq!(refused(&[(1, 2), (3, 3), (2, 1), (3, 1)]), [3]);
+    }
+
+    #[test]
+    fn a_node_whose_move_is_refused_keeps_its_address() {
+        assert_eq!(refused(&[(3, 1), (1, 2)]), [0, 1]);
+    }
+
+    #[test]
+    fn the_last_node_cannot_leave() {
+        assert_eq!(refused(&[(1, 0), (2, 0)]), [1]);
+        assert!(refused(&[(1, 0), (2, 0), (3, 1)]).is_empty());
+    }
+
+    #[test]
+    fn any_four_records_leave_a_valid_roster() {
+        for case in 0..12_u16.pow(4) {
+            refused(&[1, 12, 144, 1728].map(|unit| case / unit % 12).map(|it| (1 + it as u8 % 3, it / 3)));
+        }
+    }
+}
