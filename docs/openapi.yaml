@@ -805,7 +805,7 @@ paths:
       summary: How far this node has been told
       security: *write
       responses: &told
-        "200":
+        "200": &how_far
           description: How many epochs with changes it has, its latest epoch, its latest slot since it started, and a nonce for the next post of a slot.
           content:
             application/json:
@@ -826,6 +826,23 @@ paths:
                         description: The parts of a posted epoch that were left out. The rest took effect.
                         type: array
                         items: {type: object, required: [field, message], properties: {field: {type: string}, message: {type: string}}}
+        default: *error
+  /sealcast/v1/chain/boot:
+    post:
+      tags: [Chain]
+      summary: Give the hash that a node with --boot checks its boot nodes against
+      description: Until it has its files, such a node answers the chain's other calls with 503. One that runs already answers 409 if it has never had this hash.
+      security: *write
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [boot_hash], properties: {boot_hash: *root}}}}
+      responses:
+        "200": *how_far
+        "202":
+          description: The node is booting, and uses this hash from its next round of boot nodes on, unless its operator gave one.
+          content:
+            application/json:
+              schema: {type: object, required: [data], properties: {data: {type: object, required: [progress], properties: {progress: {type: string}}}}}
         default: *error
   /sealcast/v1/chain/epochs:
     post:

@@ -221,7 +221,8 @@ def test_the_chains_operations_are_as_described(tmp_path):
             wait_for("the node", lambda: client.call(node, "get", "/eth/v1/node/health", status=206))
             client.call(node, "get", "/sealcast/v1/chain", status=401)
             node.http.headers["Authorization"] = "Bearer sesame"
-            client.call(node, "get", "/sealcast/v1/chain")
+            boot_hash = client.call(node, "get", "/sealcast/v1/chain")["data"]["boot_hash"]
+            client.call(node, "post", "/sealcast/v1/chain/boot", {"boot_hash": boot_hash})
             peer = sealcast("identity", "new", tmp_path / "identity")
             epoch = {
                 "epoch": "1",

@@ -1,4 +1,4 @@
-//! The chain feed's folder: the first line is `recent.json`, and each later one a change's file.
+//! The chain feed's folder: the first line is `recent.json`, and each later one a change's file. The whole is the log.
 //! A node takes from them only what the chain could have posted.
 #![no_main]
 
@@ -21,6 +21,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     names
         .zip(bytes.split(|byte| *byte == b'\n'))
         .for_each(|(name, line)| fs::write(own.join(name), line).unwrap());
+    fs::write(empty.log_file(), bytes).unwrap();
 
     let feed = ExternalFeed::open(&NETWORK, folder.path(), now).unwrap();
     assert_eq!(feed.current_slot(now), None, "the disk is no sign of having caught up");

@@ -142,13 +142,13 @@ impl Network {
 
     /// A node's entry in `epoch`, or else the one with which it will join.
     pub fn entry_of(&self, peer: &PeerId, epoch: Epoch) -> Option<RosterNode> {
-        let roster = self.roster_at(epoch);
-        let present = roster.id_of(peer).and_then(|id| roster.get(id)).cloned();
-        let later = &self.changes[RosterChange::in_force(&self.changes, epoch).len()..];
-        let joining = later.chunk_by(|one, next| one.epoch == next.epoch).filter_map(|of_epoch| {
-            let mut entries = of_epoch.iter().flat_map(|change| &change.nodes);
-            entries.rfind(|entry| entry.peer_id == *peer).map(|entry| entry.clone().into())
-        });
+        let last_in = |changes: &[RosterChange]| {
+            let mut entries = changes.iter().flat_map(|change| &change.nodes);
+            entries.rfind(|entry| entry.peer_id == *peer).map(|entry| RosterNode::from(entry.clone()))
+        };
+        let (earlier, later) = self.changes.split_at(RosterChange::in_force(&self.changes, epoch).len());
+        let present = last_in(earlier).or_else(|| self.roster.get(self.roster.id_of(peer)?).cloned());
+        let joining = later.chunk_by(|one, next| one.epoch == next.epoch).filter_map(last_in);
         present.clone().into_iter().chain(joining).find(|entry| entry.active).or(present)
     }
 

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use chain::PeerId;
 use serde::{Deserialize, Serialize};
-use types::NodeId;
+use types::{Hash256, NodeId};
 
-use crate::identity;
+use crate::{BootAddress, identity};
 
 /// A node's settings. In a file, relative paths start at the file's folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +17,12 @@ use crate::identity;
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
+    /// Roster nodes to fetch the network file, its key table and the chain's changes from, if those are not here yet.
+    pub boot: Vec<BootAddress>,
+    /// What they are checked against. Without it, the node waits for its chain to post one.
+    pub boot_hash: Option<Hash256>,
+    /// Whether the node hands those files to newcomers while it is on the roster, on the TCP port that has its UDP port's number.
+    pub boot_service: bool,
     /// Where the signing record, an external chain's changes, and recent votes and slots are kept.
     pub data_dir: PathBuf,
     /// The identity file. Without one, or with one that is not on the roster, the node is a builder.
@@ -116,6 +122,9 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             network: "network.toml".into(),
+            boot: Vec::new(),
+            boot_hash: None,
+            boot_service: true,
             data_dir: "data".into(),
             identity: None,
             listen: None,
@@ -170,6 +179,11 @@ impl Config {
             );
         }
         Ok(())
+    }
+
+    /// Where an external chain's changes are kept.
+    pub(crate) fn chain_dir(&self) -> PathBuf {
+        self.data_dir.join("chain")
     }
 
     fn paths(&mut self) -> Vec<&mut PathBuf> {

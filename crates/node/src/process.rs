@@ -27,3 +27,9 @@ pub(crate) fn use_small_pages() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
+
+/// Gives this thread a tenth of another's share of a busy core. Only Linux has a priority for each thread.
+pub(crate) fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(10);
+}

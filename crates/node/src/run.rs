@@ -28,7 +28,7 @@ use crate::recent::Recent;
 use crate::signing::Signing;
 use crate::stack::{Endpoint, Stack};
 use crate::verify::Verifier;
-use crate::{Clock, Config, Handle, Hooks, api, inclusion, process, reload, report, restore};
+use crate::{Clock, Config, GRID, Handle, Hooks, api, boot, inclusion, process, reload, report, restore};
 
 /// Threads for what can only block. Slow answers take one for each of the API's four lines, and files and keys four
 /// at most, so some are always left for votes. Names are looked up elsewhere.
@@ -70,11 +70,17 @@ async fn serve(
     own_feed: Option<Arc<dyn Feed>>,
     told_to_stop: impl Future<Output = ()>,
 ) -> Result<(), Failure> {
-    let born = Instant::now();
     config.check()?;
     let shutdown = hooks.shutdown.take().unwrap_or_else(|| std::future::pending().boxed());
     let (started, before_reading) = (hooks.started.take(), hooks.before_reading.take());
+    let mut told_to_stop = futures::future::select(Box::pin(told_to_stop), shutdown);
+    tokio::select! {
+        biased;
+        joined = boot::join(config) => joined?,
+        _ = &mut told_to_stop => return Ok(()),
+    }
 
+    let born = Instant::now();
     let network = Network::load(&config.network).map_err(anyhow::Error::from)?;
     let stack = match hooks.stack.take() {
         Some(other) => other,
@@ -92,6 +98,7 @@ async fn serve(
         Some(feed) => (chain_with_feed(config, &network, feed)?, None),
         None => open_chain(config, &network, &hooks.clock, beacon_chain.as_ref())?,
     };
+    boot::warn_of_other_files(config, &network, external_feed.as_deref());
     let verifier = Arc::new(Verifier::new(chain.clone()).with_tap(hooks.verified.take()));
     let lasting_identity = config.identity.as_ref().map(|_| identity::peer_id(&identity));
     let (recent, writer) = Recent::new(&config.data_dir, &network, lasting_identity);
@@ -153,6 +160,8 @@ async fn serve(
     let calendar_ended = spawn("calendar", move || calendar.run())?;
     let (tell_left, left) = oneshot::channel();
     let recent_ended = spawn("recent", move || writer.run(tell_left))?;
+    let (stop_boot, boot_stopped) = oneshot::channel::<()>();
+    let mut boot_ended = serve_newcomers(config, &handle, boot_stopped)?;
     handle.spawn("restore", restore::run(handle.clone(), left));
     handle.spawn("known time", crate::known_time::keep(handle.clone(), config.data_dir.clone()));
     handle.spawn("API", api.serve(handle.clone(), before_reading));
@@ -188,17 +197,35 @@ async fn serve(
         Err(failure) = signer_failed => return Err(failure),
         Some(ended) = following => return Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
         task = handle.0.tasks.crashed() => return Err(Failure::Crashed(task)),
-        () = told_to_stop => {}
-        () = shutdown => {}
+        Some(_) = OptionFuture::from(boot_ended.as_mut()) => return Err(Failure::Crashed("boot")),
+        _ = told_to_stop => {}
     }
     drop(signing);
     if gives_receipts {
         crate::leave::hand_on_votes(&handle).await;
     }
-    drop(stop);
-    let _ = network_ended.await;
+    drop((stop, stop_boot));
+    let _ = (network_ended.await, OptionFuture::from(boot_ended).await);
     info!("node stopped");
     Ok(())
+}
+
+/// Starts the *boot* thread, which yields to all others. The laboratory's stacks need the TCP port themselves.
+fn serve_newcomers(
+    config: &Config,
+    node: &Handle,
+    stopped: oneshot::Receiver<()>,
+) -> anyhow::Result<Option<oneshot::Receiver<()>>> {
+    if !config.boot_service || !config.inbound_port || node.strategy() != GRID {
+        return Ok(None);
+    }
+    let (runtime, work) =
+        (single_threaded_runtime()?, boot::serve(node.clone(), config.listen, config.uplink_mbit_s));
+    let run = move || {
+        process::lower_thread_priority();
+        Background(Some(runtime)).run_until(work, stopped);
+    };
+    spawn("boot", run).map(Some)
 }
 
 /// The grid, in the proportions of the network file's `[protocol]` table.
@@ -231,8 +258,7 @@ fn open_chain(
             (Arc::new(Chain::new(feed.spec().clone(), feed)), None)
         }
         FeedKind::External => {
-            let feed =
-                Arc::new(ExternalFeed::open(network, &config.data_dir.join("chain"), clock.unix_time())?);
+            let feed = Arc::new(ExternalFeed::open(network, &config.chain_dir(), clock.unix_time())?);
             (Arc::new(Chain::new(network.spec.clone(), feed.clone())), Some(feed))
         }
     })

@@ -121,6 +121,11 @@ impl ExternalFeed {
         Log::in_folder(&folder(network, dir)).path().into()
     }
 
+    /// Where this one keeps it.
+    pub fn log_file(&self) -> &Path {
+        self.log.path()
+    }
+
     /// Takes up the log's first changes, then any that only an earlier release's files have, and the `plain` epochs among them.
     fn restore(&self, most: usize, plain: &[EpochUpdate]) -> Result<(), FeedError> {
         let mut plain = plain.iter().cloned().peekable();

@@ -21,7 +21,7 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{info, warn};
-use types::{AttestationData, Slot};
+use types::{AttestationData, Hash256, Slot};
 
 use super::error::{ApiError, ApiResult};
 use super::format::{Body, data};
@@ -34,6 +34,12 @@ use crate::{ApiConfig, Handle};
 /// How long a post waits for a change to be synced, and for what is only worth saving. The next post may be behind it.
 const CHANGE_PATIENCE: Duration = Duration::from_secs(5);
 const RECENT_PATIENCE: Duration = Duration::from_millis(250);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BootPost {
+    boot_hash: Hash256,
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,6 +73,7 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
     let token = signer::read_token(config.chain_token_file.as_deref().context(missing)?)?;
     Ok(Router::new()
         .route("/sealcast/v1/chain", get(async |State(inlet): State<Inlet>| inlet.status(&[])))
+        .route("/sealcast/v1/chain/boot", post(boot))
         .route("/sealcast/v1/chain/epochs", post(epoch))
         .route("/sealcast/v1/chain/slots", post(slot))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
@@ -78,6 +85,18 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
             disk: Arc::default(),
             is_save_due: Arc::default(),
         }))
+}
+
+pub(super) fn boot_hash_in(body: &Body) -> ApiResult<Hash256> {
+    Ok(body.json::<BootPost>(r#"{"boot_hash"}"#)?.boot_hash)
+}
+
+/// A node that runs has booted, so this only compares.
+async fn boot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
+    const PROBLEM: &str = "boot_hash: this node runs already, and has not had that hash; send the epochs with changes \
+                           that it lacks, and if it lacks none, compare its network file with yours";
+    inlet.feed.manifest(boot_hash_in(&body)?).ok_or_else(|| FeedError::Conflict(PROBLEM.into()))?;
+    Ok(inlet.status(&[]))
 }
 
 async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {

@@ -127,7 +127,7 @@ pub(super) async fn read_body(
 }
 
 /// A client that is cut off while it sends never sees the reason.
-async fn after_discarding(chunks: BodyDataStream, error: ApiError) -> ApiError {
+pub(super) async fn after_discarding(chunks: BodyDataStream, error: ApiError) -> ApiError {
     _ = timeout(BODY_TIMEOUT, chunks.try_for_each(|_| async { Ok(()) })).await;
     error
 }

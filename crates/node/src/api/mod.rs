@@ -9,6 +9,8 @@
 mod acknowledge;
 mod aggregates;
 mod beacon;
+mod boot_files;
+mod booting;
 mod connections;
 mod constants;
 mod duties;
@@ -49,9 +51,12 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use signer::remote::FROM_SIGNER;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tower_service::Service;
 use tracing::{info, warn};
+use types::Hash256;
 
+pub(crate) use self::boot_files::routes as boot_routes;
 use self::error::ApiError;
 use self::guard::{Intake, Writers};
 use self::state::{Api, Callers, Memos, WRITE_LIMIT};
@@ -80,6 +85,11 @@ impl Server {
     /// Reads the token, and takes the port.
     pub(crate) async fn bind(config: &ApiConfig, uplink_mbit_s: f64, node: &Handle) -> anyhow::Result<Self> {
         let feed = feed::routes(config, node)?;
+        Ok(Self { feed, ..Self::bind_without_feed(config, uplink_mbit_s).await? })
+    }
+
+    /// The same for a node that has no network yet.
+    pub(crate) async fn bind_without_feed(config: &ApiConfig, uplink_mbit_s: f64) -> anyhow::Result<Self> {
         let token = config.token_file.as_deref().map(signer::read_token).transpose()?;
         let chain_token = config.chain_token_file.as_deref().map(signer::read_token).transpose()?;
         let chain = Writers::new(chain_token.as_deref(), false);
@@ -107,8 +117,21 @@ impl Server {
             chain,
             shared_mbit_s,
             signer_endpoints: config.signer_endpoints,
-            feed,
+            feed: Router::new(),
         })
+    }
+
+    /// Passes on the chain's `boot_hash` and shows the `progress`, until the future is dropped.
+    pub(crate) async fn serve_while_booting(
+        self,
+        boot_hash: watch::Sender<Option<Hash256>>,
+        progress: watch::Receiver<String>,
+    ) {
+        let Self { listener, tls, chain, .. } = self;
+        let routes = booting::routes(chain.clone(), boot_hash, progress);
+        https::Server { listener, tls, places: CONNECTIONS }
+            .serve(move |headers| chain.admit(headers).is_ok(), routes)
+            .await;
     }
 
     /// Serves until the future is dropped, which closes its connections too.

@@ -64,14 +64,19 @@ pub(super) async fn health(
     Extension(trust): Extension<Trust>,
     query: Query,
 ) -> ApiResult {
-    let syncing = StatusCode::from_u16(query.optional("syncing_status")?.unwrap_or(206)).ok();
-    let syncing = syncing.filter(|code| (200..600).contains(&code.as_u16()));
-    let syncing = syncing.ok_or_else(|| ApiError::bad_request("`syncing_status` must be from 200 to 599"))?;
+    let syncing = syncing_status(&query)?;
     if let Some(trouble) = stoppage(&api.node, trust.is_granted()) {
         return Err(ApiError::unavailable(trouble));
     }
     let (code, state) = if is_well(&api) { (StatusCode::OK, "ready") } else { (syncing, "catching up") };
     Ok((code, Json(json!({ "state": state }))).into_response())
+}
+
+/// The status by which the client wants to be told that the node is catching up.
+pub(super) fn syncing_status(query: &Query) -> ApiResult<StatusCode> {
+    let syncing = StatusCode::from_u16(query.optional("syncing_status")?.unwrap_or(206)).ok();
+    let syncing = syncing.filter(|code| (200..600).contains(&code.as_u16()));
+    syncing.ok_or_else(|| ApiError::bad_request("`syncing_status` must be from 200 to 599"))
 }
 
 fn is_well(api: &Api) -> bool {

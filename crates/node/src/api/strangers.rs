@@ -32,7 +32,7 @@ const LEAST_WORK: Duration = Duration::from_micros(200);
 const MOST_WORK: Duration = Duration::from_millis(300);
 const UPLINK_DIVISOR: f64 = 8.0;
 /// Replies take turns in pieces of this size.
-const PIECE: usize = 16 << 10;
+pub(super) const PIECE: usize = 16 << 10;
 /// A reply's headers, or the least that an event counts as: making a small one costs as much as a larger.
 const LEAST_BYTES: usize = 512;
 /// For replies of several pieces that are not yet read. It holds a few lists of 400,000 validators' committees.
@@ -80,7 +80,12 @@ impl Line {
 
 /// The same routes, within the strangers' share.
 pub(super) fn limit(routes: Router, uplink_mbit_s: f64, body_limit: usize) -> Router {
-    let uplink = Line::new(Rate::per_second((uplink_mbit_s * 1e6 / 8.0 / UPLINK_DIVISOR) as u64));
+    limit_to(routes, Rate::per_second((uplink_mbit_s * 1e6 / 8.0 / UPLINK_DIVISOR) as u64), body_limit)
+}
+
+/// The same with another share of the uplink, in bytes.
+pub(super) fn limit_to(routes: Router, uplink: Rate, body_limit: usize) -> Router {
+    let uplink = Line::new(uplink);
     // A body is read before its turn, so that a slow upload holds up nobody.
     Router::new()
         .fallback_service(routes)

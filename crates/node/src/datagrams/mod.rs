@@ -37,6 +37,7 @@ use self::metrics::DatagramMetrics;
 use self::port::OwnPort;
 use self::reader::Reader;
 pub use self::setup::Setup;
+pub(crate) use self::setup::every_interface;
 pub(crate) use self::time_poll::Tally;
 use self::timekeeper::Timekeeper;
 use crate::{Clock, Contact, PeerInfo, Transport, identity};

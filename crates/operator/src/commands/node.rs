@@ -6,13 +6,25 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use chain::PeerId;
-use node::{Config, Failure, Hooks};
+use node::{BootAddress, Config, Failure, Hooks};
+use types::Hash256;
 
 /// Flags override the settings file.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     files: super::files::Files,
+    /// A roster node to fetch the network's files from, as /ip4/192.0.2.7/udp/9000/p2p/ID; may be given again
+    #[arg(long, value_name = "ADDRESS")]
+    boot: Vec<BootAddress>,
+    /// The hash that those files must have [default: the one that the chain posts]
+    #[arg(long, value_name = "HASH", value_parser = boot_hash)]
+    boot_hash: Option<Hash256>,
+    /// Open no TCP port for newcomers to fetch those files from
+    // Off by default. It saves up to a quarter of the uplink while newcomers download. It is off because a network
+    // needs boot nodes. Turn it on where traffic is dear, or the roster is a secret. See `journal/boot.md`.
+    #[arg(long)]
+    no_boot_service: bool,
     /// The identity file, from `sealcast identity new`. A node that is not on the roster follows as a builder
     #[arg(long, value_name = "FILE")]
     identity: Option<PathBuf>,
@@ -85,6 +97,9 @@ impl Args {
     fn into_config(self) -> anyhow::Result<Config> {
         let mut config = self.files.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
         config.network = self.files.network.unwrap_or(config.network);
+        config.boot.extend(self.boot);
+        config.boot_hash = self.boot_hash.or(config.boot_hash);
+        config.boot_service &= !self.no_boot_service;
         config.identity = self.identity.or(config.identity);
         config.data_dir = self.files.data_dir.unwrap_or(config.data_dir);
         config.listen = self.listen.or(config.listen);
@@ -108,6 +123,10 @@ impl Args {
         self.keys.apply_to(&mut config.signer);
         Ok(config)
     }
+}
+
+fn boot_hash(text: &str) -> Result<Hash256, &'static str> {
+    text.trim().parse().map_err(|_| "write 0x and 64 hex digits, as the network's keepers publish it")
 }
 
 /// Splits a list at its commas, but not at those in a user or a password: one before an `@`, with no `://` between them.

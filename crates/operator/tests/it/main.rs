@@ -5,6 +5,7 @@
 mod answers;
 mod api;
 mod beacon_lives;
+mod boot;
 mod cli;
 mod clock_leap;
 #[allow(dead_code, reason = "shared with a benchmark, which uses more of it")]

@@ -73,7 +73,10 @@ fn the_chain_changes_of_0_1_0_are_whole_before_and_after_they_move_into_the_log(
     for _ in 0..2 {
         let feed = ExternalFeed::open(&network, &dir, now).unwrap();
         // A chain may have published it, so every release must arrive at the same.
-        assert_eq!((feed.status().changes, &*feed.status().boot_hash.to_string()), (3, "BOOTHASH"));
+        assert_eq!(
+            (feed.status().changes, &*feed.status().boot_hash.to_string()),
+            (3, "0x568f900dda86a218c8f14b01c534cc7846975b5086a061feb3757bf5a0cd351f")
+        );
         let active = |epoch| json!(feed.epoch(epoch).unwrap().registry.validators().active_in(epoch));
         assert_eq!(
             json!([3, 4, 6].map(active)),
