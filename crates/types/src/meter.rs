@@ -4,6 +4,7 @@
 //! laboratory turns on, nothing is counted.
 
 use std::cell::Cell;
+use std::thread::LocalKey;
 
 /// What this thread has done to seat sets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,35 +18,37 @@ pub struct SetWork {
 }
 
 thread_local! {
-    static COUNTS: Cell<SetWork> = const { Cell::new(SetWork { operations: 0, bitsets: 0, words: 0 }) };
+    static OPERATIONS: Cell<u64> = const { Cell::new(0) };
+    static BITSETS: Cell<u64> = const { Cell::new(0) };
+    static WORDS: Cell<u64> = const { Cell::new(0) };
 }
 
 /// The work since the last call.
 pub fn take() -> SetWork {
-    COUNTS.take()
+    SetWork { operations: OPERATIONS.take(), bitsets: BITSETS.take(), words: WORDS.take() }
 }
 
 #[inline]
 pub(crate) fn operation() {
-    count(|work| work.operations += 1);
+    count(&OPERATIONS, 1);
 }
 
 /// Counts a pass over so many words or seats.
 #[inline]
 pub fn words(words: usize) {
-    count(|work| work.words += words as u64);
+    count(&WORDS, words);
 }
 
 #[inline]
 pub(crate) fn bitset(words: usize) {
-    count(|work| (work.bitsets, work.words) = (work.bitsets + 1, work.words + words as u64));
+    count(&BITSETS, 1);
+    count(&WORDS, words);
 }
 
-#[inline]
-fn count(add: impl FnOnce(&mut SetWork)) {
+#[inline(always)]
+fn count(counter: &'static LocalKey<Cell<u64>>, more: usize) {
     if cfg!(feature = "meter") {
-        let mut work = COUNTS.get();
-        add(&mut work);
-        COUNTS.set(work);
+        // Unlike `with` and `set`, this is inlined in every build. It cannot fail, as a number has no destructor.
+        let _ = counter.try_with(|count| count.set(count.get().wrapping_add(more as u64)));
     }
 }

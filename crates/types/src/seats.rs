@@ -15,12 +15,10 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use fixedbitset::{Block, FixedBitSet};
+use smallvec::SmallVec;
 
-use self::bits::{Bits, Packed};
+use self::bits::{Bits, WORD, Words, span_of};
 use crate::{Seat, meter};
-
-const WORD: usize = Block::BITS as usize;
 
 /// A set of seats of one committee.
 #[derive(Clone, Default)]
@@ -29,17 +27,22 @@ pub struct Seats {
     start: u16,
     end: u16,
     len: u16,
+    /// The words that a change to its bitset is metered as: all from seat 0 to the furthest that it has reached. The
+    /// simulator's prices were fitted to that count.
+    reach: u16,
     /// None exactly if there is no gap.
     bits: Option<Arc<Bits>>,
 }
 
 impl Seats {
     /// No seats.
+    #[inline]
     pub fn new() -> Self {
         Self::default()
     }
 
     /// Just this seat.
+    #[inline]
     pub fn one(seat: Seat) -> Self {
         Self::from(seat..seat.next())
     }
@@ -49,33 +52,37 @@ impl Seats {
         // Left on, zeros would make every later operation dearer.
         let bitmap = &bitmap[..bitmap.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)];
         meter::words(bitmap.len());
-        let packed = Packed::Bitmap(first.index(), bitmap.into());
-        meter::bitset(packed.room() / WORD);
+        let reach = (first.index() + 8 * bitmap.len()) / WORD + 1;
+        meter::bitset(reach);
         let (Some(lowest), Some(last)) = (bitmap.iter().position(|byte| *byte != 0), bitmap.last()) else {
             return Some(Self::new());
         };
         let start = first.index() + 8 * lowest + bitmap[lowest].trailing_zeros() as usize;
         let end = first.index() + 8 * bitmap.len() - last.leading_zeros() as usize;
-        let len = bitmap.iter().map(|byte| byte.count_ones() as usize).sum();
-        (end <= u16::MAX.into()).then(|| Self::of_packed(start..end, len, packed))
+        (end <= u16::MAX.into()).then(|| {
+            let words = Words::of_bitmap(first.index() + 8 * lowest, &bitmap[lowest..]);
+            Self::of_bits(start..end, words.count(&(start..end)), reach as u16, || Bits::Made(words))
+        })
     }
 
     /// The seats of runs that each start no earlier than the one before ends.
     pub fn from_runs(runs: impl IntoIterator<Item = Range<Seat>>) -> Self {
         let runs = runs.into_iter().inspect(|_| meter::operation());
-        let runs: Box<[_]> = runs.filter(|run| !run.is_empty()).collect();
+        let runs: SmallVec<[_; 16]> = runs.filter(|run| !run.is_empty()).collect();
         assert!(runs.is_sorted_by(|one, next| one.end <= next.start), "runs must be in order");
-        let (Some(first), Some(last)) = (runs.first(), runs.last()) else { return Self::new() };
+        let span = span_of(&runs);
         let len = runs.iter().map(|run| run.end.index() - run.start.index()).sum();
-        Self::of_packed(first.start.index()..last.end.index(), len, Packed::Runs(runs))
+        Self::of_bits(span.clone(), len, (span.end / WORD) as u16, || Bits::of_runs(&runs))
     }
 
     /// The bitmap from the first seat to the last, lowest bit first.
     pub fn bitmap(&self) -> impl ExactSizeIterator<Item = u8> {
-        let bits = self.clone().into_bits(0);
-        meter::words(self.span().len() / 8);
-        self.span().step_by(8).map(move |at| {
-            let word = |index| bits.as_slice().get(index).map_or(0, |word| *word as u128);
+        let span = self.span();
+        let (words, shift) = (self.bits().map(|bits| bits.over(&span)), span.start % WORD);
+        meter::words(span.len() / 8);
+        (0..span.len()).step_by(8).map(move |done| {
+            let Some(words) = words else { return u8::MAX >> (done + 8).saturating_sub(span.len()) };
+            let (at, word) = (shift + done, |index| words.get(index).copied().map_or(0, u128::from));
             ((word(at / WORD) | word(at / WORD + 1) << WORD) >> (at % WORD)) as u8
         })
     }
@@ -87,13 +94,16 @@ impl Seats {
         meter::operation();
         if self.is_empty() {
             *self = run;
-        } else if !run.is_empty() {
-            if self.bits.is_some() || self.end < run.start {
-                let mut bits = self.take_bits(run.end);
-                Bits::make_mut(&mut bits).insert_range(run.span());
-                self.bits = Some(bits);
-            }
+        } else if self.bits.is_none() && self.end == run.start {
             (self.end, self.len) = (run.end, self.len + run.len);
+        } else if !run.is_empty() {
+            if let Some(Bits::Made(words)) = self.bits.as_mut().and_then(Arc::get_mut) {
+                words.grow(run.end.into());
+                words.insert(&run.span());
+                (self.end, self.len, self.reach) = (run.end, self.len + run.len, self.reach.max(run.reach()));
+            } else {
+                self.join(&run);
+            }
         }
     }
 
@@ -109,13 +119,8 @@ impl Seats {
 
     /// How many runs there are.
     pub fn run_count(&self) -> usize {
-        let Some(words) = self.words() else { return usize::from(!self.is_empty()) };
-        let before = [0].iter().chain(words);
-        words
-            .iter()
-            .zip(before)
-            .map(|(word, before)| (word & !(word << 1 | before >> (WORD - 1))).count_ones() as usize)
-            .sum()
+        let span = self.span();
+        self.bits_over(&span).map_or(usize::from(!self.is_empty()), |bits| bits.run_count(&span))
     }
 
     /// The seats, in order.
@@ -124,32 +129,38 @@ impl Seats {
     }
 
     /// How many seats there are.
+    #[inline]
     pub fn len(&self) -> usize {
         self.len.into()
     }
 
     /// How many of the seats lie in `range`.
+    #[inline]
     pub fn count_in(&self, range: Range<Seat>) -> usize {
         let common = self.common_span(&range.into());
-        self.bits_over(&common).map_or(common.len(), |bits| bits.count_ones(common))
+        self.bits_over(&common).map_or(common.len(), |bits| bits.count(&common))
     }
 
     /// Whether there are none.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
 
     /// The lowest seat.
+    #[inline]
     pub fn first(&self) -> Option<Seat> {
         (!self.is_empty()).then_some(Seat(self.start))
     }
 
     /// One past the highest seat, or 0.
+    #[inline]
     pub fn end(&self) -> Seat {
         Seat(self.end)
     }
 
     /// Whether `seat` is in the set.
+    #[inline]
     pub fn contains(&self, seat: Seat) -> bool {
         meter::operation();
         self.span().contains(&seat.index())
@@ -163,11 +174,13 @@ impl Seats {
         if self.is_empty() || self.len > other.len || self.start < other.start || other.end < self.end {
             return self.is_empty();
         }
-        match (&self.bits, other.bits_over(&self.span())) {
-            (_, None) => true,
-            (None, Some(theirs)) => theirs.contains_all_in_range(self.span()),
-            (Some(ours), Some(theirs)) => ours.is_subset(theirs),
-        }
+        let span = self.span();
+        other.bits_over(&span).is_none_or(|theirs| match &self.bits {
+            None => theirs.is_all(&span, true),
+            // Our first seat often settles it, and is known without fetching our bits.
+            Some(_) if !theirs.contains(span.start) => false,
+            Some(ours) => ours.cancels(theirs, &span, |ours, theirs| ours & !theirs),
+        })
     }
 
     /// Whether no seat is in both.
@@ -178,8 +191,8 @@ impl Seats {
         common.is_empty()
             || match (self.bits_over(&common), other.bits_over(&common)) {
                 (None, None) => false,
-                (Some(bits), None) | (None, Some(bits)) => !bits.contains_any_in_range(common),
-                (Some(ours), Some(theirs)) => ours.is_disjoint(theirs),
+                (Some(bits), None) | (None, Some(bits)) => bits.is_all(&common, false),
+                (Some(ours), Some(theirs)) => ours.cancels(theirs, &common, |ours, theirs| ours & theirs),
             }
     }
 
@@ -199,7 +212,11 @@ impl Seats {
         if let Some((part, _)) = [(self, other), (other, self)].into_iter().find(|(a, b)| a.is_subset(b)) {
             return part.clone();
         }
-        self.clone().changed(0, |bits| bits.intersect_with(&other.clone().into_bits(0)))
+        let mut words = Words::new(&common);
+        words.insert(&common);
+        [self, other].iter().for_each(|set| words.combine(set.bits(), &common, |ours, theirs| ours & theirs));
+        meter::bitset(self.reach().into());
+        Seats::of_words(words.count(&common), self.reach(), words)
     }
 
     /// The seats that are not in `other`.
@@ -217,10 +234,7 @@ impl Seats {
         } else if self.bits.is_none() && other.bits.is_none() && touches && !other.is_empty() {
             *self = Seats::of_run(self.start.min(other.start).into()..self.end.max(other.end).into());
         } else if !other.is_subset(self) {
-            *self = std::mem::take(self).changed(other.end, |bits| match &other.bits {
-                Some(theirs) => bits.union_with(theirs),
-                None => bits.insert_range(other.span()),
-            });
+            meter::bitset(self.join(other).into());
         }
     }
 
@@ -230,85 +244,105 @@ impl Seats {
         if self.is_subset(other) {
             *self = Seats::new();
         } else if !self.is_disjoint(other) {
-            *self = std::mem::take(self).changed(0, |bits| match &other.bits {
-                Some(theirs) => bits.difference_with(theirs),
-                None => bits.remove_range(common),
-            });
+            meter::bitset(self.reach().into());
+            self.change(&self.span(), self.reach(), other, &common, |ours, theirs| ours & !theirs);
         }
     }
 
+    #[inline]
     fn of_run(run: Range<usize>) -> Self {
         let run = if run.is_empty() { 0..0 } else { run };
-        Seats { start: run.start as u16, end: run.end as u16, len: run.len() as u16, bits: None }
+        Seats { start: run.start as u16, end: run.end as u16, len: run.len() as u16, reach: 0, bits: None }
     }
 
-    fn of_packed(span: Range<usize>, len: usize, packed: Packed) -> Self {
-        Seats {
-            len: len as u16,
-            bits: (len < span.len()).then(|| Arc::new(packed.into())),
-            ..Seats::of_run(span)
-        }
+    fn of_bits(span: Range<usize>, len: usize, reach: u16, bits: impl FnOnce() -> Bits) -> Self {
+        let bits = (len < span.len()).then(|| Arc::new(bits()));
+        Seats { len: len as u16, reach, bits, ..Seats::of_run(span) }
     }
 
-    fn of_bits(bits: Arc<Bits>) -> Self {
-        meter::bitset(bits.len() / WORD);
-        let span = bits.minimum().unwrap_or(0)..bits.maximum().map_or(0, |last| last + 1);
-        let len = bits.count_ones(span.clone());
-        Seats { len: len as u16, bits: (len < span.len()).then_some(bits), ..Seats::of_run(span) }
+    fn of_words(len: usize, reach: u16, words: Words) -> Self {
+        let span = words.span();
+        Seats::of_bits(span.clone(), len, reach, || {
+            Bits::Made(if words.suits(&span) { words } else { copy(Some(&words), &span, &span) })
+        })
     }
 
-    /// The set that `change` makes of this one's bits, which are at least `room` long.
-    fn changed(self, room: u16, change: impl FnOnce(&mut FixedBitSet)) -> Self {
-        let mut bits = self.into_bits(room);
-        change(Bits::make_mut(&mut bits));
-        Seats::of_bits(bits)
+    /// Adds a set by way of bitsets, and returns the reach of that. Neither may be empty.
+    fn join(&mut self, other: &Seats) -> u16 {
+        let room = self.start.min(other.start).into()..self.end.max(other.end).into();
+        let reach = self.reach().max(other.reach());
+        self.change(&room, reach, other, &other.span(), |ours, theirs| ours | theirs);
+        reach
     }
 
-    fn into_bits(mut self, room: u16) -> Arc<Bits> {
-        self.take_bits(room)
+    /// Combines our bits with those of `other` over `part`, in place if they are ours alone and suit `room`.
+    fn change(
+        &mut self,
+        room: &Range<usize>,
+        reach: u16,
+        other: &Seats,
+        part: &Range<usize>,
+        how: impl Fn(u64, u64) -> u64,
+    ) {
+        let len = self.len();
+        let apply = |words: &mut Words| {
+            let outside = len - words.count(part);
+            words.combine(other.bits(), part, how);
+            outside + words.count(part)
+        };
+        *self = match self.bits.as_mut().and_then(Arc::get_mut) {
+            Some(Bits::Made(words)) if words.suits(room) => {
+                let (len, span) = (apply(words), words.span());
+                let bits = self.bits.take().filter(|_| len < span.len());
+                Seats { len: len as u16, reach, bits, ..Seats::of_run(span) }
+            }
+            _ => {
+                let mut words = copy(self.bits(), &self.span(), room);
+                Seats::of_words(apply(&mut words), reach, words)
+            }
+        };
     }
 
-    fn take_bits(&mut self, room: u16) -> Arc<Bits> {
-        let room = usize::from(room.max(self.end));
-        let mut bits = self.bits.take().unwrap_or_else(|| {
-            let mut bits = FixedBitSet::with_capacity(room);
-            bits.insert_range(self.span());
-            Arc::new(bits.into())
-        });
-        if bits.len() < room {
-            Bits::make_mut(&mut bits).grow(room);
-        }
-        bits
+    fn reach(&self) -> u16 {
+        if self.bits.is_some() { self.reach } else { self.end / WORD as u16 }
     }
 
+    #[inline]
+    fn bits(&self) -> Option<&Words> {
+        self.bits.as_deref().map(|bits| &**bits)
+    }
+
+    #[inline]
     fn span(&self) -> Range<usize> {
         self.start.into()..self.end.into()
     }
 
+    #[inline]
     fn common_span(&self, other: &Seats) -> Range<usize> {
         let start = self.start.max(other.start);
         start.into()..self.end.min(other.end).max(start).into()
     }
 
     /// The bits, for a pass over `span`; none if there is no gap or nothing to pass over.
-    fn bits_over(&self, span: &Range<usize>) -> Option<&FixedBitSet> {
+    #[inline]
+    fn bits_over(&self, span: &Range<usize>) -> Option<&Words> {
         let bits = self.bits.as_deref().filter(|_| !span.is_empty())?;
         meter::words(span.len() / WORD + 1);
         Some(bits)
     }
 
     /// The words that hold the span, if there is a gap.
-    fn words(&self) -> Option<&[Block]> {
+    #[inline]
+    fn words(&self) -> Option<&[u64]> {
         let span = self.span();
-        Some(&self.bits_over(&span)?.as_slice()[span.start / WORD..span.end.div_ceil(WORD)])
+        Some(self.bits_over(&span)?.over(&span))
     }
 
     /// Each seat whose bit differs from the one before, up to the end of the last word. None if there is no gap.
     fn edges(&self) -> impl Iterator<Item = Seat> + Clone + '_ {
-        let (start, end) = (usize::from(self.start) / WORD, usize::from(self.end).div_ceil(WORD));
-        let mut words =
-            (start..).zip(self.bits.as_ref().map_or(&[][..], |bits| &bits.as_slice()[start..end]));
-        let (mut first, mut before, mut left): (usize, Block, Block) = (0, 0, 0);
+        let span = self.span();
+        let mut words = (span.start / WORD..).zip(self.bits().map_or(&[][..], |bits| bits.over(&span)));
+        let (mut first, mut before, mut left): (usize, u64, u64) = (0, 0, 0);
         std::iter::from_fn(move || {
             while left == 0 {
                 let (index, &word) = words.next()?;
@@ -320,13 +354,22 @@ impl Seats {
         })
     }
 
-    fn key(&self) -> (u16, u16, Option<&[Block]>) {
+    #[inline]
+    fn key(&self) -> (u16, u16, Option<&[u64]>) {
         meter::operation();
         (self.start, self.end, self.words())
     }
 }
 
+/// A copy of the bits of a set with this `span`, or without any of the run itself, with words for all of `room`.
+fn copy(bits: Option<&Words>, span: &Range<usize>, room: &Range<usize>) -> Words {
+    let mut words = Words::new(room);
+    words.combine(bits, span, |_, theirs| theirs);
+    words
+}
+
 impl PartialEq for Seats {
+    #[inline]
     fn eq(&self, other: &Self) -> bool {
         self.len == other.len && self.key() == other.key()
     }
@@ -341,18 +384,21 @@ impl Hash for Seats {
 }
 
 impl Ord for Seats {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         self.key().cmp(&other.key())
     }
 }
 
 impl PartialOrd for Seats {
+    #[inline]
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
 impl From<Range<Seat>> for Seats {
+    #[inline]
     fn from(run: Range<Seat>) -> Self {
         Seats::of_run(run.start.index()..run.end.index())
     }

@@ -47,7 +47,11 @@ proptest! {
 
 /// A few long runs, or many short ones, across several words.
 fn any_set() -> impl Strategy<Value = BTreeSet<u16>> {
-    let runs = |most, longest| proptest::collection::vec((0..300u16, 0..longest), 0..most);
+    set_from(0..300)
+}
+
+fn set_from(starts: Range<u16>) -> impl Strategy<Value = BTreeSet<u16>> {
+    let runs = |most, longest| proptest::collection::vec((starts.clone(), 0..longest), 0..most);
     prop_oneof![runs(3, 200u16), runs(40, 6u16)]
         .prop_map(|runs| runs.into_iter().flat_map(|(start, len)| start..start + len).collect())
 }
@@ -66,6 +70,31 @@ proptest! {
             prop_assert_eq!(&Seats::from_runs(made.runs()), &made);
             let bitmap: Vec<u8> = made.bitmap().collect();
             prop_assert_eq!(Seats::from_bitmap(made.first().unwrap_or_default(), &bitmap), Some(made));
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_set_changes_rightly_wherever_its_words_lie_and_its_copies_do_not(
+        steps in proptest::collection::vec(
+            (0..4, any::<bool>(), prop_oneof![any_set(), set_from(250..700), set_from(0..5000)]),
+            1..12,
+        ),
+    ) {
+        let (mut set, mut plain) = (Seats::new(), BTreeSet::new());
+        for (step, is_shared, other) in steps {
+            let (copy, named) = (is_shared.then(|| (set.clone(), seats(&plain))), Seats::from_runs(seats(&other).runs()));
+            match step {
+                0 => set.remove(&named),
+                1 => set = set.intersection(&named),
+                _ => set.add(&named),
+            }
+            plain = match step { 0 => &plain - &other, 1 => &plain & &other, _ => &plain | &other };
+            prop_assert!(set.iter().map(|seat| seat.0).eq(plain.iter().copied()));
+            prop_assert_eq!(&set, &seats(&plain));
+            prop_assert_eq!((named.is_subset(&set), named.is_disjoint(&set)), (other.is_subset(&plain), other.is_disjoint(&plain)));
+            prop_assert!(copy.is_none_or(|(copy, before)| copy == before));
         }
     }
 }
