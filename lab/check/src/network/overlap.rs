@@ -5,6 +5,9 @@
 //! once or not at all, and holds none that the node has counted. Where the search would be too long, the vote
 //! is taken to be separable, and stays owed.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::record::Runs;
@@ -13,11 +16,14 @@ const PRIME: u64 = (1 << 31) - 1;
 const MOST_TANGLED_SUMS: usize = 256;
 const MOST_DIMENSIONS: usize = 12;
 
-/// The sums that a group had, each less every other that it contains.
+/// The sums that a group had which still overlap another, once each is less every other that it contains.
+#[derive(Default)]
 pub(super) struct Sums {
-    /// Those that overlap no other, together.
-    apart: Runs,
-    tangled: Vec<Runs>,
+    count: usize,
+    /// Their votes, in classes that no sum tells apart, each with the numbers of the sums that hold it.
+    classes: Vec<(Vec<usize>, Runs)>,
+    /// What [`Self::out_of_reach`] has found.
+    found: RefCell<FxHashMap<Vec<bool>, Runs>>,
 }
 
 impl Sums {
@@ -37,20 +43,34 @@ impl Sums {
             }
         }
         let overlaps = |sum: &Runs| reduced.iter().any(|other| other != sum && other.intersects(sum));
-        let (tangled, apart): (Vec<_>, Vec<_>) = reduced.iter().cloned().partition(overlaps);
-        Self { apart: apart.iter().flat_map(Runs::ranges).collect(), tangled }
+        let tangled: Vec<_> =
+            reduced.iter().filter(|sum| overlaps(sum)).take(MOST_TANGLED_SUMS + 1).collect();
+        if tangled.len() > MOST_TANGLED_SUMS {
+            return Self::default();
+        }
+        Self { count: tangled.len(), classes: classes(&tangled), found: RefCell::default() }
     }
 
     /// The votes that no combination can bring to a node which has counted `held`.
     pub(super) fn stuck(&self, held: &Runs) -> Runs {
-        let atoms = self.atoms(held);
-        let mut rows: Vec<Vec<u64>> = (self.tangled.iter())
-            .map(|sum| atoms.iter().map(|atom| u64::from(atom.is_subset(sum))).collect())
-            .collect();
-        if rows.len() > MOST_TANGLED_SUMS {
-            return Runs::default();
+        // A combination holds all of a class or none, so one counted vote bars its whole class.
+        let barred = self.classes.iter().map(|(_, votes)| votes.intersects(held)).collect();
+        self.found
+            .borrow_mut()
+            .entry(barred)
+            .or_insert_with_key(|barred| self.out_of_reach(barred))
+            .minus(held)
+    }
+
+    /// The votes that are in no combination which avoids the `barred` classes.
+    fn out_of_reach(&self, barred: &[bool]) -> Runs {
+        let mut atoms: Vec<_> = barred.iter().zip(&self.classes).collect();
+        atoms.sort_by_key(|(is_barred, _)| !**is_barred);
+        let counted = barred.iter().filter(|is_barred| **is_barred).count();
+        let mut rows = vec![vec![0; atoms.len()]; self.count];
+        for (atom, (_, (sums, _))) in atoms.iter().enumerate() {
+            sums.iter().for_each(|&sum| rows[sum][atom] = 1);
         }
-        let counted = atoms.iter().take_while(|atom| atom.is_subset(held)).count();
         reduce(&mut rows);
         rows.retain(|row| row[..counted].iter().all(|&x| x == 0) && row.iter().any(|&x| x != 0));
 
@@ -67,22 +87,19 @@ impl Sums {
                 }
             }
         }
-        let stuck = atoms.iter().zip(free).skip(counted).filter(|(_, free)| !free);
-        stuck.flat_map(|(atom, _)| atom.ranges()).collect::<Runs>().minus(&self.apart)
+        let stuck = atoms.iter().zip(free).filter(|(_, free)| !free);
+        stuck.flat_map(|((_, (_, votes)), _)| votes.ranges()).collect()
     }
+}
 
-    /// The tangled votes in classes that no sum tells apart, those in `held` first.
-    fn atoms(&self, held: &Runs) -> Vec<Runs> {
-        let mut within: FxHashMap<u32, Vec<usize>> = FxHashMap::default();
-        for (index, sum) in self.tangled.iter().enumerate() {
-            sum.iter().for_each(|vote| within.entry(vote).or_default().push(index));
-        }
-        let mut atoms = std::collections::BTreeMap::<_, Vec<u32>>::new();
-        within
-            .into_iter()
-            .for_each(|(vote, sums)| atoms.entry((!held.contains(vote), sums)).or_default().push(vote));
-        atoms.into_values().map(Runs::from_iter).collect()
+fn classes(sums: &[&Runs]) -> Vec<(Vec<usize>, Runs)> {
+    let mut within: FxHashMap<u32, Vec<usize>> = FxHashMap::default();
+    for (index, sum) in sums.iter().enumerate() {
+        sum.iter().for_each(|vote| within.entry(vote).or_default().push(index));
     }
+    let mut classes = BTreeMap::<_, Vec<u32>>::new();
+    within.into_iter().for_each(|(vote, sums)| classes.entry(sums).or_default().push(vote));
+    classes.into_iter().map(|(sums, votes)| (sums, Runs::from_iter(votes))).collect()
 }
 
 /// Brings a matrix into reduced row echelon form, modulo [`PRIME`].
@@ -135,6 +152,23 @@ mod tests {
     fn a_combination_of_three_sums_counts_too() {
         assert_eq!(stuck(&[&[1, 2], &[2, 3], &[1, 4]], &[1, 2]), [0; 0]);
         assert_eq!(stuck(&[&[1, 2], &[2, 3], &[1, 3]], &[1, 2]), [0; 0]);
+    }
+
+    #[test]
+    fn each_node_of_a_group_is_judged_by_what_it_holds_itself() {
+        let sums = Sums::new([1..4, 3..6].map(Runs::from).into_iter());
+        for (held, stuck) in
+            [(1..4, 4..6), (2..6, 1..2), (1..5, 5..6), (1..2, 2..3), (3..6, 1..3), (0..0, 0..0)]
+        {
+            assert_eq!(sums.stuck(&held.into()), stuck.into());
+        }
+    }
+
+    #[test]
+    fn a_tangle_too_large_to_search_excuses_nothing() {
+        let star = |sums: usize| Sums::new((1..=sums as u32).map(|vote| Runs::from_iter([0, vote])));
+        assert_eq!(star(MOST_TANGLED_SUMS).stuck(&(0..2).into()).len(), MOST_TANGLED_SUMS - 1);
+        assert!(star(MOST_TANGLED_SUMS + 1).stuck(&(0..2).into()).is_empty());
     }
 
     #[test]
