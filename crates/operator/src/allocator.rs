@@ -9,11 +9,15 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 /// For a process that runs a node: take small pages, and give them back as they are freed.
 ///
 /// A node's heap is mostly buffers that come and go with each slot, and by default it takes nearly three times what is in use.
-/// The simulator keeps the defaults.
 pub fn keep_heap_small() {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     option_set(sys::mi_option_allow_thp, 0);
     // After any delay, a large buffer's pages are used again for a few small objects, and all stay resident.
     option_set(sys::mi_option_purge_delay, 0);
+}
+
+/// For a process that simulates or judges many nodes: tidy the heap seldom, since each time visits all of its pages.
+pub fn expect_large_heap() {
+    option_set(sys::mi_option_generic_collect, 1_000_000);
 }

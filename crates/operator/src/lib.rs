@@ -17,7 +17,7 @@ use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::ExitCode;
 
-pub use allocator::keep_heap_small;
+pub use allocator::{expect_large_heap, keep_heap_small};
 use clap::error::{ContextKind, ContextValue};
 use clap::{Parser, Subcommand};
 pub use commands::Command;

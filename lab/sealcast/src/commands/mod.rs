@@ -29,6 +29,9 @@ pub(crate) enum Command {
 
 impl Command {
     pub(crate) fn run(self) -> anyhow::Result<ExitCode> {
+        if matches!(self, Command::Check(_) | Command::Sim(_) | Command::Scorecard(_)) {
+            operator::expect_large_heap();
+        }
         match self {
             Command::Check(args) => check::run(args),
             Command::Costs(args) => costs::run(args),
