@@ -2,12 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The sets of prices that are built in, by name. `journal/simulator.md` says how each was made.
-const SETS: [(&str, &str); 4] = [
-    ("quiet", include_str!("../costs/quiet.toml")),
-    ("crowded", include_str!("../costs/crowded.toml")),
-    ("fitted", include_str!("../costs/fitted.toml")),
-    ("first-round", include_str!("../costs/first-round.toml")),
+use crate::Micros;
+
+const QUIET: &str = include_str!("../costs/quiet.toml");
+const BUSY_BOX: &str = include_str!("../costs/busy-box.toml");
+
+/// The sets of prices that are built in, by name. Each file replaces some prices of those before it.
+/// `journal/simulator.md` and `journal/true-prices.md` say how they were made.
+const SETS: [(&str, &[&str]); 6] = [
+    ("quiet", &[QUIET]),
+    ("crowded", &[include_str!("../costs/crowded.toml")]),
+    ("fitted", &[include_str!("../costs/fitted.toml")]),
+    ("first-round", &[include_str!("../costs/first-round.toml")]),
+    ("busy-box", &[QUIET, BUSY_BOX]),
+    ("busy-cluster", &[QUIET, BUSY_BOX, include_str!("../costs/busy-cluster.toml")]),
 ];
 
 /// Microseconds of one core for each piece of work, and what else the real node is known to take.
@@ -48,8 +56,14 @@ pub struct Costs {
     pub summing_share: f64,
     /// Waking the network's thread.
     pub wake: f64,
+    /// What a turn costs on top if all that the thread uses has left the caches.
+    #[serde(default)]
+    pub cold: f64,
     /// Sending one frame.
     pub send: f64,
+    /// What a turn's first frame costs on top if the kernel's sending has left the caches.
+    #[serde(default)]
+    pub cold_send: f64,
     /// Receiving one frame.
     pub receive: f64,
     /// Encrypting or decrypting one byte.
@@ -72,6 +86,9 @@ pub struct Costs {
     pub add: f64,
     /// Compressing one.
     pub compress: f64,
+    /// The API, the ledger and saving, for one slot.
+    #[serde(default)]
+    pub upkeep: f64,
     /// On shared machines only: the share by which arithmetic takes longer when every core is busy.
     #[serde(default)]
     pub crowding: f64,
@@ -84,6 +101,18 @@ pub struct Costs {
     /// On shared machines only: by how much a thread's share of the cores may differ from an equal one.
     #[serde(default)]
     pub unfairness: f64,
+    /// On shared machines only: what the machine spends on each datagram, ahead of all the nodes' threads.
+    #[serde(default)]
+    pub packet: f64,
+    /// On shared machines only: the most by which one machine's prices differ from these, as a share.
+    #[serde(default)]
+    pub spread: f64,
+    /// Not CPU: after so long unused, half of something has left the caches. With 0, every turn costs one `wake`.
+    #[serde(default)]
+    pub cooling: f64,
+    /// Not CPU: while frames come densely, the socket is read only this often.
+    #[serde(default)]
+    pub read_interval: f64,
     /// Not CPU: the wait for one disk sync.
     pub sync: f64,
     /// Not CPU: from a process's start until its core runs.
@@ -96,8 +125,15 @@ impl Costs {
 
     /// The built-in set of this name.
     pub fn named(name: &str) -> Option<Self> {
-        let (_, text) = SETS.iter().find(|(known, _)| *known == name)?;
-        Some(toml::from_str(text).expect("the built-in sets are tested"))
+        let (_, files) = SETS.iter().find(|(known, _)| *known == name)?;
+        let tested = "the built-in sets are tested";
+        let prices = files.iter().flat_map(|file| file.parse::<toml::Table>().expect(tested));
+        Some(toml::Table::from_iter(prices).try_into().expect(tested))
+    }
+
+    /// The names of the built-in sets.
+    pub fn names() -> impl Iterator<Item = &'static str> {
+        SETS.iter().map(|(name, _)| *name)
     }
 
     /// These prices, but for those that a TOML file sets.
@@ -113,9 +149,10 @@ impl Costs {
         let scale =
             |(name, price): (String, toml::Value)| (name, (price.as_float().unwrap_or(0.0) * factor).into());
         let scaled = toml::Table::from_iter(table.into_iter().map(scale));
-        let Costs { summing_share, crowding, unfairness, sync, boot, .. } = *self;
+        let Costs { summing_share, crowding, unfairness, spread, cooling, read_interval, sync, boot, .. } =
+            *self;
         let scaled = scaled.try_into().expect("it has the same keys");
-        Costs { summing_share, crowding, unfairness, sync, boot, ..scaled }
+        Costs { summing_share, crowding, unfairness, spread, cooling, read_interval, sync, boot, ..scaled }
     }
 
     /// As a TOML file, each to three figures.
@@ -124,6 +161,16 @@ impl Costs {
         let rounded =
             |price: &toml::Value| format!("{:.2e}", price.as_float().unwrap_or(0.0)).parse().unwrap_or(0.0);
         table.iter().map(|(name, price)| format!("{name} = {}\n", rounded(price))).collect()
+    }
+
+    /// What it costs to begin a turn after so long asleep. A thread that never slept is not woken.
+    pub(crate) fn wakeup_after(&self, asleep: Micros) -> f64 {
+        if asleep == 0 && self.cooling > 0.0 { 0.0 } else { self.wake + self.cold * self.coldness(asleep) }
+    }
+
+    /// The share of something that has left the caches after so long unused.
+    pub(crate) fn coldness(&self, unused: Micros) -> f64 {
+        if self.cooling > 0.0 { unused as f64 / (unused as f64 + self.cooling) } else { 0.0 }
     }
 
     /// The prices of a [`CoreWork`](crate::CoreWork)'s steps.
@@ -148,6 +195,15 @@ mod tests {
         let raised = crowded.times(1.25);
         assert_eq!((raised.check, raised.outside, raised.sync), (fitted.check, fitted.outside, fitted.sync));
         assert_eq!((quiet.times(3.0).summing_share, quiet.times(1.0)), (quiet.summing_share, quiet.clone()));
+    }
+
+    #[test]
+    fn a_wakeup_costs_more_after_a_longer_sleep_and_nothing_after_none() {
+        let [quiet, busy] = ["quiet", "busy-box"].map(|name| Costs::named(name).unwrap());
+        let half_cold = busy.wake + busy.cold / 2.0;
+        assert_eq!([0, busy.cooling as Micros].map(|asleep| busy.wakeup_after(asleep)), [0.0, half_cold]);
+        assert_eq!([0, 1500].map(|asleep| quiet.wakeup_after(asleep)), [quiet.wake; 2]);
+        assert_eq!(busy.times(2.0).wakeup_after(700), 2.0 * busy.wakeup_after(700));
     }
 
     #[test]

@@ -15,6 +15,8 @@ pub(super) enum Thread {
     Recorder,
     /// Not the node's: the part of its machine's own work that the node causes.
     Outside,
+    /// Serves the API, and saves each slot.
+    Main,
     /// Prepares the next slot, at low priority.
     Preparer,
 }

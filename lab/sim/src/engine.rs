@@ -15,7 +15,7 @@ use scenario::{Plan, Scenario};
 use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::library::Library;
-use super::machines::TIME_SLICE;
+use super::machines::{Outlook, Sharing, TIME_SLICE};
 use super::node::Node;
 use super::observer::Observer;
 use super::options::Options;
@@ -70,7 +70,8 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         .into_par_iter()
         .map(|address| Node::new(&world, address, observer(address)))
         .collect();
-    let mut next_times = vec![0; nodes.len()];
+    let mut outlooks = vec![Outlook::default(); nodes.len()];
+    let mut sharing = world.options.machines.map(|machines| Sharing::new(&world, machines));
 
     let slots = world.plan.scored_slots().end;
     for slot in Slot::range(Slot(0)..slots) {
@@ -78,7 +79,7 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         let until = world.slot_start(slot + 1) + lag + JUDGED_AFTER;
         let last = world.slot_at(until).unwrap_or(Slot(0)) + 1;
         world.timetable.cover(slot.saturating_sub(SLOTS_KEPT), last, &world.plan);
-        run_until(&world, &mut nodes, &mut next_times, until);
+        run_until(&world, &mut nodes, &mut outlooks, &mut sharing, until);
         for (log, host) in world.attack_logs.iter().zip(&world.hosts) {
             let observer = &mut nodes[*host as usize].observer;
             log.drain().into_iter().for_each(|entry| observer.record(world.slot_start(slot), entry));
@@ -108,19 +109,29 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
     }
 }
 
-fn run_until(world: &World, nodes: &mut [Node], next_times: &mut [Micros], until: Micros) {
-    let machines = world.options.machines;
-    let lookahead = machines.map_or(world.lookahead(), |_| world.lookahead().min(TIME_SLICE));
+fn run_until(
+    world: &World,
+    nodes: &mut [Node],
+    outlooks: &mut [Outlook],
+    sharing: &mut Option<Sharing>,
+    until: Micros,
+) {
+    let lookahead = if sharing.is_some() { world.lookahead().min(TIME_SLICE) } else { world.lookahead() };
     loop {
-        for (next, mailbox) in next_times.iter_mut().zip(&world.mailboxes) {
-            *next = mailbox.earliest().min(*next);
+        for (outlook, mailbox) in outlooks.iter_mut().zip(&world.mailboxes) {
+            outlook.next = mailbox.earliest().min(outlook.next);
         }
-        let Some(start) = next_times.iter().copied().min().filter(|start| *start < until) else { return };
+        let Some(start) = outlooks.iter().map(|it| it.next).min().filter(|start| *start < until) else {
+            return;
+        };
         let end = until.min(start + lookahead);
-        machines.inspect(|machines| machines.share_out(world, nodes, next_times, start));
-        let busy: Vec<_> =
-            nodes.iter_mut().zip(next_times.iter_mut()).filter(|(_, next)| **next < end).collect();
-        let run = |(node, next): (&mut Node, &mut Micros)| *next = node.run(world, end);
+        sharing.iter_mut().for_each(|sharing| sharing.begin(world, outlooks, start));
+        let all = nodes.iter_mut().zip(outlooks.iter_mut());
+        let busy: Vec<_> = all.filter(|(_, outlook)| outlook.next < end || outlook.load > 0.0).collect();
+        let run = |(node, outlook): (&mut Node, &mut Outlook)| match &*sharing {
+            Some(sharing) => sharing.run(world, node, outlook, end),
+            None => outlook.next = node.run(world, end),
+        };
         if busy.len() < WORTH_THREADS {
             busy.into_iter().for_each(run);
         } else {

@@ -18,11 +18,19 @@ pub(super) struct Interface {
     rng: ChaCha8Rng,
     up_free: f64,
     down_free: f64,
+    /// Those sent, until a shared machine takes the count.
+    pub(super) packets: usize,
 }
 
 impl Interface {
     pub(super) fn new(address: Address, seed: u64) -> Self {
-        Interface { address, rng: stream(seed, "interface", address.into()), up_free: 0.0, down_free: 0.0 }
+        Interface {
+            address,
+            rng: stream(seed, "interface", address.into()),
+            up_free: 0.0,
+            down_free: 0.0,
+            packets: 0,
+        }
     }
 
     /// How long what was written before `now` will still keep the uplink busy.
@@ -39,6 +47,7 @@ impl Interface {
         len: usize,
         packets: usize,
     ) -> Option<Micros> {
+        self.packets += packets;
         let delay = self.depart(world, to, now, len);
         let sent = self.up_free.ceil() as Micros;
         let is_open = |at| world.open_from(self.address, to, at) == at;

@@ -9,6 +9,7 @@ use types::Slot;
 use super::agenda::{Happening, Timer};
 use super::cpu::Thread;
 use super::node::Node;
+use super::usage::Work;
 use super::world::World;
 use super::{Micros, StandIn};
 
@@ -25,6 +26,10 @@ impl Node {
 
     pub(super) fn slot_over(&mut self, world: &World, slot: Slot, best: Vec<Aggregate<StandIn>>) {
         self.process.last_ended = Some(slot);
+        if world.options.costs.upkeep > 0.0 {
+            let work = self.observer.usage.worked(Work::Upkeep, 1, world.options.costs.upkeep);
+            self.process.cpu.start(Thread::Main, work);
+        }
         if self.now <= deadline(world, slot) {
             self.process.ended_early.insert(slot, best.clone());
         }

@@ -32,7 +32,7 @@ pub(super) struct World {
     /// By address, the node of the plan on whose machine it runs.
     pub(super) hosts: Vec<u32>,
     /// By node of the plan, which of the shared machines it is on, if there are any.
-    pub(super) machine_of: Vec<u32>,
+    machine_of: Vec<u32>,
     pub(super) conspiracy: Arc<Conspiracy>,
     /// By address, what it has sent as an attacker.
     pub(super) attack_logs: Vec<Log>,
@@ -118,6 +118,11 @@ impl World {
 
     pub(super) fn host(&self, address: Address) -> u32 {
         self.hosts[address as usize]
+    }
+
+    /// Which of the shared machines it is on.
+    pub(super) fn machine(&self, address: Address) -> usize {
+        self.machine_of[self.host(address) as usize] as usize
     }
 
     pub(super) fn peer(&self, address: Address) -> Peer {

@@ -55,8 +55,8 @@ pub(crate) struct Args {
     // (simulated). Turn it on to repeat that figure. See `journal/naive-merging.md`.
     #[arg(long)]
     naive: bool,
-    /// The prices of work: quiet (the default), crowded, fitted, or a TOML file that replaces some, such as
-    /// `send = 80` for microseconds a frame. Given again, each is applied to those before
+    /// The prices of work: quiet (the default), busy-box, busy-cluster, crowded, fitted, or a TOML file that
+    /// replaces some, such as `send = 80` for microseconds a frame. Given again, each is applied to those before
     #[arg(long, value_name = "SET|FILE")]
     costs: Vec<String>,
     /// Multiply the price of all work on the CPU by this
@@ -193,7 +193,7 @@ fn read_costs(before: &Costs, name: &str) -> Result<Costs> {
     if let Some(set) = Costs::named(name) {
         return Ok(set);
     }
-    let unknown = || format!("--costs {name}: give quiet, crowded, fitted, first-round or a file");
+    let unknown = || format!("--costs {name}: give {} or a file", Vec::from_iter(Costs::names()).join(", "));
     before.with(&text::read(name.as_ref()).with_context(unknown)?).with_context(|| format!("--costs {name}"))
 }
 
