@@ -340,6 +340,35 @@ paths:
         content: {application/json: {schema: {type: object, required: [ids], properties: {ids: *uints, slot: *uint}}}}
       responses: *homes
 
+  /sealcast/v1/credential:
+    get:
+      tags: [Signer]
+      summary: Whether this node needs a credential, by which it proves a validator key while it is off the roster
+      security: *write
+      responses:
+        "200":
+          description: Its Ed25519 public key. It wants one if it has none, or one that is half expired or whose validator has exited.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: object, required: [identity, wanted], properties: {identity: {$ref: "#/components/schemas/Root"}, wanted: {type: boolean}}}
+        default: *error
+    post:
+      tags: [Signer]
+      summary: Give this node a credential
+      description: Sealcast's signers do this by themselves. `docs/datagrams.md` says what is signed. One that is false, expired or not an active validator's gets a 400. The node keeps it only in memory.
+      security: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [validator_index, issued_ms, signature], properties: {validator_index: *uint, issued_ms: *uint, signature: {type: string, pattern: "^0x[0-9a-f]{192}$"}}}
+      responses:
+        "200": {description: The node shows it from now on.}
+        default: *error
   /sealcast/v1/voted/{epoch}:
     post:
       tags: [Signer]
@@ -715,7 +744,7 @@ paths:
     get:
       tags: [Watching]
       summary: Did these validators' votes arrive, and if not, why?
-      description: For the running slot and the last 64; fewer on a node with over 4,000 votes a slot.
+      description: For the running slot and the last 64; fewer on a node with over 4,000 votes a slot. A node off the roster whose API is off loopback answers 403 without the token.
       parameters:
         - {name: slot, in: path, required: true, schema: *uint}
         - {name: id, in: query, required: true, description: "Up to 1,000 indices or public keys, with commas between.", schema: {type: string}}
@@ -734,7 +763,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
       responses:
         "200":
-          description: Those with the most failures first.
+          description: Those with the most failures first. A node off the roster whose API is off loopback gives only the counts without the token.
           content:
             application/json:
               schema: {type: object, required: [data], properties: {data: {$ref: "#/components/schemas/OwnValidators"}}}
@@ -1132,7 +1161,7 @@ components:
         round_trip_ms: {type: [number, "null"]}
     About:
       type: object
-      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, trouble, beacon_nodes, cannot_read_blocks, opening_keystores, unix_time_ms]
+      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, is_member, refusals, trouble, beacon_nodes, cannot_read_blocks, opening_keystores, unix_time_ms]
       properties:
         peer_id: {type: string}
         node: *maybe
@@ -1145,6 +1174,14 @@ components:
           description: Roster peers that lately had another network file. Only datagrams can tell.
           type: array
           items: {type: object, required: [node, differences], properties: {node: *number, differences: {type: string}}}
+        is_member: {type: boolean, description: Whether it is off the roster and has a validator's credential to show.}
+        refusals:
+          description: Why roster nodes have refused it, or refused it as a member, in the last two seconds, and how many.
+          type: array
+          items:
+            type: object
+            required: [reason, message, nodes]
+            properties: {reason: {enum: [no_room, bad_signature, not_active, untimely, key_in_use, busy, banned]}, message: {type: string}, nodes: *number}
         trouble: &trouble {type: [string, "null"], description: "Why no validator can vote here, with the fix."}
         beacon_nodes:
           description: In order of preference. Only those who may write are told their addresses and problems.

@@ -10,7 +10,7 @@ use aes_gcm_siv::aead::{Aead, Payload};
 use aes_gcm_siv::{Aes128GcmSiv, KeyInit};
 use arbitrary::Arbitrary;
 use net::{
-    Batch, Config, Constants, Endpoint, FIRST_STRANGER, Identity, MAX_DATAGRAM, Member, Now, Peer, Priority,
+    Batch, Config, Constants, Endpoint, FIRST_STRANGER, Identity, MAX_DATAGRAM, Listed, Now, Peer, Priority,
 };
 use types::NodeId;
 
@@ -101,7 +101,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 now.unix_micros += u64::from(millis) * 1000;
             }
             Step::Roster { has_peer } => {
-                let member = has_peer.then_some(Member { node: NodeId(0), key, address: Some(honest) });
+                let member = has_peer.then_some(Listed { node: NodeId(0), key, address: Some(honest) });
                 endpoint.set_roster(now, member.as_slice());
             }
             Step::Call => endpoint.keep_open(now, NodeId(0), Duration::MAX),

@@ -58,7 +58,7 @@ fn costs() {
     let (now, from) = (Now { steady: Duration::ZERO, unix_micros }, SocketAddr::from(([192, 0, 2, 1], 9)));
     let mut endpoint = Endpoint::new(now, config(HOST), &[0; 32]);
     let members =
-        (0..=255).map(|who| Member { node: NodeId(who.into()), key: identity(who).public(), address: None });
+        (0..=255).map(|who| Listed { node: NodeId(who.into()), key: identity(who).public(), address: None });
     endpoint.set_roster(now, &members.filter(|member| ![2, 9].contains(&member.node.0)).collect::<Vec<_>>());
     let start = Instant::now();
     endpoint.prepare_keys(255);

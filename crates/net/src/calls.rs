@@ -43,6 +43,8 @@ struct Call {
     last_hello: Duration,
     /// A challenge brings the next hello forward, but not twice in a row, or two nodes could spin.
     hurried: bool,
+    /// Whether the last hello has been answered with a welcome.
+    is_welcome: bool,
     cookie: Cookie,
     hellos: [Option<Tag>; REMEMBERED_HELLOS],
     /// The node's name for the path, from its last welcome.
@@ -66,6 +68,23 @@ impl Calls {
 
     pub(crate) fn sent_to(&mut self, now: Duration, node: NodeId) {
         self.keep_open(now, node, AFTER_SENDING);
+        // If nothing comes back, our address may have changed or the node restarted. A hello mends both.
+        if let Some(call) = self.by_node.get_mut(&node) {
+            call.due = call.due.min(now + RETRY);
+            self.next_due = self.next_due.min(Some(call.due));
+        }
+    }
+
+    /// The return path from this node works.
+    pub(crate) fn heard(&mut self, node: NodeId) {
+        if let Some(call) = self.by_node.get_mut(&node).filter(|call| call.is_welcome) {
+            call.due = call.last_hello + KEEP_ALIVE;
+        }
+    }
+
+    /// Whether one of our last hellos to this node had this tag.
+    pub(crate) fn has_said(&self, node: NodeId, tag: Tag) -> bool {
+        self.by_node.get(&node).is_some_and(|call| call.hellos.contains(&Some(tag)))
     }
 
     /// Whether this node has been sent a hello that makes a stranger known to it.
@@ -108,7 +127,7 @@ impl Calls {
         }
         self.by_node.retain(|_, call| now < call.wanted_until);
         let due = self.by_node.iter_mut().filter(|(_, call)| call.due <= now).map(|(&node, call)| {
-            (call.last_hello, call.due) = (now, now + RETRY);
+            (call.last_hello, call.due, call.is_welcome) = (now, now + RETRY, false);
             node
         });
         let due = due.collect();
@@ -130,6 +149,7 @@ impl Calls {
             return false;
         };
         (call.cookie, call.hellos, call.challenged) = (cookie, Default::default(), true);
+        call.is_welcome = false;
         if !std::mem::replace(&mut call.hurried, true) {
             (call.due, self.next_due) = (now, Some(now));
         }
@@ -139,7 +159,7 @@ impl Calls {
     /// Whether the node holds a path that it did not hold before. `None` if we are not calling it.
     pub(crate) fn welcomed(&mut self, node: NodeId, path: u64) -> Option<bool> {
         let call = self.by_node.get_mut(&node)?;
-        (call.due, call.hurried) = (call.last_hello + KEEP_ALIVE, false);
+        (call.due, call.hurried, call.is_welcome) = (call.last_hello + KEEP_ALIVE, false, true);
         Some(call.path.replace(path) != Some(path))
     }
 }

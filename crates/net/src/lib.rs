@@ -6,10 +6,12 @@
 //!   the roster nor proved.
 //! - A packet counts against a peer only once it is known to be that peer's, fresh, and no replay.
 //! - All strangers together have a fixed share of what is taken and of the uplink, and are sent to last.
+//! - Those that prove an active validator key are *members*, and have places and a share apart from the others'.
 //! - It assumes clocks within [`CLOCK_TOLERANCE`] of each other. It gives no forward secrecy.
 //!
 //! [`Endpoint`] is the protocol, and has no I/O, clock or thread. [`Socket`] runs one over UDP, on Linux.
 
+mod admission;
 mod batch;
 mod calls;
 mod config;
@@ -24,11 +26,13 @@ mod packet;
 mod parts;
 mod peers;
 mod quota;
+mod refusal;
 mod replay;
 mod share;
 mod socket;
 mod time;
 
+pub use admission::Application;
 pub use batch::Batch;
 pub use config::{Config, Limits};
 pub use constants::{BadConstants, Constants, Difference};
@@ -38,8 +42,9 @@ pub use keys::{Identity, PublicKey};
 pub use pacer::{Pacer, Priority, Uplink};
 pub use packet::{MAX_DATAGRAM, MAX_PAYLOAD, OVERHEAD};
 pub use parts::{MAX_SPLIT_PAYLOAD, Size};
-pub use peers::{FIRST_STRANGER, LEASE, Member, Peer};
+pub use peers::{FIRST_MEMBER, FIRST_STRANGER, LEASE, Listed, Peer};
 pub use quota::{Quota, Rate};
+pub use refusal::Refusal;
 pub use replay::CLOCK_TOLERANCE;
 pub use socket::{Contact, Options, Outlet, Shaper, Socket, Waker};
 pub use time::Now;

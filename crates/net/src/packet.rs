@@ -1,5 +1,7 @@
 //! The layout of a datagram: what can be read and checked without a key.
 
+use types::Credential;
+
 /// The largest datagram: an MTU of 1,280, less the headers of IPv6 and UDP.
 pub const MAX_DATAGRAM: usize = 1280 - IP_AND_UDP;
 /// What a datagram adds to its payload.
@@ -9,6 +11,8 @@ pub const MAX_PAYLOAD: usize = MAX_DATAGRAM - OVERHEAD;
 
 pub(crate) const IP_AND_UDP: usize = 48;
 pub(crate) const HELLO_BYTES: usize = OVERHEAD + KEY + size_of::<Cookie>();
+pub(crate) const MEMBERS_HELLO_BYTES: usize = HELLO_BYTES + Credential::BYTES;
+pub(crate) const REFUSAL_BYTES: usize = OVERHEAD + 1;
 pub(crate) const CHALLENGE_BYTES: usize = OVERHEAD + size_of::<Cookie>();
 pub(crate) const TIME_QUESTION_BYTES: usize = OVERHEAD + KEY + size_of::<Nonce>();
 pub(crate) const TIME_ANSWER_BYTES: usize = OVERHEAD + size_of::<Nonce>();
@@ -38,9 +42,9 @@ pub(crate) enum Kind {
     Part = 0x11,
     /// One part of the sender's constants.
     Constants = 0x12,
-    /// "Send to me at the address that this came from."
+    /// "Send to me at the address that this came from." It may hold a credential.
     Hello = 0x13,
-    /// "Say that again with this cookie." The only kind that is not sealed: in a tag's place it has the hello's.
+    /// "Say that again with this cookie." It is not sealed: in a tag's place it has the hello's.
     Challenge = 0x14,
     /// "I will."
     Welcome = 0x15,
@@ -56,6 +60,8 @@ pub(crate) enum Kind {
     Question = 0x1a,
     /// One part of the answer.
     Answer = 0x1b,
+    /// "I will not, or not as a member, and this is why." Like a challenge, it has the hello's tag.
+    Refusal = 0x1c,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,7 +116,9 @@ impl<'a> Packet<'a> {
             }
             Kind::Question | Kind::Answer => (OVERHEAD..=MAX_DATAGRAM, HEADER),
             Kind::Welcome => (WELCOME_BYTES..=WELCOME_BYTES, HEADER),
-            Kind::Hello => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
+            Kind::Hello if datagram.len() == HELLO_BYTES => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
+            Kind::Hello => (MEMBERS_HELLO_BYTES..=MEMBERS_HELLO_BYTES, HELLO_BYTES - size_of::<Tag>()),
+            Kind::Refusal => (REFUSAL_BYTES..=REFUSAL_BYTES, rest.len()),
             Kind::Challenge => (CHALLENGE_BYTES..=CHALLENGE_BYTES, rest.len()),
             Kind::TimeQuestion => (TIME_QUESTION_BYTES..=TIME_QUESTION_BYTES, rest.len()),
             Kind::TimeAnswer => (TIME_ANSWER_BYTES..=TIME_ANSWER_BYTES, rest.len()),
@@ -152,7 +160,7 @@ mod tests {
                 (32, 1232),
                 (32, 1232),
                 (32, 1232),
-                (80, 80),
+                (80, 192),
                 (48, 48),
                 (40, 40),
                 (32, 1232),
@@ -160,7 +168,8 @@ mod tests {
                 (80, 80),
                 (48, 48),
                 (32, 1232),
-                (32, 1232)
+                (32, 1232),
+                (33, 33)
             ]
         );
     }

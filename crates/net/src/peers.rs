@@ -1,4 +1,5 @@
-//! Everyone whose packets we can open: the roster, the named guests, and a bounded number of strangers.
+//! Everyone whose packets we can open: the roster, the named guests, and a bounded number of members and
+//! other strangers.
 //!
 //! State belongs to a key. It stays when the key joins the roster, leaves it or moves within it.
 
@@ -9,13 +10,14 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use types::NodeId;
+use types::{Credential, NodeId, ValidatorIndex};
 
 use crate::keys::PairKeys;
 use crate::packet::Hint;
 use crate::quota::Quota;
 use crate::replay::Window;
-use crate::{CLOCK_TOLERANCE, Identity, PublicKey};
+use crate::share::STRANGERS_PARTS;
+use crate::{CLOCK_TOLERANCE, Identity, PublicKey, Refusal};
 
 /// A return path closes this long after the last hello that proved it.
 pub const LEASE: Duration = Duration::from_secs(8);
@@ -26,29 +28,51 @@ const DOUBT_AFTER: Duration = Duration::from_millis(1500);
 const FORGET_AFTER: Duration = CLOCK_TOLERANCE.saturating_mul(2);
 /// Strangers that keep their numbers and their bans while they are away: two minutes of the worst flood.
 const MAX_ABSENT: usize = 4096;
+/// Members that are remembered, so that each credential is checked once. None is refused for want of a place: of the next
+/// few in turn, the one that has not called for longest is forgotten.
+pub(crate) const MAX_MEMBERS: usize = 16_384;
+const EVICTION_SAMPLE: usize = 32;
+/// Keys with one hint. A forged packet is tried against each.
+const MOST_HINTED: usize = 8;
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Peer {
     /// A roster node, by its index.
     Node(NodeId),
-    /// Anyone else. No number is given to two keys, and a guest that returns has the same again.
+    /// Anyone else. A guest that returns has the same number again. Only a member's is ever given to another key.
     Guest(u32),
 }
 
 /// The named guests are numbered from 0, and strangers from here.
 pub const FIRST_STRANGER: u32 = 1 << 20;
+/// A member's number is this plus its validator's index.
+pub const FIRST_MEMBER: u32 = 1 << 31;
 
 impl Peer {
-    /// Whether it is neither on the roster nor named by the operator.
+    /// Whether it is neither on the roster nor named by the operator. That is true of a member too.
     pub fn is_stranger(self) -> bool {
         matches!(self, Peer::Guest(FIRST_STRANGER..))
+    }
+
+    /// Whether it has proved an active validator key.
+    pub fn is_member(self) -> bool {
+        self.validator().is_some()
+    }
+
+    pub(crate) fn member(validator: ValidatorIndex) -> Self {
+        Peer::Guest(FIRST_MEMBER + validator.0)
+    }
+
+    pub(crate) fn validator(self) -> Option<ValidatorIndex> {
+        let Peer::Guest(number) = self else { return None };
+        number.checked_sub(FIRST_MEMBER).map(ValidatorIndex)
     }
 }
 
 /// One active node of the roster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Member {
+pub struct Listed {
     /// Its index.
     pub node: NodeId,
     /// Its identity.
@@ -63,6 +87,8 @@ pub(crate) enum Standing {
     Node,
     /// Named by the operator.
     Named,
+    /// Holds its validator's place, whether it has a return path or not.
+    Member,
     /// Holds one of the strangers' places, for as long as it has a return path.
     Stranger,
     /// Refused, and remembered until this moment only so that nothing of its can be replayed.
@@ -96,6 +122,13 @@ pub(crate) struct Entry {
     /// We tell the peer our constants, and the operator the peer's, only now and then.
     pub(crate) tell_from: Duration,
     pub(crate) report_from: Duration,
+    /// The credential that made it a member.
+    pub(crate) credential: Option<Box<Credential>>,
+    /// The last that failed its check, why, and until when that stands.
+    pub(crate) failure: Option<Box<(Credential, Refusal, Duration)>>,
+    /// Whether it is one of the strangers whose parts are their own.
+    has_part: bool,
+    called_at: Duration,
     keys: OnceCell<Option<PairKeys>>,
 }
 
@@ -118,6 +151,10 @@ impl Entry {
             sent,
             tell_from,
             report_from,
+            credential: None,
+            failure: None,
+            has_part: false,
+            called_at: Duration::ZERO,
             keys,
         })
     }
@@ -148,6 +185,15 @@ impl Entry {
         matches!(self.standing, Standing::Gone(_))
     }
 
+    /// Whether its payloads are taken.
+    pub(crate) fn is_heard(&self) -> bool {
+        matches!(self.standing, Standing::Node | Standing::Named) || self.path.is_some()
+    }
+
+    pub(crate) fn is_calling(&self, now: Duration) -> bool {
+        self.path.as_ref().is_some_and(|path| now < path.doubted_from)
+    }
+
     /// Closes the return path, and says whether there was one. Even unwelcomed, the peer may have been heard on it.
     fn close_path(&mut self) -> bool {
         self.path.take().is_some()
@@ -168,6 +214,9 @@ pub(crate) struct Peers {
     named: Vec<PublicKey>,
     next_guest: u32,
     strangers: usize,
+    /// How many of them have parts of their own.
+    parts: usize,
+    members: VecDeque<Peer>,
     /// Those with a return path, and those that are gone: all that a sweep must look at.
     transient: Vec<Peer>,
     /// Those whose keys may not be derived yet.
@@ -178,21 +227,32 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(named: Vec<PublicKey>) -> Self {
-        let (entries, by_hint, transient, unprepared, absent) = Default::default();
+        let (entries, by_hint, strangers, parts, members, transient, unprepared, absent) = Default::default();
         let next_guest = FIRST_STRANGER;
-        let mut peers =
-            Self { entries, by_hint, named, next_guest, strangers: 0, transient, unprepared, absent };
+        let mut peers = Self {
+            entries,
+            by_hint,
+            named,
+            next_guest,
+            strangers,
+            parts,
+            members,
+            transient,
+            unprepared,
+            absent,
+        };
         peers.set_roster(Duration::ZERO, &[]);
         peers
     }
 
-    /// Of two members with one key or one index, the first counts. Returns the peers whose return paths closed,
+    /// Of two nodes with one key or one index, the first counts. Returns the peers whose return paths closed,
     /// because they now go by another name or by none.
-    pub(crate) fn set_roster(&mut self, now: Duration, members: &[Member]) -> Vec<Peer> {
+    pub(crate) fn set_roster(&mut self, now: Duration, roster: &[Listed]) -> Vec<Peer> {
         let mut old: FxHashMap<_, _> =
             self.entries.drain().map(|(peer, entry)| (entry.key, (peer, entry))).collect();
         (self.by_hint, self.transient, self.unprepared, self.strangers) = Default::default();
-        let nodes = members.iter().map(|it| (Peer::Node(it.node), it.key, Standing::Node, it.address));
+        (self.parts, self.members) = Default::default();
+        let nodes = roster.iter().map(|it| (Peer::Node(it.node), it.key, Standing::Node, it.address));
         let named =
             (0..).zip(self.named.clone()).map(|(at, key)| (Peer::Guest(at), key, Standing::Named, None));
         let mut closed = Vec::new();
@@ -200,7 +260,7 @@ impl Peers {
             if self.find(&key).is_none() && !self.entries.contains_key(&peer) {
                 let (was, mut entry) = old.remove(&key).unwrap_or_else(|| (peer, Entry::new(key, standing)));
                 closed.extend((was != peer && entry.close_path()).then_some(was));
-                entry.standing = standing;
+                (entry.standing, entry.credential) = (standing, None);
                 entry.set_address(address);
                 self.insert(peer, entry);
                 self.unprepared.push(peer);
@@ -240,6 +300,77 @@ impl Peers {
             && self.hinted(key.hint()).iter().all(|peer| self.entries[peer].key == *key)
     }
 
+    /// One that shows a credential may share a hint with a few, so that a stranger cannot keep it out by taking its hint.
+    pub(crate) fn may_apply(&self, key: &PublicKey) -> bool {
+        self.hinted(key.hint()).len() < MOST_HINTED
+    }
+
+    /// Whether a peer's part of its class's share is its own, or will be once it is let in.
+    pub(crate) fn has_part(&self, peer: Peer) -> bool {
+        !peer.is_stranger()
+            || peer.is_member()
+            || self.parts < STRANGERS_PARTS
+            || self.get(peer).is_some_and(|entry| entry.has_part)
+    }
+
+    pub(crate) fn members(&self) -> impl Iterator<Item = Peer> {
+        self.members.iter().copied()
+    }
+
+    /// How many members have a return path.
+    pub(crate) fn present_members(&self) -> usize {
+        self.transient.iter().filter(|peer| peer.is_member()).count()
+    }
+
+    /// Gives `peer` a validator's `place`, with what is left of its quotas. Returns those whose return paths closed.
+    pub(crate) fn seat(
+        &mut self,
+        now: Duration,
+        peer: Peer,
+        place: Peer,
+        credential: Credential,
+    ) -> Vec<Peer> {
+        let mut closed = Vec::new();
+        if peer != place {
+            let quotas = self.get(place).map(|holder| (holder.taken, holder.sent));
+            let leaving = match quotas {
+                Some(_) => Some(place),
+                None => self.member_to_forget().filter(|_| !peer.is_member()),
+            };
+            let has_path = |peer: &Peer| self.get(*peer).is_some_and(|entry| entry.path.is_some());
+            closed.extend(leaving.into_iter().chain([peer]).filter(has_path));
+            if let Some(leaving) = leaving {
+                self.unseat(now, leaving);
+            }
+            if let Some(mut entry) = self.take(peer) {
+                (entry.standing, (entry.taken, entry.sent)) = (Standing::Member, quotas.unwrap_or_default());
+                self.insert(place, entry);
+            }
+        }
+        if let Some(entry) = self.get_mut(place) {
+            entry.credential = Some(Box::new(credential));
+        }
+        closed
+    }
+
+    /// Takes a member's place and its return path from it, and returns its new number.
+    pub(crate) fn unseat(&mut self, now: Duration, member: Peer) -> Peer {
+        let peer = self.new_guest();
+        if let Some(mut entry) = self.take(member) {
+            (entry.standing, entry.credential) = (Standing::Gone(now + FORGET_AFTER), None);
+            self.insert(peer, entry);
+        }
+        peer
+    }
+
+    fn member_to_forget(&mut self) -> Option<Peer> {
+        if self.members.len() < MAX_MEMBERS {
+            return None;
+        }
+        self.members.rotate_left(EVICTION_SAMPLE);
+        self.members().take(EVICTION_SAMPLE).min_by_key(|member| self.entries[member].called_at)
+    }
+
     /// Remembers a new key as gone. Only [`open_path`](Self::open_path) gives it a place.
     pub(crate) fn meet(&mut self, now: Duration, key: PublicKey, keys: PairKeys) -> Peer {
         let mut entry = Entry::new(key, Standing::Gone(now + FORGET_AFTER));
@@ -273,6 +404,10 @@ impl Peers {
         } else if entry.path.is_none() {
             self.transient.push(peer);
         }
+        if entry.standing == Standing::Stranger && !entry.has_part && self.parts < STRANGERS_PARTS {
+            (entry.has_part, self.parts) = (true, self.parts + 1);
+        }
+        entry.called_at = now;
         let name = entry.path.as_ref().and_then(|path| path.name);
         let (until, doubted_from) = (now + LEASE, now + DOUBT_AFTER);
         Some(entry.path.insert(Box::new(ReturnPath { address, until, doubted_from, name })))
@@ -292,6 +427,7 @@ impl Peers {
                 if entry.standing == Standing::Stranger {
                     entry.standing = Standing::Gone(now + FORGET_AFTER);
                     self.strangers -= 1;
+                    self.parts -= usize::from(std::mem::take(&mut entry.has_part));
                 }
             }
             match entry.standing {
@@ -313,17 +449,33 @@ impl Peers {
 
     fn new_guest(&mut self) -> Peer {
         let peer = Peer::Guest(self.next_guest);
-        // Wraps after four years of strangers at the highest rate.
-        self.next_guest = self.next_guest.checked_add(1).unwrap_or(FIRST_STRANGER);
+        // Wraps after two years of strangers at the highest rate.
+        self.next_guest =
+            Some(self.next_guest + 1).filter(|next| *next < FIRST_MEMBER).unwrap_or(FIRST_STRANGER);
         if self.entries.contains_key(&peer) { self.new_guest() } else { peer }
     }
 
-    fn insert(&mut self, peer: Peer, entry: Box<Entry>) {
+    fn insert(&mut self, peer: Peer, mut entry: Box<Entry>) {
         let hinted = self.by_hint.entry(entry.key.hint()).or_default();
         hinted.insert(hinted.partition_point(|other| *other < peer), peer);
         self.strangers += usize::from(entry.standing == Standing::Stranger);
+        entry.has_part &= entry.standing == Standing::Stranger;
+        self.parts += usize::from(entry.has_part);
+        self.members.extend(peer.is_member().then_some(peer));
         self.transient.extend((entry.is_gone() || entry.path.is_some()).then_some(peer));
         self.entries.insert(peer, entry);
+    }
+
+    /// Undoes [`insert`](Self::insert), and closes its return path.
+    fn take(&mut self, peer: Peer) -> Option<Box<Entry>> {
+        let mut entry = self.entries.remove(&peer)?;
+        self.forget_hint(peer, entry.key.hint());
+        self.strangers -= usize::from(entry.standing == Standing::Stranger);
+        self.parts -= usize::from(entry.has_part);
+        self.members.retain(|other| *other != peer);
+        self.transient.retain(|other| *other != peer);
+        entry.close_path();
+        Some(entry)
     }
 
     fn remove(&mut self, peer: Peer) {
@@ -332,7 +484,10 @@ impl Peers {
             self.absent.pop_front();
         }
         self.absent.push_back(Absent { key: entry.key, peer, banned_until: entry.banned_until });
-        let hint = entry.key.hint();
+        self.forget_hint(peer, entry.key.hint());
+    }
+
+    fn forget_hint(&mut self, peer: Peer, hint: Hint) {
         self.by_hint.entry(hint).or_default().retain(|other| *other != peer);
         if self.hinted(hint).is_empty() {
             self.by_hint.remove(&hint);
@@ -353,8 +508,8 @@ mod tests {
         PublicKey(std::array::from_fn(|index| if index < 4 { hint } else { rest }))
     }
 
-    fn member(node: u32, key: PublicKey) -> Member {
-        Member { node: NodeId(node), key, address: None }
+    fn member(node: u32, key: PublicKey) -> Listed {
+        Listed { node: NodeId(node), key, address: None }
     }
 
     fn admit(peers: &mut Peers, key: PublicKey) -> Peer {
@@ -365,7 +520,7 @@ mod tests {
     }
 
     #[test]
-    fn members_may_share_a_hint_and_strangers_may_not() {
+    fn roster_nodes_may_share_a_hint_and_strangers_may_not() {
         let mut peers = Peers::new(vec![key(1, 3)]);
         peers.set_roster(START, &[member(9, key(1, 1)), member(4, key(1, 2))]);
         assert_eq!(peers.hinted([1; 4])[..], [Peer::Node(NodeId(4)), Peer::Node(NodeId(9)), Peer::Guest(0)]);

@@ -11,6 +11,12 @@ pub struct Now {
     pub unix_micros: u64,
 }
 
+impl Now {
+    pub(crate) fn unix(self) -> Duration {
+        Duration::from_micros(self.unix_micros)
+    }
+}
+
 pub(crate) fn micros(span: Duration) -> u64 {
     u64::try_from(span.as_micros()).unwrap_or(u64::MAX)
 }

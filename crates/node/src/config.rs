@@ -63,7 +63,7 @@ pub struct Guests {
     // messages where a stranger has 128. It is empty because only the operator knows whom to trust with that. Name
     // your own builders and spare nodes. See `journal/strangers.md` and `journal/bugs/47-spare-nodes-singles.md`.
     pub named: Vec<PeerId>,
-    /// Strangers at one time.
+    /// Strangers at one time. Members, which have proved a validator key, are not counted.
     pub max_guests: usize,
     /// What is read from one named guest in a second.
     pub guest_bytes_per_second: u32,
@@ -81,7 +81,7 @@ impl Default for Guests {
     fn default() -> Self {
         Self {
             named: Vec::new(),
-            max_guests: 32,
+            max_guests: 256,
             guest_bytes_per_second: 512 * 1024,
             stranger_bytes_per_second: 256 * 1024,
             meet_others: false,

@@ -26,6 +26,7 @@ use crate::history::{Ended, Held, History, Standing, Unchecked};
 use crate::inquiry::{Replies, Subject};
 use crate::known_time::BootTime;
 use crate::ledger::Ledger;
+use crate::members::Admission;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
 use crate::tasks::Tasks;
@@ -122,6 +123,7 @@ pub(crate) struct Shared {
     pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
     pub(crate) history: Mutex<History>,
     pub(crate) ledger: Ledger,
+    pub(crate) admission: Admission,
     /// Whether votes that an earlier life confirmed may still have to be counted again.
     pub(crate) is_restoring: AtomicBool,
     pub(crate) gate: Gate,
@@ -191,6 +193,7 @@ impl Handle {
             views: watch::Sender::default(),
             history,
             ledger: Ledger::default(),
+            admission: Admission::default(),
             is_restoring: AtomicBool::new(true),
             gate: Gate::default(),
             resumed: Mutex::default(),

@@ -35,6 +35,8 @@ pub struct Traffic {
     pub peers: Gauge,
     /// Guests that can be sent to.
     pub guests: Gauge,
+    /// Those of them that have proved a validator key.
+    pub(crate) members: Gauge,
     /// Seconds by which our clock is ahead of our peers'.
     pub clock_skew: Real,
     /// A few peers whose network files differ from ours, and in what, until the log has said so.
@@ -133,6 +135,7 @@ impl Metrics {
                 frames_received: add(r, "received_frames", "Frames read from peers"),
                 peers: add(r, "peers", "Roster nodes that were heard in the last slot or two"),
                 guests: add(r, "guests", "Builders and others off the roster that can be sent to"),
+                members: add(r, "members", "Guests that have proved an active validator key"),
                 clock_skew: add(r, "clock_skew_seconds", "How far this node's clock is ahead of its peers'"),
                 disagreements: Arc::default(),
                 estranged: Arc::default(),

@@ -10,6 +10,7 @@ use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::ledger::Fate;
+use crate::members::Refused;
 
 /// Votes are promised only to a node whose clock is this close.
 pub(crate) const TOLERATED_SKEW: Duration = Duration::from_millis(250);
@@ -67,7 +68,11 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         );
         before = totals;
 
-        if summary.whole && peers < FEW_PEERS.min(summary.possible_peers) {
+        let refusals = handle.0.admission.refusals();
+        for Refused { reason, message, nodes } in &refusals {
+            warn!(nodes, reason, "roster nodes refuse this node: {message}");
+        }
+        if summary.whole && refusals.is_empty() && peers < FEW_PEERS.min(summary.possible_peers) {
             warn!(
                 peers,
                 "too few peers; check the firewall, this node's address on the roster, and that all use one network file"

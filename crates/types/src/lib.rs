@@ -6,6 +6,7 @@ mod attestation;
 mod bitlist;
 mod bytes;
 mod containers;
+mod credential;
 mod deadlines;
 mod forks;
 mod ids;
@@ -20,6 +21,7 @@ pub use bytes::{PublicKeyBytes, SignatureBytes};
 pub use containers::{
     AttestationData, BatchAttestation, BatchSealPreimage, Checkpoint, SingleAttestation, WireAttestation,
 };
+pub use credential::Credential;
 pub use deadlines::Deadlines;
 pub use forks::{Fork, ForkVersion, Forks, KNOWN_FORKS};
 pub use ids::{Epoch, MAX_VALIDATORS, NodeId, Seat, Slot, ValidatorIndex};

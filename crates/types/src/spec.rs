@@ -96,6 +96,8 @@ pub enum Domain {
     BatchSeal = 0x0B00_0000,
     /// A batch's membership.
     Batcher = 0x0B00_00FF,
+    /// A node's credential. The last bit marks an application's domain, which no consensus message may have.
+    Credential = 0x5343_0001,
 }
 
 impl Spec {
@@ -249,6 +251,12 @@ impl Spec {
             &registration,
             &compute_domain(Domain::ApplicationBuilder, self.fork_version, &Hash256::ZERO),
         )
+    }
+
+    /// What a credential for the node with this Ed25519 key signs. Its domain has genesis's version, so it outlasts forks.
+    pub fn credential_root(&self, identity: &Hash256, issued_ms: u64) -> Hash256 {
+        let domain = compute_domain(Domain::Credential, self.fork_version, &self.genesis_validators_root);
+        hash_pair(&hash_pair(identity, &issued_ms.tree_hash_root()), &domain)
     }
 
     /// What a selection proof signs.

@@ -14,7 +14,7 @@ use crate::peers::Standing;
 use crate::quota::Rate;
 use crate::{Dropped, Now, Peer, Priority, PublicKey};
 
-/// One roster node's or named guest's questions. An honest one asks four times in a row at most.
+/// One roster node's, named guest's or member's questions. An honest one asks four times in a row at most.
 const QUESTIONS: Rate = Rate::per_second(8);
 /// Those of everyone else together, each of which takes a key agreement: about 2 ms of CPU a second.
 const STRANGERS_QUESTIONS: Rate = Rate::per_second(32);
@@ -41,7 +41,7 @@ impl Endpoint {
         let entry = self.peers.find(&key).and_then(|peer| self.peers.get_mut(peer));
         let (own, plain) = (&self.config.identity, &mut self.plain);
         let (keys, priority) = match entry {
-            Some(entry) if matches!(entry.standing, Standing::Node | Standing::Named) => {
+            Some(entry) if matches!(entry.standing, Standing::Node | Standing::Named | Standing::Member) => {
                 let keys = entry.keys(own).filter(|keys| keys.open(question, plain)).cloned();
                 let keys = keys.ok_or(Dropped::Forged)?;
                 spend(&mut entry.time_questions, QUESTIONS, now)?;

@@ -4,6 +4,8 @@
 //! [`Endpoint::transmit`] and send what it gives; then take the [events](Endpoint::poll_event).
 
 mod clocks;
+mod hellos;
+mod members;
 mod outgoing;
 mod receive;
 mod send;

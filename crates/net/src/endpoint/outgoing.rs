@@ -2,20 +2,22 @@
 
 use std::net::SocketAddr;
 
-use types::NodeId;
+use types::{Credential, NodeId};
 
 use crate::fellows::Introduction;
 use crate::keys::PairKeys;
 use crate::packet::{
-    CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, Nonce, TIME_ANSWER_BYTES, TIME_QUESTION_BYTES, Tag,
+    CHALLENGE_BYTES, Cookie, HELLO_BYTES, Kind, MEMBERS_HELLO_BYTES, Nonce, REFUSAL_BYTES, TIME_ANSWER_BYTES,
+    TIME_QUESTION_BYTES, Tag,
 };
-use crate::{Peer, Size};
+use crate::{Peer, Refusal, Size};
 
 pub(super) enum Outgoing {
     Sealed { to: Peer, kind: Kind, body: Vec<u8> },
-    Hello { to: NodeId },
+    Hello { to: NodeId, credential: Option<Box<Credential>> },
     HelloToFellow { to: Introduction },
     Challenge { to: SocketAddr, cookie: Cookie, echo: Tag },
+    Refusal { to: SocketAddr, why: Refusal, echo: Tag },
     TimeQuestion { to: NodeId, nonce: Nonce },
     TimeAnswer { to: SocketAddr, keys: PairKeys, nonce: Nonce },
     Raw { to: SocketAddr, bytes: Vec<u8> },
@@ -28,6 +30,8 @@ impl Outgoing {
                 kind: Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer, body, ..
             } => Size::in_parts(body.len()),
             Self::Sealed { body, .. } => Size::of(body.len()),
+            Self::Hello { credential: Some(_), .. } => Size { datagrams: 1, bytes: MEMBERS_HELLO_BYTES },
+            Self::Refusal { .. } => Size { datagrams: 1, bytes: REFUSAL_BYTES },
             Self::Hello { .. } | Self::HelloToFellow { .. } => Size { datagrams: 1, bytes: HELLO_BYTES },
             Self::Challenge { .. } => Size { datagrams: 1, bytes: CHALLENGE_BYTES },
             Self::TimeQuestion { .. } => Size { datagrams: 1, bytes: TIME_QUESTION_BYTES },

@@ -9,17 +9,11 @@ use std::time::Duration;
 use super::outgoing::Outgoing;
 use super::state::{Endpoint, Event, Inquiry, Origin};
 use crate::packet::{Header, Kind, Packet};
-use crate::peers::{Entry, Standing};
+use crate::peers::Entry;
 use crate::quota::{Quota, Rate};
 use crate::replay::check_fresh;
-use crate::{Batch, Constants, Dropped, Now, Peer, Priority, PublicKey, fellows};
+use crate::{Batch, Constants, Dropped, Now, Peer, Priority, PublicKey, Refusal, fellows};
 
-/// Challenges to all whom we do not know: 2% of the slowest uplink.
-const CHALLENGES: Rate = Rate::per_second(256);
-/// Key agreements with strangers that have proved an address: about 2 ms of CPU a second.
-const AGREEMENTS: Rate = Rate::per_second(32);
-/// One known peer's hellos. An honest caller sends five a second at most.
-const HELLOS: Rate = Rate::per_second(8);
 /// Packets with untimely stamps that are opened all the same, to tell the operator about clocks.
 const CLOCK_CHECKS: Rate = Rate::per_second(4);
 /// Bytes of our constants, to all peers together: 5% of the slowest uplink.
@@ -41,7 +35,11 @@ impl Endpoint {
                 Kind::Challenge => self.on_challenge(now, &packet),
                 Kind::TimeQuestion => self.on_time_question(now, from, &packet),
                 Kind::TimeAnswer => self.on_time_answer(now, &packet),
-                _ => self.on_sealed(now, &packet, payloads),
+                Kind::Refusal => self.on_refusal(&packet),
+                _ => match self.on_sealed(now, &packet, payloads) {
+                    Err(Dropped::UnknownSender) if self.keep_for_applicant(from, &packet, datagram) => Ok(()),
+                    taken => taken,
+                },
             });
         if let Err(why) = taken {
             self.counters.count(why, 1);
@@ -58,6 +56,9 @@ impl Endpoint {
         let Header { kind, network, stamp, .. } = packet.header;
         check_fresh(stamp, now, self.started).inspect_err(|_| self.check_clock(now, packet))?;
         let (peer, key) = self.identify(now, packet)?;
+        if let Peer::Node(node) = peer {
+            self.calls.heard(node);
+        }
         let differs = network != self.network.fingerprint(stamp);
         if differs {
             self.tell_constants(now, peer);
@@ -98,20 +99,20 @@ impl Endpoint {
     fn identify(&mut self, now: Now, packet: &Packet<'_>) -> Result<(Peer, PublicKey), Dropped> {
         let mut why = Dropped::UnknownSender;
         for peer in self.peers.hinted(packet.header.sender) {
-            let Some(key) = self.peers.get(peer).filter(|entry| !entry.is_gone()).map(|entry| entry.key)
+            let Some(key) = self.peers.get(peer).filter(|entry| entry.is_heard()).map(|entry| entry.key)
             else {
                 continue;
             };
-            match self.authenticate(now, peer, packet) {
-                Ok(_) => return Ok((peer, key)),
+            match self.open(now, peer, packet) {
+                Ok(_) => return self.pay_for(now, peer, packet).map(|()| (peer, key)),
                 Err(other) => why = other,
             }
         }
         Err(why)
     }
 
-    /// Opens a fresh packet into `self.plain`, records its stamp and charges the peer.
-    fn authenticate(&mut self, now: Now, peer: Peer, packet: &Packet<'_>) -> Result<&mut Entry, Dropped> {
+    /// Opens a fresh packet into `self.plain`, and records its stamp.
+    pub(super) fn open(&mut self, now: Now, peer: Peer, packet: &Packet<'_>) -> Result<&mut Entry, Dropped> {
         let entry = self.peers.get_mut(peer).ok_or(Dropped::UnknownSender)?;
         if now.steady < entry.banned_until {
             return Err(Dropped::Banned);
@@ -123,10 +124,18 @@ impl Endpoint {
             return Err(Dropped::Forged);
         }
         entry.window.record(packet.header.stamp, now);
+        Ok(entry)
+    }
+
+    /// Charges a peer for a packet that is known to be its own.
+    pub(super) fn pay_for(&mut self, now: Now, peer: Peer, packet: &Packet<'_>) -> Result<(), Dropped> {
+        let has_part = self.peers.has_part(peer);
+        let entry = self.peers.get_mut(peer).ok_or(Dropped::UnknownSender)?;
         let (limits, cost) = (&self.config.limits, packet.len().max(LEAST_CHARGE) as u64);
         let (bytes_per_second, share) = match peer {
             Peer::Node(_) => (Some(limits.node_bytes_per_second), Some(&mut self.from_roster)),
-            Peer::Guest(_) if peer.is_stranger() => (None, Some(&mut self.from_strangers)),
+            Peer::Guest(_) if peer.is_member() => (None, Some(&mut self.members.taken)),
+            Peer::Guest(_) if peer.is_stranger() => (None, Some(&mut self.strangers.taken)),
             Peer::Guest(_) => (Some(limits.guest_bytes_per_second), None),
         };
         if bytes_per_second
@@ -134,85 +143,29 @@ impl Endpoint {
         {
             return Err(Dropped::OverQuota);
         }
-        if share.is_some_and(|share| !share.spend(&mut entry.taken, cost, now.steady)) {
+        if share.is_some_and(|share| !share.spend(&mut entry.taken, has_part, cost, now.steady)) {
             return Err(Dropped::OverShare);
-        }
-        Ok(entry)
-    }
-
-    fn on_hello(&mut self, now: Now, from: SocketAddr, hello: &Packet<'_>) -> Result<(), Dropped> {
-        let (key, cookie) = hello.key().map(PublicKey).zip(hello.cookie()).ok_or(Dropped::Malformed)?;
-        let fresh = check_fresh(hello.header.stamp, now, self.started).is_ok();
-        let proved = fresh && self.cookies.holds(now.steady, &key, from, &cookie);
-        let known = self.peers.find(&key);
-        let present = known.filter(|&peer| self.peers.get(peer).is_some_and(|entry| !entry.is_gone()));
-        // A caller that we know pays from quotas of its own, which no flood of strangers can use up.
-        let peer = match present {
-            Some(peer) if fresh => peer,
-            _ if proved => self.meet_stranger(now, key, known, hello)?,
-            _ => {
-                spend(&mut self.quotas.challenges, CHALLENGES, now)?;
-                self.challenge(now, from, &key, hello, Priority::Low);
-                return Ok(());
-            }
-        };
-        let entry = self.authenticate(now, peer, hello)?;
-        spend(&mut entry.hellos, HELLOS, now)?;
-        let priority = match entry.standing {
-            Standing::Named => Priority::High,
-            Standing::Node => Priority::Normal,
-            Standing::Stranger | Standing::Gone(_) => Priority::Low,
-        };
-        if !proved {
-            self.challenge(now, from, &key, hello, priority);
-            return Ok(());
-        }
-        let path = self.peers.open_path(now.steady, peer, from).ok_or(Dropped::UnknownSender)?;
-        if hello.header.network != self.network.fingerprint(hello.header.stamp) {
-            self.tell_constants(now, peer);
-            return Err(Dropped::OtherNetwork);
-        }
-        let arrived = path.name.is_none();
-        let body = path.name.get_or_insert(hello.header.stamp).to_be_bytes().to_vec();
-        self.queue_own(now, Outgoing::Sealed { to: peer, kind: Kind::Welcome, body }, priority);
-        if self.config.meets_fellows && !self.is_on_roster() && matches!(peer, Peer::Guest(_)) {
-            self.fellows.call_back(now.steady, (key, from), !peer.is_stranger());
-        }
-        if arrived {
-            self.report(Event::Arrived(peer));
         }
         Ok(())
     }
 
-    /// For a caller that has proved its address and holds no place. Nothing is kept unless it holds its key too.
-    fn meet_stranger(
-        &mut self,
-        now: Now,
-        key: PublicKey,
-        known: Option<Peer>,
-        hello: &Packet<'_>,
-    ) -> Result<Peer, Dropped> {
-        if !self.peers.has_room_for(&key, self.config.limits.max_strangers) {
-            return Err(Dropped::NoRoom);
-        }
-        if let Some(peer) = known {
-            return Ok(peer);
-        }
-        spend(&mut self.quotas.agreements, AGREEMENTS, now)?;
-        let keys = self.config.identity.agree(&key).filter(|keys| keys.open(hello, &mut self.plain));
-        Ok(self.peers.meet(now.steady, key, keys.ok_or(Dropped::Forged)?))
+    /// A caller's first payloads wait with it for the check of its credential.
+    fn keep_for_applicant(&mut self, from: SocketAddr, packet: &Packet<'_>, datagram: &[u8]) -> bool {
+        let mut hinted =
+            self.peers.hinted(packet.header.sender).into_iter().filter_map(|it| self.peers.get(it));
+        hinted.any(|entry| self.admission.keep(&entry.key, from, datagram))
     }
 
-    fn challenge(
-        &mut self,
-        now: Now,
-        to: SocketAddr,
-        key: &PublicKey,
-        hello: &Packet<'_>,
-        priority: Priority,
-    ) {
-        let cookie = self.cookies.make(now.steady, key, to);
-        self.queue_own(now, Outgoing::Challenge { to, cookie, echo: hello.tag }, priority);
+    /// Anyone who sees our hellos can forge one, so it changes nothing but what the operator is told.
+    fn on_refusal(&mut self, refusal: &Packet<'_>) -> Result<(), Dropped> {
+        let why = refusal.clear.last().copied().and_then(Refusal::from_repr).ok_or(Dropped::Malformed)?;
+        let called = |peer| match peer {
+            Peer::Node(node) if self.calls.has_said(node, refusal.tag) => Some(node),
+            _ => None,
+        };
+        let node = self.peers.hinted(refusal.header.sender).into_iter().find_map(called);
+        self.report(Event::Refused(node.ok_or(Dropped::Unasked)?, why));
+        Ok(())
     }
 
     fn on_challenge(&mut self, now: Now, challenge: &Packet<'_>) -> Result<(), Dropped> {
@@ -259,7 +212,7 @@ impl Endpoint {
         Ok(())
     }
 
-    fn tell_constants(&mut self, now: Now, to: Peer) {
+    pub(super) fn tell_constants(&mut self, now: Now, to: Peer) {
         if let Peer::Node(node) = to {
             self.estranged.insert(node);
         }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ssz::Encode;
 use types::NodeId;
 
 use super::outgoing::Outgoing;
@@ -99,7 +100,8 @@ impl Endpoint {
     pub fn transmit(&mut self, now: Now, datagrams: &mut Batch<SocketAddr>) {
         self.sweep(now);
         for to in self.calls.take_due(now.steady) {
-            self.queue_own(now, Outgoing::Hello { to }, Priority::High);
+            let credential = self.credential.filter(|_| !self.is_on_roster()).map(Box::new);
+            self.queue_own(now, Outgoing::Hello { to, credential }, Priority::High);
             for held in self.calls.release(to) {
                 let _ = self.queue_held(now, Peer::Node(to), held);
             }
@@ -147,11 +149,13 @@ impl Endpoint {
     /// What is refused counts against what is taken from that stranger. The caller has spent its own turn on the
     /// uplink for it, so the requests that cause more answers than may leave must be stopped too.
     fn spend_on_stranger(&mut self, now: Now, stranger: Peer, bytes: u64) -> Result<(), Dropped> {
+        let has_part = self.peers.has_part(stranger);
         let Some(entry) = self.peers.get_mut(stranger) else { return self.refuse(Dropped::NoRoute) };
-        if self.to_strangers.spend(&mut entry.sent, bytes, now.steady) {
+        let shares = if stranger.is_member() { &mut self.members } else { &mut self.strangers };
+        if shares.sent.spend(&mut entry.sent, has_part, bytes, now.steady) {
             return Ok(());
         }
-        self.from_strangers.charge(&mut entry.taken, bytes, now.steady);
+        shares.taken.charge(&mut entry.taken, bytes, now.steady);
         self.refuse(Dropped::OverShare)
     }
 
@@ -200,21 +204,25 @@ impl Endpoint {
                     datagrams.push_with(address, |out| _ = keys.seal(&header, &[&body], out));
                 }
             }
-            Outgoing::Hello { to } => {
+            Outgoing::Hello { to, credential } => {
                 let (address, keys) = way_to(Peer::Node(to))?;
+                let credential = credential.map(|it| it.as_ssz_bytes()).unwrap_or_default();
                 self.calls.say_hello(to, |cookie| {
-                    hello(&header(Kind::Hello), own, keys, cookie, address, datagrams)
+                    hello(&header(Kind::Hello), own, keys, cookie, &credential, address, datagrams)
                 });
             }
             Outgoing::HelloToFellow { to } => {
                 // Behind a NAT, it may have proved another address to us than to the node.
                 let proved = self.peers.find(&to.0).and_then(|peer| self.peers.get(peer)?.route());
                 self.fellows.say_hello(&to, own, |keys, cookie| {
-                    hello(&header(Kind::Hello), own, keys, cookie, proved.unwrap_or(to.1), datagrams)
+                    hello(&header(Kind::Hello), own, keys, cookie, &[], proved.unwrap_or(to.1), datagrams)
                 })?;
             }
             Outgoing::Challenge { to, cookie, echo } => {
                 datagrams.push(to, [header(Kind::Challenge), cookie, echo].as_flattened());
+            }
+            Outgoing::Refusal { to, why, echo } => {
+                datagrams.push(to, &[&header(Kind::Refusal)[..], &[why as u8], &echo].concat());
             }
             Outgoing::TimeQuestion { to, nonce } => {
                 let (addresses, keys) = ways_to(Peer::Node(to))?;
@@ -238,11 +246,12 @@ fn hello(
     own: &Identity,
     keys: &PairKeys,
     cookie: &Cookie,
+    credential: &[u8],
     to: SocketAddr,
     datagrams: &mut Batch<SocketAddr>,
 ) -> Tag {
     let mut hello = Vec::with_capacity(HELLO_BYTES);
-    let tag = keys.seal(&[header, &own.public().0, cookie].concat(), &[], &mut hello);
+    let tag = keys.seal(&[header, &own.public().0, cookie].concat(), &[credential], &mut hello);
     datagrams.push(to, &hello);
     tag
 }

@@ -4,9 +4,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use types::NodeId;
+use types::{Credential, NodeId};
 
 use super::outgoing::Outgoing;
+use crate::admission::Admission;
 use crate::calls::Calls;
 use crate::constants::InForce;
 use crate::cookie::Cookies;
@@ -16,10 +17,10 @@ use crate::parts::Reassembly;
 use crate::peers::Peers;
 use crate::quota::Quota;
 use crate::replay::Stamper;
-use crate::share::Share;
+use crate::share::{Share, Shares};
 use crate::time::micros;
 use crate::{
-    Config, Constants, Counters, Difference, Dropped, Member, Now, Pacer, Peer, Priority, PublicKey,
+    Config, Constants, Counters, Difference, Dropped, Listed, Now, Pacer, Peer, Priority, PublicKey, Refusal,
 };
 
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
@@ -55,6 +56,8 @@ pub enum Event {
     Left(Peer),
     /// This node can now send to us. If that is said again, it had forgotten us meanwhile, as by restarting.
     Welcomed(NodeId),
+    /// This node has not taken our last hello, or has not taken us as a member. We go on calling it.
+    Refused(NodeId, Refusal),
     /// This peer's constants differ from ours, so neither takes the other's payloads. Nobody is banned.
     ConstantsDiffer(Peer, Vec<Difference>),
     /// A [proof](Endpoint::send_proof) from this peer, whose constants may be others.
@@ -115,8 +118,11 @@ pub struct Endpoint {
     pub(super) reassembly: Reassembly,
     pub(super) quotas: SharedQuotas,
     pub(super) from_roster: Share,
-    pub(super) from_strangers: Share,
-    pub(super) to_strangers: Share,
+    pub(super) strangers: Shares,
+    pub(super) members: Shares,
+    pub(super) admission: Admission,
+    /// Our own.
+    pub(super) credential: Option<Credential>,
     next_sweep: Duration,
     events: VecDeque<Event>,
     pub(super) estranged: BTreeSet<NodeId>,
@@ -142,8 +148,10 @@ impl Endpoint {
             reassembly: Reassembly::default(),
             quotas: SharedQuotas::default(),
             from_roster: Share::from_roster(&config.limits, 0),
-            from_strangers: Share::from_strangers(&config.limits),
-            to_strangers: Share::to_strangers(&config.limits, config.uplink),
+            strangers: Shares::of_strangers(&config.limits, config.uplink),
+            members: Shares::of_members(config.uplink, 0),
+            admission: Admission::new(cookie_secret, config.uplink),
+            credential: None,
             next_sweep: now.steady,
             events: VecDeque::new(),
             estranged: BTreeSet::new(),
@@ -154,10 +162,10 @@ impl Endpoint {
     }
 
     /// Replaces the roster. Nodes that stay lose nothing, and one that has left is from now on a stranger.
-    pub fn set_roster(&mut self, now: Now, members: &[Member]) {
+    pub fn set_roster(&mut self, now: Now, roster: &[Listed]) {
         self.from_roster =
-            Share::from_roster(&self.config.limits, members.len()).continuing(&self.from_roster);
-        for peer in self.peers.set_roster(now.steady, members) {
+            Share::from_roster(&self.config.limits, roster.len()).continuing(&self.from_roster);
+        for peer in self.peers.set_roster(now.steady, roster) {
             self.report(Event::Left(peer));
         }
         if self.is_on_roster() {
@@ -188,6 +196,11 @@ impl Endpoint {
         self.config.inbound_port = inbound_port;
     }
 
+    /// What our hellos show while we are off the roster.
+    pub fn set_credential(&mut self, credential: Option<Credential>) {
+        self.credential = credential;
+    }
+
     /// Keeps a return path from this node open for at least this long, so that it can send to us unasked. A
     /// [reachable](Self::is_reachable) node needs none.
     pub fn keep_open(&mut self, now: Now, node: NodeId, span: Duration) {
@@ -199,12 +212,13 @@ impl Endpoint {
         self.peers.ban(peer, now.steady.saturating_add(span));
     }
 
-    /// Takes work that a stranger's payloads have caused out of the strangers' share, so that dear payloads leave
-    /// room for fewer. Work for any other peer is not counted.
+    /// Takes work that a stranger's payloads have caused out of the strangers' or the members' share, so that dear
+    /// payloads leave room for fewer. Work for any other peer is not counted.
     pub fn charge(&mut self, now: Now, peer: Peer, work: Duration) {
         if let Some(entry) = self.peers.get_mut(peer).filter(|_| peer.is_stranger()) {
             let cost = micros(work).saturating_mul(BYTES_PER_MICROSECOND);
-            self.from_strangers.charge(&mut entry.taken, cost, now.steady);
+            let shares = if peer.is_member() { &mut self.members } else { &mut self.strangers };
+            shares.taken.charge(&mut entry.taken, cost, now.steady);
         }
     }
 
@@ -283,5 +297,7 @@ impl Endpoint {
         for peer in self.peers.sweep(now.steady) {
             self.report(Event::Left(peer));
         }
+        self.members =
+            Shares::of_members(self.config.uplink, self.peers.present_members()).continuing(&self.members);
     }
 }

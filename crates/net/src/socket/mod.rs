@@ -18,7 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use rustc_hash::FxHashMap;
-use types::NodeId;
+use types::{Credential, NodeId, ValidatorIndex};
 
 use self::resolver::Resolver;
 pub use self::udp::Outlet;
@@ -26,8 +26,8 @@ use self::udp::Udp;
 pub use self::waker::Waker;
 use crate::time::micros;
 use crate::{
-    Batch, Config, Constants, Dropped, Endpoint, Event, Inquiry, Member, Now, Origin, Peer, Priority,
-    PublicKey,
+    Application, Batch, Config, Constants, Dropped, Endpoint, Event, Inquiry, Listed, Now, Origin, Peer,
+    Priority, PublicKey, Refusal,
 };
 
 /// After this many datagrams the caller's timers get their turn, flood or not.
@@ -158,21 +158,21 @@ impl Socket {
     /// Replaces the roster. Names are looked up in the background; until then a node keeps the address that it had.
     pub fn set_roster(&mut self, contacts: &[Contact]) -> io::Result<()> {
         let (mut names, mut resolved) = (Vec::new(), FxHashMap::default());
-        let member = |&Contact { node, key, ref address }: &Contact| {
+        let listed = |&Contact { node, key, ref address }: &Contact| {
             let address = address.as_ref().and_then(|text| {
                 text.parse().ok().or_else(|| {
                     names.push((key, text.clone()));
                     self.resolved.get(&key).copied().inspect(|&last| _ = resolved.insert(key, last))
                 })
             });
-            Member { node, key, address }
+            Listed { node, key, address }
         };
-        let members: Vec<Member> = contacts.iter().map(member).collect();
+        let roster: Vec<Listed> = contacts.iter().map(listed).collect();
         if names != self.names {
             self.resolver = Resolver::start(&names, self.udp.local())?;
         }
         (self.names, self.resolved) = (names, resolved);
-        self.endpoint.set_roster(self.now(), &members);
+        self.endpoint.set_roster(self.now(), &roster);
         Ok(())
     }
 
@@ -294,6 +294,31 @@ impl Socket {
     /// See [`Endpoint::keep_open`].
     pub fn keep_open(&mut self, node: NodeId, span: Duration) {
         self.endpoint.keep_open(self.now(), node, span);
+    }
+
+    /// See [`Endpoint::set_credential`].
+    pub fn set_credential(&mut self, credential: Option<Credential>) {
+        self.endpoint.set_credential(credential);
+    }
+
+    /// See [`Endpoint::next_application`].
+    pub fn next_application(&mut self) -> Option<Application> {
+        self.endpoint.next_application()
+    }
+
+    /// See [`Endpoint::judge`].
+    pub fn judge(
+        &mut self,
+        application: Application,
+        verdict: Result<(), Refusal>,
+        payloads: &mut Batch<Origin>,
+    ) {
+        self.endpoint.judge(self.now(), application, verdict, payloads);
+    }
+
+    /// See [`Endpoint::retain_members`].
+    pub fn retain_members(&mut self, is_active: impl Fn(ValidatorIndex) -> bool) {
+        self.endpoint.retain_members(self.now(), is_active);
     }
 
     /// See [`Endpoint::change_constants`].

@@ -77,8 +77,8 @@ pub(super) async fn sealcast(
     let subscribe = |topic: &String| match topic.as_str() {
         "aggregate" => Ok(growth(api.clone(), Topic { describe: aggregate_events, is_for_builders: true })),
         "progress" => Ok(growth(api.clone(), Topic { describe: progress_events, is_for_builders: false })),
-        "split" => Ok(splits(&api)),
-        "shared_keys" => Ok(shared_keys(&api)),
+        "split" => api.may_name_own_validators().map(|()| splits(&api)),
+        "shared_keys" => api.may_name_own_validators().map(|()| shared_keys(&api)),
         "head" => Ok(heads(api.clone())),
         _ => Err(ApiError::bad_request(format!(
             "there is no topic `{topic}`; use aggregate, progress, split, shared_keys or head"

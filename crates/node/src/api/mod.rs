@@ -13,6 +13,7 @@ mod boot_files;
 mod booting;
 mod connections;
 mod constants;
+mod credential;
 mod duties;
 mod error;
 mod events;
@@ -176,6 +177,7 @@ fn voters_routes(writers: Writers) -> Router<Api> {
         .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
         .route("/sealcast/v1/beacon", get(relay::status))
         .route("/sealcast/v1/batches", post(submit::batches))
+        .route("/sealcast/v1/credential", get(credential::need).post(credential::take))
         .route("/sealcast/v1/memberships", post(submit::memberships))
         .route("/sealcast/v1/signer/vote", post(signing::vote))
         .route("/sealcast/v1/signer/seal", post(signing::seal))

@@ -14,6 +14,7 @@ use super::error::ApiResult;
 use super::format::data;
 use super::state::Api;
 use crate::health::{self, BeaconNodeHealth, Trouble};
+use crate::members::Refused;
 
 #[derive(Serialize)]
 struct ListedPeer {
@@ -36,6 +37,9 @@ struct Identity {
     running_ms: u64,
     clock_ahead_ms: i64,
     disagreements: Vec<Disagreement>,
+    /// Whether it is off the roster and has a credential to show.
+    is_member: bool,
+    refusals: Vec<Refused>,
     trouble: Option<Trouble>,
     beacon_nodes: Vec<BeaconNodeHealth>,
     cannot_read_blocks: bool,
@@ -94,6 +98,8 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             running_ms: node.0.started.elapsed().as_millis() as u64,
             clock_ahead_ms: (node.metrics().clock_ahead() * 1000.0) as i64,
             disagreements: disagreements.collect(),
+            is_member: node.node_id().is_none() && node.0.admission.credential().is_some(),
+            refusals: node.0.admission.refusals(),
             trouble: health::trouble(node, trust.is_granted()),
             beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
             cannot_read_blocks: api.node.beacon_chain().is_some_and(|it| it.cannot_read_blocks.load(Relaxed)),

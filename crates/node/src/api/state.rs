@@ -110,6 +110,16 @@ impl Api {
         if body.len() > LONGEST_BODY_OF_A_VOTER { self.for_readers() } else { self }
     }
 
+    /// Nothing public ties a node off the roster to its validators, so it names them to no stranger on another machine.
+    pub(super) fn may_name_own_validators(&self) -> ApiResult<()> {
+        if self.has_little_room && self.node.node_id().is_none() {
+            let message =
+                "a node off the roster tells of its own validators only to those with its token; send that";
+            return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+        }
+        Ok(())
+    }
+
     pub(super) fn spec(&self) -> &Spec {
         self.node.chain().spec()
     }

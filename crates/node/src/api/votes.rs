@@ -72,6 +72,7 @@ impl InBlock {
 }
 
 pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query: Query) -> ApiResult {
+    api.may_name_own_validators()?;
     let (slot, ids) = (Slot(slot), query.list::<Id>("id")?);
     if ids.is_empty() || ids.len() > MAX_IDS {
         return Err(ApiError::bad_request(format!("name 1 to {MAX_IDS} validators, as in `?id=1,2,3`")));
@@ -292,7 +293,7 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
             commonest(settled.filter(|fate| fate.is_failure() && !fate.is_barred())).unzip();
         let (failure, failing) = (failure.map(Why::from), failing.unwrap_or(0));
         validators.sort_by_key(|own| Reverse(own.failed));
-        validators.truncate(limit);
+        validators.truncate(api.may_name_own_validators().map_or(0, |()| limit));
         Ok(data(OwnValidators { total, failing, failure, unknown, validators }))
     })
     .await

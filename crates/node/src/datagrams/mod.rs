@@ -7,6 +7,7 @@
 //!   core cannot take it for a fresh start.
 
 mod constants;
+mod credentials;
 mod heard;
 mod metrics;
 mod port;
@@ -32,6 +33,7 @@ use tracing::warn;
 use types::{NodeId, Slot};
 
 use self::constants::Follower;
+use self::credentials::Credentials;
 use self::heard::Heard;
 use self::metrics::DatagramMetrics;
 use self::port::OwnPort;
@@ -51,7 +53,7 @@ const SLOTS_PER_DIAL: u32 = 2;
 const MOST_PROOFS: usize = 256;
 const MOST_INQUIRIES: usize = 4096;
 
-const _: () = assert!(net::FIRST_STRANGER == Peer::NAMED_GUESTS);
+const _: () = assert!(net::FIRST_STRANGER == Peer::NAMED_GUESTS && net::FIRST_MEMBER == Peer::MEMBERS);
 
 /// A UDP socket, and what a core is told of it.
 pub struct Datagrams {
@@ -61,6 +63,7 @@ pub struct Datagrams {
     follower: Option<Follower>,
     own_port: Option<OwnPort>,
     timekeeper: Option<Timekeeper>,
+    credentials: Option<Credentials>,
     dial_lasts: Duration,
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
@@ -77,7 +80,7 @@ impl Datagrams {
     pub fn new(mut setup: Setup) -> io::Result<Self> {
         let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
         let (follower, own_port) = (setup.follower.take(), setup.own_port.take());
-        let timekeeper = setup.timekeeper.take();
+        let (timekeeper, credentials) = (setup.timekeeper.take(), setup.credentials.take());
         let socket = setup.bind()?;
         Ok(Self {
             reader: Reader::new(),
@@ -86,6 +89,7 @@ impl Datagrams {
             follower,
             own_port,
             timekeeper,
+            credentials,
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
@@ -116,6 +120,9 @@ impl Datagrams {
         }
         self.payloads.clear();
         self.reader.read(&mut self.socket, &mut self.payloads, cx);
+        if let Some(credentials) = &mut self.credentials {
+            credentials.poll(&mut self.socket, &mut self.payloads, cx);
+        }
         while let Some(event) = self.socket.poll_event() {
             self.on_event(event);
         }
@@ -144,6 +151,7 @@ impl Datagrams {
                     self.inputs.push_back(Input::LinkDown(Peer::Guest(number)));
                 }
             }
+            Event::Refused(node, why) => self.credentials.iter().for_each(|it| it.refused(node, why)),
             Event::ConstantsDiffer(peer, differences) => self.metrics.disagrees(from_net(peer), &differences),
             Event::ClocksDiffer { peer: net::Peer::Node(node), ahead_micros } => {
                 self.heard.untimely(node, ahead_micros)
@@ -178,6 +186,7 @@ impl Datagrams {
     fn link_up(&mut self, peer: Peer) {
         if self.up.insert(peer, Instant::now()).is_none() && matches!(peer, Peer::Guest(_)) {
             self.metrics.traffic.guests.inc();
+            self.metrics.traffic.members.inc_by(peer.is_member().into());
         }
         self.inputs.push_back(Input::LinkUp(peer));
     }
@@ -187,6 +196,7 @@ impl Datagrams {
         let was_up = self.up.remove(&peer).is_some();
         if was_up && matches!(peer, Peer::Guest(_)) {
             self.metrics.traffic.guests.dec();
+            self.metrics.traffic.members.dec_by(peer.is_member().into());
         }
         was_up
     }
@@ -220,6 +230,9 @@ impl Transport for Datagrams {
     fn slot_prepared(&mut self, slot: Slot) {
         if let Some(own_port) = &mut self.own_port {
             own_port.slot_prepared(&mut self.socket, &mut self.reader);
+        }
+        if let Some(credentials) = &mut self.credentials {
+            credentials.slot_prepared(slot, &mut self.socket);
         }
         match self.follower.as_mut().map_or(Ok(None), |follower| follower.change_at(slot)) {
             Ok(Some((from, constants))) => self.socket.change_constants(from.as_micros() as u64, constants),

@@ -16,7 +16,7 @@ use signer::signing_api::SigningApi;
 use signer::worker::Routine;
 pub use signer::worker::{Script, Turn};
 pub use signer::{Ballot, InteropKeys, Mount, Observer, Refusal, Settings, Statement, Step};
-use signer::{Bls, FileStore, Options, RecordError, Signer, record_dir};
+use signer::{Bls, FileStore, Options, RecordError, Signer, credentials, record_dir};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -102,6 +102,8 @@ impl Signing {
             NodeHost::new(node.clone(), mailbox, hooks.tap, settings.keystores.is_some(), sending, running)
         })?;
         node.spawn("signer's news", pass_on_news(node.clone(), service.mailbox().clone()));
+        let (holder, mailbox, slot) = (node.clone(), service.mailbox().clone(), chain.spec().slot_duration());
+        node.spawn("credential", async move { credentials::supply(&holder, (0, 1), &mailbox, slot).await });
         if let Some(chain) = node.beacon_chain().cloned() {
             node.spawn(
                 "aggregator",

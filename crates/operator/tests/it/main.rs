@@ -16,6 +16,7 @@ mod https;
 mod keymanager;
 mod keys;
 mod launch;
+mod members;
 mod network_file;
 mod node;
 mod outlets;

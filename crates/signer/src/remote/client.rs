@@ -14,11 +14,12 @@ use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
 use tree_hash::TreeHash;
 use types::{
-    Attestation, AttestationData, Bitlist, Epoch, Fork, Hash256, PublicKeyBytes, SignatureBytes, Slot, Spec,
-    ValidatorIndex,
+    Attestation, AttestationData, Bitlist, Credential, Epoch, Fork, Hash256, PublicKeyBytes, SignatureBytes,
+    Slot, Spec, ValidatorIndex,
 };
 
 use super::status::{ROUGH_SLOT, Status};
+use crate::credentials::{Holder, Need};
 use crate::manager::Blind;
 use crate::{CommitteeAggregate, Duty, Membership};
 
@@ -35,6 +36,7 @@ pub const OLD_BLOCK: &str = "sealcast-old-block";
 pub const BLIND: &str = "sealcast-blind";
 /// The header by which a signer says what it is, so that its node lets it wait behind no other client.
 pub const FROM_SIGNER: &str = "sealcast-signer";
+const CREDENTIAL: &str = "/sealcast/v1/credential";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
@@ -496,6 +498,21 @@ impl Client {
                 _ => Notice::Split(serde_json::from_str(&event.data)?),
             })
         }))
+    }
+}
+
+impl Holder for Client {
+    async fn need(&self) -> Result<Need> {
+        self.get(CREDENTIAL).await?.context("it is busy")
+    }
+
+    async fn take(&self, credential: Credential) -> Result<()> {
+        let reply = self.call(self.http.post(self.at(CREDENTIAL)).json(&credential)).await?;
+        Self::reply_in(reply)
+            .await?
+            .context("it is not ready")?
+            .map(drop)
+            .map_err(|error| anyhow!(error.message))
     }
 }
 

@@ -29,7 +29,7 @@ use super::metrics::Metrics;
 use super::status::Status;
 use super::witness::{TIME_KEEPS, Witness};
 use crate::service::Mailbox;
-use crate::{Aggregator, Clock, Progress};
+use crate::{Aggregator, Clock, Progress, credentials};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 /// How soon to ask again for what a node does not have yet, or to offer again what it could not take yet.
@@ -135,8 +135,10 @@ impl Follower {
         let gateway = self.gateway();
         let aggregator =
             Aggregator { gateway: &gateway, signer: &self.signer, spec: &self.spec, clock: &self.clock };
+        let place = (self.rank, self.connected.len());
         tokio::select! {
             error = listen => error,
+            never = credentials::supply(&self.node, place, &self.signer, self.spec.slot_duration()) => match never {},
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             never = self.read_duties() => match never {},

@@ -4,6 +4,7 @@ mod clocks;
 mod fellows;
 mod guests;
 mod hostile;
+mod members;
 mod roster;
 mod shares;
 mod vectors;
@@ -38,8 +39,8 @@ fn node(host: usize) -> Peer {
     Peer::Node(NodeId(host as u32))
 }
 
-fn member(host: usize) -> Member {
-    Member { node: NodeId(host as u32), key: identity(host).public(), address: Some(address(host)) }
+fn listed(host: usize) -> Listed {
+    Listed { node: NodeId(host as u32), key: identity(host).public(), address: Some(address(host)) }
 }
 
 struct Host {
@@ -60,7 +61,7 @@ struct Datagram {
 struct Network {
     steady: Duration,
     hosts: Vec<Host>,
-    roster: Vec<Member>,
+    roster: Vec<Listed>,
     /// All that was sent, whether it arrived or not.
     log: Vec<Datagram>,
     cut: bool,
@@ -69,7 +70,7 @@ struct Network {
 impl Network {
     /// Its first hosts are the roster.
     fn new(nodes: usize) -> Self {
-        let roster = (0..nodes).map(member).collect();
+        let roster = (0..nodes).map(listed).collect();
         let mut network = Self { steady: SECOND, hosts: Vec::new(), roster, log: Vec::new(), cut: false };
         (0..nodes).for_each(|host| network.start(host, config(host)));
         network
@@ -108,9 +109,9 @@ impl Network {
         self.hosts[caller].endpoint.keep_open(now, NodeId(host), Duration::MAX);
     }
 
-    fn set_roster(&mut self, host: usize, members: &[Member]) {
+    fn set_roster(&mut self, host: usize, roster: &[Listed]) {
         let now = self.now(host);
-        self.hosts[host].endpoint.set_roster(now, members);
+        self.hosts[host].endpoint.set_roster(now, roster);
     }
 
     fn send(&mut self, from: usize, to: Peer, payload: &[u8]) -> Result<(), Dropped> {

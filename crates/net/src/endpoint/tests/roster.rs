@@ -114,13 +114,13 @@ fn a_changed_roster_admits_moves_and_shuts_out_and_lets_no_replay_through() {
     let mut network = Network::new(3);
     network.assert_joined(0, 1);
     let taken = network.last(Kind::Payload);
-    network.set_roster(0, &[member(0), member(2)]);
+    network.set_roster(0, &[listed(0), listed(2)]);
     assert_eq!((network.carries(1, node(0), 0), network.dropped(0, Dropped::UnknownSender)), (None, 1));
     assert_eq!(network.send(0, node(1), b""), Err(Dropped::NoRoute));
     network.assert_joined(0, 2);
 
     network.hosts[1].address = address(9);
-    network.set_roster(0, &[member(0), Member { node: NodeId(5), address: Some(address(9)), ..member(1) }]);
+    network.set_roster(0, &[listed(0), Listed { node: NodeId(5), address: Some(address(9)), ..listed(1) }]);
     network.deliver(&taken);
     assert_eq!(network.dropped(0, Dropped::Replayed), 1);
     assert_eq!(network.carries(1, node(0), 0), Some(node(5)));
@@ -132,7 +132,7 @@ fn two_members_whose_keys_start_alike_are_told_apart() {
     let mut network = Network::new(3);
     let mut lookalike = identity(2).public();
     lookalike.0[20] ^= 1;
-    network.set_roster(0, &[member(0), Member { key: lookalike, ..member(1) }, member(2)]);
+    network.set_roster(0, &[listed(0), Listed { key: lookalike, ..listed(1) }, listed(2)]);
     network.assert_joined(0, 2);
 }
 
@@ -204,7 +204,7 @@ fn a_caller_whose_roster_address_changes_is_reached_at_once_whether_it_has_moved
     for now_at in [50, 60] {
         let mut network = with_a_caller();
         network.hosts[1].address = address(now_at);
-        network.set_roster(0, &[member(0), Member { address: Some(address(60)), ..member(1) }]);
+        network.set_roster(0, &[listed(0), Listed { address: Some(address(60)), ..listed(1) }]);
         assert_eq!(network.carries(0, node(1), 1), Some(node(0)));
     }
 }

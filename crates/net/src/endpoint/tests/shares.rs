@@ -191,3 +191,14 @@ fn nothing_for_a_stranger_leaves_ahead_of_a_vote() {
     network.send(0, node(1), b"vote").unwrap();
     assert_eq!(network.intercept(0)[0].to, address(1));
 }
+
+#[test]
+fn strangers_beyond_the_parts_get_what_is_left_and_take_nothing_from_the_first() {
+    let (mut network, span) = (with_strangers(1, 128), 4 * SECOND);
+    let taken = keep_on(&mut network, span, |network, nth| {
+        flood(network, 33..129, usize::from(nth % 5 == 0));
+        flood(network, 1..2, usize::from(nth % 50 == 0));
+    });
+    assert_rate(&taken, 256 << 10, span, 2);
+    assert_eq!(taken.iter().filter(|(peer, _)| *peer == stranger(0)).count(), 8);
+}

@@ -10,7 +10,7 @@ fn vector(name: &str) -> Vec<u8> {
     hex::decode(rest.replace("\n ", " ").lines().next().unwrap().replace(' ', "")).unwrap()
 }
 
-fn endpoint(secret: &str, now: Now, roster: &[Member]) -> Endpoint {
+fn endpoint(secret: &str, now: Now, roster: &[Listed]) -> Endpoint {
     let identity = Identity::from_secret(&vector(secret).try_into().unwrap());
     let mut endpoint = Endpoint::new(now, Config { identity, ..config(0) }, &[0; 32]);
     endpoint.set_roster(now, roster);
@@ -26,7 +26,7 @@ fn sent(endpoint: &mut Endpoint, now: Now) -> Vec<Vec<u8>> {
 #[test]
 fn the_page_s_packets_are_ours() {
     let now = Now { steady: SECOND, unix_micros: TODAY as u64 };
-    let keyed = |host, name| Member { key: PublicKey(vector(name).try_into().unwrap()), ..member(host) };
+    let keyed = |host, name| Listed { key: PublicKey(vector(name).try_into().unwrap()), ..listed(host) };
     let roster = [keyed(0, "public A"), keyed(1, "public B")];
     let (mut a, mut payloads) = (endpoint("secret A", now, &roster), Batch::default());
 

@@ -74,6 +74,10 @@ pub(super) struct About {
     pub(super) running_ms: u64,
     pub(super) clock_ahead_ms: i64,
     pub(super) disagreements: Vec<Disagreement>,
+    #[serde(default)]
+    pub(super) is_member: bool,
+    #[serde(default)]
+    pub(super) refusals: Vec<Refusal>,
     pub(super) trouble: Option<String>,
     pub(super) beacon_nodes: Vec<BeaconNode>,
     #[serde(default)]
@@ -81,6 +85,13 @@ pub(super) struct About {
     #[serde(default)]
     pub(super) opening_keystores: bool,
     unix_time_ms: i64,
+}
+
+/// Why so many roster nodes do not take it, or not as a member.
+#[derive(Deserialize)]
+pub(super) struct Refusal {
+    pub(super) message: String,
+    pub(super) nodes: usize,
 }
 
 #[derive(Deserialize)]

@@ -75,6 +75,7 @@ impl Files {
         let (about, url) = (&running.about, &running.api.url);
         let mut findings = vec![match about.node {
             Some(node) => Finding::ok(format!("node {node} is running at {url}")),
+            None if about.is_member => Finding::ok(format!("a member is running at {url}")),
             None if self.identity.is_none() => Finding::ok(format!("a builder is running at {url}")),
             None => Finding::warn(
                 format!("{} is not on the roster, so it follows as a builder", about.peer_id),

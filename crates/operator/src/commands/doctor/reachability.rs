@@ -5,7 +5,8 @@ use std::time::Duration;
 use chain::RosterNode;
 use node::Config;
 
-use super::api::{Peer, Survey};
+use super::api::{Peer, Refusal, Survey};
+use super::chain::cause_and_fix;
 use super::finding::Finding;
 
 /// Delivery is promised only within this.
@@ -44,15 +45,20 @@ fn peers(own: &Survey) -> Vec<Finding> {
         what +=
             &format!("; not {}{}", named.join(", "), if silent.len() > NAMED { ", and more" } else { "" });
     }
-    let mut findings = vec![if answering.is_empty() || answering.len() < silent.len() {
-        let fix = "check the connection, open the node's port in the firewall (or set inbound_port = false), and \
-                   compare the digest from `sealcast network show` with another operator's";
-        Finding::fail(what, fix)
+    let is_cut_off = answering.is_empty() || answering.len() < silent.len();
+    let mut findings = admission(own, is_cut_off);
+    findings.push(if is_cut_off && !own.about.refusals.is_empty() {
+        Finding::fail(what, "mend the refusal above")
+    } else if is_cut_off {
+        let port =
+            own.about.node.map(|_| "open the node's port in the firewall (or set inbound_port = false), ");
+        let compare = "and compare the digest from `sealcast network show` with another operator's";
+        Finding::fail(what, format!("check the connection, {}{compare}", port.unwrap_or_default()))
     } else if !silent.is_empty() {
         Finding::warn(what, "others stand in for a few; if it lasts, tell their operators")
     } else {
         Finding::ok(what)
-    }];
+    });
     let mut round_trips: Vec<f64> = answering.iter().filter_map(|peer| peer.round_trip_ms).collect();
     round_trips.sort_by(f64::total_cmp);
     if let (Some(&median), Some(longest)) = (round_trips.get(round_trips.len() / 2), round_trips.last()) {
@@ -63,6 +69,20 @@ fn peers(own: &Survey) -> Vec<Finding> {
         });
     }
     findings
+}
+
+fn admission(own: &Survey, is_cut_off: bool) -> Vec<Finding> {
+    if own.about.is_member && own.about.refusals.is_empty() && !is_cut_off {
+        return vec![Finding::ok(
+            "it proves a validator key to the nodes that it calls, and none refuses it",
+        )];
+    }
+    let finding = |refusal: &Refusal| {
+        let (cause, fix) = cause_and_fix(&refusal.message);
+        let what = format!("{} of the roster's nodes refuse it: {cause}", refusal.nodes);
+        if is_cut_off { Finding::fail(what, fix) } else { Finding::warn(what, fix) }
+    };
+    own.about.refusals.iter().map(finding).collect()
 }
 
 async fn own_address(config: &Config, entry: &RosterNode) -> Option<Finding> {

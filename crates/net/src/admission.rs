@@ -1,0 +1,187 @@
+//! Bounds on what callers can cost before their credentials are known to be good, and the queue for those checks.
+//!
+//! A false credential costs as much to check as a true one, and its sender has nothing to lose but an address. So
+//! checks are rationed by subnet, and one that has sent many false credentials gets only a trickle that all such share.
+
+use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use types::Credential;
+
+use crate::packet::{Header, Tag};
+use crate::quota::{Quota, Rate};
+use crate::{PublicKey, Uplink};
+
+/// Credentials that wait for a check: all the members of a node that has just restarted.
+const MOST_WAITING: usize = 1024;
+const CHECKS: Rate = Rate { per_second: 100, burst: MOST_WAITING as u64 };
+/// For subnets that are over their ration.
+const TRICKLE: Rate = Rate::per_second(16);
+/// One subnet's checks, of which a failed one counts as [`FAILURE`].
+const OF_SUBNET: Rate = Rate { per_second: 1, burst: MOST_WAITING as u64 };
+const FAILURE: u64 = 32;
+const LONGEST_DEBT: Duration = Duration::from_secs(600);
+/// One subnet's checks that may be waiting, since failures are known only afterwards.
+const WAITING_OF_SUBNET: usize = 128;
+/// One address and port's turns in the trickle.
+const OF_SOCKET: Rate = Rate::per_second(2);
+/// Replies to one address and port. An honest caller's hellos need eight a second at most.
+const REPLIES_TO_SOCKET: Rate = Rate::per_second(10);
+/// Replies to all take an eighth of the uplink, at about this many bits each.
+const REPLY_BITS: u64 = 800;
+/// What is kept of the datagrams that follow waiting callers' hellos: of one caller's, and of all.
+const KEPT_OF_ONE: usize = 32;
+const KEPT_OF_ALL: usize = 2048;
+const BUCKETS: usize = 4096;
+
+/// A credential to check, and the identity that has shown it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Application {
+    /// Its sender has proved that it holds this key.
+    pub identity: PublicKey,
+    /// It is current, and nothing else is known of it.
+    pub credential: Credential,
+}
+
+/// All of a hello that a reply to it needs.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller {
+    pub(crate) key: PublicKey,
+    pub(crate) address: SocketAddr,
+    pub(crate) header: Header,
+    pub(crate) tag: Tag,
+    pub(crate) has_credential: bool,
+}
+
+pub(crate) struct Waiting {
+    pub(crate) caller: Caller,
+    pub(crate) since: Duration,
+    /// A caller sends its votes right behind its hello.
+    pub(crate) datagrams: Vec<Vec<u8>>,
+}
+
+/// State for any number of keys in fixed memory. Nobody without the secret can tell which keys share a place.
+struct Buckets<T> {
+    secret: [u8; 32],
+    all: Vec<T>,
+}
+
+impl<T: Default> Buckets<T> {
+    fn new(secret: &[u8; 32]) -> Self {
+        Self { secret: *secret, all: Vec::new() }
+    }
+
+    fn of(&mut self, key: impl Hash) -> &mut T {
+        let mut hasher = DefaultHasher::new();
+        (self.secret, key).hash(&mut hasher);
+        self.all.resize_with(BUCKETS, T::default);
+        &mut self.all[hasher.finish() as usize % BUCKETS]
+    }
+}
+
+#[derive(Default)]
+struct Subnet {
+    checks: Quota,
+    waiting: usize,
+}
+
+#[derive(Default)]
+struct Source {
+    checks: Quota,
+    replies: Quota,
+}
+
+pub(crate) struct Admission {
+    subnets: Buckets<Subnet>,
+    sources: Buckets<Source>,
+    checks: Quota,
+    trickle: Quota,
+    replies: Quota,
+    reply_rate: Rate,
+    waiting: FxHashMap<PublicKey, Waiting>,
+    /// Those of them that have not been handed out.
+    unchecked: VecDeque<Application>,
+    kept: usize,
+}
+
+impl Admission {
+    pub(crate) fn new(secret: &[u8; 32], uplink: Uplink) -> Self {
+        let (checks, trickle, replies, waiting, unchecked, kept) = Default::default();
+        let (subnets, sources) = (Buckets::new(secret), Buckets::new(secret));
+        let reply_rate = Rate::per_second(uplink.bits_per_second / 8 / REPLY_BITS);
+        Self { subnets, sources, checks, trickle, replies, reply_rate, waiting, unchecked, kept }
+    }
+
+    /// Pays for a challenge or a refusal to one that claims to have a credential.
+    #[must_use]
+    pub(crate) fn may_reply(&mut self, now: Duration, to: SocketAddr) -> bool {
+        self.sources.of(to).replies.spend(REPLIES_TO_SOCKET, 1, now)
+            && self.replies.spend(self.reply_rate, 1, now)
+    }
+
+    /// Pays for a key agreement and a check.
+    #[must_use]
+    pub(crate) fn may_check(&mut self, now: Duration, from: SocketAddr) -> bool {
+        let subnet = self.subnets.of(subnet_of(from));
+        if self.waiting.len() >= MOST_WAITING || subnet.waiting >= WAITING_OF_SUBNET {
+            false
+        } else if subnet.checks.spend(OF_SUBNET, 1, now) {
+            self.checks.spend(CHECKS, 1, now)
+        } else {
+            let own = &mut self.sources.of(from).checks;
+            own.spend(OF_SOCKET, 1, now) && self.trickle.spend(TRICKLE, 1, now)
+        }
+    }
+
+    /// What was paid for has turned out false.
+    pub(crate) fn failed(&mut self, now: Duration, from: SocketAddr) {
+        let subnet = &mut self.subnets.of(subnet_of(from)).checks;
+        subnet.charge(OF_SUBNET, FAILURE, now);
+        subnet.forgive(OF_SUBNET, LONGEST_DEBT, now);
+        self.sources.of(from).checks.charge(OF_SOCKET, FAILURE, now);
+        self.sources.of(from).checks.forgive(OF_SOCKET, OF_SOCKET.time_for(FAILURE), now);
+    }
+
+    pub(crate) fn waiting(&self, key: &PublicKey) -> Option<&Waiting> {
+        self.waiting.get(key)
+    }
+
+    /// The caller must not be waiting already.
+    pub(crate) fn push(&mut self, now: Duration, caller: Caller, credential: Credential) {
+        self.subnets.of(subnet_of(caller.address)).waiting += 1;
+        self.waiting.insert(caller.key, Waiting { caller, since: now, datagrams: Vec::new() });
+        self.unchecked.push_back(Application { identity: caller.key, credential });
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<Application> {
+        self.unchecked.pop_front()
+    }
+
+    /// Keeps a datagram that may be a waiting caller's, if there is room.
+    #[must_use]
+    pub(crate) fn keep(&mut self, key: &PublicKey, from: SocketAddr, datagram: &[u8]) -> bool {
+        let has_room = |it: &&mut Waiting| it.datagrams.len() < KEPT_OF_ONE && self.kept < KEPT_OF_ALL;
+        let waiting = self.waiting.get_mut(key).filter(|it| it.caller.address == from).filter(has_room);
+        let is_kept = waiting.map(|it| it.datagrams.push(datagram.to_vec())).is_some();
+        self.kept += usize::from(is_kept);
+        is_kept
+    }
+
+    pub(crate) fn finish(&mut self, key: &PublicKey) -> Option<Waiting> {
+        let waiting = self.waiting.remove(key)?;
+        self.subnets.of(subnet_of(waiting.caller.address)).waiting -= 1;
+        self.kept -= waiting.datagrams.len();
+        Some(waiting)
+    }
+}
+
+/// The smallest block that is routed by itself: a /24, or a /48.
+fn subnet_of(address: SocketAddr) -> (bool, u128) {
+    match address.ip().to_canonical() {
+        IpAddr::V4(ip) => (false, (ip.to_bits() >> 8).into()),
+        IpAddr::V6(ip) => (true, ip.to_bits() >> 80),
+    }
+}

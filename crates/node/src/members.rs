@@ -1,0 +1,178 @@
+//! What makes a credential good, this node's own, and why roster nodes have lately refused it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bls::Message;
+use chain::EpochInfo;
+use net::Refusal;
+use parking_lot::Mutex;
+use serde::Serialize;
+use signer::credentials::{Holder, Need};
+use types::{Credential, Epoch, Hash256, NodeId, Spec, ValidatorIndex};
+
+use crate::{Handle, identity};
+
+/// A node that goes on refusing says so at every hello.
+const REFUSAL_LASTS: Duration = Duration::from_secs(2);
+
+/// The validators of one epoch.
+#[derive(Clone)]
+pub(crate) struct ValidatorSet {
+    epoch: Epoch,
+    info: EpochInfo,
+}
+
+impl ValidatorSet {
+    /// None until the chain has given that epoch.
+    pub(crate) fn of(node: &Handle, epoch: Epoch) -> Option<Self> {
+        Some(Self { epoch, info: node.chain().feed().epoch(epoch)? })
+    }
+
+    /// Whether it votes in this epoch or one beside it. Slots are prepared ahead, and clocks differ.
+    pub(crate) fn is_active(&self, validator: ValidatorIndex) -> bool {
+        let lifetime = self.info.registry.validators().lifetime(validator);
+        match &self.info.committees {
+            // A beacon chain's registry has no lifetimes.
+            Some(committees) => committees.assignment(validator).is_some(),
+            None => (self.epoch.saturating_sub(1)..=self.epoch + 1).any(|epoch| lifetime.contains(&epoch)),
+        }
+    }
+
+    /// Takes about a millisecond.
+    pub(crate) fn check(
+        &self,
+        spec: &Spec,
+        identity: &Hash256,
+        credential: &Credential,
+    ) -> Result<(), Refusal> {
+        let validator = credential.validator().filter(|validator| self.is_active(*validator));
+        let key =
+            validator.and_then(|validator| self.info.registry.key(validator)).ok_or(Refusal::NotActive)?;
+        let signature = credential.signature.decode().map_err(|_| Refusal::BadSignature)?;
+        let message = Message::hash(spec.credential_root(identity, credential.issued_ms));
+        if signature.verify(&message, key) { Ok(()) } else { Err(Refusal::BadSignature) }
+    }
+}
+
+/// How this node stands with the roster nodes that it calls.
+#[derive(Default)]
+pub(crate) struct Admission {
+    credential: Mutex<Option<Credential>>,
+    refusals: Mutex<BTreeMap<(Refusal, NodeId), Instant>>,
+}
+
+/// One reason, and how many roster nodes give it.
+#[derive(Serialize)]
+pub(crate) struct Refused {
+    pub(crate) reason: &'static str,
+    pub(crate) message: String,
+    pub(crate) nodes: usize,
+}
+
+impl Admission {
+    pub(crate) fn credential(&self) -> Option<Credential> {
+        *self.credential.lock()
+    }
+
+    pub(crate) fn refused(&self, by: NodeId, why: Refusal) {
+        self.refusals.lock().insert((why, by), Instant::now());
+    }
+
+    pub(crate) fn refusals(&self) -> Vec<Refused> {
+        let mut refusals = self.refusals.lock();
+        refusals.retain(|_, at| at.elapsed() < REFUSAL_LASTS);
+        let reasons = Vec::from_iter(refusals.keys().map(|(why, _)| *why));
+        let count = |same: &[Refusal]| Refused {
+            reason: same[0].into(),
+            message: same[0].to_string(),
+            nodes: same.len(),
+        };
+        reasons.chunk_by(Refusal::eq).map(count).collect()
+    }
+}
+
+impl Handle {
+    fn public_key(&self) -> Hash256 {
+        identity::public_key(&self.peer_id()).unwrap_or_default().into()
+    }
+
+    /// Those of the next slot if they are known, so that a validator is a member before its first vote.
+    fn validator_set(&self) -> Option<ValidatorSet> {
+        let slot = self.current_slot().unwrap_or_default();
+        [slot + 1, slot]
+            .into_iter()
+            .find_map(|slot| ValidatorSet::of(self, self.chain().spec().epoch_of(slot)))
+    }
+
+    pub(crate) fn need_of_credential(&self) -> Need {
+        let (now, validators) = (self.clock().unix_time(), self.validator_set());
+        let will_last = |credential: Credential| {
+            [now, now + Credential::LIFETIME / 2].into_iter().all(|time| credential.is_current(time))
+                && validators.zip(credential.validator()).is_none_or(|(all, own)| all.is_active(own))
+        };
+        Need { identity: self.public_key(), wanted: !self.0.admission.credential().is_some_and(will_last) }
+    }
+}
+
+impl Holder for Handle {
+    async fn need(&self) -> anyhow::Result<Need> {
+        Ok(self.need_of_credential())
+    }
+
+    /// The error is a [`Refusal`] if the credential is at fault.
+    async fn take(&self, credential: Credential) -> anyhow::Result<()> {
+        anyhow::ensure!(credential.is_current(self.clock().unix_time()), Refusal::Untimely);
+        let validators =
+            self.validator_set().context("the chain has not given this epoch's validators yet")?;
+        validators.check(self.chain().spec(), &self.public_key(), &credential)?;
+        *self.0.admission.credential.lock() = Some(credential);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bls::SecretKey;
+
+    use super::*;
+
+    fn signed(node: &Handle, validator: u32, identity: &Hash256, age: Duration) -> Credential {
+        let issued_ms = (node.clock().unix_time() - age).as_millis() as u64;
+        let message = Message::hash(node.chain().spec().credential_root(identity, issued_ms));
+        let signature = SecretKey::interop(validator).sign(&message).into();
+        Credential { validator_index: validator.into(), issued_ms, signature }
+    }
+
+    #[tokio::test]
+    async fn a_credential_is_good_for_one_identity_validator_and_day() {
+        let (_folder, node) = Handle::idle();
+        let (own, fresh) = (node.public_key(), Duration::ZERO);
+        let good = signed(&node, 3, &own, fresh);
+        for (bad, why) in [
+            (signed(&node, 3, &Hash256::ZERO, fresh), Refusal::BadSignature),
+            (Credential { validator_index: 4, ..good }, Refusal::BadSignature),
+            (Credential { issued_ms: good.issued_ms + 1, ..good }, Refusal::BadSignature),
+            (Credential { validator_index: 3 + (1 << 32), ..good }, Refusal::NotActive),
+            (signed(&node, 64, &own, fresh), Refusal::NotActive),
+            (signed(&node, 3, &own, Credential::LIFETIME), Refusal::Untimely),
+            (Credential { issued_ms: u64::MAX, ..good }, Refusal::Untimely),
+        ] {
+            assert_eq!(node.take(bad).await.unwrap_err().downcast_ref(), Some(&why));
+        }
+        node.take(signed(&node, 3, &own, Credential::LIFETIME * 2 / 3)).await.unwrap();
+        assert!(node.need_of_credential().wanted);
+        node.take(good).await.unwrap();
+        assert!(!node.need_of_credential().wanted);
+    }
+
+    #[test]
+    fn a_credential_is_of_no_use_on_another_chain() {
+        let (_folder, node) = Handle::idle();
+        let credential = signed(&node, 3, &Hash256::ZERO, Duration::ZERO);
+        let other = Spec { genesis_validators_root: Hash256::repeat_byte(9), ..node.chain().spec().clone() };
+        let verdict = node.validator_set().unwrap().check(&other, &Hash256::ZERO, &credential);
+        assert_eq!(verdict, Err(Refusal::BadSignature));
+    }
+}
