@@ -12,6 +12,7 @@ from eth_consensus_specs.utils.ssz.ssz_typing import BitList, BitVector, Contain
 
 DOMAIN_BATCH_SEAL = spec.DomainType("0x0B000000")
 DOMAIN_BATCHER = spec.DomainType("0x0B0000FF")
+DOMAIN_CREDENTIAL = spec.DomainType("0x53430001")
 GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 
 
@@ -49,6 +50,11 @@ class BatchSealPreimage(Container):
     slot: Uint64
     committee_index: Uint64
     batcher: Uint64
+
+
+class CredentialPreimage(Container):
+    identity: spec.Bytes32
+    issued_ms: Uint64
 
 
 class Oracle:
@@ -122,6 +128,9 @@ class Oracle:
 
     def seal(self, slot, index, members, batcher):
         return self.sign(members, BatchSealPreimage(slot=slot, committee_index=index, batcher=batcher), DOMAIN_BATCH_SEAL)
+
+    def credential(self, validator: int, identity: bytes, issued_ms: int) -> bytes:
+        return bytes(self.sign([validator], CredentialPreimage(identity=identity, issued_ms=issued_ms), DOMAIN_CREDENTIAL))
 
     def batch(self, data, index, members):
         """The first member is the batcher."""

@@ -167,7 +167,7 @@ def test_every_operation_is_as_described(network):
     post("/sealcast/v1/voted/{epoch}", [absent], epoch=slot + 1000, status=503)
     identity, issued_ms = get("/sealcast/v1/credential")["data"]["identity"], int(time.time() * 1000)
     signature = oracle.credential(60, bytes.fromhex(identity[2:]), issued_ms)
-    credential = {"validator_index": "60", "issued_ms": str(issued_ms), "signature": "0x" + bytes(signature).hex()}
+    credential = {"validator_index": "60", "issued_ms": str(issued_ms), "signature": "0x" + signature.hex()}
     post("/sealcast/v1/credential", credential)
     post("/sealcast/v1/credential", credential | {"validator_index": "61"}, status=400)
     assert client.succeeded == OPERATIONS - CHAIN_OPERATIONS - BEACON_OPERATIONS
