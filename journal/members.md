@@ -1,0 +1,31 @@
+# Members: a place for every node that runs a validator
+
+**The problem.** A node off the roster was a stranger, staked or not, and each roster node had 32 places for those. Of 48 home stakers beside six roster nodes,
+six lost every vote in one run and eight in another (measured on 0.1.0). Their logs and `doctor` blamed the firewall. [The wire](../docs/datagrams.md#members) has what was built.
+
+## Results
+
+RESULTS
+
+## Choices
+
+| question | chosen | and not |
+| --- | --- | --- |
+| what the key signs | the node's identity and the time, twice a day | each node's cookie: a hundred signatures for each new address, and a round trip to a signer apart inside each handshake. A recent vote: anyone can repeat one. No time: a host that a key has left could never be displaced |
+| why a copy is useless | the hello that carries it is sealed by that identity, for one node, with a fresh stamp | a list of used credentials, which a restart loses |
+| where it travels | encrypted, in every hello: 112 bytes more, or 0.09 Mbit/s for a hundred calls (calculated) | in the clear, which ties a validator to an address for anyone on the path. Only until welcomed, which needs state at both ends for renewals and restarts |
+| who checks | another thread, while the caller's first datagrams wait | the network thread: 400 members after a restart would stop it for half a second (calculated). Letting it in as a stranger first: there may be no place, and its number would change under its standing requests |
+| one key, two identities | the later credential has the place, while it calls | the first: a node with no identity file would be locked out for 8 s after each restart. Two sharing a quota: the core has one link for each number |
+| when all places are taken | forget one that has not called for long | refusing: a fifth of 800,000 keys fills any table once and for all |
+| what a member gets | an equal part of half a fixed share, and a pool | a fixed amount each: 16,384 parts of 4 KiB a second are five cores (calculated). By stake: one key proves only its own, and an operator has many |
+| false credentials | rationed by subnet, and a failure costs 32 checks | one quota: a single host then keeps all newcomers out. A ban on the subnet: one customer of a carrier's NAT would lock out the rest |
+| builders that nobody has named | 256 places, of which the first 32 keep parts of their own | 32 places: 2,000 builders that each follow 32 of 2,800 nodes are 23 a node, before those that only probe (calculated). 256 equal parts: a flood would cut a builder that was there first to an eighth |
+| a new address | a hello 250 ms after a payload that brought nothing back | moving the path to a payload's source, which anyone who can outrun a packet could aim at a victim. Hurrying all hellos after one unexpected challenge: cookies lapse at about one node a second |
+
+## Not done
+
+- **Listed nodes behind NAT still merge,** and still slow their committees. All nodes must agree on who merges, and nothing that they share says who is reachable. Such a node should leave the roster and be a member.
+- **A listed node whose address changes** is deaf until the roster or its name is corrected.
+- **A stock validator client cannot sign a credential,** so a node that has only such clients is a stranger.
+- A member's first vote to a merger waits one round trip for the cookie. Calling its mergers ahead of the vote would save that.
+- Hellos and welcomes are about 1,600 datagrams a slot each way for a node with 400 members (calculated). The simulator does not charge for them.
