@@ -56,7 +56,7 @@ impl Conspiracy {
             ..window.clone()
         };
         let windows = plan.attacks.iter().map(with_defaults).collect();
-        let (seed, roster_size) = (plan.scenario.seed, plan.scenario.operators.nodes);
+        let (seed, roster_size) = (plan.scenario.seed, plan.scenario.operators.listed());
         let starts = plan.attacks.iter().flat_map(|it| it.nodes.iter().map(|node| (NodeId(*node), it.from)));
         let lead = |(node, from): (NodeId, Duration)| {
             // A clock that has been set right again may have shown the window's start already.

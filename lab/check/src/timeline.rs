@@ -122,9 +122,9 @@ impl Run {
         }
     }
 
-    /// Builders, listeners and made-up identities are not on it.
+    /// Builders, unlisted operators, listeners and made-up identities are not on it.
     pub(crate) fn is_on_roster(&self, peer: NodeId) -> bool {
-        self.nodes.get(peer as usize).is_some_and(|node| !node.builder)
+        self.nodes.get(peer as usize).is_some_and(|node| !node.builder && !node.unlisted)
     }
 
     /// For each node, when its first attack begins; never, for an honest one.

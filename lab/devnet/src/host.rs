@@ -47,6 +47,10 @@ impl Host {
             Some(path) => Scenario::load(path, &options.overrides)?,
             None => Scenario::parse(DEFAULT_SCENARIO)?.with(&options.overrides)?,
         });
+        anyhow::ensure!(
+            options.strategy.baseline().is_none() || !plan.is_open(),
+            "`unlisted`, `unreachable` and `new-address` need --strategy grid"
+        );
         let (names, ips) = hosts(options)?;
         let index = options.host_index.unwrap_or(0);
         let (ports, port_marks) = match (options.base_port, &options.hosts) {

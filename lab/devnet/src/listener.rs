@@ -47,7 +47,7 @@ pub(super) async fn listen(
 ) -> anyhow::Result<()> {
     let Some(setup) = nodes.first().map(|node| node.setup.clone()) else { return Ok(()) };
     let stays_honest = |id: &u32| setup.plan.nodes[*id as usize].hostile_from.is_none();
-    let roster = 0..setup.plan.scenario.operators.nodes;
+    let roster = 0..setup.plan.scenario.operators.listed();
     let chosen: Vec<u32> = roster.filter(stays_honest).step_by(ONE_NODE_IN).collect();
     nodes.retain(|node| chosen.contains(&node.id));
     nodes.truncate(MOST_NODES);

@@ -133,7 +133,7 @@ impl Setup {
         format!("{:032x}", stream(self.plan.scenario.seed, "token", self.spec.genesis_time).random::<u128>())
     }
 
-    fn ip(&self, node: u32) -> IpAddr {
+    pub(super) fn ip(&self, node: u32) -> IpAddr {
         self.hosts[self.host_of[node as usize] as usize]
     }
 
@@ -146,7 +146,7 @@ impl Setup {
             region: self.plan.region_of(node).map(String::from),
             active: true,
         };
-        let nodes: Vec<_> = (0..scenario.operators.nodes).map(entry).collect();
+        let nodes: Vec<_> = (0..scenario.operators.listed()).map(entry).collect();
         // The signer's settings are no part of the network file.
         let mut protocol = scenario.protocol.clone();
         protocol.retain(|key, _| !["announce_up_to", "min_batch", "gossip"].contains(&key));

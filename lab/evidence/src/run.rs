@@ -37,6 +37,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
     let keys_of = |signer: usize| plan.signers[signer].validators.iter().map(|key| key.0).collect();
     let nodes = (0..).zip(&plan.nodes).map(|(id, node)| record::Node {
         builder: node.builder,
+        unlisted: !node.builder && !plan.is_listed(id),
         region: plan.region_of(id).unwrap_or_default().into(),
         host: 0,
         validators: plan.keys_at(id).into_iter().map(u32::from).collect(),
@@ -50,11 +51,13 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
         memory_ceiling: (strategy == Strategy::Grid && mode == Mode::Processes)
             .then_some(MEMORY + MEMORY_PER_VALIDATOR * u64::from(scenario.chain.validators)),
     });
-    let faults = plan.faults.iter().map(|fault| record::Fault {
-        kind: fault_kind(fault),
-        nodes: fault.nodes.clone(),
-        from: micros(spec, fault.from),
-        until: micros(spec, fault.to),
+    let faults = plan.faults.iter().filter_map(|fault| {
+        Some(record::Fault {
+            kind: fault_kind(fault)?,
+            nodes: fault.nodes.clone(),
+            from: micros(spec, fault.from),
+            until: micros(spec, fault.to),
+        })
     });
     let attacks = plan.attacks.iter().map(|attack| record::Attack {
         kind: attack.kind.to_string(),
@@ -134,7 +137,7 @@ fn ceiling(plan: &Plan, spec: &Spec, topology: &Topology, id: u32) -> record::Ce
     let own_votes =
         plan.keys_at(id).len() + doubled.map(|(_, signer)| signer.validators.len()).sum::<usize>();
     let votes = u64::from(plan.scenario.chain.validators).div_ceil(spec.slots_per_epoch);
-    let member = (!plan.nodes[id as usize].builder).then_some(NodeId(id));
+    let member = plan.is_listed(id).then_some(NodeId(id));
     let Ceiling { frames, bytes, signatures } = Ceiling::new(topology, member, votes, own_votes as u64);
     record::Ceiling { bytes_sent: bytes, frames_sent: frames, signatures_checked: signatures }
 }
@@ -171,8 +174,9 @@ fn far_regions(plan: &Plan) -> Vec<bool> {
     far
 }
 
-fn fault_kind(fault: &FaultWindow) -> record::FaultKind {
-    match fault.kind {
+/// None for one that excuses nothing.
+fn fault_kind(fault: &FaultWindow) -> Option<record::FaultKind> {
+    Some(match fault.kind {
         FaultKind::Crash => record::FaultKind::Crash,
         FaultKind::PowerLoss => record::FaultKind::PowerLoss,
         FaultKind::WipeDisk => record::FaultKind::WipeDisk,
@@ -189,5 +193,6 @@ fn fault_kind(fault: &FaultWindow) -> record::FaultKind {
         FaultKind::SlowDisk => record::FaultKind::SlowDisk { ms: fault.ms.round() as u64 },
         FaultKind::FullDisk => record::FaultKind::FullDisk,
         FaultKind::SlowCpu => record::FaultKind::SlowCpu { factor: fault.factor },
-    }
+        FaultKind::NewAddress => return None,
+    })
 }

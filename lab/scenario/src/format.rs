@@ -113,11 +113,17 @@ pub enum Homes {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Operators {
-    /// Nodes on the roster, one for each operator.
+    /// One for each operator.
     pub nodes: u32,
     /// Further nodes, which have no validators and only read aggregates.
     #[serde(default)]
     pub builders: u32,
+    /// The share of the operators, smallest first, that are on no roster. If there are any, nobody names a builder either.
+    #[serde(default)]
+    pub unlisted: f64,
+    /// The share, smallest first, that are behind a NAT which picks ports at random.
+    #[serde(default)]
+    pub unreachable: f64,
     /// How validators are shared out.
     #[serde(default)]
     pub sizes: Sizes,

@@ -10,6 +10,7 @@ mod format;
 mod hosts;
 mod load;
 mod node_set;
+mod open;
 mod operators;
 mod plan;
 mod schedule;

@@ -55,6 +55,7 @@ pub(super) fn draw_operators(scenario: &Scenario) -> Vec<Operator> {
     let (seed, nodes, votes) = (scenario.seed, scenario.operators.nodes, &scenario.votes);
     let mut sizes = sizes(&scenario.operators.sizes, nodes, scenario.chain.validators);
     sizes.shuffle(&mut stream(seed, "sizes", 0));
+    let sizes = scenario.operators.put_unlisted_last(sizes);
 
     let mut rng = stream(seed, "runs", 0);
     let mut runs = Vec::new();

@@ -12,7 +12,7 @@ use super::{AttackWindow, FaultWindow, Operator, Scenario, SignerPlan};
 /// Everything that a scenario's seed decides.
 ///
 /// Slots count from 0, the first warm-up slot, and times are from its start. Nodes are numbered
-/// operators first, then builders.
+/// listed operators first, then the unlisted, and then builders.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// What it was drawn from.
@@ -39,6 +39,8 @@ pub struct NodePlan {
     pub region: usize,
     /// Whether it is a builder, and so not on the roster.
     pub builder: bool,
+    /// Whether it is behind a NAT.
+    pub unreachable: bool,
     /// Its CPU, in the simulator.
     pub cores: f64,
     /// Its signers, as indices into [`Plan::signers`]; its own operator's is the first.
@@ -64,6 +66,7 @@ impl Plan {
             attacks: Vec::new(),
             scenario,
         };
+        plan.draw_unreachable();
         plan.draw_signers();
         plan.draw_windows();
         plan
@@ -135,6 +138,7 @@ fn draw_nodes(scenario: &Scenario, signers: &[SignerPlan]) -> Vec<NodePlan> {
         nodes.extend(regions.into_iter().map(|region| NodePlan {
             region,
             builder,
+            unreachable: false,
             cores: operators.cores,
             signers: Vec::new(),
             faults: Vec::new(),

@@ -22,7 +22,7 @@ impl Plan {
                 FaultKind::SlowDisk => it.sync_delay += Duration::from_secs_f64(fault.ms / 1e3),
                 FaultKind::FullDisk => it.disk_full = true,
                 FaultKind::SlowCpu => it.slowdown *= fault.factor,
-                FaultKind::Partition => {}
+                FaultKind::Partition | FaultKind::NewAddress => {}
             }
         }
         it

@@ -52,7 +52,7 @@ impl Fault {
 }
 
 /// What a fault does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 pub enum FaultKind {
@@ -76,9 +76,17 @@ pub enum FaultKind {
     FullDisk,
     /// It computes more slowly.
     SlowCpu,
+    /// It has another address from then on, and what is sent to the old one is lost.
+    NewAddress,
 }
 
 impl FaultKind {
+    /// The kinds that any node must bear. Saved seeds draw from this list, so it must not change.
+    pub const GENERAL: &[Self] = {
+        use FaultKind::*;
+        &[Crash, PowerLoss, WipeDisk, OldDisk, Pause, Partition, ClockSkew, SlowDisk, FullDisk, SlowCpu]
+    };
+
     /// Whether the node's process ends, to be started again afterwards.
     pub fn kills(self) -> bool {
         matches!(self, Self::Crash | Self::PowerLoss | Self::WipeDisk | Self::OldDisk)

@@ -99,6 +99,8 @@ fn chain(Scenario { chain, .. }: &Scenario) -> Verdict {
 fn operators(Scenario { operators, chain, .. }: &Scenario) -> Verdict {
     within("operators.nodes", operators.nodes.into(), 1.0..=100_000.0)?;
     within("operators.builders", operators.builders.into(), 0.0..=100_000.0)?;
+    share("operators.unlisted", operators.unlisted)?;
+    share("operators.unreachable", operators.unreachable)?;
     within("operators.cores", operators.cores, 0.001..=1024.0)?;
     within("operators.cores_per_1000_validators", operators.cores_per_1000_validators, 0.0..=1024.0)?;
     match &operators.sizes {

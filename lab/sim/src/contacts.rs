@@ -4,11 +4,13 @@ use protocol::Time;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Address;
+use super::calls::Calls;
 
 #[derive(Debug, Default)]
 pub(super) struct Contacts {
     met: FxHashSet<Address>,
     barred_until: FxHashMap<Address, Time>,
+    pub(super) calls: Calls,
 }
 
 impl Contacts {

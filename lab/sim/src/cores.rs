@@ -20,17 +20,17 @@ const UNLIMITED_MBIT_S: f64 = 1000.0;
 /// A fresh core for the node's life of this number.
 pub(super) fn start(world: &World, address: Address, life: u32) -> Box<dyn Strategy<StandIn>> {
     let (plan, log) = (&world.plan, &world.attack_logs[address as usize]);
-    let Some(node) = plan.nodes.get(address as usize) else {
+    if address as usize >= plan.nodes.len() {
         let host = world.host(address);
         let earlier =
             world.hosts[plan.nodes.len()..address as usize].iter().rev().take_while(|it| **it == host);
         return world.conspiracy.sybil(NodeId(host), earlier.count() as u32, StandInKeys::new(world), log);
-    };
+    }
     let seed = stream(plan.scenario.seed, "core", u64::from(life) << 32 | u64::from(address)).random();
     if world.options.strategy == check::record::Strategy::Naive {
         return Box::new(Naive::new(seed));
     }
-    let role = if node.builder {
+    let role = if !plan.is_listed(address) {
         Role::Builder { region: plan.region_of(address).map(str::to_owned) }
     } else {
         Role::Member(NodeId(address))

@@ -126,10 +126,13 @@ impl World {
     }
 
     pub(super) fn peer(&self, address: Address) -> Peer {
-        if address < self.plan.scenario.operators.nodes {
+        let operators = &self.plan.scenario.operators;
+        if self.plan.is_listed(address) {
             Peer::Node(NodeId(address))
-        } else if address as usize >= self.plan.nodes.len() {
-            // Operators name their builders, and nobody names a made-up identity.
+        } else if address < operators.nodes {
+            Peer::Guest(Peer::MEMBERS + address)
+        } else if address as usize >= self.plan.nodes.len() || !operators.name_builders() {
+            // Nobody names a made-up identity.
             Peer::Guest(Peer::NAMED_GUESTS + address)
         } else {
             Peer::Guest(address)

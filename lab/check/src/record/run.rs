@@ -120,6 +120,9 @@ pub struct Registered {
 pub struct Node {
     /// A builder is not on the roster and has no validators.
     pub builder: bool,
+    /// An operator that is not on the roster. It is owed all that any other is.
+    #[serde(default)]
+    pub unlisted: bool,
     /// Its region's name.
     pub region: String,
     /// Its host's place in [`Run::hosts`].

@@ -34,6 +34,8 @@ pub fn large(seed: u64) -> Scenario {
             homes: dice.one_of(&[Homes::Operator, Homes::Operator, Homes::Index]),
         },
         operators: Operators {
+            unlisted: 0.0,
+            unreachable: 0.0,
             nodes,
             builders: dice.0.random_range(1..=4),
             sizes: dice.one_of(&[

@@ -3,7 +3,6 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use strum::VariantArray;
 
 use scenario::{
     Attack, AttackKind, Chain, Fault, FaultKind, Homes, Late, Network, NodeSet, Operators, Scenario, Sizes,
@@ -34,6 +33,8 @@ pub fn small(seed: u64) -> Scenario {
         slots: dice.0.random_range(3..=4),
         warmup_slots: 1,
         operators: Operators {
+            unlisted: 0.0,
+            unreachable: 0.0,
             nodes,
             builders: dice.0.random_range(0..=2),
             sizes: dice.one_of(&[Sizes::Uniform, tiers, Sizes::Zipf { exponent: 1.0, max: None }]),
@@ -147,7 +148,7 @@ impl Dice {
     }
 
     pub(super) fn fault(&mut self, nodes: NodeSet, slots: u64) -> Fault {
-        let kind = if self.chance(0.15) { FaultKind::Partition } else { self.one_of(FaultKind::VARIANTS) };
+        let kind = if self.chance(0.15) { FaultKind::Partition } else { self.one_of(FaultKind::GENERAL) };
         let mut fault = Fault::new(kind, self.moment(slots), self.between(0.05, 2.0), nodes);
         match kind {
             FaultKind::Partition => fault.one_way = Some(self.chance(0.3)),

@@ -53,3 +53,25 @@ fn datagrams_are_delayed_cut_off_and_measured_and_their_shaping_is_priced_apart(
     let log = std::fs::read_to_string(devnet.out.path().join("node-1/log")).unwrap();
     assert!(log.contains("slot=3 votes=16 of=64"), "{log}");
 }
+
+/// Nodes 2 and 3 are members, and node 3 is behind a NAT. Both move, between their votes and their totals.
+const OPEN: &str = r#"
+unlisted = 0.5
+unreachable = 0.25
+[votes]
+release_ms = [100, 200]
+[[fault]]
+kind = "new-address"
+at = 0.35
+every = 1
+nodes = { ids = [2, 3] }
+"#;
+
+#[test]
+fn members_keep_the_promises_behind_a_nat_and_while_their_addresses_change() {
+    let _turn = exclusive();
+    let mut devnet = Devnet::tiny(OPEN, &["--slots", "2", "--set", "chain.slot_ms=4000"]);
+    assert_held(&devnet.passes(), &["counting", "forwarding", "delivery", "signing"]);
+    let log = std::fs::read_to_string(devnet.out.path().join("node-3/log")).unwrap();
+    assert!(log.contains("not on the roster") && log.contains("slot=2 votes=64 of=64"), "{log}");
+}
