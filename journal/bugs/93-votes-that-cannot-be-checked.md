@@ -73,3 +73,6 @@ A stale proof still uses its own sender's turn.
 
 **What is left** has [no fix](no-fix.md#where-no-node-can-know): a stranger whose proofs do not arrive. Our own limits add two cases. Of over about 330 unconfirmed singles in a slot, a random part is proved each time, so such a node's keys
 are in doubt only after some slots. A batch of over 9,500 keys fits no packet.
+
+**Members need no stranger's place.** A node whose signer has an active validator now [proves that key](../members.md), so its proofs arrive although the strangers' places are full. The expected failure has become
+`a_member_s_vote_on_a_fork_is_not_denied_where_strangers_find_no_place`. The rest is a [limit](../../docs/limits.md#watching-for-a-key-that-votes-elsewhere).

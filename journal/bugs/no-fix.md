@@ -42,7 +42,7 @@ The other run is `a_node_with_one_of_four_down_says_who_did_not_vote_though_nobo
 and whether 3 is of the third slot or came late in the second. Any parent or slot that the node gives is wrong in one of these, unless it never gives any, and `headers/head` must have a slot. Only the chain's own client can say.
 
 **A stranger whose proofs do not arrive** ([bug 93](93-votes-that-cannot-be-checked.md)). A stranger's word is not taken, or anybody's junk would hold up every watch for good, so it must prove its votes. The promises give all strangers
-one fixed share, and others can take all of it. To a node at which it finds no place, a stranger is as one that is cut off. The test is `known_issue_93_a_vote_through_a_stranger_that_finds_no_place_is_not_denied`.
+one fixed share, and others can take all of it. To a node at which it finds no place, a stranger is as one that is cut off. A [member](../members.md) needs no such place, so that is left only for a node without Sealcast's signer.
 So is any node whose clock is over 2 s out, since its packets cannot be told from replays. One with another genesis time or slot length votes in other slots than ours, and anybody can repeat such a vote.
 An older release sends no proof. A proof that comes after its slot has ended cannot undo an answer that was given, and holds from the validator's next duty on.
 

@@ -504,10 +504,8 @@ fn a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied() {
     }
 }
 
-/// It is as if it were cut off.
 #[test]
-#[should_panic(expected = "it denied a vote on a small fork")]
-fn known_issue_93_a_vote_through_a_stranger_that_finds_no_place_is_not_denied() {
+fn a_member_s_vote_on_a_fork_is_not_denied_where_strangers_find_no_place() {
     let answers = answers_for_a_small_fork(&with_a_stranger(0), &[0, 1]);
     assert!(!answers.contains(&Some(false)), "it denied a vote on a small fork");
 }
