@@ -63,12 +63,13 @@ impl Endpoint {
         if differs {
             self.tell_constants(now, peer);
         }
+        let reassembly = &mut self.reassembly[usize::from(peer.is_stranger())];
         match (kind, differs) {
             (Kind::Payload, false) => payloads.push(Origin { peer, stamp }, &self.plain),
             (Kind::Welcome, false) => self.on_welcome(now, peer, &key)?,
             (Kind::Fellows, false) => self.on_fellows(now, peer, key)?,
             (Kind::Part, false) | (Kind::Constants, true) => {
-                match self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                match reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
                     Some(constants) if differs => {
                         self.on_constants(now, Origin { peer, stamp }, &constants)?
                     }
@@ -77,7 +78,7 @@ impl Endpoint {
                 }
             }
             (Kind::Proof, _) => {
-                if let Some(proof) = self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                if let Some(proof) = reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
                     self.report(Event::Proof(peer, proof));
                 }
             }
@@ -85,7 +86,7 @@ impl Endpoint {
                 self.report(Event::Inquiry(peer, Inquiry::Question(self.plain.clone())))
             }
             (Kind::Answer, false) => {
-                if let Some(answer) = self.reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                if let Some(answer) = reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
                     self.report(Event::Inquiry(peer, Inquiry::Answer(answer)));
                 }
             }

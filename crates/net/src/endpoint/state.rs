@@ -115,7 +115,8 @@ pub struct Endpoint {
     pub(super) cookies: Cookies,
     pub(super) stamper: Stamper,
     pub(super) pacer: Pacer<Outgoing>,
-    pub(super) reassembly: Reassembly,
+    /// For the roster and named guests, and for strangers, who could otherwise fill it.
+    pub(super) reassembly: [Reassembly; 2],
     pub(super) quotas: SharedQuotas,
     pub(super) from_roster: Share,
     pub(super) strangers: Shares,
@@ -145,7 +146,7 @@ impl Endpoint {
             cookies: Cookies::new(cookie_secret),
             stamper: Stamper::default(),
             pacer: Pacer::new(config.uplink),
-            reassembly: Reassembly::default(),
+            reassembly: Default::default(),
             quotas: SharedQuotas::default(),
             from_roster: Share::from_roster(&config.limits, 0),
             strangers: Shares::of_strangers(&config.limits, config.uplink),
@@ -293,7 +294,8 @@ impl Endpoint {
             return;
         }
         self.next_sweep = now.steady + SWEEP_EVERY;
-        self.counters.count(Dropped::Incomplete, self.reassembly.sweep(now.steady));
+        self.counters
+            .count(Dropped::Incomplete, self.reassembly.iter_mut().map(|it| it.sweep(now.steady)).sum());
         for peer in self.peers.sweep(now.steady) {
             self.report(Event::Left(peer));
         }
