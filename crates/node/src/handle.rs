@@ -18,6 +18,7 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
 use types::{Hash256, NodeId, Slot, ValidatorIndex};
 
+use crate::admission::Admission;
 use crate::beacon_chain::BeaconChain;
 use crate::datagrams::Tally;
 pub(crate) use crate::gate::Submission;
@@ -26,7 +27,6 @@ use crate::history::{Ended, Held, History, Standing, Unchecked};
 use crate::inquiry::{Replies, Subject};
 use crate::known_time::BootTime;
 use crate::ledger::Ledger;
-use crate::members::Admission;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
 use crate::tasks::Tasks;

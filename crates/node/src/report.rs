@@ -9,8 +9,8 @@ use tracing::{info, warn};
 use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
+use crate::admission::Refused;
 use crate::ledger::Fate;
-use crate::members::Refused;
 
 /// Votes are promised only to a node whose clock is this close.
 pub(crate) const TOLERATED_SKEW: Duration = Duration::from_millis(250);

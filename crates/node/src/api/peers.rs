@@ -13,8 +13,8 @@ use super::connections::Trust;
 use super::error::ApiResult;
 use super::format::data;
 use super::state::Api;
+use crate::admission::Refused;
 use crate::health::{self, BeaconNodeHealth, Trouble};
-use crate::members::Refused;
 
 #[derive(Serialize)]
 struct ListedPeer {

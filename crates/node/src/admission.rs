@@ -1,0 +1,49 @@
+//! This node's own credential, and why roster nodes have lately refused it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use net::Refusal;
+use parking_lot::Mutex;
+use serde::Serialize;
+use types::{Credential, NodeId};
+
+/// A node that goes on refusing says so at every hello.
+const REFUSAL_LASTS: Duration = Duration::from_secs(2);
+
+/// How this node stands with the roster nodes that it calls.
+#[derive(Default)]
+pub(crate) struct Admission {
+    credential: Mutex<Option<Credential>>,
+    refusals: Mutex<BTreeMap<(Refusal, NodeId), Instant>>,
+}
+
+/// One reason, and how many roster nodes give it.
+#[derive(Serialize)]
+pub(crate) struct Refused {
+    pub(crate) reason: &'static str,
+    pub(crate) message: String,
+    pub(crate) nodes: usize,
+}
+
+impl Admission {
+    pub(crate) fn credential(&self) -> Option<Credential> {
+        *self.credential.lock()
+    }
+
+    pub(crate) fn refused(&self, by: NodeId, why: Refusal) {
+        self.refusals.lock().insert((why, by), Instant::now());
+    }
+
+    pub(crate) fn refusals(&self) -> Vec<Refused> {
+        let mut refusals = self.refusals.lock();
+        refusals.retain(|_, at| at.elapsed() < REFUSAL_LASTS);
+        let reasons = Vec::from_iter(refusals.keys().map(|(why, _)| *why));
+        let count = |same: &[Refusal]| Refused {
+            reason: same[0].into(),
+            message: same[0].to_string(),
+            nodes: same.len(),
+        };
+        reasons.chunk_by(Refusal::eq).map(count).collect()
+    }
+}
