@@ -31,6 +31,10 @@ impl Admission {
         *self.credential.lock()
     }
 
+    pub(crate) fn set_credential(&self, credential: Credential) {
+        *self.credential.lock() = Some(credential);
+    }
+
     pub(crate) fn refused(&self, by: NodeId, why: Refusal) {
         self.refusals.lock().insert((why, by), Instant::now());
     }

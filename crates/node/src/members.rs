@@ -82,7 +82,7 @@ impl Holder for Handle {
         let validators =
             self.validator_set().context("the chain has not given this epoch's validators yet")?;
         validators.check(self.chain().spec(), &self.public_key(), &credential)?;
-        *self.0.admission.credential.lock() = Some(credential);
+        self.0.admission.set_credential(credential);
         Ok(())
     }
 }
