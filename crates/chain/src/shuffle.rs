@@ -59,15 +59,41 @@ fn mirror(part: &mut [u32], offset: usize, seed: &Hash256, round: u8) {
         swap(highs, lows, &masks.next().expect("every position has a bit")[first % 8..]);
     }
     let ((upper, highs), (lows, lower)) = (upper.as_chunks_mut::<8>(), lower.as_rchunks_mut::<8>());
-    for ((highs, lows), masks) in upper.iter_mut().zip(lower.iter_mut().rev()).zip(masks.clone()) {
-        swap(highs, lows, masks);
-    }
+    swap_eights(upper, lower, &bytes[usize::from(ragged > 0)..]);
     if let Some(masks) = masks.nth(upper.len()) {
         swap(highs, lows, masks);
     }
 }
 
-/// Masks and not branches: the bits are random, and this loop vectorises.
+/// Eight pairs for each byte of bits.
+fn swap_eights(upper: &mut [[u32; 8]], lower: &mut [[u32; 8]], bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[expect(unsafe_code, reason = "the processor has the instructions")]
+        return unsafe { swap_eights_by_avx2(upper, lower, bytes) };
+    }
+    for ((highs, lows), byte) in upper.iter_mut().zip(lower.iter_mut().rev()).zip(bytes) {
+        swap(highs, lows, &MASKS[usize::from(*byte)]);
+    }
+}
+
+/// Written out, since the compiler does not find it.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx2")]
+fn swap_eights_by_avx2(upper: &mut [[u32; 8]], lower: &mut [[u32; 8]], bytes: &[u8]) {
+    use std::arch::x86_64::{_mm256_blendv_epi8, _mm256_permutevar8x32_epi32};
+
+    use bytemuck::cast;
+
+    let mirrored = |items| _mm256_permutevar8x32_epi32(items, cast([7_u32, 6, 5, 4, 3, 2, 1, 0]));
+    for ((highs, lows), byte) in upper.iter_mut().zip(lower.iter_mut().rev()).zip(bytes) {
+        let (high, low, mask) = (cast(*highs), mirrored(cast(*lows)), cast(MASKS[usize::from(*byte)]));
+        *highs = cast(_mm256_blendv_epi8(high, low, mask));
+        *lows = cast(mirrored(_mm256_blendv_epi8(low, high, mask)));
+    }
+}
+
+/// Masks and not branches: the bits are random.
 #[inline(always)]
 fn swap(highs: &mut [u32], lows: &mut [u32], masks: &[u32]) {
     for ((high, low), mask) in highs.iter_mut().zip(lows.iter_mut().rev()).zip(masks) {

@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use chain::{Committees, EpochInfo};
-use protocol::{CommitteeIndex, Homes, SlotView, Time, Value};
+use protocol::{Homes, SlotView, Time, Value};
 use tokio::sync::oneshot;
 use tracing::warn;
 use types::{Epoch, MAX_COMMITTEE_SIZE, Slot, ValidatorIndex};
@@ -135,7 +135,7 @@ impl Calendar {
         let values = self.handle.chain().feed().values(slot);
         values.into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
         self.own_validators.expect(&self.handle, &view, &committees);
-        (0..view.committees.len()).for_each(|index| self.verifier.prepare(&view, index as CommitteeIndex));
+        self.verifier.prepare(&view);
         self.handle.metrics().preparation_time.set(began.elapsed().as_secs_f64());
         true
     }

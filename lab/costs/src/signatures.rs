@@ -100,7 +100,7 @@ impl Bench {
 
     fn prepared(&self) -> Verifier {
         let verifier = Verifier::new(self.chain.clone());
-        (0..64).for_each(|committee| verifier.prepare(&self.view, committee));
+        verifier.prepare(&self.view);
         verifier
     }
 

@@ -7,10 +7,13 @@ use std::sync::{Arc, OnceLock};
 
 use bls::{KeySum, PublicKey};
 use chain::Registry;
-use protocol::{Committee, CommitteeIndex, SlotView};
+use protocol::{Committee, CommitteeIndex, Row, SlotView};
 use types::{Seat, Seats, ValidatorIndex};
 
 use super::recipe::{Block, Layout, Recipe};
+
+/// Their keys are about a megabyte.
+const BLOCKS_AT_ONCE: usize = 64;
 
 /// The prepared sums of one slot.
 pub(super) struct SlotKeys {
@@ -40,6 +43,66 @@ impl SlotKeys {
         let (sums, rows) = (self.committees.get(usize::from(index))?, view.topology().rows().len());
         Some(CommitteeKeys { registry: &self.registry, members: view.committee(index)?, rows, sums })
     }
+
+    /// Makes the sums of all committees that have none yet.
+    pub(super) fn prepare(&self, view: &SlotView) {
+        let all = (0..).map_while(|index| self.committee(view, index));
+        let open = Vec::from_iter(all.filter(|keys| keys.sums.get().is_none()));
+        for (keys, sums) in open.iter().zip(Sums::of_each(&open)) {
+            // A check never waits for this thread: one that needed the sums sooner has made the same.
+            let _ = keys.sums.set(sums);
+        }
+    }
+}
+
+impl Sums {
+    /// Goes row by row. One committee has a key in nearly every page of the table, and finding a page costs more than
+    /// adding its key. A row's keys and operators fill a few hundred pages, which all committees share.
+    fn of_each(committees: &[CommitteeKeys<'_>]) -> Vec<Self> {
+        let empty = |_| Self { layout: Layout::default(), bundles: Vec::new(), totals: vec![KeySum::default()] };
+        let mut all = Vec::from_iter(committees.iter().map(empty));
+        let rows = committees.first().map_or(0, |keys| keys.rows as Row);
+        for row in 0..rows {
+            all.iter_mut().zip(committees).for_each(|(sums, keys)| sums.layout.add_row(keys.members, row));
+            let fewest = if row + 1 < rows { BLOCKS_AT_ONCE } else { 1 };
+            while all.iter().map(|sums| sums.blocks_left().len()).sum::<usize>() >= fewest {
+                Self::add_blocks(&mut all, committees);
+            }
+        }
+        all
+    }
+
+    fn blocks_left(&self) -> &[Block] {
+        &self.layout.blocks()[self.totals.len() - 1..]
+    }
+
+    /// Sums the next few blocks of each committee. Blocks are made of bundles, so each key is added only once.
+    fn add_blocks(all: &mut [Self], committees: &[CommitteeKeys<'_>]) {
+        let (mut blocks, each) = (Vec::new(), BLOCKS_AT_ONCE.div_ceil(all.len()));
+        for (at, sums) in all.iter().enumerate() {
+            let runs = |block: &Block| &sums.layout.bundles()[block.bundles.clone()];
+            blocks.extend(sums.blocks_left().iter().take(each).map(|it| (at, it.seats.clone(), runs(it))));
+        }
+        let runs = blocks.iter().flat_map(|(at, _, runs)| runs.iter().map(|run| (*at, run)));
+        let bundles = PublicKey::sum_each(runs.map(|(at, run)| committees[at].keys(run.clone())));
+        let mut next = bundles.iter();
+        let block_sums = KeySum::of_each(blocks.iter().map(|(at, seats, runs)| {
+            let (mut parts, mut start) = (Vec::with_capacity(Seat::range(seats.clone()).len()), seats.start);
+            for (run, bundle) in runs.iter().zip(&mut next) {
+                parts.extend(committees[*at].keys(start..run.start).chain(bundle));
+                start = run.end;
+            }
+            parts.extend(committees[*at].keys(start..seats.end));
+            parts
+        }));
+        let owners = Vec::from_iter(blocks.iter().map(|(at, _, runs)| (*at, runs.len())));
+        let mut bundles = bundles.iter();
+        for ((at, count), sum) in owners.into_iter().zip(block_sums) {
+            let Self { bundles: own, totals, .. } = &mut all[at];
+            own.extend(bundles.by_ref().take(count));
+            totals.push(sum.plus(&totals[totals.len() - 1]));
+        }
+    }
 }
 
 /// One committee's keys.
@@ -68,29 +131,13 @@ impl<'a> CommitteeKeys<'a> {
         self.registry.key(member).expect("committees are drawn from this registry")
     }
 
-    /// The sums, made now if they are not yet. Blocks are made of bundles, so each key is still added only once.
+    fn keys(&self, run: Range<Seat>) -> impl Iterator<Item = &'a PublicKey> {
+        self.members.validators()[run.start.index()..run.end.index()].iter().map(|it| self.key_of(*it))
+    }
+
+    /// The sums, made now if they are not yet.
     pub(super) fn prepare(&self) -> &'a Sums {
-        self.sums.get_or_init(|| {
-            let layout = Layout::new(self.members, self.rows);
-            let all = Vec::from_iter(self.members.validators().iter().map(|member| self.key_of(*member)));
-            let keys = |run: Range<Seat>| all[run.start.index()..run.end.index()].iter().copied();
-            let bundles = PublicKey::sum_each(layout.bundles().iter().cloned().map(keys));
-            let parts = |block: &Block| {
-                let (mut parts, mut start) =
-                    (Vec::with_capacity(keys(block.seats.clone()).len()), block.seats.start);
-                for at in block.bundles.clone() {
-                    parts.extend(keys(start..layout.bundles()[at].start).chain(&bundles[at]));
-                    start = layout.bundles()[at].end;
-                }
-                parts.extend(keys(start..block.seats.end));
-                parts
-            };
-            let mut totals = vec![KeySum::default()];
-            for sum in KeySum::of_each(layout.blocks().iter().map(parts)) {
-                totals.push(sum.plus(&totals[totals.len() - 1]));
-            }
-            Sums { layout, bundles, totals }
-        })
+        self.sums.get_or_init(|| Sums::of_each(std::slice::from_ref(self)).remove(0))
     }
 
     pub(super) fn recipe(&self, seats: &Seats) -> Recipe {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use bls::{Message, Signature, Statement, Verdict};
 use chain::{Chain, Registry};
-use protocol::{Claim, CommitteeIndex, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
+use protocol::{Claim, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
 use types::{Bitlist, Hash256};
 
 use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
@@ -82,11 +82,9 @@ impl Verifier {
         add_keys(&mut lock(&self.slots), view, registry);
     }
 
-    /// Sums one committee's keys ahead of its slot: at most a couple of milliseconds at 6,250 members.
-    pub fn prepare(&self, view: &Arc<SlotView>, committee: CommitteeIndex) {
-        if let Some(keys) = self.keys_of(view).as_ref().and_then(|slot| slot.committee(view, committee)) {
-            keys.prepare();
-        }
+    /// Sums the committees' keys ahead of their slot.
+    pub fn prepare(&self, view: &Arc<SlotView>) {
+        self.keys_of(view).inspect(|slot| slot.prepare(view));
     }
 
     /// Hashes a value to the curve ahead of its first vote.

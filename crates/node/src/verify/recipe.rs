@@ -20,7 +20,7 @@ const LONGEST_BUNDLE_BY_INDEX: usize = 16;
 const BLOCKS_COST: usize = 6;
 
 /// One committee's blocks and bundles.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Layout {
     blocks: Vec<Block>,
     bundles: Vec<Range<Seat>>,
@@ -60,21 +60,26 @@ impl Recipe {
 impl Layout {
     /// The layout of a committee whose homes are so many rows.
     pub fn new(members: &Committee, rows: usize) -> Self {
-        let (mut blocks, mut bundles) = (Vec::new(), Vec::new());
-        for seats in (0..rows as Row).flat_map(|row| even_parts(members.subtree(row), LONGEST_BLOCK)) {
+        let mut layout = Self::default();
+        (0..rows as Row).for_each(|row| layout.add_row(members, row));
+        layout
+    }
+
+    /// Extends it by the next row's subtree.
+    pub(super) fn add_row(&mut self, members: &Committee, row: Row) {
+        for seats in even_parts(members.subtree(row), LONGEST_BLOCK) {
             let operators = Vec::from_iter(Seat::range(seats.clone()).map(|seat| members.operator(seat)));
-            let (first, mut start) = (bundles.len(), seats.start);
+            let (first, mut start) = (self.bundles.len(), seats.start);
             for same in operators.chunk_by(|one, next| one == next) {
                 let end = Seat::from_index(start.index() + same.len());
                 if same.len() >= SHORTEST_BUNDLE {
                     let longest = if same[0].is_some() { LONGEST_BUNDLE } else { LONGEST_BUNDLE_BY_INDEX };
-                    bundles.extend(even_parts(start..end, longest));
+                    self.bundles.extend(even_parts(start..end, longest));
                 }
                 start = end;
             }
-            blocks.push(Block { seats, bundles: first..bundles.len() });
+            self.blocks.push(Block { seats, bundles: first..self.bundles.len() });
         }
-        Self { blocks, bundles }
     }
 
     pub(super) fn blocks(&self) -> &[Block] {
