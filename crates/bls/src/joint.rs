@@ -42,7 +42,7 @@ pub enum Verdict {
 /// One verdict for each statement, in order.
 pub fn check_jointly(statements: &[Statement<'_>]) -> Vec<Verdict> {
     let method = match statements.len() {
-        _ if lanes::are_on() => Method::Plain,
+        2.. if lanes::are_on() => Method::Shared,
         ..sieve::FEWEST_SIGNATURES => Method::Sparse,
         _ => Method::Sieve,
     };
@@ -52,8 +52,11 @@ pub fn check_jointly(statements: &[Statement<'_>]) -> Vec<Verdict> {
 /// How signatures are weighted and tested. Each is the quickest somewhere, and all are as strict.
 #[derive(Clone, Copy, PartialEq)]
 enum Method {
-    Plain,
+    /// Sparse weights, and a subgroup test for each signature.
     Sparse,
+    /// The same in vectors, where the weights and the tests share their doublings.
+    Shared,
+    /// Plain weights, and the `sieve`.
     Sieve,
 }
 
@@ -65,9 +68,7 @@ fn check(statements: &[Statement<'_>], method: Method) -> Vec<Verdict> {
     open.iter().for_each(|&at| verdicts[at] = Verdict::Invalid);
 
     let mut terms = weigh(open.iter().map(|&at| &statements[at]), method);
-    let plain = terms.iter().map(|term| Some((&term.signature, term.plain_weight()?)));
-    let sieve = || sieve::weighted_sum(&plain.collect::<Option<Vec<_>>>()?);
-    let residue = match (method == Method::Sieve).then(sieve).flatten() {
+    let residue = match tested_sum(&terms, method) {
         Some(signatures) => Residue::given(&terms, &signatures),
         None => {
             let found = lanes::are_in_subgroup(&Vec::from_iter(terms.iter().map(|term| term.signature)));
@@ -93,6 +94,17 @@ fn check(statements: &[Statement<'_>], method: Method) -> Vec<Verdict> {
     verdicts
 }
 
+/// The weighted sum of the signatures, if making it has shown all of them to be in the subgroup.
+fn tested_sum(terms: &[Term<'_>], method: Method) -> Option<Signature> {
+    let plain = terms.iter().map(|term| Some((&term.signature, term.plain_weight()?)));
+    let sparse = terms.iter().map(|term| Some((&term.signature, term.sparse_weight()?)));
+    match method {
+        Method::Sparse => None,
+        Method::Shared => lanes::tested_sum(&sparse.collect::<Option<Vec<_>>>()?),
+        Method::Sieve => sieve::weighted_sum(&plain.collect::<Option<Vec<_>>>()?),
+    }
+}
+
 fn weigh<'s, 'm: 's>(
     statements: impl Iterator<Item = &'s Statement<'m>> + Clone,
     method: Method,
@@ -102,10 +114,12 @@ fn weigh<'s, 'm: 's>(
     // The thread's generator is a stream cipher seeded by the operating system.
     let mut rng = rand::rng();
     let draw = || match method {
-        Method::Sparse => Weight::Sparse(Sparse::random(&mut rng)),
-        Method::Plain | Method::Sieve => Weight::Plain(rng.random_range(2..=u64::MAX)),
+        Method::Sparse | Method::Shared => Weight::Sparse(Sparse::random(&mut rng)),
+        Method::Sieve => Weight::Plain(rng.random_range(2..=u64::MAX)),
     };
-    let weights = std::iter::once(Weight::Plain(1)).chain(std::iter::repeat_with(draw));
+    // A vector costs the same whatever its weights are.
+    let first = (method != Method::Shared).then_some(Weight::Plain(1));
+    let weights = first.into_iter().chain(std::iter::repeat_with(draw));
     (statements.zip(weights).zip(keys).zip(signatures))
         .map(|(((statement, weight), key), signature)| Term {
             key,
@@ -143,11 +157,9 @@ mod tests {
     use crate::SecretKey;
     use crate::strays::strays;
 
-    const METHODS: [Method; 3] = [Method::Plain, Method::Sparse, Method::Sieve];
+    const METHODS: [Method; 3] = [Method::Shared, Method::Sparse, Method::Sieve];
 
-    #[test]
-    fn a_large_job_gets_the_same_verdicts_by_every_method() {
-        let messages = [Message::hash("a"), Message::hash("b")];
+    fn signed(count: u32, messages: &[Message; 2]) -> Vec<Statement<'_>> {
         let signed = |at: u32| {
             let (secret, message) = (SecretKey::interop(at), &messages[usize::from(at.is_multiple_of(7))]);
             Statement {
@@ -157,21 +169,52 @@ mod tests {
                 sender: at.into(),
             }
         };
-        let honest: Vec<_> = (0..40).map(signed).collect();
+        (0..count).map(signed).collect()
+    }
+
+    /// Adds `error` to the first that is `spoilt` and takes it from the next, so that the two cancel. With the verdicts due.
+    fn spoil<'a>(
+        honest: &[Statement<'a>],
+        spoilt: &[usize],
+        error: &Signature,
+    ) -> (Vec<Statement<'a>>, Vec<Verdict>) {
+        let (mut statements, mut expected) = (honest.to_vec(), vec![Verdict::Valid; honest.len()]);
+        for (&at, spoil) in spoilt.iter().zip([Signature::plus, Signature::minus, Signature::plus]) {
+            (statements[at].signature, expected[at]) =
+                (spoil(&honest[at].signature, error), Verdict::Invalid);
+        }
+        (statements, expected)
+    }
+
+    #[test]
+    fn a_large_job_gets_the_same_verdicts_by_every_method() {
+        let messages = [Message::hash("a"), Message::hash("b")];
+        let honest = signed(40, &messages);
         let forgery = honest[1].signature;
-        // The first statement has the weight 1.
+        // The first statement may have the weight 1.
         for spoilt in [&[][..], &[0], &[17], &[0, 39], &[3, 4, 5]] {
             for error in strays(1).into_iter().chain([forgery]) {
-                let (mut statements, mut expected) = (honest.clone(), vec![Verdict::Valid; honest.len()]);
-                for (&at, spoil) in spoilt.iter().zip([Signature::plus, Signature::minus, Signature::plus]) {
-                    (statements[at].signature, expected[at]) =
-                        (spoil(&honest[at].signature, &error), Verdict::Invalid);
-                }
+                let (statements, expected) = spoil(&honest, spoilt, &error);
                 for method in METHODS {
                     assert_eq!(check(&statements, method), expected);
                 }
             }
         }
         assert_eq!(METHODS.map(|method| check(&[honest[0]; 40], method)), [[Verdict::Valid; 40]; 3]);
+    }
+
+    #[test]
+    fn a_bad_signature_is_found_in_any_lane_of_a_vector_however_full() {
+        let messages = [Message::hash("a"), Message::hash("b")];
+        let honest = signed(18, &messages);
+        for (count, method) in (2..=honest.len()).flat_map(|count| METHODS.map(|method| (count, method))) {
+            assert_eq!(check(&honest[..count], method), vec![Verdict::Valid; count]);
+            for error in [Signature::of_order_13(), honest[0].signature.doubled()] {
+                for spoilt in [&[count - 1][..], &[(count - 1) / 2, count - 1]] {
+                    let (statements, expected) = spoil(&honest[..count], spoilt, &error);
+                    assert_eq!(check(&statements, method), expected);
+                }
+            }
+        }
     }
 }

@@ -32,7 +32,7 @@ impl Term<'_> {
         if let Weight::Plain(weight) = self.weight { Some(weight) } else { None }
     }
 
-    fn sparse_weight(&self) -> Option<&Sparse> {
+    pub(crate) fn sparse_weight(&self) -> Option<&Sparse> {
         if let Weight::Sparse(weight) = &self.weight { Some(weight) } else { None }
     }
 }
@@ -47,8 +47,7 @@ impl Residue {
     /// `Π e(Σ weight·key, message) / e(generator, Σ weight·signature)`, with one pair for each message.
     pub(crate) fn of(terms: &[Term<'_>]) -> Self {
         let all = Vec::from_iter(terms);
-        let weighted = weighted(&all, |term| &term.signature);
-        let sum = lanes::weighted_signatures(&weighted).unwrap_or_else(|| weighted_signatures(&weighted));
+        let sum = weighted_signatures(&weighted(&all, |term| &term.signature));
         let sparse = terms.iter().filter_map(|term| Some((&term.signature, term.sparse_weight()?)));
         let sum = sum.plus(&sparse::weighted_signatures(sparse));
         Self::given(terms, &unweighted(&all).fold(sum, |sum, term| sum.plus_affine(&term.signature)))
@@ -59,12 +58,11 @@ impl Residue {
         let mut by_message: Vec<&Term<'_>> = terms.iter().collect();
         by_message.sort_by_key(|term| term.message.0.x.fp[0].l[0]);
         let groups: Vec<_> = by_message.chunk_by(|a, b| a.message == b.message).collect();
-        let weighted: Vec<_> = groups.iter().map(|same| weighted(same, |term| &term.key)).collect();
-        let keys = lanes::weighted_keys(&weighted)
-            .unwrap_or_else(|| weighted.iter().map(|keys| weighted_keys(keys)).collect());
-        let pairs = groups.iter().zip(keys).map(|(same, keys)| {
-            let sparse = same.iter().filter_map(|term| Some((&term.key, term.sparse_weight()?)));
-            let keys = keys.plus(&sparse::weighted_keys(sparse));
+        let sparse = sparse::weighted_keys(&Vec::from_iter(groups.iter().map(|same| {
+            Vec::from_iter(same.iter().filter_map(|term| Some((&term.key, term.sparse_weight()?))))
+        })));
+        let pairs = groups.iter().zip(sparse).map(|(same, sparse)| {
+            let keys = weighted_keys(&weighted(same, |term| &term.key)).plus(&sparse);
             (same[0].message, unweighted(same).fold(keys, |sum, term| sum.plus_key(&PublicKey(term.key))))
         });
         Self::of_pairs(pairs, signatures)
@@ -115,7 +113,7 @@ pub(crate) fn pairings(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> 
 }
 
 /// The sum of the keys, each times its weight, by blst.
-pub(crate) fn weighted_keys(terms: &[(&blst_p1_affine, u64)]) -> KeySum {
+fn weighted_keys(terms: &[(&blst_p1_affine, u64)]) -> KeySum {
     let mut sum = KeySum::default();
     let (points, weights) = as_blst_lists(terms);
     if !points.is_empty() {

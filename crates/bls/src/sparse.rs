@@ -15,13 +15,15 @@ use blst::{
 };
 use rand::Rng;
 
-use crate::{KeySum, PublicKey, Signature};
+use crate::{KeySum, PublicKey, Signature, lanes};
 
-const PLACES: usize = 64;
-const DIGITS: usize = 11;
+pub(crate) const PLACES: usize = 64;
+pub(crate) const DIGITS: usize = 11;
+/// From so many keys on, each place's are summed in bulk.
+const MANY_KEYS: usize = 17;
 
 /// The cube roots of one in the base field. The second on keys does what the third does on signatures.
-static ROOTS: LazyLock<[blst_fp; 3]> = LazyLock::new(|| {
+pub(crate) static ROOTS: LazyLock<[blst_fp; 3]> = LazyLock::new(|| {
     const ROOT: &str = "5f19672fdf76ce51ba69c6076a0f77eaddb3a93be6f89688de17d813620a00022e01fffffffefffe";
     let (mut bytes, mut roots) = ([0; 48], [blst_fp::default(); 3]);
     hex::decode_to_slice(ROOT, &mut bytes[8..]).expect("it is 40 bytes of hex");
@@ -35,14 +37,14 @@ static ROOTS: LazyLock<[blst_fp; 3]> = LazyLock::new(|| {
 });
 
 #[derive(Clone, Copy)]
-pub(crate) struct Sparse([Digit; DIGITS]);
+pub(crate) struct Sparse(pub(crate) [Digit; DIGITS]);
 
 /// `±ω^power * 2^place`.
 #[derive(Clone, Copy)]
-struct Digit {
-    place: u8,
-    power: u8,
-    is_negative: bool,
+pub(crate) struct Digit {
+    pub(crate) place: u8,
+    pub(crate) power: u8,
+    pub(crate) is_negative: bool,
 }
 
 impl Sparse {
@@ -58,12 +60,43 @@ impl Sparse {
     }
 }
 
-/// The sum of the keys, each times its weight.
-pub(crate) fn weighted_keys<'a>(terms: impl Iterator<Item = (&'a blst_p1_affine, &'a Sparse)>) -> KeySum {
+/// The sum of each group of keys, each times its weight.
+pub(crate) fn weighted_keys(groups: &[Vec<(&blst_p1_affine, &Sparse)>]) -> Vec<KeySum> {
+    let few = Vec::from_iter(groups.iter().filter(|terms| terms.len() < MANY_KEYS).flatten().copied());
+    let mut products = lanes::weighted_keys(&few).into_iter();
+    let sum = |terms: &Vec<_>| {
+        if terms.len() >= MANY_KEYS {
+            return weighted_keys_in_bulk(terms);
+        }
+        let products = Vec::from_iter(products.by_ref().take(terms.len()));
+        let rest = terms.iter().zip(&products).filter(|(_, product)| product.is_none());
+        let rest = weighted_keys_by_blst(rest.map(|(term, _)| *term));
+        products.iter().flatten().fold(rest, |sum, product| sum.plus(product))
+    };
+    groups.iter().map(sum).collect()
+}
+
+pub(crate) fn weighted_keys_by_blst<'a>(
+    terms: impl Iterator<Item = (&'a blst_p1_affine, &'a Sparse)>,
+) -> KeySum {
     weighted_sum(terms, KeySum::doubled, |sum, key, digit| {
         let (x, y) = (turned(&key.x, digit.power), signed(&key.y, digit));
         sum.plus_key(&PublicKey(blst_p1_affine { x, y }))
     })
+}
+
+fn weighted_keys_in_bulk(terms: &[(&blst_p1_affine, &Sparse)]) -> KeySum {
+    let mut places: [_; PLACES] = from_fn(|_| Vec::with_capacity(terms.len() / 3));
+    for (key, weight) in terms {
+        let xs = [key.x, turned(&key.x, 1), turned(&key.x, 2)];
+        for digit in &weight.0 {
+            let (x, y) = (xs[usize::from(digit.power)], signed(&key.y, digit));
+            places[usize::from(digit.place)].push(PublicKey(blst_p1_affine { x, y }));
+        }
+    }
+    let step =
+        |sum: KeySum, place: &Option<_>| place.iter().fold(sum.doubled(), |sum, key| sum.plus_key(key));
+    PublicKey::sum_each(&places).iter().rfold(KeySum::default(), step)
 }
 
 /// The sum of the signatures, each times its weight.
@@ -191,7 +224,7 @@ mod tests {
                 };
             }
         }
-        assert_eq!(weighted_keys(keys.iter().map(|key| &key.0).zip(&weights)), sums.0);
+        assert_eq!(weighted_keys_by_blst(keys.iter().map(|key| &key.0).zip(&weights)), sums.0);
         assert_eq!(weighted_signatures(points.iter().zip(&weights)), sums.1);
     }
 }

@@ -2,6 +2,7 @@
 
 use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
 
+use crate::sparse::Sparse;
 use crate::{KeySum, PublicKey, Signature};
 
 pub(crate) fn are_on() -> bool {
@@ -12,11 +13,11 @@ pub(crate) fn key_sums(_: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
     None
 }
 
-pub(crate) fn weighted_keys(_: &[Vec<(&blst_p1_affine, u64)>]) -> Option<Vec<KeySum>> {
-    None
+pub(crate) fn weighted_keys(terms: &[(&blst_p1_affine, &Sparse)]) -> Vec<Option<KeySum>> {
+    vec![None; terms.len()]
 }
 
-pub(crate) fn weighted_signatures(_: &[(&blst_p2_affine, u64)]) -> Option<Signature> {
+pub(crate) fn tested_sum(_: &[(&blst_p2_affine, &Sparse)]) -> Option<Signature> {
     None
 }
 

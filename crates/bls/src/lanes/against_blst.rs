@@ -7,15 +7,17 @@ use std::array::from_fn;
 
 use arbitrary::{Result, Unstructured};
 use blst::{
-    blst_fp_add, blst_fp_from_uint64, blst_fp_mul, blst_fp_sub, blst_fp2_mul, blst_fp2_sqr,
+    blst_fp, blst_fp_add, blst_fp_from_uint64, blst_fp_mul, blst_fp_sub, blst_fp2_mul, blst_fp2_sqr,
     blst_p2_uncompress,
 };
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use super::coordinate::Fp2x8;
 use super::vector::Vector;
 use super::*;
 use crate::strays::{messages, strays};
-use crate::{Message, SecretKey, pairing as by_blst, signature};
+use crate::{Message, SecretKey, pairing as by_blst, signature, sparse};
 
 /// What a function should give for `count` items: blst's result, or nothing if it is not to run.
 fn when_on<T>(count: usize, expected: T) -> Option<T> {
@@ -64,13 +66,20 @@ pub(super) fn subgroup_tests_agree(points: &[Signature]) {
     assert_eq!(are_in_subgroup(&signature::to_affine(points.iter())), each_when_on(&expected));
 }
 
-pub(super) fn weighted_signatures_agree(terms: &[(&blst_p2_affine, u64)]) {
-    assert_eq!(weighted_signatures(terms), when_on(terms.len(), by_blst::weighted_signatures(terms)));
+pub(super) fn tested_sums_agree(terms: &[(blst_p2_affine, Sparse)]) {
+    let terms = Vec::from_iter(terms.iter().map(|(point, weight)| (point, weight)));
+    let are_sound = terms.iter().all(|(point, _)| Signature::from_affine(point).is_in_subgroup());
+    let expected = || sparse::weighted_signatures(terms.iter().copied());
+    assert_eq!(tested_sum(&terms), (*IS_ON && are_sound && !terms.is_empty()).then(expected));
 }
 
-pub(super) fn weighted_keys_agree(groups: &[Vec<(&blst_p1_affine, u64)>]) {
-    let expected = groups.iter().map(|keys| by_blst::weighted_keys(keys)).collect();
-    assert_eq!(weighted_keys(groups), when_on(groups.iter().map(Vec::len).sum(), expected));
+pub(super) fn weighted_keys_agree(groups: &[Vec<(blst_p1_affine, Sparse)>]) {
+    let groups = groups.iter().map(|terms| Vec::from_iter(terms.iter().map(|(key, weight)| (key, weight))));
+    let (groups, by_blst) =
+        (Vec::from_iter(groups), |terms: &[_]| sparse::weighted_keys_by_blst(terms.iter().copied()));
+    let all = groups.concat();
+    assert_eq!(weighted_keys(&all), each_when_on(&Vec::from_iter(all.chunks(1).map(by_blst))));
+    assert_eq!(sparse::weighted_keys(&groups), Vec::from_iter(groups.iter().map(|terms| by_blst(terms))));
 }
 
 pub(super) fn pairings_agree(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) {
@@ -191,11 +200,16 @@ fn compare_next(input: &mut Unstructured<'_>) -> Result<()> {
             subgroup_tests_agree(&Vec::from_iter(points));
         }
         4 => {
-            let term = |input: &mut Unstructured<'_>| Ok((input.choose(&pool.signatures)?, weight(input)?));
-            weighted_signatures_agree(&list(input, 140, term)?);
+            let term = |input: &mut Unstructured<'_>| Ok((*input.choose(&pool.signatures)?, weight(input)?));
+            let mut terms = list(input, 140, term)?;
+            if let Some(point) = Some(curve_point(input)?).filter(|point| !point.is_identity()) {
+                let at = input.choose_index(terms.len())?;
+                terms[at].0 = signature::to_affine([&point].into_iter())[0];
+            }
+            tested_sums_agree(&terms);
         }
         5 => {
-            let term = |input: &mut Unstructured<'_>| Ok((&input.choose(&pool.keys)?.0, weight(input)?));
+            let term = |input: &mut Unstructured<'_>| Ok((input.choose(&pool.keys)?.0, weight(input)?));
             weighted_keys_agree(&list(input, 10, |input| list(input, 40, term))?);
         }
         6 => {
@@ -246,9 +260,9 @@ fn curve_point(input: &mut Unstructured<'_>) -> Result<Signature> {
     Ok(list(input, 3, part)?.iter().sum())
 }
 
-/// Small weights, which cancel the pool's multiples, are as likely as large ones.
-fn weight(input: &mut Unstructured<'_>) -> Result<u64> {
-    if input.arbitrary()? { input.arbitrary() } else { input.int_in_range(0..=17) }
+/// One of a few, so that the pool's opposites often get the same and cancel.
+fn weight(input: &mut Unstructured<'_>) -> Result<Sparse> {
+    Ok(Sparse::random(&mut StdRng::seed_from_u64(input.arbitrary::<u8>()?.into())))
 }
 
 /// Chosen digits, of the value or of blst's own form, or the opposite of that.

@@ -127,11 +127,14 @@ impl<const DEGREE: usize> Coordinate<DEGREE> {
         parts!(self.real.only_in(lanes, &otherwise.real), self.imaginary.only_in(lanes, &otherwise.imaginary))
     }
 
-    /// Lane `i` of `from[i]`, for each lane.
+    /// See [`Fp8::take_lanes`].
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn gathered(from: [&Self; 8]) -> Self {
-        parts!(Fp8::gathered(from.map(|it| &it.real)), Fp8::gathered(from.map(|it| &it.imaginary)))
+    pub(super) fn take_lanes(&mut self, lanes: u8, other: &Self) {
+        self.real.take_lanes(lanes, &other.real);
+        if DEGREE > 1 {
+            self.imaginary.take_lanes(lanes, &other.imaginary);
+        }
     }
 
     /// See [`Fp8::shuffled`].

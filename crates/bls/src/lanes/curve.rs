@@ -1,4 +1,4 @@
-//! Eight points of either curve, and their weighted sums.
+//! Eight points of either curve, and their multiples.
 //!
 //! Points are projective, and are added by the complete formulas of Renes, Costello and Batina (2016). Both curves
 //! have an odd number of points, so those hold for any two of them: equal, opposite, the identity, or outside the
@@ -9,19 +9,17 @@ use std::array::from_fn;
 use blst::blst_fp;
 
 use super::coordinate::Coordinate;
+use super::field::Fp8;
+use super::vector::Vector;
+use crate::sparse::{DIGITS, PLACES, ROOTS, Sparse};
 
 /// The curve's parameter `z` is minus this.
-const MINUS_Z: u64 = 0xd201_0000_0001_0000;
-/// Bits of a weight that are added at a time.
-const WINDOW: u32 = 3;
+pub(super) const MINUS_Z: u64 = 0xd201_0000_0001_0000;
 
 /// The bits of `-z` below its highest, from the top: the steps of doubling and adding.
 pub(super) fn bits_of_z() -> impl Iterator<Item = bool> {
     (0..63).rev().map(|at| MINUS_Z >> at & 1 == 1)
 }
-
-/// A point other than the identity, as blst holds its `x` and `y`, and its weight.
-pub(super) type Weighted<const DEGREE: usize> = ([[blst_fp; DEGREE]; 2], u64);
 
 /// The points `(x / z, y / z)`.
 #[derive(Clone, Copy)]
@@ -36,7 +34,7 @@ pub(super) type Doubling<const DEGREE: usize> = [Coordinate<DEGREE>; 3];
 
 impl<const DEGREE: usize> Points<DEGREE> {
     #[target_feature(enable = "avx512ifma")]
-    fn identity() -> Self {
+    pub(super) fn identity() -> Self {
         Self { x: Coordinate::zero(), y: Coordinate::one(), z: Coordinate::zero() }
     }
 
@@ -108,54 +106,46 @@ impl<const DEGREE: usize> Points<DEGREE> {
         sum.negated()
     }
 
+    /// Takes the other's points in the lanes whose bit is set.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn take_lanes(&mut self, lanes: u8, other: &Self) {
+        self.x.take_lanes(lanes, &other.x);
+        self.y.take_lanes(lanes, &other.y);
+        self.z.take_lanes(lanes, &other.z);
+    }
+
+    /// Each point of the subgroup times its weight. On the way, `see` is shown the points times each power of two.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn times_sparse(&self, weights: [&Sparse; 8], mut see: impl FnMut(usize, &Self)) -> Self {
+        // For each place, the lanes whose first digit is there, those whose second is, and so on.
+        let mut lanes = [[0_u8; DIGITS]; PLACES];
+        for (lane, weight) in weights.iter().enumerate() {
+            (0..DIGITS).for_each(|nth| lanes[usize::from(weight.0[nth].place)][nth] |= 1 << lane);
+        }
+        let (mut terms, mut power) = ([*self; DIGITS], *self);
+        for (place, lanes) in lanes.into_iter().enumerate() {
+            if place > 0 {
+                power = power.doubled();
+            }
+            see(place, &power);
+            for (term, lanes) in terms.iter_mut().zip(lanes).filter(|(_, lanes)| *lanes != 0) {
+                term.take_lanes(lanes, &power);
+            }
+        }
+        // SAFETY: this function has the instructions.
+        let roots = unsafe { Fp8::from_blst(from_fn(|lane| &ROOTS[DEGREE * lane % 3])) };
+        for (nth, term) in terms.iter_mut().enumerate() {
+            let negative = (0..8).map(|lane| u8::from(weights[lane].0[nth].is_negative) << lane).sum();
+            term.x = term.x.times_real(&roots.shuffled(&roots, weights.map(|it| it.0[nth].power.into())));
+            term.y.take_lanes(negative, &term.y.negated());
+        }
+        terms[1..].iter().fold(terms[0], |sum, term| sum.plus(term))
+    }
+
     /// The lanes in which both are the same point.
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn equals(&self, other: &Self) -> u8 {
         let (a, b) = (self, other);
         a.x.times(&b.z).equals(&b.x.times(&a.z)) & a.y.times(&b.z).equals(&b.y.times(&a.z))
-    }
-
-    /// The weighted sum of each of up to eight runs, none of them empty. A run's points share their doublings.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn weighted_sums(runs: &[&[Weighted<DEGREE>]]) -> Self {
-        let mut places = Vec::new();
-        for place in 0..runs.iter().map(|run| run.len()).max().unwrap_or(0) {
-            let terms: [_; 8] = from_fn(|lane| runs.get(lane).and_then(|run| run.get(place)));
-            // An idle lane gets some point, and no weight.
-            let points = terms.map(|term| &term.unwrap_or(&runs[0][0]).0);
-            let points = Self::from_blst(points.map(|[x, _]| x), points.map(|[_, y]| y));
-            places.push((points.multiples(), terms.map(|term| term.map_or(0, |(_, weight)| *weight))));
-        }
-        let mut sum = Self::identity();
-        for shift in (0..u64::BITS).step_by(WINDOW as usize).rev() {
-            for (multiples, weights) in &places {
-                let picked = weights.map(|weight| &multiples[(weight >> shift) as usize % (1 << WINDOW)]);
-                let term = Self {
-                    x: Coordinate::gathered(picked.map(|points| &points.x)),
-                    y: Coordinate::gathered(picked.map(|points| &points.y)),
-                    z: Coordinate::gathered(picked.map(|points| &points.z)),
-                };
-                sum = sum.plus(&term);
-            }
-            for _ in 0..WINDOW.min(shift) {
-                sum = sum.doubled();
-            }
-        }
-        sum
-    }
-
-    /// The multiples by each digit.
-    #[target_feature(enable = "avx512ifma")]
-    fn multiples(&self) -> Vec<Self> {
-        let mut multiples = Vec::with_capacity(1 << WINDOW);
-        multiples.extend([Self::identity(), *self]);
-        for by in 2..1 << WINDOW {
-            multiples.push(if by % 2 == 0 {
-                multiples[by / 2].doubled()
-            } else {
-                multiples[by - 1].plus(self)
-            });
-        }
-        multiples
     }
 }

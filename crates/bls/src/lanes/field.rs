@@ -6,10 +6,10 @@
 //! time that it runs, whatever the input.
 
 use std::arch::x86_64::{
-    __m512i, _mm512_add_epi64, _mm512_and_si512, _mm512_cmpeq_epi64_mask, _mm512_madd52hi_epu64,
-    _mm512_madd52lo_epu64, _mm512_mask_blend_epi64, _mm512_or_si512, _mm512_permutex2var_epi64,
-    _mm512_set1_epi64, _mm512_setzero_si512, _mm512_sllv_epi64, _mm512_srai_epi64, _mm512_srlv_epi64,
-    _mm512_sub_epi64,
+    __m512i, _mm512_add_epi64, _mm512_and_si512, _mm512_cmpeq_epi64_mask, _mm512_inserti32x4,
+    _mm512_madd52hi_epu64, _mm512_madd52lo_epu64, _mm512_mask_blend_epi64, _mm512_or_si512,
+    _mm512_permutex2var_epi64, _mm512_set1_epi64, _mm512_setzero_si512, _mm512_sllv_epi64, _mm512_srai_epi64,
+    _mm512_srlv_epi64, _mm512_sub_epi64, _mm512_zextsi256_si512,
 };
 
 use blst::blst_fp;
@@ -90,27 +90,6 @@ impl Fp8 {
         Self::splat(const { cut(power_of_two(416).l, 52, 0) })
     }
 
-    /// The integers that blst holds, times `2^shift`.
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    fn load(elements: [&blst_fp; 8], shift: i64) -> Self {
-        let mut limbs = [_mm512_setzero_si512(); 8];
-        for word in 0..6 {
-            let mut words = [0; 8];
-            words.iter_mut().zip(elements).for_each(|(place, element)| *place = element.l[word]);
-            let bits: __m512i = bytemuck::cast(words);
-            for (at, limb) in limbs.iter_mut().enumerate() {
-                let part = match 64 * word as i64 + shift - 52 * at as i64 {
-                    up @ 0..52 => _mm512_sllv_epi64(bits, _mm512_set1_epi64(up)),
-                    down @ -63..0 => _mm512_srlv_epi64(bits, _mm512_set1_epi64(-down)),
-                    _ => continue,
-                };
-                *limb = _mm512_or_si512(*limb, _mm512_and_si512(part, _mm512_set1_epi64(LIMB as i64)));
-            }
-        }
-        Self { limbs, bound: 1 << shift }
-    }
-
     /// The sum of the first products less that of the second, with one reduction for all.
     #[inline(never)]
     #[target_feature(enable = "avx512ifma")]
@@ -141,6 +120,16 @@ impl Fp8 {
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn times(&self, other: &Self) -> Self {
         Self::dot(&[(self, other)], &[])
+    }
+
+    /// `self * (a - b)`, whose difference never leaves the registers.
+    #[inline(never)]
+    #[target_feature(enable = "avx512ifma")]
+    fn times_difference(&self, a: &Self, b: &Self) -> Self {
+        let (mut columns, difference) = ([_mm512_setzero_si512(); 16], a.minus(b));
+        assert!(self.bound * difference.bound <= 1 << SPARE_BITS);
+        each_limb!(|shift| multiply_into(&mut columns, shift, &difference.limbs, self.limbs[shift]));
+        Self::carried(reduced!(columns), 2)
     }
 
     /// The square, or the square of that, and so on.
@@ -176,26 +165,6 @@ impl Fp8 {
 
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn plus(&self, other: &Self) -> Self {
-        let mut limbs = self.limbs;
-        each_limb!(|at| limbs[at] = _mm512_add_epi64(limbs[at], other.limbs[at]));
-        Self::carried(limbs, self.bound + other.bound)
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn minus(&self, other: &Self) -> Self {
-        let slack = other.bound.next_power_of_two();
-        let (multiple, mut limbs) = (&MULTIPLES_OF_P[slack.ilog2() as usize], self.limbs);
-        each_limb!(|at| {
-            let raised = _mm512_add_epi64(limbs[at], _mm512_set1_epi64(multiple[at] as i64));
-            limbs[at] = _mm512_sub_epi64(raised, other.limbs[at]);
-        });
-        Self::carried(limbs, self.bound + slack)
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512ifma")]
     pub(super) fn negated(&self) -> Self {
         Self::zero().minus(self)
     }
@@ -209,16 +178,12 @@ impl Fp8 {
         }
     }
 
-    /// Lane `i` of `from[i]`, for each lane.
+    /// Takes the other's elements in the lanes whose bit is set.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn gathered(from: [&Self; 8]) -> Self {
-        let (mut limbs, mut bound) = ([_mm512_setzero_si512(); 8], 1);
-        for (lane, source) in from.into_iter().enumerate() {
-            each_limb!(|at| limbs[at] = _mm512_mask_blend_epi64(1 << lane, limbs[at], source.limbs[at]));
-            bound = bound.max(source.bound);
-        }
-        Self { limbs, bound }
+    pub(super) fn take_lanes(&mut self, lanes: u8, other: &Self) {
+        each_limb!(|at| self.limbs[at] = _mm512_mask_blend_epi64(lanes, self.limbs[at], other.limbs[at]));
+        self.bound = self.bound.max(other.bound);
     }
 
     /// This in the lanes whose bit is set, and `otherwise` in the rest.
@@ -270,7 +235,20 @@ impl Vector<8> for Fp8 {
 
     #[inline(always)]
     unsafe fn load(elements: [&blst_fp; 8], shift: u32) -> Self {
-        unsafe { Fp8::load(elements, shift.into()) }
+        unsafe {
+            let (words, zero) = (transposed(elements), _mm512_setzero_si512());
+            let mut limbs = [zero; 8];
+            each_limb!(|at| {
+                // Its bits are in two words at most. A shift by 64 gives zero.
+                let first = 52 * at as i64 - i64::from(shift);
+                let (word, down) = (first.div_euclid(64), first.rem_euclid(64));
+                let word = |more: i64| words.get((word + more) as usize).copied().unwrap_or(zero);
+                let low = _mm512_srlv_epi64(word(0), _mm512_set1_epi64(down));
+                let high = _mm512_sllv_epi64(word(1), _mm512_set1_epi64(64 - down));
+                limbs[at] = _mm512_and_si512(_mm512_or_si512(low, high), _mm512_set1_epi64(LIMB as i64));
+            });
+            Self { limbs, bound: 1 << shift }
+        }
     }
 
     fn store(&self) -> [blst_fp; 8] {
@@ -290,18 +268,51 @@ impl Vector<8> for Fp8 {
 
     #[inline(always)]
     fn plus(&self, other: &Self) -> Self {
-        unsafe { Fp8::plus(self, other) }
+        let mut limbs = self.limbs;
+        each_limb!(|at| limbs[at] = unsafe { _mm512_add_epi64(limbs[at], other.limbs[at]) });
+        unsafe { Self::carried(limbs, self.bound + other.bound) }
     }
 
     #[inline(always)]
     fn minus(&self, other: &Self) -> Self {
-        unsafe { Fp8::minus(self, other) }
+        let slack = other.bound.next_power_of_two();
+        let (multiple, mut limbs) = (&MULTIPLES_OF_P[slack.ilog2() as usize], self.limbs);
+        each_limb!(|at| unsafe {
+            let raised = _mm512_add_epi64(limbs[at], _mm512_set1_epi64(multiple[at] as i64));
+            limbs[at] = _mm512_sub_epi64(raised, other.limbs[at]);
+        });
+        unsafe { Self::carried(limbs, self.bound + slack) }
+    }
+
+    #[inline(always)]
+    fn times_difference(&self, a: &Self, b: &Self) -> Self {
+        unsafe { Fp8::times_difference(self, a, b) }
     }
 
     #[inline(always)]
     fn only_in(&self, lanes: u8, otherwise: &Self) -> Self {
         unsafe { Fp8::only_in(self, lanes, otherwise) }
     }
+}
+
+/// Word `i` of all eight is vector `i`. The last two are zero.
+#[inline]
+#[target_feature(enable = "avx512ifma")]
+fn transposed(elements: [&blst_fp; 8]) -> [__m512i; 8] {
+    let mut rows = [_mm512_setzero_si512(); 8];
+    // A masked load would wait for the cache line beyond the element.
+    each_limb!(|at| {
+        let [low @ .., fifth, sixth] = elements[at].l;
+        let low = _mm512_zextsi256_si512(bytemuck::cast(low));
+        rows[at] = _mm512_inserti32x4::<2>(low, bytemuck::cast([fifth, sixth]));
+    });
+    // Three perfect shuffles of 64 words swap the digits of each one's row and column.
+    let halves: [__m512i; 2] = bytemuck::cast([0_u64, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15]);
+    each_limb!(|round| if round < 3 {
+        let old = rows;
+        each_limb!(|at| rows[at] = _mm512_permutex2var_epi64(old[at / 2], halves[at % 2], old[4 + at / 2]));
+    });
+    rows
 }
 
 /// Adds `limbs * factor` to the columns from `shift` on.

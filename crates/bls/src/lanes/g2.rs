@@ -9,8 +9,10 @@ use blst::{
 };
 
 use super::coordinate::Fp2x8;
-use super::curve::Points;
+use super::curve::{MINUS_Z, Points};
 use super::decompress::element;
+use super::vector::padded;
+use crate::sparse::Sparse;
 
 /// `γ` and `γ³`, where `γw` is the `p`th power of the tower's `w`.
 static GAMMAS: LazyLock<[blst_fp2; 2]> = LazyLock::new(|| {
@@ -40,6 +42,31 @@ pub(super) fn are_in_subgroup(points: [&blst_p2_affine; 8]) -> [bool; 8] {
     let points = load(points);
     let lanes = psi(&points).equals(&points.times_z());
     from_fn(|lane| lanes >> lane & 1 == 1)
+}
+
+/// Eight points that add up to the weighted sum, if every point passes that test. Its doublings serve the weights too.
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn tested_sums(terms: &[(&blst_p2_affine, &Sparse)]) -> Option<Points<2>> {
+    let add = |sum: &mut Option<Points<2>>, more: &Points<2>| {
+        *sum = Some(sum.as_ref().map_or(*more, |sum| sum.plus(more)));
+    };
+    let mut sum = None;
+    for some in terms.chunks(8) {
+        let (terms, mut times_minus_z) = (padded(some), None);
+        let points = load(terms.map(|term| term.0));
+        let mut weighted = points.times_sparse(terms.map(|term| term.1), |place, power| {
+            if MINUS_Z >> place & 1 == 1 {
+                add(&mut times_minus_z, power);
+            }
+        });
+        let passed = psi(&points).equals(&times_minus_z?.negated());
+        if passed != u8::MAX {
+            return None;
+        }
+        weighted.take_lanes(!(u8::MAX >> (8 - some.len())), &Points::identity());
+        add(&mut sum, &weighted);
+    }
+    sum
 }
 
 /// Each message's point. None in the exceptional cases, which no known message hashes to.

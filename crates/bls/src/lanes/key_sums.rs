@@ -22,8 +22,8 @@ use crate::PublicKey;
 pub(super) const LONGEST_RUN: usize = 1 << LEVELS;
 const LEVELS: u32 = 6;
 
-/// Vectors of keys that are summed together: enough to share each inversion widely, and few enough to stay in the cache.
-const VECTORS_AT_ONCE: usize = 512;
+/// Vectors of keys that are under way at once: enough to share each inversion widely, and few enough to stay in the cache.
+const VECTORS_AT_ONCE: usize = 192;
 
 /// One point in each lane whose bit is set.
 #[derive(Clone, Copy)]
@@ -46,10 +46,18 @@ impl<V> Points<V> {
     }
 }
 
-/// Working memory: most of a megabyte, which would else be taken and given back a hundred times a slot.
+/// Working memory: a third of a megabyte, which would else be taken and given back a hundred times a slot.
 struct Scratch<V> {
     points: Vec<Points<V>>,
     products: Vec<V>,
+}
+
+/// Runs that are being summed side by side.
+struct Row {
+    /// The number of the first.
+    first: usize,
+    /// The places of the points that add up to their sums. Each has a point wherever the next has.
+    places: Vec<usize>,
 }
 
 thread_local! {
@@ -62,7 +70,10 @@ const fn shift(bits: u32, power: u32) -> u32 {
     bits - BLST_BITS - (bits - BLST_BITS) / 3 * power
 }
 
-/// The sum of each run of 1 to [`LONGEST_RUN`] keys, which should come longest first. None in the rare case above.
+/// The sum of each run of 1 to [`LONGEST_RUN`] keys, which must come longest first. None in the rare case above.
+///
+/// Each round halves every row with one inversion, and new rows take the places that this frees. So all rounds but
+/// the last few are full.
 ///
 /// # Safety
 /// The processor has `V`'s instructions.
@@ -71,100 +82,86 @@ pub(super) unsafe fn sum_runs<const N: usize, V: Vector<N> + 'static>(
     runs: &[&[&PublicKey]],
 ) -> Option<Vec<PublicKey>> {
     assert!(runs.iter().all(|run| (1..=LONGEST_RUN).contains(&run.len())));
-    let mut sums = Vec::with_capacity(runs.len());
+    assert!(runs.is_sorted_by(|run, next| run.len() >= next.len()));
+    let one = unsafe { V::load([&const { power_of_two(V::BITS) }; N], 0) };
     let kept = SCRATCH.take().and_then(|scratch| scratch.downcast().ok());
     let mut scratch = kept.unwrap_or_else(|| Box::new(Scratch { points: Vec::new(), products: Vec::new() }));
-    let mut left = runs;
-    while !left.is_empty() {
-        let mut vectors = 0;
-        let fits = |row: &&[&[&PublicKey]]| {
-            vectors += row[0].len();
-            vectors <= VECTORS_AT_ONCE
-        };
-        let some;
-        (some, left) = left.split_at(left.chunks(N).take_while(fits).map(<[_]>::len).sum());
-        unsafe { sum_into::<N, V>(some, &mut scratch, &mut sums) }?;
+    let Scratch { points, products } = &mut *scratch;
+    let room = runs.chunks(N).map(|row| row[0].len()).sum::<usize>().min(VECTORS_AT_ONCE);
+    if points.len() < room {
+        (*points, *products) = (vec![Points { x: one, y: one, lanes: 0 }; room], vec![one; room / 2 + 1]);
+    }
+
+    runs.iter().copied().flatten().copied().take(N * room).for_each(fetch);
+    let mut sums = vec![PublicKey(blst_p1_affine::default()); runs.len()];
+    let (mut left, mut free, mut rows, mut pairs) = (runs, Vec::from_iter(0..room), Vec::new(), Vec::new());
+    while !left.is_empty() || !rows.is_empty() {
+        while let Some(spare) = left.first().and_then(|longest| free.len().checked_sub(longest.len())) {
+            let row = Row { first: runs.len() - left.len(), places: free.split_off(spare) };
+            let some;
+            (some, left) = left.split_at(N.min(left.len()));
+            for (nth, place) in row.places.iter().enumerate() {
+                unsafe { load::<N, V>(some, nth, &mut points[*place]) };
+            }
+            rows.push(row);
+        }
+        pairs.clear();
+        for Row { places, .. } in &mut rows {
+            pairs.extend_from_slice(places.as_chunks().0);
+            let half = places.len().div_ceil(2);
+            (0..half).for_each(|at| places[at] = places[2 * at]);
+            places.truncate(half);
+        }
+        add_pairs(points, &pairs, products, left.iter().copied().flatten().copied())?;
+        free.extend(pairs.iter().map(|[_, second]| second));
+        for Row { first, places } in rows.extract_if(.., |row| row.places.len() == 1) {
+            let sum = &points[places[0]];
+            let x = sum.x.times_integer(&const { power_of_two(V::BITS - shift(V::BITS, 2)) }).store();
+            let y = sum.y.times_integer(&const { power_of_two(V::BITS - shift(V::BITS, 3)) }).store();
+            for (lane, sum) in sums[first..].iter_mut().take(N).enumerate() {
+                sum.0 = blst_p1_affine { x: x[lane], y: y[lane] };
+            }
+            free.push(places[0]);
+        }
     }
     SCRATCH.set(Some(scratch));
     Some(sums)
 }
 
+/// The `nth` key of each run that has so many.
 #[inline(always)]
-unsafe fn sum_into<const N: usize, V: Vector<N>>(
-    runs: &[&[&PublicKey]],
-    Scratch { points, products }: &mut Scratch<V>,
-    sums: &mut Vec<PublicKey>,
-) -> Option<()> {
-    // Each row of `N` runs is a range of `points`, and is halved in place until its first is the sum.
-    points.clear();
-    points.reserve(VECTORS_AT_ONCE);
-    let mut rows = Vec::new();
-    for (at, row) in runs.chunks(N).enumerate() {
-        let start = points.len();
-        unsafe { load::<N, V>(row, runs.get(N * (at + 1)..).unwrap_or_default(), points) };
-        rows.push(start..points.len());
-    }
-    let one = unsafe { V::load([&const { power_of_two(V::BITS) }; N], 0) };
-    for level in 0..LEVELS {
-        let stride = 1 << level;
-        let seconds = rows.iter().flat_map(|row| row.clone().skip(stride).step_by(2 * stride));
-        let pairs: Vec<_> = seconds.map(|second| (second - stride, second)).collect();
-        add_pairs(points, &pairs, products, &one)?;
-    }
-    for (row, runs) in rows.iter().zip(runs.chunks(N)) {
-        let sum = &points[row.start];
-        let x = sum.x.times_integer(&const { power_of_two(V::BITS - shift(V::BITS, 2)) }).store();
-        let y = sum.y.times_integer(&const { power_of_two(V::BITS - shift(V::BITS, 3)) }).store();
-        sums.extend((0..runs.len()).map(|lane| PublicKey(blst_p1_affine { x: x[lane], y: y[lane] })));
-    }
-    Some(())
-}
-
-/// Meanwhile the keys of the `next` row are fetched from memory.
-#[inline(always)]
-unsafe fn load<const N: usize, V: Vector<N>>(
-    row: &[&[&PublicKey]],
-    next: &[&[&PublicKey]],
-    points: &mut Vec<Points<V>>,
-) {
-    for place in 0..row.iter().map(|run| run.len()).max().unwrap_or(0) {
-        let (mut keys, mut lanes) = ([&row[0][0].0; N], 0);
-        for (lane, run) in row.iter().enumerate() {
-            if let Some(key) = run.get(place) {
-                keys[lane] = &key.0;
-                lanes |= 1 << lane;
-            }
-            next.get(lane).and_then(|run| run.get(place)).copied().into_iter().for_each(fetch);
+unsafe fn load<const N: usize, V: Vector<N>>(runs: &[&[&PublicKey]], nth: usize, into: &mut Points<V>) {
+    let (mut keys, mut lanes) = ([&runs[0][0].0; N], 0);
+    for (lane, run) in runs.iter().enumerate() {
+        if let Some(key) = run.get(nth) {
+            keys[lane] = &key.0;
+            lanes |= 1 << lane;
         }
-        let x = unsafe { V::load(from_fn(|lane| &keys[lane].x), shift(V::BITS, 2)) };
-        let y = unsafe { V::load(from_fn(|lane| &keys[lane].y), shift(V::BITS, 3)) };
-        points.push(Points { x, y, lanes });
     }
+    into.x = unsafe { V::load(from_fn(|lane| &keys[lane].x), shift(V::BITS, 2)) };
+    into.y = unsafe { V::load(from_fn(|lane| &keys[lane].y), shift(V::BITS, 3)) };
+    into.lanes = lanes;
 }
 
-/// Adds the second of each pair to the first, which has a point wherever the second has.
+/// Adds the second of each pair to the first, which has a point wherever the second has. The first of `products` is one.
+/// Meanwhile as many of the `coming` keys are fetched from memory as will take the seconds' places.
 #[inline(always)]
-fn add_pairs<const N: usize, V: Vector<N>>(
+fn add_pairs<'a, const N: usize, V: Vector<N>>(
     points: &mut [Points<V>],
-    pairs: &[(usize, usize)],
-    products: &mut Vec<V>,
-    one: &V,
+    pairs: &[[usize; 2]],
+    products: &mut [V],
+    mut coming: impl Iterator<Item = &'a PublicKey>,
 ) -> Option<()> {
-    if pairs.is_empty() {
-        return Some(());
-    }
     // Montgomery's trick: invert the product of all the denominators, then peel them off in reverse.
-    products.clear();
-    products.reserve(pairs.len() + 1);
-    products.push(*one);
-    for (at, &(first, second)) in pairs.iter().enumerate() {
+    for (at, &[first, second]) in pairs.iter().enumerate() {
         let (a, b, product) = (&points[first], &points[second], &products[at]);
         let mut next = product.times_difference(&b.x, &a.x);
         b.keep_in_empty_lanes(&mut next, product);
-        products.push(next);
+        products[at + 1] = next;
     }
     let mut inverse = products[pairs.len()].inverse()?;
-    for (&(first, second), product_before) in pairs.iter().zip(&*products).rev() {
+    for (&[first, second], product_before) in pairs.iter().zip(&*products).rev() {
+        coming.by_ref().take(N).for_each(fetch);
         let (a, b) = (&points[first], &points[second]);
         let slope = inverse.times(product_before).times_difference(&b.y, &a.y);
         let mut next = inverse.times_difference(&b.x, &a.x);

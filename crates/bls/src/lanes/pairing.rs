@@ -59,6 +59,21 @@ impl Fp12 {
         ]))
     }
 
+    /// Each product of two different coefficients is made once, so a lane has four terms at most, and not six.
+    #[target_feature(enable = "avx512ifma")]
+    fn squared(&self) -> Self {
+        const XI: u64 = 8;
+        let (c, times_xi, twice) = (&self.0, self.0.times_xi(), self.0.plus(&self.0));
+        let pick = |from: [u64; 8]| c.shuffled(&times_xi, from);
+        let doubled = |from: [u64; 8]| twice.shuffled(&twice, from);
+        Self(Fp2x8::dot([
+            (&pick([0, 0, 1, 0, 2, 0, 0, 0]), &pick([0, 1, 1, 3, 2, 5, 0, 0])),
+            (&pick([XI + 3, 0, XI + 4, 0, XI + 5, 0, 0, 0]), &pick([3, 1, 4, 3, 5, 5, 0, 0])),
+            (&pick([XI + 1, XI + 2, 0, 1, 0, 1, 0, 0]), &doubled([5, 5, 2, 2, 4, 4, 0, 0])),
+            (&pick([XI + 2, XI + 3, XI + 3, XI + 4, 1, 2, 0, 0]), &doubled([4, 4, 5, 5, 3, 3, 0, 0])),
+        ]))
+    }
+
     #[target_feature(enable = "avx512ifma")]
     fn times_line(&self, [constant, second, third]: &Lines, lane: u64) -> Self {
         let times_xi = self.0.times_xi();
@@ -151,7 +166,7 @@ pub(super) fn product(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> b
         keys.chunks(8).zip(messages.chunks(8)).map(|(keys, messages)| Loops::new(keys, messages)).collect();
     let mut product = Fp12::from_blst(&blst_fp12::default());
     for bit in bits_of_z() {
-        product = product.times(&product);
+        product = product.squared();
         for some in &mut loops {
             some.double(&mut product);
             if bit {

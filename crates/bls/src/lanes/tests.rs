@@ -2,6 +2,7 @@
 
 use std::array::from_fn;
 
+use blst::blst_fp;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -82,20 +83,35 @@ fn weighted_sums_are_blsts_even_where_points_repeat_or_cancel() {
     let opposite_keys = opposites.each_ref().map(|secret| secret.public_key().0);
     let opposite_points = signature::to_affine(opposites.map(|secret| secret.sign(&message)).iter());
     let (keys, points) = (keys(300), messages(300));
-    for count in [0, 1, 2, 3, 8, 9, 16, 63, 64, 300] {
-        let edges = [0, 1, 7, 8, 1 << 63, u64::MAX];
-        let mixed =
-            (0..count).map(|at| edges.get(at % 20).copied().unwrap_or_else(|| rng.random())).collect();
+    for count in [0, 1, 2, 3, 8, 9, 16, 17, 63, 64, 300] {
+        let mixed = Vec::from_iter((0..count).map(|_| Sparse::random(&mut rng)));
+        let same = vec![Sparse::random(&mut rng); count];
         for (keys, points, weights) in [
-            (keys.clone(), points.clone(), mixed),
-            (opposite_keys.repeat(150), opposite_points.repeat(150), vec![u64::MAX; count]),
-            (vec![keys[0]; count], vec![points[0]; count], vec![0x0123_4567_89ab_cdef; count]),
+            (keys.clone(), points.clone(), mixed.clone()),
+            (opposite_keys.repeat(150), opposite_points.repeat(150), same.clone()),
+            (vec![keys[0]; count], vec![points[0]; count], same),
+            (vec![keys[0]; count], vec![points[0]; count], mixed),
         ] {
-            weighted_signatures_agree(&Vec::from_iter(points.iter().zip(weights.clone())));
+            tested_sums_agree(&Vec::from_iter(points.into_iter().zip(weights.clone())));
+            let terms = Vec::from_iter(keys.into_iter().zip(weights));
             for size in [1, 5, 200] {
-                let terms = Vec::from_iter(keys.iter().zip(weights.clone()));
                 let groups: Vec<_> = terms.chunks(size).map(Vec::from).chain([Vec::new()]).collect();
                 weighted_keys_agree(&groups);
+            }
+        }
+    }
+}
+
+#[test]
+fn no_weighted_sum_is_given_if_any_lane_has_a_part_outside_the_subgroup() {
+    let mut rng = StdRng::seed_from_u64(5);
+    let honest = Vec::from_iter(messages(11).into_iter().map(|point| (point, Sparse::random(&mut rng))));
+    for stray in strays(2) {
+        for at in 0..honest.len() {
+            for point in signature::to_affine([stray, stray.plus_affine(&honest[at].0)].iter()) {
+                let mut terms = honest.clone();
+                terms[at].0 = point;
+                tested_sums_agree(&terms);
             }
         }
     }

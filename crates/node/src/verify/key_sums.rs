@@ -59,7 +59,8 @@ impl Sums {
     /// Goes row by row. One committee has a key in nearly every page of the table, and finding a page costs more than
     /// adding its key. A row's keys and operators fill a few hundred pages, which all committees share.
     fn of_each(committees: &[CommitteeKeys<'_>]) -> Vec<Self> {
-        let empty = |_| Self { layout: Layout::default(), bundles: Vec::new(), totals: vec![KeySum::default()] };
+        let empty =
+            |_| Self { layout: Layout::default(), bundles: Vec::new(), totals: vec![KeySum::default()] };
         let mut all = Vec::from_iter(committees.iter().map(empty));
         let rows = committees.first().map_or(0, |keys| keys.rows as Row);
         for row in 0..rows {
