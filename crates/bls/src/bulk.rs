@@ -1,6 +1,12 @@
 //! Work on many points at once, which goes through the vector code where it can.
 
+use blst::blst_p1_affine;
+
+use crate::sparse::{self, Sparse};
 use crate::{Error, KeySum, PublicKey, Signature, key_sum, lanes};
+
+/// From so many weighted keys in one sum, they are better added up by places than multiplied one by one.
+const MANY_KEYS: usize = 17;
 
 impl KeySum {
     /// Sums keys by bulk affine addition, which shares one inversion among many additions.
@@ -43,4 +49,20 @@ impl Signature {
             })
             .collect()
     }
+}
+
+/// The sum of each group of keys, each times its weight.
+pub(crate) fn weighted_keys(groups: &[Vec<(&blst_p1_affine, &Sparse)>]) -> Vec<KeySum> {
+    let few = Vec::from_iter(groups.iter().filter(|terms| terms.len() < MANY_KEYS).flatten().copied());
+    let mut products = lanes::weighted_keys(&few).into_iter();
+    let sum = |terms: &Vec<_>| {
+        if terms.len() >= MANY_KEYS {
+            return sparse::weighted_keys_in_bulk(terms);
+        }
+        let products = Vec::from_iter(products.by_ref().take(terms.len()));
+        let rest = terms.iter().zip(&products).filter(|(_, product)| product.is_none());
+        let rest = sparse::weighted_keys_by_blst(rest.map(|(term, _)| *term));
+        products.iter().flatten().fold(rest, |sum, product| sum.plus(product))
+    };
+    groups.iter().map(sum).collect()
 }

@@ -10,7 +10,7 @@ use blst::{
 
 use crate::key_sum::to_affine;
 use crate::sparse::{self, Sparse};
-use crate::{KeySum, Message, PublicKey, Signature, lanes};
+use crate::{KeySum, Message, PublicKey, Signature, bulk, lanes};
 
 /// A statement whose points are not the identity, with its weight. A residue needs them in their subgroups.
 pub(crate) struct Term<'a> {
@@ -58,7 +58,7 @@ impl Residue {
         let mut by_message: Vec<&Term<'_>> = terms.iter().collect();
         by_message.sort_by_key(|term| term.message.0.x.fp[0].l[0]);
         let groups: Vec<_> = by_message.chunk_by(|a, b| a.message == b.message).collect();
-        let sparse = sparse::weighted_keys(&Vec::from_iter(groups.iter().map(|same| {
+        let sparse = bulk::weighted_keys(&Vec::from_iter(groups.iter().map(|same| {
             Vec::from_iter(same.iter().filter_map(|term| Some((&term.key, term.sparse_weight()?))))
         })));
         let pairs = groups.iter().zip(sparse).map(|(same, sparse)| {

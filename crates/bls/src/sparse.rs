@@ -15,12 +15,10 @@ use blst::{
 };
 use rand::Rng;
 
-use crate::{KeySum, PublicKey, Signature, lanes};
+use crate::{KeySum, PublicKey, Signature};
 
 pub(crate) const PLACES: usize = 64;
 pub(crate) const DIGITS: usize = 11;
-/// From so many keys on, each place's are summed in bulk.
-const MANY_KEYS: usize = 17;
 
 /// The cube roots of one in the base field. The second on keys does what the third does on signatures.
 pub(crate) static ROOTS: LazyLock<[blst_fp; 3]> = LazyLock::new(|| {
@@ -60,22 +58,7 @@ impl Sparse {
     }
 }
 
-/// The sum of each group of keys, each times its weight.
-pub(crate) fn weighted_keys(groups: &[Vec<(&blst_p1_affine, &Sparse)>]) -> Vec<KeySum> {
-    let few = Vec::from_iter(groups.iter().filter(|terms| terms.len() < MANY_KEYS).flatten().copied());
-    let mut products = lanes::weighted_keys(&few).into_iter();
-    let sum = |terms: &Vec<_>| {
-        if terms.len() >= MANY_KEYS {
-            return weighted_keys_in_bulk(terms);
-        }
-        let products = Vec::from_iter(products.by_ref().take(terms.len()));
-        let rest = terms.iter().zip(&products).filter(|(_, product)| product.is_none());
-        let rest = weighted_keys_by_blst(rest.map(|(term, _)| *term));
-        products.iter().flatten().fold(rest, |sum, product| sum.plus(product))
-    };
-    groups.iter().map(sum).collect()
-}
-
+/// The sum of the keys, each times its weight.
 pub(crate) fn weighted_keys_by_blst<'a>(
     terms: impl Iterator<Item = (&'a blst_p1_affine, &'a Sparse)>,
 ) -> KeySum {
@@ -85,7 +68,8 @@ pub(crate) fn weighted_keys_by_blst<'a>(
     })
 }
 
-fn weighted_keys_in_bulk(terms: &[(&blst_p1_affine, &Sparse)]) -> KeySum {
+/// The same for many keys: each place's are summed in bulk.
+pub(crate) fn weighted_keys_in_bulk(terms: &[(&blst_p1_affine, &Sparse)]) -> KeySum {
     let mut places: [_; PLACES] = from_fn(|_| Vec::with_capacity(terms.len() / 3));
     for (key, weight) in terms {
         let xs = [key.x, turned(&key.x, 1), turned(&key.x, 2)];

@@ -17,7 +17,7 @@ use super::coordinate::Fp2x8;
 use super::vector::Vector;
 use super::*;
 use crate::strays::{messages, strays};
-use crate::{Message, SecretKey, pairing as by_blst, signature, sparse};
+use crate::{Message, SecretKey, bulk, pairing as by_blst, signature, sparse};
 
 /// What a function should give for `count` items: blst's result, or nothing if it is not to run.
 fn when_on<T>(count: usize, expected: T) -> Option<T> {
@@ -79,7 +79,7 @@ pub(super) fn weighted_keys_agree(groups: &[Vec<(blst_p1_affine, Sparse)>]) {
         (Vec::from_iter(groups), |terms: &[_]| sparse::weighted_keys_by_blst(terms.iter().copied()));
     let all = groups.concat();
     assert_eq!(weighted_keys(&all), each_when_on(&Vec::from_iter(all.chunks(1).map(by_blst))));
-    assert_eq!(sparse::weighted_keys(&groups), Vec::from_iter(groups.iter().map(|terms| by_blst(terms))));
+    assert_eq!(bulk::weighted_keys(&groups), Vec::from_iter(groups.iter().map(|terms| by_blst(terms))));
 }
 
 pub(super) fn pairings_agree(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) {
