@@ -19,7 +19,7 @@ const WINDOWS: usize = 255 / BITS + 1;
 /// A window's digit runs from -15 to 16, and a negative one takes the same point as its opposite.
 const ROW: usize = 1 << (BITS - 1);
 
-/// A message's multiples. Making them costs about as much as 12 signatures, and each then costs under half.
+/// A message's multiples. Making them costs about as much as 10 signatures, and each then costs under half.
 pub struct Multiples(Vec<blst_p2_affine>);
 
 impl Multiples {
@@ -28,10 +28,15 @@ impl Multiples {
         let (mut points, mut unit) = (Vec::with_capacity(WINDOWS * ROW), blst_p2::default());
         unsafe { blst_p2_from_affine(&mut unit, &message.0) };
         for _ in 0..WINDOWS {
-            let mut multiple = blst_p2::default();
-            for _ in 0..ROW {
-                let before = multiple;
-                unsafe { blst_p2_add_or_double(&mut multiple, &before, &unit) };
+            let (row, mut multiple) = (points.len(), unit);
+            points.push(unit);
+            for times in 2..=ROW {
+                // A doubling costs under half of an addition.
+                if times % 2 == 0 {
+                    unsafe { blst_p2_double(&mut multiple, &points[row + times / 2 - 1]) };
+                } else {
+                    unsafe { blst_p2_add_or_double(&mut multiple, &points[row + times - 2], &unit) };
+                }
                 points.push(multiple);
             }
             unsafe { blst_p2_double(&mut unit, &multiple) };

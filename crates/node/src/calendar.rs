@@ -1,8 +1,8 @@
 //! Prepares each slot's committees ahead of it.
 //!
-//! This is a large cost, so it is done at a low priority, and only once the slot before has passed its deadline. The
-//! core gets the committees as soon as they are drawn. Their keys, which are most of the work, are not needed before
-//! the first totals.
+//! This is a large cost, so it is done only once the slot before has passed its deadline. It does not give way to that
+//! slot's checks, or one slot's backlog would make the next one late. The core gets the committees as soon as they are
+//! drawn. Their keys, which are most of the work, are not needed before the first totals.
 //! After a reorg that changes committees, this slot and the next are prepared again at once.
 
 use std::sync::Arc;
@@ -25,9 +25,6 @@ use crate::verify::Verifier;
 /// The share of a slot after which the next is prepared: past the deadline, until which repair may need all the CPU,
 /// and ahead of the signer's sealing.
 pub const PREPARE_AT: f64 = 0.68;
-/// A third of a normal thread's share of a busy core: it gives way, and still cannot be starved.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 5;
 const ASK_FEED_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Calendar {
@@ -86,9 +83,7 @@ impl Calendar {
             if has_begun && !wait.is_zero() {
                 self.rest(wait.min(LONGEST_SLEEP));
             } else if self.prepare(slot) {
-                if !std::mem::replace(&mut has_begun, true) {
-                    give_way();
-                }
+                has_begun = true;
             } else {
                 if slot == current && warned.replace(slot) != Some(slot) {
                     warn!(
@@ -188,10 +183,4 @@ impl Calendar {
         self.homes = Some((info.clone(), homes.clone()));
         homes
     }
-}
-
-/// Lowers this thread's priority, where threads have their own.
-fn give_way() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(NICENESS);
 }

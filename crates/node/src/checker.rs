@@ -1,4 +1,4 @@
-//! Runs the core's signature checks off the network thread, one job at a time.
+//! Runs the core's signature checks off the network thread, one job at a time. A large job is split among idle cores.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -16,7 +16,7 @@ use crate::stopwatch::Stopwatch;
 use crate::verify::Verifier;
 
 /// Each part of a job pays for its own pairings, so smaller parts would cost more than they save.
-const LEAST_CLAIMS_PER_THREAD: usize = 8;
+const LEAST_VOTES_PER_THREAD: usize = 24;
 
 type Part = (Vec<Claim<Signature>>, oneshot::Sender<Checked>);
 
@@ -59,7 +59,9 @@ impl Checker {
     }
 
     pub(crate) fn start(&mut self, mut claims: Vec<Claim<Signature>>) {
-        let parts = (claims.len() / LEAST_CLAIMS_PER_THREAD).clamp(1, self.workers.len());
+        // Nobody waits for memberships that come ahead of their votes.
+        let votes = claims.iter().filter(|claim| claim.vote.is_some()).count();
+        let parts = parts_for(votes, self.workers.len(), signer::idle_cores);
         for (left, worker) in self.workers[..parts].iter().enumerate().rev() {
             let (reply, outcomes) = oneshot::channel();
             // A worker that has died drops the reply, which `poll` reports.
@@ -81,6 +83,15 @@ impl Checker {
             }
         }
         Poll::Pending
+    }
+}
+
+/// How many threads a job with so many votes is split among.
+fn parts_for(votes: usize, threads: usize, idle_cores: impl FnOnce() -> usize) -> usize {
+    match (votes / LEAST_VOTES_PER_THREAD).min(threads) {
+        0 | 1 => 1,
+        // The network thread is about to leave its core.
+        most => most.min(1 + idle_cores()),
     }
 }
 
@@ -115,6 +126,15 @@ fn blame<'a, P: 'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_large_job_is_split_and_only_among_idle_cores() {
+        let cases = [(47, 4, 8), (48, 4, 8), (160, 4, 8), (160, 4, 1), (160, 4, 0), (160, 1, 8)];
+        assert_eq!(
+            cases.map(|(votes, threads, idle)| parts_for(votes, threads, || idle)),
+            [1, 2, 4, 2, 1, 1]
+        );
+    }
 
     #[test]
     fn only_a_stranger_s_bad_claims_are_charged() {

@@ -11,6 +11,9 @@ use types::{Hash256, NodeId};
 
 use crate::{BootAddress, identity};
 
+/// By default, if there are as many cores. No job is large enough to keep many more busy.
+const CHECKER_THREADS: NonZeroUsize = NonZeroUsize::new(4).expect("it is not zero");
+
 /// A node's settings. In a file, relative paths start at the file's folder.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -35,7 +38,7 @@ pub struct Config {
     pub uplink_mbit_s: f64,
     /// A builder's region, so that it follows a row nearby.
     pub region: Option<String>,
-    /// Threads that check signatures. More than one lowers latency where cores are spare, and costs more in all.
+    /// The most threads that check signatures. All but one are used only while cores are idle.
     pub checker_threads: NonZeroUsize,
     /// The Beacon APIs to follow, the preferred one first, on a network whose feed is `beacon`.
     pub beacon_nodes: Vec<String>,
@@ -131,7 +134,8 @@ impl Default for Config {
             inbound_port: true,
             uplink_mbit_s: 25.0,
             region: None,
-            checker_threads: NonZeroUsize::MIN,
+            checker_threads: std::thread::available_parallelism()
+                .map_or(NonZeroUsize::MIN, |cores| cores.min(CHECKER_THREADS)),
             beacon_nodes: Vec::new(),
             hand_over_votes: true,
             stopped_nodes: Vec::new(),

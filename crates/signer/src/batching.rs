@@ -219,19 +219,29 @@ impl<S: Scheme> Signer<S> {
         let Some(plan) = self.plans.get_mut(&slot).filter(|_| !voting.is_empty()) else { return Ok(()) };
         // Hashed once for all committees, and not before the sync has begun.
         let message = std::cell::LazyCell::new(|| self.keyring.scheme.hash(self.spec.vote_root(data)));
-        let mut batched = Vec::new();
-        let signing = plan.groups.iter_mut().zip(closing).map(|(group, positions)| {
-            let closed = positions.and_then(|at| group.close(&self.spec, &self.keyring, slot, &at));
-            let batch = closed.as_ref().or(group.batch.as_ref()).filter(|batch| batch.keys.is_subset(voting));
-            let ballots = match batch.and_then(|batch| Some((batch, batch.membership.clone()?))) {
-                Some((batch, membership)) => {
-                    batched.push(batch.keys.clone());
-                    vec![Ballot::Batch(membership, self.keyring.scheme.sign(&batch.secret, &message))]
-                }
-                None if group.batch.is_none() => group.singles(voting, &self.keyring, &message),
-                None => Vec::new(),
-            };
-            (group, closed, ballots)
+        let (mut batched, mut closing) = (Vec::new(), closing.into_iter());
+        let signing = plan.groups.chunks_mut(S::BATCHES_AT_ONCE).flat_map(|groups| {
+            let closed = Vec::from_iter(groups.iter_mut().zip(&mut closing).map(|(group, positions)| {
+                positions.and_then(|at| group.close(&self.spec, &self.keyring, slot, &at))
+            }));
+            let batches = Vec::from_iter(groups.iter().zip(&closed).map(|(group, closed)| {
+                let batch =
+                    closed.as_ref().or(group.batch.as_ref()).filter(|batch| batch.keys.is_subset(voting))?;
+                Some((batch, batch.membership.clone()?))
+            }));
+            batched.extend(batches.iter().flatten().map(|(batch, _)| batch.keys.clone()));
+            let secrets = Vec::from_iter(batches.iter().flatten().map(|(batch, _)| &batch.secret));
+            let mut votes = self.keyring.scheme.sign_batches(&secrets, &message).into_iter();
+            let ballots =
+                Vec::from_iter(batches.into_iter().map(|it| Some(Ballot::Batch(it?.1, votes.next()?))));
+            groups.iter_mut().zip(closed).zip(ballots).map(|((group, closed), batch)| {
+                let ballots = match batch {
+                    Some(batch) => vec![batch],
+                    None if group.batch.is_none() => group.singles(voting, &self.keyring, &message),
+                    None => Vec::new(),
+                };
+                (group, closed, ballots)
+            })
         });
         let rows = [Row::Votes(slot), Row::Memberships(slot)];
         self.record.release(&rows, signing, |(group, closed, ballots)| {

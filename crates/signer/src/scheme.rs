@@ -1,9 +1,12 @@
 //! The signer's cryptography, behind a trait so that the simulator can run the same rules on cheap stand-ins.
 
 use std::fmt::Debug;
+use std::thread;
 
 use rayon::prelude::*;
 use types::{Hash256, PublicKeyBytes};
+
+use crate::cores::idle_cores;
 
 /// Signatures that add up as BLS does.
 pub trait Scheme: Send + 'static {
@@ -21,6 +24,9 @@ pub trait Scheme: Send + 'static {
 
     /// From so many, they are worth a table of the message's multiples.
     const TABLE_FROM: usize = 64;
+
+    /// So many committees' batches go to one call of [`Self::sign_batches`].
+    const BATCHES_AT_ONCE: usize = 1;
 
     /// What the signing record calls a key.
     fn name(key: &Self::Public) -> PublicKeyBytes;
@@ -40,6 +46,11 @@ pub trait Scheme: Send + 'static {
     /// Signs with each secret, on all cores if there are many. After a start a signer has no seals, and thousands of
     /// singles would take one core longer than the slot.
     fn sign_each(&self, secrets: &[&Self::Secret], message: &Self::Message) -> Vec<Self::Signature>;
+
+    /// Signs the votes of several batches. That is due in every slot, so it takes no core that others want.
+    fn sign_batches(&self, secrets: &[&Self::Secret], message: &Self::Message) -> Vec<Self::Signature> {
+        secrets.iter().map(|secret| self.sign(secret, message)).collect()
+    }
 }
 
 /// BLS12-381, which every real signer uses.
@@ -51,6 +62,9 @@ impl Scheme for Bls {
     type Public = bls::PublicKey;
     type Message = bls::Message;
     type Signature = bls::Signature;
+
+    /// About 10 ms of signing.
+    const BATCHES_AT_ONCE: usize = 64;
 
     fn name(key: &Self::Public) -> PublicKeyBytes {
         key.into()
@@ -84,6 +98,37 @@ impl Scheme for Bls {
             secrets.par_iter().map(sign).collect()
         }
     }
+
+    fn sign_batches(&self, secrets: &[&Self::Secret], message: &Self::Message) -> Vec<Self::Signature> {
+        /// On one core, a table pays from so many on.
+        const TABLE_FROM: usize = 24;
+        /// Starting a thread costs about one signature.
+        const FEWEST_PER_THREAD: usize = 12;
+        if secrets.len() < TABLE_FROM {
+            return secrets.iter().map(|secret| secret.sign(message)).collect();
+        }
+        let table = bls::Multiples::of(message);
+        sign_on_threads(secrets, &table, (1 + idle_cores()).min(secrets.len() / FEWEST_PER_THREAD))
+    }
+}
+
+/// On this thread and `threads - 1` new ones. A pool's would all wake, and spin before they slept again.
+fn sign_on_threads(
+    secrets: &[&bls::SecretKey],
+    table: &bls::Multiples,
+    threads: usize,
+) -> Vec<bls::Signature> {
+    let sign = |some: &[&bls::SecretKey]| Vec::from_iter(some.iter().map(|secret| table.sign(secret)));
+    let (own, others) = secrets.split_at(secrets.len().div_ceil(threads));
+    thread::scope(|scope| {
+        let start = |some| thread::Builder::new().spawn_scoped(scope, move || sign(some)).map_err(|_| some);
+        let helpers = Vec::from_iter(others.chunks(own.len()).map(start));
+        let mut signatures = sign(own);
+        for helper in helpers {
+            signatures.extend(helper.map_or_else(sign, |it| it.join().expect("signing does not panic")));
+        }
+        signatures
+    })
 }
 
 #[cfg(test)]
@@ -97,6 +142,12 @@ mod tests {
         let each: Vec<_> = keys.iter().map(|key| key.sign(&message)).collect();
         for count in [Bls::SHARED_FROM, Bls::TABLE_FROM] {
             assert_eq!(Bls.sign_each(&Vec::from_iter(&keys[..count]), &message), each[..count]);
+        }
+        for count in [0, 1, 23, 24, 64] {
+            assert_eq!(Bls.sign_batches(&Vec::from_iter(&keys[..count]), &message), each[..count]);
+        }
+        for threads in 1..=5 {
+            assert_eq!(sign_on_threads(&Vec::from_iter(&keys), &bls::Multiples::of(&message), threads), each);
         }
     }
 }

@@ -5,6 +5,7 @@ use std::thread::JoinHandle;
 
 use types::{Slot, ValidatorIndex};
 
+use crate::cores::raise_priority;
 use crate::worker::{Host, Routine, Worker};
 use crate::{RecordError, Signer};
 
@@ -116,6 +117,8 @@ impl Drop for Service {
 }
 
 fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) -> Result<(), RecordError> {
+    // Every node waits for our votes, so they go before any checking.
+    raise_priority();
     worker.start()?;
     loop {
         let Some(wait) = worker.step() else { continue };

@@ -51,7 +51,7 @@ pub struct Args {
     /// A builder's region, so that it follows nodes nearby
     #[arg(long)]
     region: Option<String>,
-    /// Threads that check signatures [default: 1]
+    /// The most threads that check signatures, while cores are idle [default: one for each core, up to 4]
     #[arg(long, value_name = "N")]
     checker_threads: Option<NonZeroUsize>,
     /// Where the HTTP API, the metrics and the live page are served [default: 127.0.0.1:5052]
