@@ -6,7 +6,8 @@ info:
   description: |
     Paths under `/eth` are the Beacon API's, for Electra, Fulu and Gloas. Paths under `/sealcast` follow its conventions: integers
     are decimal strings, bytes are `0x` hex, and a bitlist is the hex of its SSZ encoding, with one bit for each
-    position in the committee. A list in a query may be written `id=1,2` or `id=1&id=2`.
+    position in the committee. A list in a query may be written `id=1,2` or `id=1&id=2`. Under `/sealcast`, an unknown field in a
+    body, or an unknown parameter where an operation has a query, gets a 400 that names it.
 
     Where `application/octet-stream` is listed, SSZ is chosen by `Content-Type` for a request and by `Accept` for a
     reply. An SSZ container has its fields in the order given here.
@@ -182,6 +183,53 @@ paths:
                 properties: {version: *fork, data: {$ref: "#/components/schemas/Attestation"}}
             application/octet-stream: {}
         default: *error
+  /sealcast/v1/certificates/{slot}:
+    get:
+      tags: [Aggregates]
+      summary: For each value, one signature across committees, with its signers and their stake
+      description: |
+        `certificates.md` gives the SSZ, and how to check one. A 404 or a 503 is as for `attestations/{slot}`, but a quorum that the node
+        holds is given even while it catches up. A 503 can also say that the node does not have the slot's stakes.
+      parameters:
+        - *slot
+        - name: proofs
+          in: query
+          description: If true, each has a `proof`. Off loopback, proofs that list over 32,768 validators in all need the token, and are else a 403.
+          schema: {type: boolean}
+      responses:
+        "200":
+          description: That with the most stake first.
+          headers: *witnessed
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [witnessed, data]
+                properties:
+                  witnessed: {type: boolean, description: The same as the header.}
+                  data: {type: array, items: {$ref: "#/components/schemas/Certificate"}}
+            application/octet-stream: {}
+        default: *error
+  /sealcast/v1/validator_sets/{slot}:
+    get:
+      tags: [Aggregates]
+      summary: The root that a slot's certificates are checked against
+      description: Up to two epochs ahead, as far as the chain has decided. Beside a beacon chain, for the current epoch and the previous one. Else a 503.
+      parameters: [*slot]
+      responses:
+        "200":
+          description: It also says how many validators have a duty in the slot, and their stake.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [slot, root, validators, total_stake]
+                    properties: {slot: *uint, root: *root, validators: *uint, total_stake: *uint}
+        default: *error
   /sealcast/v1/events:
     get:
       tags: [Aggregates]
@@ -193,19 +241,25 @@ paths:
         would give a 503, so a slot that the node misses a part of may end on less than its peers hold.
         Both have `witnessed`, which is what `Sealcast-Witnessed` says at that moment. If a slot ends unwitnessed and is
         still served, each `aggregate` that said `true` is sent again with `false`.
+        `quorum` comes once in a slot, as soon as one value has two thirds of the stake that has a duty in it. Its `id` is the slot.
         `split` asks a signer to submit these votes from its batches again, as singles. `shared_keys` names
         validators of a batch sent here that are proven to be in another signer too. That risks slashing; until it
         is mended, their signer should batch them apart from its other keys, so that the batches stop overlapping.
       parameters:
         - name: topics
           in: query
-          schema: {type: array, default: [aggregate], items: {enum: [aggregate, progress, split, shared_keys, head]}}
+          schema: {type: array, default: [aggregate], items: {enum: [aggregate, quorum, progress, split, shared_keys, head]}}
+        - name: Last-Event-ID
+          in: header
+          description: The last `id` that any node has sent you. `quorum` goes on from the slot after it, and without it from the running slot.
+          schema: *uint
       responses:
         "200":
           description: The stream. `x-events` gives the data of each event.
           content: {text/event-stream: {}}
           x-events:
             aggregate: {$ref: "#/components/schemas/AggregateEvent"}
+            quorum: {$ref: "#/components/schemas/Quorum"}
             progress: {$ref: "#/components/schemas/Progress"}
             split: {$ref: "#/components/schemas/Split"}
             shared_keys: {$ref: "#/components/schemas/SharedKeys"}
@@ -524,7 +578,7 @@ paths:
     get:
       tags: [Stock clients]
       summary: Validators, by index or public key
-      description: At most 65,536 at once. Sealcast knows no balances, and gives each 32 ETH.
+      description: At most 65,536 at once. Every balance reads 32 ETH, whatever the validator's stake.
       parameters:
         - {name: id, in: query, schema: &texts {type: array, items: {type: string}}}
         - {name: status, in: query, schema: *texts}
@@ -980,6 +1034,35 @@ components:
       type: object
       required: [committee_index, aggregation_bits, data, signature, witnessed]
       properties: {committee_index: *uint, aggregation_bits: *hex, data: *value, signature: *signature, witnessed: {type: boolean}}
+    Quorum:
+      type: object
+      required: [slot, data, stake, total_stake]
+      properties: {slot: *uint, data: *value, stake: *uint, total_stake: *uint}
+    Certificate:
+      description: Bit `i` of `signers` is validator `i`. Both stakes may need 128 bits.
+      type: object
+      required: [data, signers, signature, stake, total_stake]
+      properties:
+        data: *value
+        signers: *hex
+        signature: *signature
+        stake: *uint
+        total_stake: *uint
+        proof:
+          type: object
+          required: [domain, aggregate_pubkey, on_duty_root, members, hashes]
+          properties:
+            domain: *root
+            aggregate_pubkey: {$ref: "#/components/schemas/PublicKey"}
+            on_duty_root: *root
+            members:
+              description: The signers, or else the absent.
+              type: array
+              items:
+                type: object
+                required: [index, pubkey, stake]
+                properties: {index: *uint, pubkey: {$ref: "#/components/schemas/PublicKey"}, stake: *uint}
+            hashes: {type: array, items: *root}
     Attestation:
       description: Electra's. `aggregation_bits` has the bits of the committees in `committee_bits`, one after another.
       type: object
@@ -1079,9 +1162,14 @@ components:
               pubkey: {$ref: "#/components/schemas/PublicKey"}
               proof_of_possession: *signature
               operator: &operator {type: [string, "null"], description: The peer id of the node that runs it.}
+              stake: {description: What its votes weigh; 1 if it is left out., $ref: "#/components/schemas/Uint"}
         moves:
           type: array
           items: {type: object, required: [validator], properties: {validator: *uint, operator: *operator}}
+        stakes:
+          description: All that each of these validators has from this epoch on.
+          type: array
+          items: {type: object, required: [validator, stake], properties: {validator: *uint, stake: *uint}}
         exits: *uints
     Outcome:
       description: docs/guides/watching.md explains each, with its reasons.

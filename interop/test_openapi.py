@@ -102,10 +102,11 @@ def test_every_operation_is_as_described(network):
     batch = to_json(oracle.batch(data, 0, [40, 41, 42]))
     membership = {name: it for name, it in batch.items() if name not in ("data", "signature")} | {"slot": str(slot)}
     single, rival = (to_json(oracle.single(it, 0, 50)) for it in (data, oracle.rival(data)))
+    to_quorum = [to_json(oracle.single(data, 0, it)) for it in range(32, 40)]
     network.sleep_until(slot + 0.02)
     post("/sealcast/v1/memberships", [membership])
     post("/sealcast/v1/batches", [batch])
-    post("/eth/v2/beacon/pool/attestations", [single])
+    post("/eth/v2/beacon/pool/attestations", [single, *to_quorum])
     node.post("/eth/v2/beacon/pool/attestations", [rival])
     assert post("/eth/v2/beacon/pool/attestations", [single | {"committee_index": "9"}], status=400)["failures"]
 
@@ -120,7 +121,7 @@ def test_every_operation_is_as_described(network):
     assert sealed["signature"] == "0x" + bytes(oracle.seal(slot + 1, 0, [3], 4)).hex()
     assert post("/sealcast/v1/signer/seal", seal | {"batcher": "5"})["data"][0]["reason"] == "double_seal"
 
-    for path, topics in [("/sealcast/v1/events", {"aggregate", "progress", "head"}), ("/eth/v1/events", {"head"})]:
+    for path, topics in [("/sealcast/v1/events", {"aggregate", "quorum", "progress", "head"}), ("/eth/v1/events", {"head"})]:
         stream = get(path, topics=",".join(topics))
         wait_for(f"events on {path}", lambda: topics.discard(next(stream)) or not topics)
         stream.close()
@@ -132,6 +133,8 @@ def test_every_operation_is_as_described(network):
     for reply in [
         get("/sealcast/v1/aggregates/{slot}", slot=slot),
         get("/sealcast/v1/attestations/{slot}", slot=slot),
+        get("/sealcast/v1/certificates/{slot}", slot=slot, proofs="true"),
+        get("/sealcast/v1/validator_sets/{slot}", slot=slot),
         get("/eth/v1/validator/attestation_data", slot=slot, committee_index=0),
         get("/eth/v1/beacon/states/head/committees", slot=slot, index=0),
         get("/eth/v1/beacon/states/head/validators", id="1"),
@@ -235,6 +238,7 @@ def test_the_chains_operations_are_as_described(tmp_path):
                 "changes_before": "0",
                 "nodes": [{"peer_id": peer, "address": "/ip4/127.0.0.1/udp/1", "region": "eu", "active": True}],
                 "moves": [{"validator": "1", "operator": peer}],
+                "stakes": [{"validator": "1", "stake": "2048"}],
                 "exits": ["2"],
             }
             assert client.call(node, "post", "/sealcast/v1/chain/epochs", epoch)["data"]["changes"] == "1"

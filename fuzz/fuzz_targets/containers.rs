@@ -2,6 +2,7 @@
 #![no_main]
 
 use baselines::gossip::codec::Gossiped;
+use certificate::Certificate;
 use ssz::{Decode, Encode};
 use types::{Attestation, BatchAttestation, SingleAttestation, Slot, Spec, WireAttestation};
 
@@ -16,6 +17,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     is_canonical::<WireAttestation>(bytes);
     is_canonical::<Vec<SingleAttestation>>(bytes);
     is_canonical::<Vec<BatchAttestation>>(bytes);
+    is_canonical::<Certificate>(bytes);
+    if let Ok(certificate) = Certificate::from_ssz_bytes(bytes) {
+        assert!(certificate.verify(&Default::default()).is_err());
+    }
     if let Ok(attestation) = Attestation::from_ssz(&spec, bytes) {
         assert_eq!(attestation.to_ssz(), bytes);
         spec.membership_root(Slot(0), 0, &attestation.aggregation_bits);

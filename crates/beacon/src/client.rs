@@ -48,6 +48,13 @@ struct Data<T> {
     data: T,
 }
 
+#[derive(Deserialize)]
+struct ListedValidator<V> {
+    #[serde(with = "quoted_u32")]
+    index: u32,
+    validator: V,
+}
+
 /// A list of votes, aggregates or subscriptions, ready to be posted.
 #[derive(Clone)]
 pub(crate) struct Post {
@@ -205,28 +212,54 @@ impl BeaconNode {
 
     async fn page_of_keys(&self, page: Range<u32>) -> Result<Vec<ProvenKey>> {
         #[derive(Deserialize)]
-        struct Listed {
-            #[serde(with = "quoted_u32")]
-            index: u32,
-            validator: Validator,
-        }
-        #[derive(Deserialize)]
         struct Validator {
             pubkey: PublicKeyBytes,
         }
-        let ids: Vec<_> = page.clone().map(|index| index.to_string()).collect();
-        let request = self.request(Method::POST, "/eth/v1/beacon/states/head/validators");
-        let body = send(request.json(&json!({ "ids": ids })).timeout(SLOW)).await?;
+        let listed = self.validators::<Validator>("head", page.collect()).await?;
+        let decode = |it: &ListedValidator<Validator>| {
+            ProvenKey::on_beacon_chain(&it.validator.pubkey.0)
+                .with_context(|| format!("validator {}", it.index))
+        };
+        tokio::task::spawn_blocking(move || listed.par_iter().map(decode).collect()).await?
+    }
+
+    /// Each of these validators with its effective balance, in the state that `state` names.
+    pub(crate) async fn effective_balances(
+        &self,
+        state: &str,
+        validators: &[ValidatorIndex],
+    ) -> Result<Vec<(ValidatorIndex, u64)>> {
+        #[derive(Deserialize)]
+        struct Validator {
+            #[serde(with = "quoted_u64")]
+            effective_balance: u64,
+        }
+        let (mut ids, mut balances) = (Vec::from_iter(validators.iter().map(|it| it.0)), Vec::new());
+        ids.sort_unstable();
+        for page in ids.chunks(VALIDATORS_AT_ONCE as usize) {
+            let listed = self.validators::<Validator>(state, page.into()).await?;
+            ensure!(listed.len() == page.len(), "it lists fewer validators than were asked for");
+            balances
+                .extend(listed.iter().map(|it| (ValidatorIndex(it.index), it.validator.effective_balance)));
+        }
+        Ok(balances)
+    }
+
+    /// The validators with these `ids`, which are in order, as far as that state has them.
+    async fn validators<V: DeserializeOwned + Send + 'static>(
+        &self,
+        state: &str,
+        ids: Vec<u32>,
+    ) -> Result<Vec<ListedValidator<V>>> {
+        let request = self.request(Method::POST, &format!("/eth/v1/beacon/states/{state}/validators"));
+        let asked = json!({ "ids": Vec::from_iter(ids.iter().map(u32::to_string)) });
+        let body = send(request.json(&asked).timeout(SLOW)).await?;
         let decode = move || {
-            let mut listed = parse::<Data<Vec<Listed>>>(&body)?.data;
+            let mut listed = parse::<Data<Vec<ListedValidator<V>>>>(&body)?.data;
             listed.sort_unstable_by_key(|it| it.index);
-            let is_whole = listed.iter().map(|it| it.index).eq(page.take(listed.len()));
+            let is_whole = listed.iter().map(|it| it.index).eq(ids.into_iter().take(listed.len()));
             ensure!(is_whole, "it lists other validators than were asked for");
-            let decode = |it: &Listed| {
-                ProvenKey::on_beacon_chain(&it.validator.pubkey.0)
-                    .with_context(|| format!("validator {}", it.index))
-            };
-            listed.par_iter().map(decode).collect()
+            Ok(listed)
         };
         tokio::task::spawn_blocking(decode).await?
     }

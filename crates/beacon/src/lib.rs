@@ -7,10 +7,12 @@
 //! - [`Pool`] knows which nodes are usable. The first of those in the list is the one *followed*.
 //! - [`BeaconFeed`] holds what they have said, and chooses each slot's head.
 //! - [`follow`] keeps the feed current.
+//! - [`Balances`] reads what votes weigh.
 //! - [`Blocks`] reads which votes the chain has taken.
 
 mod asked;
 mod backlog;
+mod balances;
 mod blocks;
 mod chain_time;
 mod client;
@@ -28,6 +30,7 @@ mod stream;
 mod time_bounds;
 
 pub use asked::latest_head;
+pub use balances::Balances;
 pub use blocks::{Block, Blocks, KeptBlocks, NewBlocks, attesters};
 pub use client::{AGGREGATES, BeaconNode, FOR_ALL, contained};
 pub use feed::{BeaconFeed, Clock};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Result, ensure};
-use beacon::{BeaconFeed, BeaconNode, KeptBlocks, Pool, Sending};
+use beacon::{Balances, BeaconFeed, BeaconNode, KeptBlocks, Pool, Sending};
 use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -41,6 +41,7 @@ struct Prepared {
 pub(crate) struct BeaconChain {
     pub(crate) pool: Arc<Pool>,
     pub(crate) feed: Arc<BeaconFeed>,
+    pub(crate) balances: Arc<Balances>,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
     pub(crate) hands_over: bool,
@@ -80,6 +81,7 @@ impl BeaconChain {
         Ok(Some(Self {
             pool: Arc::new(Pool::new(nodes.collect::<Result<_>>()?, &network.spec)),
             feed: Arc::new(feed.in_step_with_clients(config.hand_over_votes)),
+            balances: Arc::default(),
             registry: Arc::new(network.open_registry()?),
             roster: Arc::new(network.roster.clone()),
             hands_over: config.hand_over_votes,
@@ -162,7 +164,12 @@ impl BeaconChain {
         on_news: impl Fn() + Sync,
         on_reshuffle: impl Fn() -> F,
     ) -> anyhow::Error {
-        beacon::follow(&self.pool, &self.feed, self.registry, self.roster, on_news, on_reshuffle).await
+        let following =
+            beacon::follow(&self.pool, &self.feed, self.registry, self.roster, on_news, on_reshuffle);
+        tokio::select! {
+            mistake = following => mistake,
+            never = self.balances.follow(&self.pool, &self.feed) => match never {},
+        }
     }
 }
 

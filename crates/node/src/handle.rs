@@ -29,6 +29,7 @@ use crate::known_time::BootTime;
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
+use crate::stake::state::Weighing;
 use crate::tasks::Tasks;
 use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
 
@@ -124,6 +125,7 @@ pub(crate) struct Shared {
     pub(crate) history: Mutex<History>,
     pub(crate) ledger: Ledger,
     pub(crate) admission: Admission,
+    pub(crate) weighing: Weighing,
     /// Whether votes that an earlier life confirmed may still have to be counted again.
     pub(crate) is_restoring: AtomicBool,
     pub(crate) gate: Gate,
@@ -194,6 +196,7 @@ impl Handle {
             history,
             ledger: Ledger::default(),
             admission: Admission::default(),
+            weighing: Weighing::new(),
             is_restoring: AtomicBool::new(true),
             gate: Gate::default(),
             resumed: Mutex::default(),

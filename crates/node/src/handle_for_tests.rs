@@ -15,10 +15,14 @@ use crate::{Clock, GRID, Handle};
 impl Handle {
     /// The folder holds its files.
     pub(crate) fn idle() -> (TempDir, Self) {
+        Self::idle_with(|_| {})
+    }
+
+    pub(crate) fn idle_with(edit: impl FnOnce(&mut Network)) -> (TempDir, Self) {
         let folder = tempfile::tempdir().unwrap();
         let keys = folder.path().join("keys");
         let table = KeyTable::interop_at(&keys, 64).unwrap();
-        let network = Network {
+        let mut network = Network {
             name: "idle".into(),
             spec: Spec::larchmont(),
             development: DevChain::default(),
@@ -27,6 +31,7 @@ impl Handle {
             registry: RegistrySection::new(keys, &table, Vec::new()),
             roster: Roster::default(),
         };
+        edit(&mut network);
         let basics = Basics {
             chain: Arc::new(Chain::development(&network).unwrap()),
             recent: Recent::new(folder.path(), &network, None).0,

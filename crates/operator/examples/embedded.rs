@@ -1,4 +1,5 @@
-//! A toy chain with a Sealcast node inside it. It stops at the first block for which every validator has voted.
+//! A toy chain with a Sealcast node inside it. A block is justified once two thirds of the stake has voted for it, and final
+//! once the next is justified too. It stops at the first block that its votes have made final.
 //!
 //! Run it as `embedded node.toml`; docs/guides/embedding.md makes the files.
 
@@ -6,8 +7,9 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use chain::{EpochInfo, Feed, Network};
+use futures::executor::block_on;
 use node::{Config, Node};
 use parking_lot::RwLock;
 use types::{AttestationData, Checkpoint, Epoch, Hash256, Slot};
@@ -42,31 +44,36 @@ pub(crate) fn run(config: Config) -> Result<Slot> {
     let network = Network::load(&config.network)?;
     let (spec, registry, roster) =
         (&network.spec, network.open_registry()?.into(), network.roster.clone().into());
+    ensure!(spec.slots_per_epoch == 1, "this chain needs every validator to vote in every slot");
     let genesis = EpochInfo { seed: Hash256::ZERO, committees: None, registry, roster };
     let chain = Arc::new(ToyChain { genesis, head: RwLock::default() });
     let node = Node::start(config, chain.clone())?;
 
+    let next_slot = || node.handle().current_slot().map_or(Slot(0), |slot| slot + 1);
+    let block =
+        |slot: Slot| Checkpoint { epoch: slot.0, root: Hash256::left_padding_from(&slot.0.to_be_bytes()) };
+    // It keeps nothing on disk, so each run is a new chain, whose first block needs no votes.
+    let first = block(next_slot());
+    let mut justified = first;
     loop {
-        let slot = node.handle().current_slot().map_or(Slot(0), |slot| slot + 1);
-        let start = spec.slot_start(slot);
-        sleep(start.saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?));
-        let block = Hash256::left_padding_from(&slot.0.to_be_bytes());
-        let target = Checkpoint { epoch: spec.epoch_of(slot), root: block };
-        // It justifies every epoch. A signer that starts on a chain that does not would wait for that.
-        let source = Checkpoint { epoch: target.epoch.saturating_sub(1), root: Hash256::ZERO };
+        let slot = next_slot();
+        sleep(spec.slot_start(slot).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?));
+        let (source, target) = (justified, block(slot));
         *chain.head.write() =
-            Some(AttestationData { slot, beacon_block_root: block, source, target, ..Default::default() });
+            Some(AttestationData { slot, index: 0, beacon_block_root: target.root, source, target });
         node.handle().feed_changed()?;
 
         sleep(spec.slot_duration() * 2 / 3);
-        let aggregates = futures::executor::block_on(node.handle().aggregates(slot))?.unwrap_or_default();
-        let votes: usize = aggregates.iter().map(|best| best.bits.count()).sum();
-        let on_duty: usize =
-            node.handle().view(slot).iter().flat_map(|view| &view.committees).map(|it| it.size()).sum();
-        println!("slot {slot}: {votes} of {on_duty} votes, in {} aggregates", aggregates.len());
-        if votes > 0 && votes == on_duty {
+        let Some(quorum) = block_on(node.handle().quorum(slot))? else {
+            println!("slot {slot}: no quorum");
+            continue;
+        };
+        println!("slot {slot}: justified by {} of {} stake", quorum.stake, quorum.total_stake);
+        justified = quorum.data.target;
+        if source != first && source.epoch + 1 == justified.epoch {
+            println!("slot {} is final", source.epoch);
             node.stop()?;
-            return Ok(slot);
+            return Ok(Slot(source.epoch));
         }
     }
 }

@@ -155,7 +155,10 @@ impl Setup {
             spec: self.spec.clone(),
             development: self.plan.dev_chain(),
             changes: Vec::new(),
-            registry: RegistrySection::new(keys, table, self.plan.validators().runs()),
+            registry: RegistrySection {
+                stake: self.plan.stake(),
+                ..RegistrySection::new(keys, table, self.plan.validators().runs())
+            },
             roster: Roster::try_from(nodes).map_err(anyhow::Error::msg)?,
             protocol,
         })

@@ -84,6 +84,11 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
             fork_version: Bytes(spec.fork_version.0),
             genesis_validators_root: Bytes(spec.genesis_validators_root.0),
             registry: registry(homes, scenario.chain.validators),
+            stake: plan
+                .stake()
+                .iter()
+                .map(|run| ((run.first.0..run.first.0 + run.count).into(), run.stake))
+                .collect(),
         },
         first_slot: 0,
         warmup_slots: scenario.warmup_slots,

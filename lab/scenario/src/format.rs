@@ -91,11 +91,21 @@ pub struct Chain {
     pub slots_per_epoch: u64,
     /// What decides a validator's home row.
     pub homes: Homes,
+    /// `[share of validators, stake of each]`, in order of validator index. If it is empty, each has 1.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub stake: Vec<(f64, u64)>,
 }
 
 impl Default for Chain {
     fn default() -> Self {
-        Self { validators: 40_000, committees: 64, slot_ms: 4000, slots_per_epoch: 1, homes: Homes::Operator }
+        Self {
+            validators: 40_000,
+            committees: 64,
+            slot_ms: 4000,
+            slots_per_epoch: 1,
+            homes: Homes::Operator,
+            stake: Vec::new(),
+        }
     }
 }
 

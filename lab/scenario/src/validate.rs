@@ -92,6 +92,11 @@ fn chain(Scenario { chain, .. }: &Scenario) -> Verdict {
     within("chain.committees", chain.committees.into(), 1.0..=4096.0)?;
     within("chain.slot_ms", chain.slot_ms as f64, 30.0..=MAX_MS)?;
     within("chain.slots_per_epoch", chain.slots_per_epoch as f64, 1.0..=4096.0)?;
+    if !chain.stake.is_empty() {
+        whole("chain.stake", chain.stake.iter().map(|(share, _)| *share))?;
+        let has_stake = chain.stake.iter().any(|&(share, units)| share > 0.0 && units > 0);
+        require(has_stake, "chain.stake", "gives no validator any stake")?;
+    }
     let size = u64::from(chain.validators).div_ceil(u64::from(chain.committees) * chain.slots_per_epoch);
     require(size <= MAX_COMMITTEE, "chain.committees", format!("is too few: each would have {size} members"))
 }

@@ -144,6 +144,17 @@ fn networks_of_every_shape_keep_the_promises() {
     );
 }
 
+#[test]
+fn a_scenarios_stake_decides_when_there_is_a_quorum() {
+    let quorum_ms = |stake| {
+        let scenario = ordinary(&["votes={ release_ms = [100, 1200] }", "operators.nodes=12", stake]);
+        Trial::run(scenario, &Options::default()).figure("quorum_ms.p50")
+    };
+    let by_votes = quorum_ms("chain.stake=[]");
+    assert_eq!(quorum_ms("chain.stake=[[1, 32]]"), by_votes);
+    assert_ne!(quorum_ms("chain.stake=[[0.001, 1000000], [0.999, 1]]"), by_votes);
+}
+
 /// Every operator's node is below the minimum.
 #[test]
 fn a_run_that_owes_no_vote_fails_for_that_alone() {

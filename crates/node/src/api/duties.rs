@@ -53,14 +53,19 @@ struct Committee {
     validators: Vec<Quoted>,
 }
 
-pub(super) fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
-    let (current, last) = (api.epoch(), api.epoch() + EPOCHS_AHEAD);
+pub(super) fn check_reach(api: &Api, epoch: Epoch) -> ApiResult<()> {
+    let last = api.epoch() + EPOCHS_AHEAD;
     if epoch > last {
         return Err(ApiError::bad_request(format!("epoch {epoch} is too far ahead; ask for up to {last}")));
     }
+    Ok(())
+}
+
+pub(super) fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
+    check_reach(api, epoch)?;
     let info = api.epoch_info(epoch)?;
     // Questions about the past must not push the shuffles that the node needs out of their cache.
-    let cached = (epoch + 1 >= current).then(|| api.node.chain().committees(epoch)).flatten();
+    let cached = (epoch + 1 >= api.epoch()).then(|| api.node.chain().committees(epoch)).flatten();
     let shuffle = || Arc::new(Committees::draw(api.spec(), epoch, &info.seed, info.registry.validators()));
     let of_the_past = || api.memos.shuffles.get_or_make((epoch, info.seed), shuffle);
     Ok(cached.or_else(|| info.committees.clone()).unwrap_or_else(of_the_past))
@@ -212,7 +217,7 @@ pub(super) async fn attestation_data(
 }
 
 pub(super) async fn homes(State(api): State<Api>, query: Query) -> ApiResult {
-    list_homes(&api, &query.list("id")?, query.optional("slot")?)
+    list_homes(&api, &query.only(&["id", "slot"])?.list("id")?, query.optional("slot")?)
 }
 
 pub(super) async fn homes_by_post(State(api): State<Api>, body: Body) -> ApiResult {

@@ -1,4 +1,4 @@
-//! Server-sent events: the Beacon API's `head`, and our `aggregate`, `progress`, `split` and `shared_keys`.
+//! Server-sent events: the Beacon API's `head`, and our `aggregate`, `quorum`, `progress`, `split` and `shared_keys`.
 //!
 //! A stream is made only as fast as its client reads it, so a slow client queues nothing: it gets fewer, newer
 //! aggregates. Since each is a running total, the last one that it gets for a duty is always the best.
@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Extension, State};
+use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -29,7 +30,7 @@ use super::quoted::quoted;
 use super::state::Api;
 use super::status::progress;
 use crate::clock::LONGEST_SLEEP;
-use crate::{Aggregates, Best};
+use crate::{Aggregates, Best, Handle, KEPT_SLOTS, Quorum};
 
 /// A head is announced no earlier than this part of its slot. A stock client starts to listen for it when the
 /// slot starts by its own clock, and would else miss it and vote late.
@@ -69,8 +70,9 @@ pub(super) async fn sealcast(
     State(api): State<Api>,
     Extension(trust): Extension<Trust>,
     query: Query,
+    headers: HeaderMap,
 ) -> ApiResult {
-    let mut topics: BTreeSet<String> = query.list("topics")?.into_iter().collect();
+    let mut topics: BTreeSet<String> = query.only(&["topics"])?.list("topics")?.into_iter().collect();
     if topics.is_empty() {
         topics.insert("aggregate".into());
     }
@@ -79,9 +81,10 @@ pub(super) async fn sealcast(
         "progress" => Ok(growth(api.clone(), Topic { describe: progress_events, is_for_builders: false })),
         "split" => api.may_name_own_validators().map(|()| splits(&api)),
         "shared_keys" => api.may_name_own_validators().map(|()| shared_keys(&api)),
+        "quorum" => Ok(quorums(api.node.clone(), first_untold(&api, &headers)?)),
         "head" => Ok(heads(api.clone())),
         _ => Err(ApiError::bad_request(format!(
-            "there is no topic `{topic}`; use aggregate, progress, split, shared_keys or head"
+            "there is no topic `{topic}`; use aggregate, quorum, progress, split, shared_keys or head"
         ))),
     };
     let for_voters = topics.iter().all(|topic| matches!(topic.as_str(), "split" | "shared_keys" | "head"));
@@ -137,6 +140,29 @@ fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &
         Some(event("progress", body))
     };
     committees.iter().filter_map(describe).collect()
+}
+
+/// One event for each slot from `from` on that has a quorum, in order. Its id is the slot, which any node can go on from.
+fn quorums(node: Handle, from: Slot) -> Events {
+    let events = stream::unfold((node, from), |(node, from)| async move {
+        let Quorum { data, stake, total_stake } = node.next_quorum(from).await.ok()?;
+        let body =
+            json!({ "slot": quoted(data.slot), "data": data, "stake": stake, "total_stake": total_stake });
+        Some((event("quorum", body).id(data.slot.to_string()), (node, data.slot + 1)))
+    });
+    events.boxed()
+}
+
+/// The slot after the last whose quorum the client has been told of. For a new client, the running one.
+fn first_untold(api: &Api, headers: &HeaderMap) -> ApiResult<Slot> {
+    let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) else { return Ok(api.slot()) };
+    let told = id.to_str().ok().and_then(|id| id.parse::<Slot>().ok());
+    told.filter(|told| *told <= api.slot() + KEPT_SLOTS as u64).map(|told| told + 1).ok_or_else(|| {
+        ApiError::bad_request(format!(
+            "Last-Event-ID is {id:?}, and this is slot {}; send the slot of the last `quorum` event, or no such header",
+            api.slot()
+        ))
+    })
 }
 
 fn splits(api: &Api) -> Events {

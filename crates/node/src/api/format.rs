@@ -1,6 +1,7 @@
 //! Reading requests and writing replies: JSON as the Beacon API writes it, or SSZ by content type.
 //!
-//! Every way in which a request can be malformed ends here as a 4xx that names the input.
+//! Every way in which a request can be malformed ends here as a 4xx that names the input. Our own endpoints also refuse a
+//! field that they do not know, since its sender thinks that it means something. The standard ones must let clients add fields.
 
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
@@ -69,13 +70,14 @@ pub(super) fn wants_ssz(headers: &HeaderMap) -> bool {
 pub(super) struct Body {
     bytes: Bytes,
     is_ssz: bool,
+    is_strict: bool,
 }
 
 impl<S: Sync + Send> FromRequest<S> for Body {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
-        let (Parts { headers, .. }, body) = request.into_parts();
+        let (Parts { headers, uri, .. }, body) = request.into_parts();
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
         if let Some(fork) =
             header(VERSION_HEADER).filter(|fork| !KNOWN_FORKS.contains(&&*fork.to_lowercase()))
@@ -91,7 +93,11 @@ impl<S: Sync + Send> FromRequest<S> for Body {
         }
         // `Intake` has read it already, within the limits.
         let bytes = axum::body::to_bytes(body, usize::MAX).await;
-        Ok(Self { bytes: bytes.map_err(ApiError::bad_request)?, is_ssz })
+        Ok(Self {
+            bytes: bytes.map_err(ApiError::bad_request)?,
+            is_ssz,
+            is_strict: uri.path().starts_with("/sealcast/"),
+        })
     }
 }
 
@@ -107,7 +113,14 @@ impl Body {
         }
         let complain = |problem| ApiError::bad_request(format!("the body must be {expected}: {problem}"));
         let mut reader = serde_json::Deserializer::from_slice(&self.bytes);
-        let value = serde_path_to_error::deserialize(&mut reader).map_err(|e| complain(e.to_string()))?;
+        let mut unknown = None;
+        let mut note = |field: serde_ignored::Path<'_>| _ = unknown.get_or_insert_with(|| field.to_string());
+        let value =
+            serde_path_to_error::deserialize(serde_ignored::Deserializer::new(&mut reader, &mut note));
+        let value = value.map_err(|error| complain(error.to_string()))?;
+        if let Some(field) = unknown.filter(|_| self.is_strict) {
+            return Err(complain(format!("unknown field `{field}`; leave it out")));
+        }
         reader.end().map_err(|error| complain(error.to_string()))?;
         Ok(value)
     }
@@ -139,6 +152,17 @@ impl<S: Sync + Send> FromRequestParts<S> for Query {
 }
 
 impl Query {
+    /// Refuses a parameter with any other name.
+    pub(super) fn only(&self, names: &[&str]) -> ApiResult<&Self> {
+        match self.0.iter().find(|(name, _)| !names.contains(&name.as_str())) {
+            Some((name, _)) => Err(ApiError::bad_request(format!(
+                "unknown parameter `{name}`; this endpoint takes `{}`",
+                names.join("` and `")
+            ))),
+            None => Ok(self),
+        }
+    }
+
     pub(super) fn list<T: std::str::FromStr<Err: std::fmt::Display>>(&self, name: &str) -> ApiResult<Vec<T>> {
         let texts = self.0.iter().filter(|(key, _)| key == name).flat_map(|(_, value)| value.split(','));
         let parse = |text: &str| {

@@ -11,6 +11,7 @@ mod aggregates;
 mod beacon;
 mod boot_files;
 mod booting;
+mod certificates;
 mod connections;
 mod constants;
 mod credential;
@@ -221,12 +222,14 @@ fn readers_routes() -> Router<Api> {
         .route("/metrics", get(status::metrics))
         .route("/sealcast/v1/aggregates/{slot}", get(aggregates::of_slot))
         .route("/sealcast/v1/attestations/{slot}", get(aggregates::packed))
+        .route("/sealcast/v1/certificates/{slot}", get(certificates::of_slot))
         .route("/sealcast/v1/events", get(events::sealcast))
         .route("/sealcast/v1/evidence", get(evidence::all))
         .route("/sealcast/v1/node", get(peers::own))
         .route("/sealcast/v1/peers", get(peers::all))
         .route("/sealcast/v1/slots", get(votes::slots))
         .route("/sealcast/v1/status", get(status::summary))
+        .route("/sealcast/v1/validator_sets/{slot}", get(certificates::validator_set))
         .route("/sealcast/v1/validators", get(votes::validators))
         .route("/sealcast/v1/votes/{slot}", get(votes::of_slot))
 }

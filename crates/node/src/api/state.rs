@@ -13,6 +13,7 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Body, Encoded};
 use super::memo::Memo;
 use crate::hooks::BeforeReading;
+use crate::stake::{Basis, Certificates, Votes};
 use crate::{Aggregates, Handle};
 
 /// Holds the singles of 20,000 validators as JSON.
@@ -50,6 +51,7 @@ pub(super) struct Memos {
     /// By whether they are SSZ.
     pub(super) aggregates: Memo<(bool, Aggregates), Encoded, 4>,
     pub(super) attestations: Memo<(bool, Slot, Aggregates), Encoded, 4>,
+    pub(super) certificates: Memo<(Basis, Votes), Option<Certificates>, 4>,
 }
 
 /// Stands for one drawing of an epoch's committees, and does not keep it in memory.

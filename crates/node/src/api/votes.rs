@@ -73,7 +73,7 @@ impl InBlock {
 
 pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query: Query) -> ApiResult {
     api.may_name_own_validators()?;
-    let (slot, ids) = (Slot(slot), query.list::<Id>("id")?);
+    let (slot, ids) = (Slot(slot), query.only(&["id"])?.list::<Id>("id")?);
     if ids.is_empty() || ids.len() > MAX_IDS {
         return Err(ApiError::bad_request(format!("name 1 to {MAX_IDS} validators, as in `?id=1,2,3`")));
     }
@@ -184,7 +184,7 @@ struct RecentSlot {
 }
 
 pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
-    let limit = query.optional("limit")?.unwrap_or(usize::MAX);
+    let limit = query.only(&["limit"])?.optional("limit")?.unwrap_or(usize::MAX);
     api.slow_read(move |api| {
         let newest_first = api.node.0.ledger.ended().into_iter().rev().take(limit);
         let slots = newest_first.filter_map(|(slot, record)| {
@@ -252,7 +252,7 @@ struct OwnValidators {
 }
 
 pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResult {
-    let limit = query.optional("limit")?.unwrap_or(LISTED_BY_DEFAULT);
+    let limit = query.only(&["limit"])?.optional("limit")?.unwrap_or(LISTED_BY_DEFAULT);
     if limit > MAX_LISTED {
         return Err(ApiError::bad_request(format!(
             "`limit={limit}` is too many; ask for {MAX_LISTED} at most"

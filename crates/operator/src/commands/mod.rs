@@ -1,6 +1,7 @@
 //! The subcommands, one file each: an `Args` and a `run(Args) -> anyhow::Result<ExitCode>`. `files` has shared flags.
 
 mod beacon_network;
+mod certificate;
 mod doctor;
 mod files;
 mod identity;
@@ -32,6 +33,8 @@ pub enum Command {
     Network(network::Args),
     /// Check a node's files, disk, clock, reachability and agreement with its peers, and name each fix
     Doctor(doctor::Args),
+    /// Check a slot's certificates against the root of its validator set, with no node
+    Certificate(certificate::Args),
 }
 
 impl Command {
@@ -44,6 +47,7 @@ impl Command {
             Command::Keys(args) => keys::run(args),
             Command::Network(args) => network::run(args),
             Command::Doctor(args) => doctor::run(args),
+            Command::Certificate(args) => certificate::run(args),
         };
         match outcome {
             Err(error) if is_port_unavailable(&error) => {

@@ -31,6 +31,7 @@ mod restored;
 mod roster;
 mod signer;
 mod splits;
+mod stake;
 mod strangers;
 mod support;
 mod testnet;

@@ -46,7 +46,7 @@ struct Arrivals {
 pub(super) struct Growth {
     pub(super) at: Micros,
     value: usize,
-    seats: Runs,
+    pub(super) seats: Runs,
     /// How many of them were new across all values.
     pub(super) unseen: usize,
 }

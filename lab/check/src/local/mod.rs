@@ -9,6 +9,7 @@ mod duty;
 mod intake;
 mod life;
 mod pile;
+mod quorum;
 mod signing;
 mod taps;
 mod turn;
@@ -273,6 +274,9 @@ fn draw_curve(bench: &mut Bench<'_>, intakes: &[Intake<'_>]) {
         if 3 * held >= 2 * validators {
             bench.summary.quorum.get_or_insert(at);
         }
+    }
+    if !bench.duties.chain.stake.is_empty() {
+        bench.summary.quorum = quorum::reached_at(bench.duties, intakes, born).map(|at| moments.offset(at));
     }
     bench.summary.curve = curve;
 }

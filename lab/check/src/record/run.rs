@@ -102,6 +102,9 @@ pub struct Chain {
     pub genesis_validators_root: Root,
     /// What orders the seats. Validators in no entry have home 0 and operator 0.
     pub registry: Vec<Registered>,
+    /// Validators, and the stake of each. Those in no entry have 1.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stake: Vec<(Runs, u64)>,
 }
 
 /// Validators with one home and one operator. Seats are sorted by home, operator, then validator index.

@@ -37,6 +37,17 @@ fn a_healthy_slot_passes_with_its_figures() {
 }
 
 #[test]
+fn the_quorum_goes_by_stake_where_the_run_has_any() {
+    let quorum_ms = |stake_of_first_row| {
+        let mut story = Story::healthy();
+        story.run.chain.stake = vec![((0..12).into(), stake_of_first_row)];
+        story.passes()["quorum_ms"].clone()
+    };
+    assert_eq!(quorum_ms(1), Story::healthy().passes()["quorum_ms"]);
+    assert_eq!(quorum_ms(u64::MAX), serde_json::json!({"p50": 860.0, "p99": 920.0}));
+}
+
+#[test]
 fn a_node_that_lacks_an_owed_vote_is_a_miss_shown_with_its_source() {
     let report = starving(4).breaks(&[Delivered]);
     assert_eq!(report["promises"]["delivery"]["broken"], 1);

@@ -429,6 +429,7 @@ fn run() -> Run {
             slots_per_epoch: 1,
             committees: 1,
             validators: 24,
+            stake: Vec::new(),
             bitlist_limit: 2_048,
             fork_version: Bytes([1; 4]),
             genesis_validators_root: Bytes([2; 32]),

@@ -32,6 +32,7 @@ pub fn large(seed: u64) -> Scenario {
             slot_ms: SLOT_MS as u64,
             slots_per_epoch: dice.one_of(&[1, 1, 1, 1, 1, 2]),
             homes: dice.one_of(&[Homes::Operator, Homes::Operator, Homes::Index]),
+            stake: Vec::new(),
         },
         operators: Operators {
             unlisted: 0.0,

@@ -25,6 +25,7 @@ pub fn small(seed: u64) -> Scenario {
         slot_ms: dice.one_of(&[4000, 4000, 4000, 6000]),
         slots_per_epoch: slots_per_epoch.into(),
         homes: dice.one_of(&[Homes::Operator, Homes::Operator, Homes::Index]),
+        stake: Vec::new(),
     };
     let tiers = Sizes::Tiers(vec![[0.02, 0.3], [0.28, 0.65], [0.7, 0.05]]);
     let mut scenario = Scenario {

@@ -1,0 +1,112 @@
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bls::{Message, SecretKey, Signature};
+use certificate::Stake;
+use protocol::{CommitteeIndex, Time, Value};
+use tempfile::TempDir;
+use types::{Bitlist, Slot, ValidatorIndex};
+
+use crate::history::{Ended, Held, Standing};
+use crate::{Best, Handle};
+
+/// Two committees of 32, in slots of an hour. Validators 0 and 1 have a third of the stake each. The slot has ended.
+fn node() -> (TempDir, Handle, Slot) {
+    let (folder, node) = Handle::idle_with(|network| {
+        (network.spec.committees_per_slot, network.spec.slot_ms) = (2, 3_600_000);
+        network.registry.stake = vec![(ValidatorIndex(0), 2, 62).into()];
+    });
+    node.0.is_restoring.store(false, Ordering::Relaxed);
+    let slot = node.current_slot().unwrap() - 9;
+    (folder, node, slot)
+}
+
+/// The aggregates of these validators' votes for one head.
+fn votes(node: &Handle, slot: Slot, head: u32, voters: Range<u32>) -> Vec<Best> {
+    let (spec, committees) = (node.chain().spec(), node.chain().committees(slot.0).unwrap());
+    let data = node.network().development.value(spec, slot, head);
+    let message = Message::hash(spec.vote_root(&data));
+    let of_committee = |(committee, members): (CommitteeIndex, &[ValidatorIndex])| {
+        let positions = (0..members.len()).filter(|at| voters.contains(&members[*at].0));
+        let votes = positions.clone().map(|at| SecretKey::interop(members[at].0 as _).sign(&message));
+        let signature = votes.reduce(|sum, vote| sum.plus(&vote))?.to_bytes();
+        let bits = Bitlist::from_positions(members.len(), positions);
+        Some(Best { committee, value: Value::new(data.clone()), bits, signature })
+    };
+    (0..).zip(committees.of_slot(slot)).filter_map(of_committee).collect()
+}
+
+fn hold(node: &Handle, slot: Slot, standing: Standing, parts: &[Vec<Best>]) {
+    let mut list = parts.concat();
+    list.sort_by_key(|best| (best.committee, best.value.root));
+    node.0.history.lock().reopen(slot);
+    node.0.history.lock().record(slot, Held::new(list.clone().into(), standing));
+    list.iter().for_each(|best| node.0.grew(Time(0), slot, best.committee));
+}
+
+/// The stake of the quorum, and that of each certificate, which must verify.
+async fn weighed(node: &Handle, slot: Slot) -> (Option<u128>, Vec<u128>) {
+    let root = node.validator_set_of(slot).await.unwrap().unwrap().root(node.chain().spec(), slot);
+    let certificates = node.certificates_with_proofs(slot).await.unwrap().unwrap().by_stake;
+    certificates.iter().for_each(|it| assert_eq!((it.verify(&root), it.total_stake), (Ok(()), Stake(186))));
+    let quorum = node.quorum(slot).await.unwrap();
+    (quorum.map(|it| it.stake.0), certificates.iter().map(|it| it.stake.0).collect())
+}
+
+#[tokio::test]
+async fn a_quorum_comes_with_two_thirds_of_the_stake_and_not_with_one_unit_less() {
+    let (_folder, node, slot) = node();
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 1..63)]);
+    assert_eq!(weighed(&node, slot).await, (None, vec![123]));
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 1..64)]);
+    assert_eq!(weighed(&node, slot).await, (Some(124), vec![124]));
+}
+
+#[tokio::test]
+async fn a_validator_counts_once_for_a_value_however_many_aggregates_hold_it() {
+    let (_folder, node, slot) = node();
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 1..20), votes(&node, slot, 1, 1..40)]);
+    assert_eq!(weighed(&node, slot).await, (None, vec![100, 80]));
+
+    // As two lives may leave them.
+    let slot = slot + 1;
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 1..20), votes(&node, slot, 0, 1..40)]);
+    assert_eq!(weighed(&node, slot).await, (None, vec![100]));
+}
+
+#[tokio::test]
+async fn of_a_slot_that_it_has_missed_a_node_gives_a_quorum_and_nothing_less() {
+    let (_folder, node, slot) = node();
+    hold(&node, slot, Standing::Missed, &[votes(&node, slot, 0, 1..40)]);
+    assert_eq!(node.certificates(slot).await.unwrap(), None);
+
+    let (slot, aggregates) = (slot + 1, votes(&node, slot + 1, 0, 0..2).into());
+    let served = Ended { aggregates, committees: None, is_witnessed: false };
+    node.0.history.lock().served_before.insert(slot, served);
+    assert_eq!(weighed(&node, slot).await, (Some(124), vec![124]));
+    assert!(!node.certificates(slot).await.unwrap().unwrap().witnessed);
+}
+
+#[tokio::test]
+async fn a_reader_that_stops_polling_holds_up_no_other() {
+    let (_folder, node, slot) = node();
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..2)]);
+    let mut stalled = Box::pin(node.quorum(slot));
+    assert!(futures::poll!(&mut stalled).is_pending());
+    assert!(node.quorum(slot).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn committees_that_cancel_give_no_certificate_with_the_identity() {
+    let (_folder, node, slot) = node();
+    let mut parts = votes(&node, slot, 0, 0..64);
+    parts[1].signature =
+        Signature::identity().minus(&Signature::from_bytes(&parts[0].signature).unwrap()).to_bytes();
+    node.0.history.lock().record(slot, Held::new(Arc::from(parts), Standing::Final));
+    let certificate = node.certificates(slot).await.unwrap().unwrap().by_stake.remove(0);
+    assert_eq!(
+        (certificate.signers.count(), certificate.signature.decode().unwrap().is_identity()),
+        (32, false)
+    );
+}
