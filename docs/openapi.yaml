@@ -25,10 +25,12 @@ info:
     A signer's Remote Signing API, for blocks, has a port of its own and is described in `signing-api.yaml`.
 
     **Limits.** A body may have 16 MiB where a token is marked and 4 MiB elsewhere, and must arrive within 10 s.
-    Each request is judged by its own headers. Connections that have shown the right to write are never turned out: 512 stay open, until
-    they have been idle for two minutes, and more end with their reply. Others get 512 too, and beyond that the oldest is closed, first of an
+    Each request is judged by its own headers. Of the connections that have shown the right to write, 512 stay open, until
+    they have been idle for two minutes, and 512 more end with their reply. When all are taken, a newcomer closes the oldest of the
+    latter that only reads, is no signer's and has had 250 ms. Others get 512 too, and beyond that the oldest is closed, first of an
     address that has many. Both figures are lower if the node may open under 4,096 files.
     Among writers, duties, homes, liveness and look-ups of up to 32,768 named validators never wait behind other reads, unless their body is over 512 KiB.
+    Among those, questions of different sizes take turns. Duties of an epoch before the last wait with the other reads.
     A signer sends `Sealcast-Signer: true` with the right to write, and then shares no turn, stream or room with any other client.
     Writers get 64 event streams of `head`, `split` and `shared_keys`, and 64 of any topic. All others share 64 more. When these are taken,
     a newcomer closes one of an address that has more than its own. A list for `homes` or `liveness` may have 524,288 items.

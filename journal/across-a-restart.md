@@ -43,6 +43,20 @@ The checker's clause `served_is_accepted` held a reading against what its own li
 and reads `overlapping`: each of this life's votes must be in the best aggregate or in a valid sum beside it, which overlaps it in part. Delivery is still judged by `data` alone.
 A first version excused all of this life's votes where two such sums overlapped, so it would have passed a node that never served the second. A second reader replaced it.
 
+## A slot in which no peer agrees
+
+A node that restarts too late to be owed a slot serves it only if it has caught up. The core says so once peers' digests agree with its own, or repair has been calm for a while. With a rival of its peers' batch that nobody can split, neither happens.
+So the slot ended as missed, and both what was served and the confirmed rival got a 503 for good (measured, seed 837048795), though the two lives together held every vote.
+
+| option | verdict |
+| --- | --- |
+| Serve every resumed slot, marked | A node that was cut off to the end would serve a part as final |
+| Refuse the rival, as the first life would have | An overlap can come from a peer too, and the rival's votes are owed |
+| Tell the core what an earlier life holds | Its digests would claim votes that it cannot give |
+| **Decide at the slot's end, by what peers have shown** | Chosen. The node was in touch for the last third, which is the time that delivery is given. No digest showed votes that it cannot name, and each vote that a peer sent is in one life's aggregate |
+
+While it runs, that slot still gets a 503.
+
 ## Seats
 
 A signer reads its duties again if the node lacks its votes, or may have lost them. It places its own sum and chooses its aggregators by those, and leaves its plan as it is, so no second membership is signed.

@@ -37,7 +37,8 @@ All who may write had one line for slow questions, and on loopback with no token
 | **All of: kept replies, a line for voters' routes, a whole set of lines and rooms for callers that say they are signers, and turns on the HTTP thread** | Chosen |
 
 The header that a signer sends is no secret, and counts only with the right to write. Whoever has that could already submit without limit.
-Stock clients cannot send it, so they go by route and by size. Readers of duties for up to 32,768 validators look the same as such a client, and share its line.
+Stock clients cannot send it, so they go by route and by size. Readers of duties for up to 32,768 validators look the same as such a client, and share its line. So only one question of each size, by powers of two, is in that line at a time.
+A client then waits for one reader of each other size, and for those that ask as much as it does. To serve the shortest first would let small readers starve a large client.
 Turns on the HTTP thread are for `aggregates` and streams, which are made there, and for writing 200 large replies. A kept reply's key is all that it is made from, so nothing has to be invalidated. They take up to 17 MB at full size (calculated).
 
 Measured with one node of 400,000 validators, a signer apart with 100 keys and 200 readers, all on two cores, in the test profile, one run each. The changes were not timed one by one.
@@ -51,7 +52,10 @@ Measured with one node of 400,000 validators, a signer apart with 100 keys and 2
 | `duties/attester` of 30,000 validators, without a pause | 300 of 300 | 101 ms | 6.5 s |
 | `committees` of 90 different old slots, which no kept reply serves | 300 of 300 | 92 ms | 13.6 s |
 
-Not mended: 1,024 connections with the right to write that are all waiting keep a new one from being accepted. And each reader of a running slot is one request in the network thread's queue, ahead of a vote that comes after it.
+1,024 waiting connections with the right to write kept a new one from being accepted. More places would only move that number, and a bound on the lines would miss readers that are slow to take their reply.
+So a newcomer now closes the oldest reader beyond the first 512, once that has had 250 ms. Writes, streams, a signer's requests and waits for a slot's value are never closed.
+
+Not mended: each reader of a running slot is one request in the network thread's queue, ahead of a vote that comes after it.
 
 ## Addresses of builders
 

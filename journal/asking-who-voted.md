@@ -42,6 +42,9 @@ Two cases are decided the other way, on purpose:
 - **A round is waited out,** though two thirds and the operator have answered. Else a healthy spare that is merely far away would be missed.
 - **A name never makes a key live,** since it is a bare word. So a hostile roster node can hold up every watch, as it could with rule 18.
 - **Doubts are not passed on.** A first design had nodes name all whom they doubt. One node with a stuck chain doubts every voter for 64 slots, and would have held up all watches for so long. Only proven validators are named that long, since their signatures were checked.
+- **A vote that the API refuses is named too,** unchecked, since only those who may write get that far. It is also named in the epoch in which it came: askers keep their answers, so a client that is always a second late would else never show.
+  The price is one more epoch's wait after such a vote.
+- **A present operator is awaited off the roster too.** It answers as a guest, known by its identity. A former one that has also left is not: the chain has then taken both its keys and its place, and to wait would stop every later watch of those keys for good.
 - **Answers come in pages.** To merge runs until they fit would have kept the idle keys between them from ever passing.
 - **The node must still have witnessed the slot itself.** That covers a vote which spread before its node died. It has a price now that no word explains a digest: a node that compares with a peer which counts a small fork's votes and ours has not witnessed that slot.
 - **`votes/{slot}` heeds names and not silence.** Its `not_seen` is about this node, and is read to find dead operators. The page and the metrics ask nobody, so they can call a duty `missed` whose key voted late at another node, or on its fork.

@@ -19,3 +19,22 @@ The page said that no release could mend any of them. Four are prices that we ha
 | A power cut | True, but **a choice.** The argument is that a sync could hang, yet a reader could wait 100 ms for a sync as it does for a write. That would cover a healthy disk, for a sync's time in each reading |
 | Two aggregates that overlap in part | **Stood** |
 | [The strangers' allowance](api-answers.md#addresses-of-builders) | **Stood** for those that only read. For votes of active validators the manual calls it a fault, and [an older page](bugs/no-fix.md#more-singles-than-the-strangers-share-holds) says that it has no fix. The manual is right, since such votes cannot be made up |
+
+## What became of them
+
+The sentence that fell is mended: [refused votes are named, and an operator off the roster is awaited](asking-who-voted.md#smaller-choices). The first limit hid a fifth choice, to go on when no peer answers, and [that is mended too](peers-time.md#when-nobody-answers).
+The four choices stay, for these reasons. None of their alternatives was built, and no second reader has tried these arguments.
+
+**A hostile node holds up any watch.** To demand a signature with each name would also drop names that honest nodes cannot prove. A merger that is sent a vote for a value that it does not know has only the value's root, which hides the slot,
+so the signature could be of any age. Under other committees it cannot even tell whose key to try. Those names are all that is left of a fork whose own node has fallen silent. So the choice is between a watch that waits and one that passes a live key.
+The wait harms nobody's stake, needs a place on the roster, and as a rule its message names the node.
+
+**`--stopped-node`, and hand-over.** A dead operator and one that is cut off send the same bytes. Without the owner's word, no key could ever leave a dead machine under a watch. Beside a beacon chain no operators are recorded, so there is none to wait for,
+and to wait for two thirds of the roster would keep a stock client from starting where it would have started without Sealcast, which a promise forbids.
+
+**A reorg of the running slot's committees.** Two lives' aggregates can stand side by side because their bits are of one committee. Two shuffles' cannot: no reply names a shuffle, so a reader would check one of them against the wrong keys, and the counting promise would break for it.
+A new field could carry the second, but the core would then have to gather both at once. That would gain one slot after a reorg deeper than an epoch, whose votes already reach the chain as singles.
+
+**A power cut.** An append of 8 kB took 0.07 to 0.08 ms at the median, and under 0.2 ms at p99. With a sync it took 1.0 to 1.3 ms, and 8 to 14 ms (measured, three runs of 200 each in turn, on a shared disk).
+A stream reads every 10 ms, so that is up to 100 syncs a second, on the disk for which every vote waits, and a sync's time on each reading of a builder. What was only served was never confirmed as saved, and peers hold it too.
+So it is data that can be gathered again, and the node carries on without it.

@@ -16,6 +16,13 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The refusal that was left open, and P121
+
+Finding 3 below is [traced and mended](across-a-restart.md#a-slot-in-which-no-peer-agrees), by the one who reports it here.
+
+`steady_nodes_witness` was wrong. It demanded `witnessed: true` of a steady node that lacks a vote which a peer holds, where the reference says that the mark is `false`. That happens to votes of a slot's last moments, which no promise covers.
+It now allows `false` only if the node's final reading does lack a vote that one of its peers' has, and no node had served any such vote by three quarters of the slot. Its plant, which makes every mark `false`, is unchanged. No second reader has checked this.
+
 ## After the fixes of wrong answers
 
 A part of the audit, and two new runs, `restored` and `asked`, played by someone who wrote none of those fixes. The dev profile, on six shared cores, under a load of 11 to 70 on 32.

@@ -67,21 +67,30 @@ impl RosterSchedule {
         registry: &Registry,
     ) -> Vec<Option<NodeId>> {
         let network = self.network();
-        let runs = network.changes.iter().flat_map(|change| &change.operators);
-        let later =
-            runs.filter(|run| validator.0.checked_sub(run.first.0).is_some_and(|nth| nth < run.count));
         [registry.validators().operator(validator)]
             .into_iter()
             .chain(feed.moved_among(validator))
-            .chain(later.map(|run| Some(run.node)))
+            .chain(moves_of(validator, &network.changes).map(Some))
             .collect()
     }
 
-    /// The nodes that are on the roster in `epoch`, given the feed's `roster` for it.
-    pub fn active_in(&self, epoch: Epoch, roster: &Roster) -> Vec<NodeId> {
+    /// The validator's operator in `epoch`, given the feed's `registry` for it.
+    pub fn operator_in(
+        &self,
+        epoch: Epoch,
+        validator: ValidatorIndex,
+        registry: &Registry,
+    ) -> Option<NodeId> {
+        let network = self.network();
+        let moved_to = moves_of(validator, RosterChange::in_force(&network.changes, epoch)).last();
+        moved_to.or(registry.validators().operator(validator))
+    }
+
+    /// The roster in `epoch`, given the feed's `roster` for it.
+    pub fn roster_in(&self, epoch: Epoch, roster: &Roster) -> Roster {
         let (network, mut roster) = (self.network(), roster.clone());
         RosterChange::in_force(&network.changes, epoch).iter().for_each(|it| it.apply_to(&mut roster));
-        roster.active().map(|(node, _)| node).collect()
+        roster
     }
 
     /// What the feed says of `epoch`, with the changes that are in force by then.
@@ -101,6 +110,13 @@ impl RosterSchedule {
         let after = &last.insert(applied).after;
         EpochInfo { registry: after.registry.clone(), roster: after.roster.clone(), ..info }
     }
+}
+
+/// The nodes to which these changes give the validator, in order.
+fn moves_of(validator: ValidatorIndex, changes: &[RosterChange]) -> impl Iterator<Item = NodeId> {
+    let runs = changes.iter().flat_map(|change| &change.operators);
+    runs.filter(move |run| validator.0.checked_sub(run.first.0).is_some_and(|nth| nth < run.count))
+        .map(|run| run.node)
 }
 
 impl Applied {

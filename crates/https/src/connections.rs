@@ -1,6 +1,6 @@
 //! A listener's open connections, and who must leave when there are too many.
 //!
-//! A connection is *trusted* from its first request that is, and is then never turned out. Until then it is a
+//! A connection is *trusted* from its first request that is, and no stranger then turns it out. Until then it is a
 //! stranger's. The two kinds have their own places, so neither can use up the other's. When the strangers' are all
 //! taken, a newcomer takes the place of, in this order:
 //!
@@ -8,6 +8,9 @@
 //! 2. one of an address that no trusted request has come from, since a signer's is a stranger's for a round trip too;
 //! 3. one that carries no event stream;
 //! 4. the oldest.
+//!
+//! When the trusted places are all taken, a newcomer waits for one. Only a [reader](Connection::set_reading) that was not
+//! going to stay open gives its place up, once it has had a moment, so that no crowd of readers keeps a voter out.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -15,15 +18,19 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 /// The connections that an honest client may open at once, and one whose address is known.
 const ALLOWANCE: usize = 16;
 const KNOWN_ALLOWANCE: usize = 128;
 const MAX_KNOWN: usize = 256;
+/// A voter's question about its duties is answered in less, however many read.
+const READERS_MOMENT: Duration = Duration::from_millis(250);
 
 /// One open connection.
 #[derive(Clone)]
@@ -32,7 +39,9 @@ pub struct Connection(Arc<State>);
 struct State {
     number: u64,
     address: IpAddr,
+    opened: Instant,
     is_streaming: AtomicBool,
+    is_reading: AtomicBool,
     closed: Notify,
 }
 
@@ -47,7 +56,8 @@ impl Connection {
             IpAddr::V6(from) => Ipv6Addr::from_bits(from.to_bits() >> 64 << 64).into(),
             from => from,
         };
-        Self(Arc::new(State { number, address, is_streaming: false.into(), closed: Notify::new() }))
+        let (is_streaming, is_reading, closed) = Default::default();
+        Self(Arc::new(State { number, address, opened: Instant::now(), is_streaming, is_reading, closed }))
     }
 
     /// Its client's address. Of an IPv6 one only the /64 counts, since any host has all of that.
@@ -60,6 +70,11 @@ impl Connection {
         self.0.is_streaming.store(is_streaming, Relaxed);
     }
 
+    /// Says that its request only reads, and so may be cut short for a newcomer.
+    pub fn set_reading(&self) {
+        self.0.is_reading.store(true, Relaxed);
+    }
+
     /// Ends it, with whatever it is doing.
     pub fn close(&self) {
         self.0.closed.notify_one();
@@ -70,13 +85,19 @@ impl Connection {
 struct Table {
     /// By number, and so oldest first.
     strangers: BTreeMap<u64, Connection>,
-    /// With whether each may stay open between requests.
-    trusted: HashMap<u64, bool>,
+    /// The same, with whether each may stay open between requests.
+    trusted: BTreeMap<u64, (Connection, bool)>,
     /// Where trusted requests have come from, the latest first.
     known: VecDeque<IpAddr>,
 }
 
 impl Table {
+    fn turn_out_a_reader(&self) {
+        let mut passing = self.trusted.values().filter(|(_, is_kept)| !is_kept).map(|(it, _)| it);
+        let oldest = passing.find(|it| it.0.is_reading.load(Relaxed) && !it.0.is_streaming.load(Relaxed));
+        oldest.filter(|it| it.0.opened.elapsed() >= READERS_MOMENT).inspect(|it| it.close());
+    }
+
     fn turn_out_one(&mut self) {
         let mut held = HashMap::<IpAddr, (usize, bool)>::new();
         self.strangers.values().for_each(|it| held.entry(it.address()).or_default().0 += 1);
@@ -106,12 +127,12 @@ impl Place {
         let (State { number, address, .. }, mut table) = (&*self.connection.0, self.table.lock());
         if table.strangers.remove(number).is_some() {
             let is_kept = table.trusted.len() < self.places;
-            table.trusted.insert(*number, is_kept);
+            table.trusted.insert(*number, (self.connection.clone(), is_kept));
             table.known.retain(|known| known != address);
             table.known.push_front(*address);
             table.known.truncate(MAX_KNOWN);
         }
-        table.trusted.get(number) == Some(&true)
+        table.trusted.get(number).is_some_and(|(_, is_kept)| *is_kept)
     }
 }
 
@@ -137,11 +158,12 @@ impl Connections {
         Self { places, admitted: 0, table: Arc::default(), tasks: JoinSet::new() }
     }
 
-    /// Waits until a newcomer can be given a place. Meanwhile it is in the kernel's queue.
+    /// Waits until a newcomer can be given a place. Meanwhile later ones are in the kernel's queue.
     pub(crate) async fn room(&mut self) {
         while self.tasks.try_join_next().is_some() {}
         while self.table.lock().trusted.len() >= 2 * self.places {
-            self.tasks.join_next().await;
+            self.table.lock().turn_out_a_reader();
+            _ = timeout(READERS_MOMENT / 10, self.tasks.join_next()).await;
         }
     }
 
@@ -175,10 +197,7 @@ impl Connections {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::sync::oneshot::{Sender, channel};
-    use tokio::time::timeout;
 
     use super::*;
 
@@ -247,6 +266,22 @@ mod tests {
             }
         }
         assert!(!spared.iter().any(Sender::is_closed) && flood[..PLACES].iter().all(Sender::is_closed));
+    }
+
+    #[tokio::test]
+    async fn a_crowd_of_trusted_readers_keeps_no_newcomer_out() {
+        let (mut connections, mut crowd) = (Connections::new(PLACES), Vec::new());
+        for at in 0..2 * PLACES {
+            let first = |place: &Place| {
+                place.trust();
+                if at != PLACES {
+                    place.connection.set_reading();
+                }
+            };
+            crowd.push(connect(&mut connections, host(1), first).await);
+        }
+        timeout(100 * READERS_MOMENT, connections.room()).await.unwrap();
+        assert!((0..crowd.len()).filter(|at| crowd[*at].is_closed()).eq([PLACES + 1]));
     }
 
     #[tokio::test]

@@ -94,8 +94,8 @@ impl Server {
         loop {
             // Else newcomers could turn out a connection while it waits in that line.
             drop(handshakes.lock().await);
-            connections.room().await;
             let (socket, from) = axum::serve::Listener::accept(&mut self.listener).await;
+            connections.room().await;
             // Fails only if the client has gone already.
             _ = socket.set_nodelay(true);
             let (is_trusted, [for_trusted, for_strangers]) = (is_trusted.clone(), services.clone());

@@ -1,5 +1,7 @@
 //! How a slot that this life runs again goes on from what earlier lives have served of it.
 
+use std::sync::Arc;
+
 use bls::Signature;
 use protocol::{Aggregate, CommitteeIndex};
 use types::Slot;
@@ -7,11 +9,15 @@ use types::Slot;
 use crate::{Best, Handle};
 
 impl Handle {
-    /// The committees of which an earlier life has served aggregates that this one lists.
-    pub(crate) fn served_before(&self, slot: Slot) -> Vec<CommitteeIndex> {
+    /// The aggregates that an earlier life has served, and that this one lists.
+    pub(crate) fn earlier(&self, slot: Slot) -> Arc<[Best]> {
         let (digest, earlier) = (self.digest_of(slot), self.0.history.lock().earlier(slot));
-        let earlier = earlier.filter(|it| it.committees == digest);
-        earlier.iter().flat_map(|it| &*it.aggregates).map(|best| best.committee).collect()
+        earlier.filter(|it| it.committees == digest).map(|it| it.aggregates).unwrap_or_default()
+    }
+
+    /// The committees of those.
+    pub(crate) fn served_before(&self, slot: Slot) -> Vec<CommitteeIndex> {
+        self.earlier(slot).iter().map(|best| best.committee).collect()
     }
 
     /// Adds a duty's growth to what an earlier life has served of it. The smaller the steps, the more of them fit.

@@ -20,12 +20,12 @@ use types::{Hash256, NodeId, Slot, ValidatorIndex};
 
 use crate::admission::Admission;
 use crate::beacon_chain::BeaconChain;
+use crate::clock::BootTime;
 use crate::datagrams::Tally;
 pub(crate) use crate::gate::Submission;
 use crate::gate::{Gate, Post};
 use crate::history::{Ended, Held, History, Standing, Unchecked};
-use crate::inquiry::{Replies, Subject};
-use crate::known_time::BootTime;
+use crate::inquiry::{Replies, Subject, Witness};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
@@ -123,6 +123,7 @@ pub(crate) struct Shared {
     /// After a step of the clock there are a few more.
     pub(crate) views: watch::Sender<Vec<Arc<SlotView>>>,
     pub(crate) history: Mutex<History>,
+    pub(crate) witness: Mutex<Witness>,
     pub(crate) ledger: Ledger,
     pub(crate) admission: Admission,
     pub(crate) weighing: Weighing,
@@ -184,8 +185,10 @@ impl Handle {
     pub(crate) fn new(basics: Basics) -> (Self, mpsc::Receiver<Request>) {
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let history = Mutex::new(History::new(&basics.network.spec));
+        let witness = Witness::new(&basics.network.spec, history.lock().room());
         let shared = Shared {
             schedule: RosterSchedule::new(basics.network.clone()),
+            witness: Mutex::new(witness),
             started: basics.started,
             basics,
             metrics: Metrics::new(),

@@ -73,6 +73,11 @@ impl Unchecked {
         self.0.iter().any(|(index, bits)| u32::from(*index) == committee && bits.get(position as usize))
     }
 
+    pub(crate) fn are_all_in(&self, list: &[Best]) -> bool {
+        let has = |index, at| list.iter().any(|it| it.committee == index && it.bits.get(at));
+        self.0.iter().all(|(index, bits)| bits.positions().all(|at| has(*index, at)))
+    }
+
     /// Whether they are over a third of the slot's votes. Then this node is likely on a fork of its own, where seats
     /// may be other validators' and it is not sent every vote.
     pub(crate) fn are_many(&self, counted: usize) -> bool {

@@ -8,13 +8,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use signer::PeersTime;
 use tokio::task::spawn_blocking;
 use tracing::warn;
 
 use crate::Handle;
+use crate::clock::BootTime;
 
 const FILE: &str = "known-time";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -26,26 +26,6 @@ const GRAIN: Duration = Duration::from_millis(50);
 struct Note {
     boot_id: String,
     booted_at: BootTime,
-}
-
-/// When this machine booted, since the Unix epoch.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct BootTime(Duration);
-
-impl BootTime {
-    fn if_it_is(now: Duration) -> Self {
-        Self(now.saturating_sub(since_boot()))
-    }
-
-    /// The time now, since the Unix epoch.
-    pub(crate) fn now(self) -> Duration {
-        self.0.saturating_add(since_boot())
-    }
-}
-
-/// It counts on while the machine is suspended, and cannot be set.
-fn since_boot() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 fn boot_id() -> Result<String> {
@@ -81,7 +61,7 @@ pub(crate) async fn keep(node: Handle, data_dir: PathBuf) {
             PeersTime::Asking | PeersTime::Silent => None,
         };
         match learnt.map(BootTime::if_it_is) {
-            Some(new) if written.is_some_and(|old| old.0.abs_diff(new.0) < GRAIN) => {}
+            Some(new) if written.is_some_and(|old| old.now().abs_diff(new.now()) < GRAIN) => {}
             Some(new) => {
                 (*node.0.booted_at.lock(), written) = (Some(new), Some(new));
                 if let Ok(Err(error)) = spawn_blocking(move || write(&dir, new)).await {

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{EpochInfo, Registry};
+use chain::Registry;
 use tokio::time::timeout;
-use types::{Epoch, ValidatorIndex};
+use types::{Epoch, NodeId, ValidatorIndex};
 
 use crate::Handle;
 use crate::handle::Request;
@@ -32,7 +32,7 @@ pub(crate) struct Testimony {
     /// None if there was nothing to ask.
     replies: Option<Arc<Replies>>,
     /// Set if a node's silence counts as a doubt.
-    registry: Option<(Handle, Arc<Registry>)>,
+    registry: Option<(Handle, Epoch, Arc<Registry>)>,
 }
 
 impl Testimony {
@@ -48,16 +48,22 @@ impl Testimony {
             return Ok(Self::default());
         };
         let is_kept = now.0 - slot.0 <= room(spec.slots_per_epoch as usize) as u64;
-        let Some(EpochInfo { registry, roster, .. }) = node.chain().feed().epoch(epoch).filter(|_| is_kept)
-        else {
+        let Some(info) = node.chain().feed().epoch(epoch).filter(|_| is_kept) else {
             return if needs_answers { Err(Unasked::NotKept) } else { Ok(Self::default()) };
         };
-        let (roster, stopped) = (node.schedule().active_in(epoch, &roster), node.stopped_nodes().to_vec());
-        let subject = Subject { slot, roster, stopped, validators: registry.count() };
+        let (registry, roster) = (info.registry, node.schedule().roster_in(epoch, &info.roster));
+        let ids = roster.nodes().iter().zip((0..).map(NodeId));
+        let subject = Subject {
+            slot,
+            roster: roster.active().map(|(id, _)| id).collect(),
+            departed: ids.filter(|(it, _)| !it.active).map(|(it, id)| (it.peer_id, id)).collect(),
+            stopped: node.stopped_nodes().to_vec(),
+            validators: registry.count(),
+        };
         let replies = timeout(PATIENCE, node.ask(|client| Request::Inquire(subject, client))).await;
         Ok(Self {
             replies: Some(replies.ok().and_then(Result::ok).ok_or(Unasked::Busy)?),
-            registry: needs_answers.then(|| (node.clone(), registry)),
+            registry: needs_answers.then(|| (node.clone(), epoch, registry)),
         })
     }
 
@@ -69,10 +75,12 @@ impl Testimony {
     /// Fails also if a node that could know has not answered.
     pub(crate) fn clears(&self, validator: ValidatorIndex) -> Result<(), Doubt> {
         self.has_no_sign_of(validator)?;
-        let Some((replies, (node, registry))) = self.replies.as_ref().zip(self.registry.as_ref()) else {
+        let Some((replies, (node, epoch, registry))) = self.replies.as_ref().zip(self.registry.as_ref())
+        else {
             return Ok(());
         };
         let operators = node.schedule().operators_of(validator, node.chain().feed().as_ref(), registry);
-        replies.suffice_for(validator, operators.into_iter().flatten())
+        let operator = node.schedule().operator_in(*epoch, validator, registry);
+        replies.suffice_for(validator, operator, operators.into_iter().flatten())
     }
 }

@@ -80,7 +80,8 @@ pub(super) fn check_length(count: usize) -> ApiResult<()> {
 }
 
 pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
-    let api = api.for_body(&body);
+    // An old epoch is shuffled again, and no voter asks for one.
+    let api = if epoch < api.epoch().saturating_sub(1) { api.for_readers() } else { api.for_body(&body) };
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         let (drawn, info) = (draw(api, epoch)?, api.epoch_info(epoch)?);

@@ -207,7 +207,7 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
 }
 
 pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
-    let (current, now) = (api.epoch(), api.slot());
+    let (current, now, api) = (api.epoch(), api.slot(), api.for_body(&body));
     if epoch > current + 1 {
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }

@@ -48,7 +48,7 @@ use anyhow::Context;
 use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use signer::remote::FROM_SIGNER;
@@ -198,6 +198,7 @@ fn voters_routes(writers: Writers) -> Router<Api> {
         .route("/eth/v2/validator/aggregate_and_proofs", post(acknowledge::aggregates))
         .route("/sealcast/v1/homes", get(duties::homes).post(duties::homes_by_post))
         .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body))
+        .route_layer(map_request(readers::give_way))
         .merge(writes)
         .route("/eth/v1/beacon/blocks/head/root", get(head::root))
         .route("/eth/v1/beacon/genesis", get(beacon::genesis))
@@ -240,7 +241,7 @@ fn routes(api: &Api, writers: Writers, feed: Router<Api>) -> Router {
     voters_routes(writers)
         .merge(feed)
         .with_state(api.clone())
-        .merge(readers.with_state(api.clone().for_readers()))
+        .merge(readers.route_layer(map_request(readers::give_way)).with_state(api.clone().for_readers()))
         .fallback(async |uri: Uri| {
             ApiError::not_found(format!("there is no {}; docs/openapi.yaml lists the endpoints", uri.path()))
         })

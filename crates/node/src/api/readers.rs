@@ -12,7 +12,8 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use futures::{StreamExt, TryStreamExt, stream};
-use https::step_by_step;
+use https::{Trust, step_by_step};
+use signer::remote::FROM_SIGNER;
 use tokio::sync::Mutex;
 
 /// Writing this much to a socket takes about a tenth of a millisecond.
@@ -21,6 +22,13 @@ const PIECE: usize = 256 << 10;
 /// The same routes, in turns.
 pub(super) fn in_turns<S: Clone + Send + Sync + 'static>(routes: Router<S>) -> Router<S> {
     routes.route_layer(from_fn_with_state(Arc::default(), answer))
+}
+
+/// Lets a newcomer have this request's connection when there are too many, unless it is a signer's.
+pub(super) async fn give_way(request: Request) -> Request {
+    let trust = request.extensions().get::<Trust>().filter(|_| !request.headers().contains_key(FROM_SIGNER));
+    trust.inspect(|it| it.connection().set_reading());
+    request
 }
 
 async fn answer(State(line): State<Arc<Mutex<()>>>, request: Request, next: Next) -> Response {

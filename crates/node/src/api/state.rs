@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use chain::{Committees, EpochInfo};
+use futures::future::OptionFuture;
 use tokio::sync::Mutex;
 use types::{Epoch, Hash256, Slot, Spec};
 
@@ -24,8 +25,10 @@ const MAX_STREAMS: usize = 64;
 
 /// A stock client names fewer validators at once. Whoever names more waits among the readers.
 const MOST_OF_A_VOTER: usize = 1 << 15;
-/// What so many indices take in a body.
-const LONGEST_BODY_OF_A_VOTER: usize = 16 * MOST_OF_A_VOTER;
+/// What an index takes in a body at most.
+const BYTES_PER_INDEX: usize = 16;
+/// A voter's questions are of so many sizes, each twice the last.
+const SIZES: usize = MOST_OF_A_VOTER.ilog2() as usize + 1;
 
 /// Whose requests one [`Api`] serves. Each kind has its own, and so holds no turn, stream or room that another waits for.
 #[derive(Clone, Copy, PartialEq)]
@@ -77,6 +80,10 @@ pub(super) struct Api {
     /// Where its slow questions wait. A line takes at most one thread from the votes.
     line: Arc<Mutex<()>>,
     readers_line: Arc<Mutex<()>>,
+    /// Only one question of each size is in the voters' line, so that a crowd holds up only its like.
+    by_size: Arc<[Mutex<()>; SIZES]>,
+    size: Option<usize>,
+    is_for_readers: bool,
 }
 
 impl Api {
@@ -94,22 +101,30 @@ impl Api {
             before_reading: None,
             readers_line: if callers == Callers::Writers { Arc::default() } else { line.clone() },
             line,
+            by_size: Arc::default(),
+            size: None,
+            is_for_readers: false,
         }
     }
 
     /// The same, for all other routes.
     pub(super) fn for_readers(self) -> Self {
-        Self { line: self.readers_line.clone(), ..self }
+        Self { line: self.readers_line.clone(), size: None, is_for_readers: true, ..self }
     }
 
     /// The same, for a question about this many validators.
     pub(super) fn for_count(self, validators: usize) -> Self {
-        if validators > MOST_OF_A_VOTER { self.for_readers() } else { self }
+        let size = Some(validators.max(1).ilog2() as usize);
+        if validators > MOST_OF_A_VOTER || self.is_for_readers {
+            self.for_readers()
+        } else {
+            Self { size, ..self }
+        }
     }
 
     /// The same, for a question with this body.
     pub(super) fn for_body(self, body: &Body) -> Self {
-        if body.len() > LONGEST_BODY_OF_A_VOTER { self.for_readers() } else { self }
+        self.for_count(body.len().div_ceil(BYTES_PER_INDEX))
     }
 
     /// Nothing public ties a node off the roster to its validators, so it names them to no stranger on another machine.
@@ -151,7 +166,11 @@ impl Api {
         self,
         read: impl FnOnce(&Api) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let turn = self.line.clone().lock_owned().await;
+        let turn = {
+            let _first_of_its_size =
+                OptionFuture::from(self.size.map(|size| self.by_size[size].lock())).await;
+            self.line.clone().lock_owned().await
+        };
         blocking(move || {
             let _turn = turn;
             read(&self)

@@ -59,9 +59,12 @@ impl Inquiries {
     ) {
         let ended = self.handle.chain().spec().slot_start(subject.slot + 1);
         let (age, us) = (self.handle.clock().unix_time().saturating_sub(ended), self.own_name());
+        let departed = subject.departed.clone();
         let guests = || {
-            let peers = transport.peers().into_iter().map(|it| it.peer);
-            peers.filter(|peer| peer.is_named_guest()).chain([us]).collect()
+            let peers = transport.peers().into_iter().filter(|it| matches!(it.peer, Peer::Guest(_)));
+            let peers = peers.map(|it| (it.peer, it.identity)).chain([(us, self.handle.peer_id())]);
+            let with_ids = peers.map(|(peer, identity)| (peer, departed.get(&identity).copied()));
+            with_ids.filter(|(peer, id)| id.is_some() || peer.is_named_guest() || *peer == us).collect()
         };
         self.asker.ask((self.began.elapsed(), age), subject, guests, client);
     }
@@ -86,9 +89,10 @@ impl Inquiries {
     pub(super) fn send(&mut self, now: Time, publisher: &Publisher, transport: &mut dyn Transport) {
         let (us, steady) = (self.own_name(), self.began.elapsed());
         let (now, uptime) = (now.since(Time(0)), self.handle.0.started.elapsed());
+        let node = self.handle.clone();
         let answer = |question, peers| {
             let times = (now, sure_uptime(now, uptime, peers));
-            publisher.witness.answer(question, times, publisher.estranged.first())
+            node.0.witness.lock().answer(question, times, publisher.estranged.first())
         };
         for (from, inquiry) in std::mem::take(&mut self.received) {
             let peers = self.handle.peers_time();

@@ -18,8 +18,7 @@ use super::own_votes::{OwnVotes, Submitted, millis_into};
 use super::reach::{Estranged, Looks, Reach};
 use super::shown::Shown;
 use super::slots::other_nodes;
-use crate::history::{Ended, Held, Standing, Unchecked, room};
-use crate::inquiry::Witness;
+use crate::history::{Ended, Held, Standing, Unchecked};
 use crate::ledger::{Fate, SlotEnd};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
@@ -80,7 +79,6 @@ pub(super) struct Publisher {
     /// Bounded by the core's queues, since every ticket gets a verdict.
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
     pub(super) own_votes: OwnVotes,
-    pub(super) witness: Witness,
     pub(super) looks: Looks,
     pub(super) estranged: Estranged,
     /// Of the slot that ended last.
@@ -95,9 +93,7 @@ pub(super) struct Publisher {
 
 impl Publisher {
     pub(super) fn new(handle: Handle, summaries: mpsc::Sender<SlotSummary>, gives_receipts: bool) -> Self {
-        let spec = handle.chain().spec();
         Self {
-            witness: Witness::new(spec, room(spec.slots_per_epoch as usize)),
             handle,
             summaries,
             running: BTreeMap::new(),
@@ -196,7 +192,11 @@ impl Publisher {
     /// Notes a message from our signer, a client or a guest, for those who ask whose votes have entered here.
     fn entered(&mut self, message: &Message) {
         if let Some(view) = self.handle.view(message.slot()) {
-            self.witness.note(view.slot, validators(&view, [(&message.committee, &message.seats)]));
+            self.handle
+                .0
+                .witness
+                .lock()
+                .note(view.slot, validators(&view, [(&message.committee, &message.seats)]));
         }
     }
 
@@ -211,6 +211,18 @@ impl Publisher {
         {
             running.shown.note(&frame, now);
         }
+    }
+
+    /// Whether a resumed slot that is ending has every vote that peers have shown, in what is `counted` or in what an
+    /// earlier life has served.
+    pub(super) fn holds_all_shown(&self, view: &SlotView, counted: &[Aggregate<Signature>]) -> bool {
+        let is_resumed = self.gives_receipts && *self.handle.0.resumed.lock() == Some(view.slot);
+        self.running.get(&view.slot).filter(|_| is_resumed).is_some_and(|running| {
+            !running.is_behind
+                && (!self.is_builder_in(view)
+                    || running.shown.is_within(view, &seats_in(counted), &running.sent))
+                && Unchecked::new(view, &running.sent, counted).are_all_in(&self.handle.earlier(view.slot))
+        })
     }
 
     pub(super) fn fell_behind(&mut self, slot: Slot) {
@@ -362,12 +374,9 @@ impl Publisher {
     ) {
         let running = self.running.remove(&view.slot).unwrap_or_default();
         let last_growth = running.last_growth;
-        let mut voted: BTreeMap<CommitteeIndex, Seats> = BTreeMap::new();
-        for aggregate in &aggregates {
-            voted.entry(aggregate.committee).or_default().add(&aggregate.seats);
-        }
+        let voted = seats_in(&aggregates);
         let doubted = running.doubted(view, &voted);
-        self.witness.note(view.slot, doubted.iter().copied());
+        self.handle.0.witness.lock().note(view.slot, doubted.iter().copied());
         self.handle.0.history.lock().doubts.ended(view.slot, validators(view, &voted), doubted.into_iter());
         let [for_other_values, unchecked] =
             [&running.unchecked, &running.sent].map(|seats| Unchecked::new(view, seats, &aggregates));
@@ -462,6 +471,12 @@ impl Publisher {
             whole: end.is_whole,
         });
     }
+}
+
+fn seats_in(aggregates: &[Aggregate<Signature>]) -> BTreeMap<CommitteeIndex, Seats> {
+    let mut seats = BTreeMap::<_, Seats>::new();
+    aggregates.iter().for_each(|it| seats.entry(it.committee).or_default().add(&it.seats));
+    seats
 }
 
 /// A vote that came ahead of its value and was then counted leaves no doubt.

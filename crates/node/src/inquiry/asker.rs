@@ -8,8 +8,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use chain::PeerId;
 use net::{Quota, Rate};
 use protocol::Peer;
+use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use types::{NodeId, Slot, Spec};
 
@@ -32,7 +34,9 @@ pub(crate) struct Subject {
     pub(crate) slot: Slot,
     /// The roster in that epoch.
     pub(crate) roster: Vec<NodeId>,
-    /// Those of it that the owner says are stopped. They are asked all the same.
+    /// The nodes that had left it by then. One may still be an operator, and run as a guest.
+    pub(crate) departed: FxHashMap<PeerId, NodeId>,
+    /// Those that the owner says are stopped. They are asked all the same.
     pub(crate) stopped: Vec<NodeId>,
     /// How many validators there are.
     pub(crate) validators: u32,
@@ -98,22 +102,26 @@ impl Asker {
     }
 
     /// Gives `client` the replies, now or at a round's end. The slot has been over for `age`. A new inquiry asks these
-    /// `guests` too.
+    /// `guests` too, each with the id that it once had on the roster.
     pub(crate) fn ask(
         &mut self,
         (now, age): (Duration, Duration),
         subject: Subject,
-        guests: impl FnOnce() -> Vec<Peer>,
+        guests: impl FnOnce() -> Vec<(Peer, Option<NodeId>)>,
         client: oneshot::Sender<Arc<Replies>>,
     ) {
-        let Subject { slot, roster, stopped, validators } = subject;
+        let Subject { slot, roster, stopped, validators, .. } = subject;
         let Some(inquiry) = self.inquiries.iter_mut().rfind(|it| it.slot == slot) else {
-            let awaited = roster.iter().copied().filter(|node| !stopped.contains(node)).collect();
+            let guests = guests();
             self.inquiries.push_back(Inquiry {
                 slot,
                 validators,
-                replies: Arc::new(Replies::new(awaited)),
-                pending: roster.into_iter().map(Peer::Node).chain(guests()).collect(),
+                replies: Arc::new(Replies::new(&roster, stopped, &guests)),
+                pending: roster
+                    .into_iter()
+                    .map(Peer::Node)
+                    .chain(guests.iter().map(|(peer, _)| *peer))
+                    .collect(),
                 unasked: Vec::new(),
                 waves_left: WAVES,
                 rounds_left: self.rounds - 1,

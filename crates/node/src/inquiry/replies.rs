@@ -53,6 +53,9 @@ pub(crate) struct Replies {
     awaited: BTreeSet<NodeId>,
     /// Those of them that have answered to the last page, and for the whole epoch.
     whole: BTreeSet<NodeId>,
+    stopped: Vec<NodeId>,
+    /// The guests that were once on the roster, with their ids there, and whether they have answered as fully.
+    departed: BTreeMap<Peer, (NodeId, bool)>,
     named: RoaringBitmap,
     /// From each one's first name to its last. Only to tell the owner whose word it was.
     spans: Vec<(Peer, RangeInclusive<u32>)>,
@@ -63,8 +66,10 @@ pub(crate) struct Replies {
 }
 
 impl Replies {
-    pub(super) fn new(awaited: BTreeSet<NodeId>) -> Self {
-        Self { awaited, ..Self::default() }
+    pub(super) fn new(roster: &[NodeId], stopped: Vec<NodeId>, guests: &[(Peer, Option<NodeId>)]) -> Self {
+        let awaited = roster.iter().copied().filter(|node| !stopped.contains(node)).collect();
+        let departed = guests.iter().filter_map(|&(peer, id)| Some((peer, (id?, false)))).collect();
+        Self { awaited, stopped, departed, ..Self::default() }
     }
 
     pub(super) fn page_due_from(&self, peer: Peer) -> u32 {
@@ -88,7 +93,7 @@ impl Replies {
             (None, Peer::Node(node)) if is_whole && self.awaited.contains(&node) => {
                 self.whole.insert(node);
             }
-            (None, _) => {}
+            (None, _) => drop(self.departed.entry(peer).and_modify(|(_, whole)| *whole = is_whole)),
         }
         self.estranged.retain(|node| !self.whole.contains(node));
         next_page.is_none()
@@ -107,15 +112,25 @@ impl Replies {
         self.estranged.first().map_or(Ok(()), |node| Err(Doubt::Estranged(*node)))
     }
 
-    /// Fails unless these operators of the validator have answered, and over two thirds of the roster.
+    /// Fails unless the validator's operator has answered, on the roster or off it, those of its `other_operators`
+    /// that are on the roster, and over two thirds of that.
     pub(crate) fn suffice_for(
         &self,
         validator: ValidatorIndex,
-        operators: impl IntoIterator<Item = NodeId>,
+        operator: Option<NodeId>,
+        other_operators: impl IntoIterator<Item = NodeId>,
     ) -> Result<(), Doubt> {
         let is_silent = |node: &NodeId| self.awaited.contains(node) && !self.whole.contains(node);
         let (answered, asked) = (self.whole.len(), self.awaited.len());
-        match operators.into_iter().find(is_silent) {
+        let is_accounted_for = |node: &NodeId| {
+            self.whole.contains(node)
+                || self.stopped.contains(node)
+                || self.departed.values().any(|it| *it == (*node, true))
+        };
+        match operator
+            .filter(|it| !is_accounted_for(it))
+            .or_else(|| other_operators.into_iter().find(is_silent))
+        {
             Some(operator) => Err(Doubt::SilentOperator { validator, operator }),
             None if asked > 0 && 3 * answered <= 2 * asked => Err(Doubt::FewAnswers { answered, asked }),
             None => Ok(()),

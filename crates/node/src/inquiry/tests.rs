@@ -1,4 +1,3 @@
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,7 +61,13 @@ impl Network {
 
     fn ask(&mut self) -> Arc<Replies> {
         let roster = (0..self.nodes.len() as u32).map(NodeId).collect();
-        let subject = Subject { slot: SLOT, roster, stopped: self.stopped.clone(), validators: VALIDATORS };
+        let subject = Subject {
+            slot: SLOT,
+            roster,
+            departed: Default::default(),
+            stopped: self.stopped.clone(),
+            validators: VALIDATORS,
+        };
         let (client, mut replies) = oneshot::channel();
         self.asker.ask((self.now, Duration::ZERO), subject, Vec::new, client);
         loop {
@@ -89,7 +94,7 @@ impl Network {
 
 fn clear(replies: &Replies, validator: u32, operator: usize) -> Result<(), Doubt> {
     replies.have_no_sign_of(ValidatorIndex(validator))?;
-    replies.suffice_for(ValidatorIndex(validator), [NodeId(operator as u32)])
+    replies.suffice_for(ValidatorIndex(validator), Some(NodeId(operator as u32)), [])
 }
 
 /// Node `n` is the operator of validators `3n` to `3n + 2`. The first votes there, the second anywhere, the third nowhere.
@@ -231,7 +236,7 @@ fn scattered_keys_come_in_pages_and_none_is_denied_before_its_page() {
     let first =
         net.nodes[0].witness.answer(Question { slot: SLOT, from: 0 }, (net.now, net.now), None).unwrap();
     assert!(first.encode().len() <= 4 * 1198);
-    let mut replies = Replies::new(BTreeSet::new());
+    let mut replies = Replies::new(&[], Vec::new(), &[]);
     replies.take(Peer::Node(NodeId(0)), &first, VALIDATORS);
     let is_open = |validator| replies.have_no_sign_of(ValidatorIndex(validator)).is_err();
     assert_eq!([1, 4093, 4097].map(is_open), [false, false, true]);

@@ -46,6 +46,17 @@ impl Witness {
         }
     }
 
+    /// Their votes for `slot` have come in slot `now`, which may be any other. Askers may have had their answer about
+    /// that epoch, and the keys are running now, so the running epoch names them too.
+    pub(crate) fn note_untimely(&mut self, slot: Slot, now: Slot, validators: &[ValidatorIndex]) {
+        self.note(now, validators.iter().copied());
+        let epoch = self.spec.epoch_of(slot);
+        // Any other would push out an epoch that was run, and pass for one that is kept whole.
+        if epoch == self.spec.epoch_of(now) + 1 || self.epochs.iter().any(|(kept, _)| *kept == epoch) {
+            self.note(slot, validators.iter().copied());
+        }
+    }
+
     /// None until the slot has ended. `now` is the Unix time, and the process has [surely](sure_uptime) run for `uptime`.
     pub(crate) fn answer(
         &self,

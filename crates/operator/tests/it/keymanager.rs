@@ -378,6 +378,22 @@ fn no_history_is_exported_from_a_stale_data_folder_while_the_keys_sign() {
 }
 
 #[test]
+fn exported_development_keys_vote_again_only_once_their_history_is_back() {
+    let mut net = Testnet::running(Shape { nodes: 1, validators: 8, slot_ms: 600, ..Shape::default() });
+    fs::create_dir(net.path("keystores")).unwrap();
+    net.wait_for_votes(0, 0, 8);
+    for (action, votes) in [("export-history", 0), ("import-history", 8)] {
+        net.stop(0, Signal::TERM);
+        let line = ["keys", action, "out.json", "--data-dir", "data-0"];
+        assert!(sealcast().current_dir(net.path("")).args(line).status().unwrap().success());
+        net.start(0);
+        let signing = wait_for("the keys", || net.metric(0, "sealcast_signer_keys{state=\"signing\"}"));
+        assert_eq!(signing, f64::from(votes));
+    }
+    net.wait_for_votes(0, net.slot() + 1, 8);
+}
+
+#[test]
 fn a_node_gathers_votes_while_its_keystores_are_being_opened() {
     let mut net = Testnet::new(Shape { nodes: 2, slot_ms: 600, ..Shape::default() });
     with_keystores(&mut net, 0..1);

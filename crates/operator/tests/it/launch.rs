@@ -9,14 +9,14 @@ use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell_epochs};
 use crate::support::{refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
-fn begin_record(net: &Testnet, keys: &str, folder: &str) -> Command {
+pub(crate) fn begin_record(net: &Testnet, keys: &str, folder: &str) -> Command {
     let mut command = sealcast();
     command.args(["keys", "begin-record", "--interop-keys", keys, "--node", &net.url(0, "")]);
     command.arg("--network").arg(&net.configs[0].network).arg("--data-dir").arg(net.path(folder));
     command
 }
 
-fn output(command: &mut Command) -> String {
+pub(crate) fn output(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()

@@ -100,10 +100,15 @@ fn a_voter_is_answered_before_most_readers_that_asked_earlier() {
     let validators =
         |_| "GET /eth/v1/beacon/states/head/validators?status=exited HTTP/1.0\r\n\r\n".to_owned();
     let others_duties = |_| format!("POST {duties} HTTP/1.0\r\ncontent-length: {}\r\n\r\n{all}", all.len());
-    let cases: [(&dyn Fn(usize) -> String, &str); 3] = [
+    let old_duties = |epoch| {
+        format!("POST /eth/v1/validator/duties/attester/{epoch} HTTP/1.0\r\ncontent-length: 5\r\n\r\n[\"2\"]")
+    };
+    let cases: [(&dyn Fn(usize) -> String, &str); 5] = [
         (&committees, "x-stock-client"),
         (&validators, "x-stock-client"),
         (&others_duties, signer::remote::FROM_SIGNER),
+        (&others_duties, "x-stock-client"),
+        (&old_duties, "x-stock-client"),
     ];
     for (request, voter) in cases {
         let ask = |mut socket: &TcpStream, text: String| socket.write_all(text.as_bytes()).unwrap();

@@ -99,6 +99,44 @@ fn a_node_with_one_of_four_down_says_who_did_not_vote_and_of_that_nodes_keys_onc
     wait_for_a_plain_no(&net, 0);
 }
 
+#[test]
+fn a_vote_that_the_api_refuses_is_not_denied() {
+    let mut net = without_keys(Shape { nodes: 2, validators: 8, committees: 1, ..Shape::default() });
+    (0..2).for_each(|node| net.start(node));
+    let plain = wait_for_a_plain_no(&net, 5);
+    let refuse = |path, body: serde_json::Value| assert_eq!(net.post(0, path, None, &body).unwrap().0, 400);
+    let slot = wait_for("a slot of which node 1 answers", || {
+        let slot = net.slot();
+        assert_eq!(post_vote(&net, 0, 1, plain).unwrap().0, 400);
+        refuse("/sealcast/v1/batches", json!(crate::api::batch_in(&net, plain - 1, &[2, 3])));
+        let data = net.network.development.value(&net.network.spec, types::Slot(slot), 0);
+        let root = bls::Message::hash(net.network.spec.vote_root(&data));
+        let signature = bls::SecretKey::interop(4).sign(&root).into();
+        let unseated = types::SingleAttestation { committee_index: 1, attester_index: 4, data, signature };
+        refuse("/eth/v2/beacon/pool/attestations", json!([unseated]));
+        (net.slot() == slot && has_voted(&net, slot, 5) == [Some(false); 3]).then_some(slot)
+    });
+    assert_eq!([1, 2, 3, 4].map(|validator| has_voted(&net, slot, validator)), [[None; 3]; 4]);
+}
+
+#[test]
+fn an_operator_that_has_left_the_roster_and_kept_its_validators_must_answer_for_them() {
+    let mut net = network(3);
+    let left = chain::RosterNode { active: false, ..net.network.roster.nodes()[2].clone() };
+    net.network.changes.push(chain::RosterChange {
+        epoch: 1,
+        operators: Vec::new(),
+        nodes: vec![chain::NumberedNode::new(NodeId(2), left)],
+    });
+    net.network.spec.genesis_time -= 10;
+    net.network.save(&net.configs[0].network).unwrap();
+    (0..2).for_each(|node| net.start(node));
+    let slot = wait_for_a_plain_no(&net, 3);
+    assert_eq!(has_voted(&net, slot, 6)[..2], [None; 2]);
+    net.start(2);
+    wait_for_a_plain_no(&net, 6);
+}
+
 /// Nodes 1 and 3 have roster addresses at which nobody listens, as behind NAT, so neither can reach the other.
 #[test]
 fn a_node_with_no_inbound_port_hears_from_an_operator_that_has_none_either() {

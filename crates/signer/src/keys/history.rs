@@ -1,7 +1,8 @@
 //! What must stay with a folder's keys whatever becomes of a data folder: the history that was imported for them, and
 //! which of them have left with an export.
 //!
-//! It is one file beside the keystores. Change it only under the folder's [lock](super::KeystoresLock). A signing record
+//! It is one file beside the keystores. Development keys have none, so a second, beside the record, says which have left.
+//! Change it only under the folder's [lock](super::KeystoresLock). A signing record
 //! can be replaced by an empty one and this cannot, so a file that is damaged is refused and never set aside.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -22,7 +22,7 @@ use tracing::{error, info, warn};
 use types::{Epoch, Hash256, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
-use crate::keys::{Folder, KeyError, Newcomer, NotAdded, digest};
+use crate::keys::{Folder, KeptHistory, KeyError, Newcomer, NotAdded, digest};
 use crate::service::{Busy, Mailbox};
 use crate::{Floors, Key, RecordError, RemovalError};
 
@@ -99,16 +99,18 @@ pub(super) struct HeldKeys {
 }
 
 impl HeldKeys {
-    /// Also returns the keys that may sign at once. With `watch_from`, there are none.
+    /// Also returns the keys that may sign at once. With `watch_from`, there are none. `beside_record` says which of the
+    /// `fixed` have left, unless they have a keystore too.
     pub(super) fn new(
-        fixed: Vec<Key>,
+        (fixed, beside_record): (Vec<Key>, &KeptHistory),
         folder: Option<Folder>,
         network: Hash256,
         data_dir: &Path,
         watch_from: Option<Epoch>,
     ) -> (Self, Vec<Key>) {
-        let retired: FxHashSet<_> =
-            folder.iter().flat_map(|it| it.history.retired(network, data_dir)).collect();
+        let mut retired = FxHashSet::from_iter(beside_record.retired(network, data_dir));
+        folder.iter().flat_map(Folder::opened).for_each(|it| _ = retired.remove(&it.key.name()));
+        retired.extend(folder.iter().flat_map(|it| it.history.retired(network, data_dir)));
         let stored =
             folder.iter().flat_map(Folder::opened).map(|it| (it.key.clone(), false, it.keystore.path()));
         let (mut held, mut ready) = (BTreeMap::new(), Vec::new());

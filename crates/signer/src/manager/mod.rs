@@ -22,7 +22,7 @@ use self::held::HeldKeys;
 pub use self::held::{KEY_COUNTS_HELP, KeyCounts};
 use self::watch::Watch;
 pub use self::watch::{Blind, Lookout};
-use crate::keys::{CACHE_FILE, Folder, KeystoresLock, blame};
+use crate::keys::{CACHE_FILE, Folder, KeptHistory, KeystoresLock, blame};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
 use crate::{Clock, Floors, Key, Settings, Signer, record_dir};
@@ -56,7 +56,7 @@ impl KeyManager {
             .unzip();
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
         let (keys, ready) = HeldKeys::new(
-            settings.interop_keys.keys(registry),
+            (settings.interop_keys.keys(registry), &KeptHistory::read(&record_dir(data_dir))?),
             folder,
             spec.genesis_validators_root,
             data_dir,

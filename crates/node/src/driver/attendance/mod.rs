@@ -7,7 +7,8 @@
 //! - An ended slot is *final* if it was owed: the process began 2 s before its two thirds, and was not away across that
 //!   moment, or caught up afterwards. It must have had a value in time to count votes. That is decided once, at its end.
 //!   One with a later start is final too if the node has *resumed* it, with the votes that its last life wrote down, and
-//!   has caught up. Those may be nowhere else.
+//!   has caught up. Those may be nowhere else. If they overlap its peers' in part, no peer ever agrees with it. So it has
+//!   also caught up if it was in touch for the slot's last third, and its lives together hold all that peers have shown.
 //! - It was *witnessed* if the node ran from its start, was never away from one third on, had a value to count, and
 //!   kept hearing roster peers. Only then may the node say that somebody did not vote, and only if enough of the
 //!   roster was in its [reach](super::reach).
@@ -77,6 +78,8 @@ struct Sight {
     has_gap: bool,
     value_at: Option<Time>,
     heard: Option<Time>,
+    /// Since when it has heard peers with no long silence, and has not been away.
+    in_touch_since: Option<Time>,
 }
 
 impl Sight {
@@ -85,7 +88,7 @@ impl Sight {
         if view.third() < to.time && from < view.end() {
             let was_behind = self.behind.replace(to.steady + patience(view.length)).is_some();
             self.missed_deadline |= view.two_thirds() < to.time && (from < view.two_thirds() || was_behind);
-            self.has_gap = true;
+            (self.has_gap, self.in_touch_since) = (true, None);
         }
     }
 
@@ -182,6 +185,7 @@ impl Attendance {
             has_gap: false,
             value_at: None,
             heard: None,
+            in_touch_since: None,
         };
         sight.was_away(view.start, self.now);
         if began_in_it {
@@ -203,6 +207,17 @@ impl Attendance {
         self.slots.entry(slot).and_modify(|sight| sight.is_resumed = true);
     }
 
+    /// The slot is ending, and the node's lives together hold all that peers have shown of it.
+    pub(super) fn holds_all_shown(&mut self, slot: Slot) {
+        if let Some(sight) = self.slots.get_mut(&slot)
+            && sight.is_resumed
+            && sight.in_touch_since.is_some_and(|since| since <= sight.view.two_thirds())
+            && !sight.is_silent_until(sight.view.end())
+        {
+            sight.behind = None;
+        }
+    }
+
     /// A frame has come from a roster peer.
     pub(super) fn heard(&mut self) {
         let Moment { time, steady } = self.now;
@@ -214,6 +229,8 @@ impl Attendance {
         }
         for sight in self.slots.values_mut().filter(|it| (it.view.third()..it.view.end()).contains(&time)) {
             sight.has_gap |= sight.is_silent_until(time) || (was_cut_off && sight.view.two_thirds() < time);
+            sight.in_touch_since =
+                sight.in_touch_since.filter(|_| !sight.is_silent_until(time)).or(Some(time));
             sight.heard = Some(time);
         }
     }

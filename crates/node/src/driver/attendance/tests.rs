@@ -148,6 +148,21 @@ fn a_slot_that_is_resumed_after_a_late_start_is_final_only_if_the_node_has_caugh
 }
 
 #[test]
+fn a_resumed_slot_with_which_no_peer_agrees_is_final_only_if_peers_had_its_last_third_to_show_their_votes() {
+    for (is_resumed, peers_from, is_final) in [(true, 2000, true), (true, 3000, false), (false, 2000, false)]
+    {
+        let mut story = Story::begun(1600);
+        (story.core_is_ready, story.has_peers) = (false, false);
+        if is_resumed {
+            story.attendance.resumed(SLOT);
+        }
+        story.runs_until(peers_from).has_peers = true;
+        story.runs_until(4000).attendance.holds_all_shown(SLOT);
+        assert_eq!(story.end().is_final, is_final, "{peers_from}");
+    }
+}
+
+#[test]
 fn a_slot_is_witnessed_only_with_peers_from_one_third_to_its_end() {
     for (from, to, verdict) in
         [(-1000, 1300, WITNESSED), (-1000, 4000, FINAL), (1400, 4000, FINAL), (1400, 3900, FINAL)]

@@ -75,6 +75,11 @@ impl History {
         Ok((Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?, spec))
     }
 
+    /// Which keys have left that have no keystore, as development keys have not. The record's lock covers it.
+    fn beside_record(&self) -> Result<KeptHistory> {
+        Ok(KeptHistory::read(&record_dir(self.data_dir()))?)
+    }
+
     pub(super) fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
         if !self.has_record() {
             bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir().display());
@@ -94,7 +99,7 @@ impl History {
             )
         })?;
         let held = stated_keys(keystores)?;
-        let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
+        let (kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
         record.include(&held);
         ensure!(
@@ -108,9 +113,14 @@ impl History {
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
         let drafts = [Draft::new(&self.file, &history)?, Draft::new(&seals, &record.export_seals())?];
-        kept.retire(network, &held, &history.floors(None), self.data_dir());
-        kept.save()
-            .context("cannot note that the keys have left, so a restart would sign with them again")?;
+        let stored = HashSet::<&PublicKeyBytes>::from_iter(&held);
+        let others =
+            Vec::from_iter(history.data.iter().map(|it| it.pubkey).filter(|key| !stored.contains(key)));
+        for (mut kept, keys) in [(self.beside_record()?, &others), (kept, &held)] {
+            kept.retire(network, keys, &history.floors(None), self.data_dir());
+            kept.save()
+                .context("cannot note that the keys have left, so a restart would sign with them again")?;
+        }
         drafts.into_iter().try_for_each(Draft::publish)?;
         println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
         if !held.is_empty() {
@@ -119,10 +129,11 @@ impl History {
                 keystores.display()
             );
         }
-        let others = history.data.len() - HashSet::<&PublicKeyBytes>::from_iter(&held).len();
+        let others = others.len();
         if others > 0 {
             eprintln!(
-                "{others} of them have no keystore in {}, and are covered until now too. If they run elsewhere by now, \
+                "{others} of them have no keystore in {}, and are covered until now too. As development keys they sign \
+                 no more here. If they run elsewhere by now, \
                  an import of this file there bars them for this epoch, and on a chain that is not justifying until it \
                  does. Take a key's entry out only if it has signed nothing here since its history last went there.",
                 keystores.display()
@@ -157,13 +168,15 @@ impl History {
         record
             .import(&history, seals.as_ref())
             .with_context(|| format!("cannot import {}", self.file.display()))?;
+        let (floors, mut beside_record) = (history.floors(seals.as_ref()), self.beside_record()?);
+        beside_record.take_back(network, &floors, self.data_dir());
+        beside_record.save()?;
         let mut reach =
             "it protects only a signer with that --data-dir, until that has started and copied it \
                          beside its keystores"
                 .into();
         if let Some((kept, dir, _)) = &mut folder {
-            let (floors, retired) =
-                (history.floors(seals.as_ref()), kept.retired(network, self.data_dir()).len());
+            let retired = kept.retired(network, self.data_dir()).len();
             kept.raise(network, &floors);
             kept.take_back(network, &floors, self.data_dir());
             kept.save().context(

@@ -169,8 +169,10 @@ impl FakeBeaconNode {
             }
             "beacon/states/head/validators" => {
                 let key = |index| PublicKeyBytes::from(SecretKey::interop(index as u32).public_key());
-                let listed =
-                    |index: u64| json!({"index": index.to_string(), "validator": {"pubkey": key(index)}});
+                let listed = |index: u64| {
+                    let validator = json!({"pubkey": key(index), "activation_epoch": "0"});
+                    json!({"index": index.to_string(), "validator": validator})
+                };
                 (0..self.validators).map(listed).collect()
             }
             "beacon/states/head/committees" => {

@@ -17,6 +17,7 @@ use types::Slot;
 
 use super::Votes;
 use super::beacon_node::{FakeBeaconNode, TellsTime, on_beacon_chain};
+use crate::launch::{begin_record, output};
 use crate::support::{refuses, sealcast, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
@@ -289,4 +290,20 @@ fn on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch_that_lasts_one_s
     restart_until_refused(&mut net, &|| fs::write(signer::record_dir(&data_dir).join("vouch"), "").unwrap());
     restart_until_refused(&mut net, &|| fs::remove_dir_all(&data_dir).unwrap());
     refuses(&mut vouch(), &["holds no vote", "import-history"]);
+}
+
+#[test]
+fn a_record_is_begun_only_for_keys_that_a_beacon_node_with_a_current_head_has_not_activated() {
+    let (mut net, beacon_node, _runtime) = beside_a_beacon_node(3000, 0);
+    net.start(0);
+    wait_for("a slot", || net.logged(0, "slot ended").pop());
+    refuses(&mut begin_record(&net, "8-15", "other"), &["too late"]);
+    let said = output(&mut begin_record(&net, "13-17", "other"));
+    assert!(said.contains("record of 2 keys") && said.contains("left out 3"), "{said}");
+
+    // The state of an old head lacks the keys that were activated since.
+    beacon_node.behaviour.lock().blocks.truncate(50);
+    beacon_node.behaviour.lock().tells_time = TellsTime::BySyncDistance;
+    refuses(&mut begin_record(&net, "18-19", "third"), &["present epoch"]);
+    assert!(!net.path("third").exists());
 }
