@@ -53,8 +53,9 @@ So the slot ended as missed, and both what was served and the confirmed rival go
 | Serve every resumed slot, marked | A node that was cut off to the end would serve a part as final |
 | Refuse the rival, as the first life would have | An overlap can come from a peer too, and the rival's votes are owed |
 | Tell the core what an earlier life holds | Its digests would claim votes that it cannot give |
-| **Decide at the slot's end, by what peers have shown** | Chosen. The node was in touch for the last third, which is the time that delivery is given. No digest showed votes that it cannot name, and each vote that a peer sent is in one life's aggregate |
+| **Decide at the slot's end, by what peers have shown** | Chosen. The node was in touch for the last third, which is the time that delivery is given. Each vote that a peer sent is in one life's aggregate, and no digest up to the end showed more |
 
+A first try took the core's word that no peer had shown more. It passed its own test and failed that seed, since the core does not count a sum that it was sent and could not add. So the node reads the digests itself, as a builder does.
 While it runs, that slot still gets a 503.
 
 ## Seats

@@ -205,7 +205,16 @@ impl Publisher {
         self.gives_receipts && self.handle.node_id().is_none_or(|us| view.topology().row_of(us).is_none())
     }
 
-    pub(super) fn builder_was_sent(&mut self, now: Time, frame: &[u8]) {
+    fn has_resumed(&self, view: &SlotView) -> bool {
+        self.gives_receipts && *self.handle.0.resumed.lock() == Some(view.slot)
+    }
+
+    /// Whether the core's word on what peers have shown will not do for this slot.
+    pub(super) fn reads_digests_in(&self, view: &SlotView) -> bool {
+        self.is_builder_in(view) || self.has_resumed(view)
+    }
+
+    pub(super) fn read_digests(&mut self, now: Time, frame: &[u8]) {
         if let Ok(frame) = Frame::decode(frame)
             && let Some(running) = self.running.get_mut(&frame.slot)
         {
@@ -216,12 +225,11 @@ impl Publisher {
     /// Whether a resumed slot that is ending has every vote that peers have shown, in what is `counted` or in what an
     /// earlier life has served.
     pub(super) fn holds_all_shown(&self, view: &SlotView, counted: &[Aggregate<Signature>]) -> bool {
-        let is_resumed = self.gives_receipts && *self.handle.0.resumed.lock() == Some(view.slot);
-        self.running.get(&view.slot).filter(|_| is_resumed).is_some_and(|running| {
-            !running.is_behind
-                && (!self.is_builder_in(view)
-                    || running.shown.is_within(view, &seats_in(counted), &running.sent))
-                && Unchecked::new(view, &running.sent, counted).are_all_in(&self.handle.earlier(view.slot))
+        self.running.get(&view.slot).filter(|_| self.has_resumed(view)).is_some_and(|running| {
+            let mut held = seats_in(counted);
+            running.sent.iter().for_each(|(committee, seats)| held.entry(*committee).or_default().add(seats));
+            Unchecked::new(view, &running.sent, counted).are_all_in(&self.handle.earlier(view.slot))
+                && running.shown.is_within(view, &held, &running.sent)
         })
     }
 

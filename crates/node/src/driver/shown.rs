@@ -1,7 +1,8 @@
-//! What roster peers' digests have shown a builder, up to the slot's very end.
+//! What roster peers' digests have shown a builder, or a node that has resumed a slot, up to the slot's very end.
 //!
 //! The core goes by the replies up to nine tenths, however old the last of them is. But all strangers share a little of
-//! an uplink, so a builder can go without the totals of a slot's last fifth, and without the replies too.
+//! an uplink, so a builder can go without the totals of a slot's last fifth, and without the replies too. Nor does the
+//! core know of the votes that an earlier life has served.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

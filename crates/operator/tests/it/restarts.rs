@@ -142,8 +142,8 @@ fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot
     net.begin_in(3);
     (0..3).for_each(|node| net.start(node));
     net.wait_for_slot(0);
-    confirm(&net, 1, 0, &[0, 1, 2]);
-    wait_for("the peers' batch", || held(&net, 0, 0).filter(|votes| *votes == 3));
+    confirm(&net, 1, 0, &[0, 1, 2, 3]);
+    wait_for("the peers' batch", || held(&net, 0, 0).filter(|votes| *votes == 4));
 
     // It is cut off: it listens elsewhere, and nobody does at its peers' addresses.
     let (usual, mut cut_off) = (net.configs[0].clone(), net.network.clone());
@@ -154,7 +154,7 @@ fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot
     (net.configs[0].network, net.configs[0].listen) = (net.path("cut.toml"), Some(free_address()));
     cut_off.save(&net.configs[0].network).unwrap();
     restart(&mut net, 0);
-    confirm(&net, 0, 0, &[2, 3, 4, 5]);
+    confirm(&net, 0, 0, &[3, 4]);
     net.configs[0] = usual;
     // A node that starts after this is not owed the slot.
     let late = net.network.spec.slot_start(Slot(0)) + Duration::from_millis(4400);
@@ -164,8 +164,8 @@ fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot
     net.wait_for_slot(1);
     for _ in 0..2 {
         let all = read(&net, 0, "/sealcast/v1/aggregates/0");
-        assert_eq!(voters_of_each(&net, &all["data"]), [[0, 1, 2]]);
-        assert_eq!(voters_of_each(&net, &all["overlapping"]), [[2, 3, 4, 5]]);
+        assert_eq!(voters_of_each(&net, &all["data"]), [[0, 1, 2, 3]]);
+        assert_eq!(voters_of_each(&net, &all["overlapping"]), [[3, 4]]);
         assert_eq!(all["witnessed"], false);
         restart(&mut net, 0);
     }
