@@ -2,6 +2,7 @@
 //! inbound port, has any.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use types::NodeId;
@@ -43,8 +44,12 @@ struct Call {
     last_hello: Duration,
     /// A challenge brings the next hello forward, but not twice in a row, or two nodes could spin.
     hurried: bool,
-    /// Whether the last hello has been answered with a welcome.
-    is_welcome: bool,
+    /// Hellos since the last welcome.
+    unwelcomed: usize,
+    /// When its last packet came, and from where.
+    heard: Option<(Duration, SocketAddr)>,
+    /// How many relays have been tried for it.
+    tries: usize,
     cookie: Cookie,
     hellos: [Option<Tag>; REMEMBERED_HELLOS],
     /// The node's name for the path, from its last welcome.
@@ -54,6 +59,13 @@ struct Call {
     introduced: bool,
     /// Each with the moment at which it is given up.
     held: Vec<(Duration, Held)>,
+}
+
+impl Call {
+    /// A welcome takes two hellos if the first is challenged.
+    fn is_silent(&self) -> bool {
+        self.unwelcomed > 1 + usize::from(self.challenged)
+    }
 }
 
 impl Calls {
@@ -75,11 +87,40 @@ impl Calls {
         }
     }
 
-    /// The return path from this node works.
-    pub(crate) fn heard(&mut self, node: NodeId) {
-        if let Some(call) = self.by_node.get_mut(&node).filter(|call| call.is_welcome) {
-            call.due = call.last_hello + KEEP_ALIVE;
+    /// A packet of this node's has come.
+    pub(crate) fn heard(&mut self, now: Duration, node: NodeId, from: SocketAddr) {
+        if let Some(call) = self.by_node.get_mut(&node) {
+            call.heard = Some((now, from));
+            if call.path.is_some() && call.unwelcomed == 0 {
+                call.due = call.last_hello + KEEP_ALIVE;
+            }
         }
+    }
+
+    /// Where this node's packets have lately come from.
+    pub(crate) fn heard_through(&self, now: Duration, node: NodeId) -> Option<SocketAddr> {
+        let (at, from) = self.by_node.get(&node)?.heard?;
+        (now < at + AFTER_SENDING).then_some(from)
+    }
+
+    /// Whether we have called this node for a while, in vain.
+    pub(crate) fn is_silent(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(Call::is_silent)
+    }
+
+    /// The nodes that hold a return path to us.
+    pub(crate) fn answering(&self) -> impl Iterator<Item = NodeId> {
+        self.by_node
+            .iter()
+            .filter(|(_, call)| call.path.is_some() && !call.is_silent())
+            .map(|(node, _)| *node)
+    }
+
+    /// Counts up, from another number for each node.
+    pub(crate) fn next_try(&mut self, node: NodeId) -> usize {
+        let Some(call) = self.by_node.get_mut(&node) else { return 0 };
+        call.tries += 1;
+        node.index() + call.tries
     }
 
     /// Whether one of our last hellos to this node had this tag.
@@ -127,7 +168,7 @@ impl Calls {
         }
         self.by_node.retain(|_, call| now < call.wanted_until);
         let due = self.by_node.iter_mut().filter(|(_, call)| call.due <= now).map(|(&node, call)| {
-            (call.last_hello, call.due, call.is_welcome) = (now, now + RETRY, false);
+            (call.last_hello, call.due, call.unwelcomed) = (now, now + RETRY, call.unwelcomed + 1);
             node
         });
         let due = due.collect();
@@ -149,7 +190,6 @@ impl Calls {
             return false;
         };
         (call.cookie, call.hellos, call.challenged) = (cookie, Default::default(), true);
-        call.is_welcome = false;
         if !std::mem::replace(&mut call.hurried, true) {
             (call.due, self.next_due) = (now, Some(now));
         }
@@ -159,7 +199,7 @@ impl Calls {
     /// Whether the node holds a path that it did not hold before. `None` if we are not calling it.
     pub(crate) fn welcomed(&mut self, node: NodeId, path: u64) -> Option<bool> {
         let call = self.by_node.get_mut(&node)?;
-        (call.due, call.hurried, call.is_welcome) = (call.last_hello + KEEP_ALIVE, false, true);
+        (call.due, call.hurried, call.unwelcomed) = (call.last_hello + KEEP_ALIVE, false, 0);
         Some(call.path.replace(path) != Some(path))
     }
 }

@@ -62,6 +62,8 @@ pub(crate) enum Kind {
     Answer = 0x1b,
     /// "I will not, or not as a member, and this is why." Like a challenge, it has the hello's tag.
     Refusal = 0x1c,
+    /// One part of "pass this packet on to that node".
+    Relay = 0x1d,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,7 +116,7 @@ impl<'a> Packet<'a> {
             Kind::Payload | Kind::Part | Kind::Constants | Kind::Fellows | Kind::Proof => {
                 (OVERHEAD..=MAX_DATAGRAM, HEADER)
             }
-            Kind::Question | Kind::Answer => (OVERHEAD..=MAX_DATAGRAM, HEADER),
+            Kind::Question | Kind::Answer | Kind::Relay => (OVERHEAD..=MAX_DATAGRAM, HEADER),
             Kind::Welcome => (WELCOME_BYTES..=WELCOME_BYTES, HEADER),
             Kind::Hello if datagram.len() == HELLO_BYTES => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
             Kind::Hello => (MEMBERS_HELLO_BYTES..=MEMBERS_HELLO_BYTES, HELLO_BYTES - size_of::<Tag>()),
@@ -169,7 +171,8 @@ mod tests {
                 (48, 48),
                 (32, 1232),
                 (32, 1232),
-                (33, 33)
+                (33, 33),
+                (32, 1232)
             ]
         );
     }

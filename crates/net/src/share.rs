@@ -14,6 +14,7 @@ const STRANGERS_UPLINK_DIVISOR: u64 = 8;
 /// So many strangers have a part of their own.
 pub(crate) const STRANGERS_PARTS: usize = 32;
 const MEMBERS_UPLINK_DIVISOR: u64 = 2;
+const RELAYED_UPLINK_DIVISOR: u64 = 4;
 /// What is taken from all members in a second: 20,000 singles, or a sixth of a core.
 const MEMBER_BYTES_PER_SECOND: u64 = 2 << 20;
 /// Members' parts are worked out now and then, for those that are calling and so many more.
@@ -67,6 +68,11 @@ impl Share {
         let pool = u64::from(limits.node_bytes_per_second);
         let part = (pool / nodes.max(1) as u64).max(LEAST_NODE_PART);
         Self::new(Rate { per_second: part, burst: 4 * part }, Rate::per_second(pool))
+    }
+
+    /// What is passed on from one of them to another.
+    pub(crate) fn relayed(uplink: Uplink, nodes: usize) -> Self {
+        Self::halved(uplink.bits_per_second / 8 / RELAYED_UPLINK_DIVISOR, nodes)
     }
 
     /// The same share, with its pool as full as that of `earlier`.

@@ -8,6 +8,7 @@ mod hellos;
 mod members;
 mod outgoing;
 mod receive;
+mod relays;
 mod send;
 mod state;
 #[cfg(test)]

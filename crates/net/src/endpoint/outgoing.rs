@@ -24,10 +24,20 @@ pub(super) enum Outgoing {
 }
 
 impl Outgoing {
+    /// The roster node that it is for, if a relay may carry it.
+    pub(super) fn sealed_for(&self) -> Option<NodeId> {
+        match self {
+            Self::Sealed { to: Peer::Node(node), kind, .. } if *kind != Kind::Relay => Some(*node),
+            _ => None,
+        }
+    }
+
     pub(super) fn size(&self) -> Size {
         match self {
             Self::Sealed {
-                kind: Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer, body, ..
+                kind: Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer | Kind::Relay,
+                body,
+                ..
             } => Size::in_parts(body.len()),
             Self::Sealed { body, .. } => Size::of(body.len()),
             Self::Hello { credential: Some(_), .. } => Size { datagrams: 1, bytes: MEMBERS_HELLO_BYTES },

@@ -36,7 +36,7 @@ impl Endpoint {
                 Kind::TimeQuestion => self.on_time_question(now, from, &packet),
                 Kind::TimeAnswer => self.on_time_answer(now, &packet),
                 Kind::Refusal => self.on_refusal(&packet),
-                _ => match self.on_sealed(now, &packet, payloads) {
+                _ => match self.on_sealed(now, from, &packet, payloads) {
                     Err(Dropped::UnknownSender) if self.keep_for_applicant(from, &packet, datagram) => Ok(()),
                     taken => taken,
                 },
@@ -46,10 +46,11 @@ impl Endpoint {
         }
     }
 
-    /// The source address plays no part: anyone can write any there.
+    /// The source address says nothing of the sender: anyone can write any there.
     fn on_sealed(
         &mut self,
         now: Now,
+        from: SocketAddr,
         packet: &Packet<'_>,
         payloads: &mut Batch<Origin>,
     ) -> Result<(), Dropped> {
@@ -57,7 +58,7 @@ impl Endpoint {
         check_fresh(stamp, now, self.started).inspect_err(|_| self.check_clock(now, packet))?;
         let (peer, key) = self.identify(now, packet)?;
         if let Peer::Node(node) = peer {
-            self.calls.heard(node);
+            self.calls.heard(now.steady, node, from);
         }
         let differs = network != self.network.fingerprint(stamp);
         if differs {
@@ -88,6 +89,11 @@ impl Endpoint {
             (Kind::Answer, false) => {
                 if let Some(answer) = reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
                     self.report(Event::Inquiry(peer, Inquiry::Answer(answer)));
+                }
+            }
+            (Kind::Relay, false) => {
+                if let Some(body) = reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                    self.on_relay(now, peer, &body)?;
                 }
             }
             (_, true) => return Err(Dropped::OtherNetwork),

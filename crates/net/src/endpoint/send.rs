@@ -111,8 +111,13 @@ impl Endpoint {
         }
         let before = datagrams.len();
         while let Some(outgoing) = self.pacer.pop(now.steady) {
+            let (first, node) =
+                (datagrams.len(), outgoing.sealed_for().filter(|it| self.calls.is_silent(*it)));
             if self.write(now, outgoing, datagrams).is_none() {
                 self.counters.count(Dropped::NoRoute, 1);
+            }
+            if let Some(node) = node {
+                datagrams.iter().skip(first).for_each(|(_, datagram)| self.relay(now, node, datagram));
             }
         }
         self.counters.count(Dropped::Expired, self.pacer.take_dropped() + self.calls.take_given_up());
@@ -187,7 +192,7 @@ impl Endpoint {
         match outgoing {
             Outgoing::Sealed {
                 to,
-                kind: kind @ (Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer),
+                kind: kind @ (Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer | Kind::Relay),
                 body,
             } => {
                 let (addresses, keys) = ways_to(to)?;

@@ -119,6 +119,7 @@ pub struct Endpoint {
     pub(super) reassembly: [Reassembly; 2],
     pub(super) quotas: SharedQuotas,
     pub(super) from_roster: Share,
+    pub(super) relayed: Share,
     pub(super) strangers: Shares,
     pub(super) members: Shares,
     pub(super) admission: Admission,
@@ -149,6 +150,7 @@ impl Endpoint {
             reassembly: Default::default(),
             quotas: SharedQuotas::default(),
             from_roster: Share::from_roster(&config.limits, 0),
+            relayed: Share::relayed(config.uplink, 0),
             strangers: Shares::of_strangers(&config.limits, config.uplink),
             members: Shares::of_members(config.uplink, 0),
             admission: Admission::new(cookie_secret, config.uplink),
@@ -166,6 +168,7 @@ impl Endpoint {
     pub fn set_roster(&mut self, now: Now, roster: &[Listed]) {
         self.from_roster =
             Share::from_roster(&self.config.limits, roster.len()).continuing(&self.from_roster);
+        self.relayed = Share::relayed(self.config.uplink, roster.len()).continuing(&self.relayed);
         for peer in self.peers.set_roster(now.steady, roster) {
             self.report(Event::Left(peer));
         }

@@ -5,6 +5,7 @@ mod fellows;
 mod guests;
 mod hostile;
 mod members;
+mod relays;
 mod roster;
 mod shares;
 mod vectors;
