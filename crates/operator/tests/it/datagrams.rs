@@ -80,6 +80,22 @@ fn ipv6_a_name_no_inbound_port_a_builder_and_a_voter_off_the_roster_share_every_
     (0..6).for_each(|node| assert_eq!(net.metric(node, "sealcast_bans_total"), Some(0.0)));
 }
 
+#[test]
+fn two_roster_nodes_with_no_inbound_port_hear_each_other_through_a_third() {
+    let mut net = Testnet::new(Shape::default());
+    let _closed_doors = [1, 2].map(|node| {
+        let door = UdpSocket::bind(free_address()).unwrap();
+        set_address(&mut net, node, format!("/ip4/127.0.0.1/udp/{}", door.local_addr().unwrap().port()));
+        net.configs[node as usize].inbound_port = false;
+        door
+    });
+    net.begin_in(1);
+    (0..3).for_each(|node| net.start(node));
+    for node in [1, 2] {
+        wait_for("both peers", || net.metric(node, "sealcast_peers").filter(|peers| *peers == 2.0));
+    }
+}
+
 /// Takes every place at node 0 with real strangers, and sends it ten thousand hellos a second in made-up names.
 fn besiege(network: &Network, target: SocketAddr, stop: &AtomicBool) {
     let key = net::PublicKey(identity::public_key(&network.roster.nodes()[0].peer_id).unwrap());
