@@ -5,7 +5,14 @@ six lost every vote in one run and eight in another (measured on 0.1.0). Their l
 
 ## Results
 
-The same 54 nodes on three cores now give a roster node all 96 votes in each of 8 slots, from the first (measured, dev profile).
+Dev profile (optimised), on three cores of a busy machine, one run each.
+
+| case | before | after |
+| --- | --- | --- |
+| 48 home stakers beside six roster nodes (measured) | 6 to 8 of 96 votes missing in every slot | all 96 in each of 8 slots |
+| six roster nodes, four behind real NATs with random ports: the last vote at a public node, in 5 slots (measured) | 1,445 to 1,476 ms | 100 to 143 ms, by relays alone |
+| 8 roster nodes, 16 members and 48 unnamed builders, with NATs, new addresses and two crashes (measured) | not run | no miss in 6 slots |
+| `box-128-open` (simulated) | not run | no miss in 10 slots; settle p50 395 ms, p99 1,534 ms |
 
 ## Choices
 
@@ -21,10 +28,16 @@ The same 54 nodes on three cores now give a roster node all 96 votes in each of 
 | false credentials | rationed by subnet, and a failure costs 32 checks | one quota: a single host then keeps all newcomers out. A ban on the subnet: one customer of a carrier's NAT would lock out the rest |
 | builders that nobody has named | 256 places, of which the first 32 keep parts of their own | 32 places: 2,000 builders that each follow 32 of 2,800 nodes are 23 a node, before those that only probe (calculated). 256 equal parts: a flood would cut a builder that was there first to an eighth |
 | a new address | a hello 250 ms after a payload that brought nothing back | moving the path to a payload's source, which anyone who can outrun a packet could aim at a victim. Hurrying all hellos after one unexpected challenge: cookies lapse at about one node a second |
+| listed nodes behind NAT | a relay that both call | keeping them from merging, which is better, but all must agree on who merges, and nothing that they share says who is reachable. Hole punching: it fails where ports are random |
+
+## Wrong guesses
+
+- We took the laboratory's record of seats to suit any registry. It gave "no operator" and node 0 one number, so the first mixed network seemed to break the counting promise 6,628 times.
+- The store for split payloads was safe from strangers only because their share is small. The members' share could fill it, so they now have a store apart from the roster's.
 
 ## Not done
 
-- **Listed nodes behind NAT still merge,** and still slow their committees. All nodes must agree on who merges, and nothing that they share says who is reachable. Such a node should leave the roster and be a member.
+- **Listed nodes behind NAT still merge,** and no member or builder can reach them. Such a node should leave the roster and be a member.
 - **A listed node whose address changes** is deaf until the roster or its name is corrected.
 - **A stock validator client cannot sign a credential,** so a node that has only such clients is a stranger.
 - A member's first vote to a merger waits one round trip for the cookie. Calling its mergers ahead of the vote would save that.

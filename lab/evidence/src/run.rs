@@ -154,7 +154,8 @@ fn micros(spec: &Spec, since_genesis: Duration) -> Micros {
 fn registry(homes: &Homes, validators: u32) -> Vec<record::Registered> {
     let mut groups: BTreeMap<_, Vec<u32>> = BTreeMap::new();
     for validator in ValidatorIndex::all(validators) {
-        let place = (homes.home(validator).unwrap_or(0), homes.operator(validator).map_or(0, u32::from));
+        // Those with no operator are seated first.
+        let place = (homes.home(validator).unwrap_or(0), homes.operator(validator).map_or(0, |it| it.0 + 1));
         groups.entry(place).or_default().push(validator.0);
     }
     let entry = |((home, operator), validators): ((u16, u32), Vec<u32>)| record::Registered {
@@ -200,4 +201,17 @@ fn fault_kind(fault: &FaultWindow) -> Option<record::FaultKind> {
         FaultKind::SlowCpu => record::FaultKind::SlowCpu { factor: fault.factor },
         FaultKind::NewAddress => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_validator_with_no_operator_is_seated_ahead_of_the_first_node_s() {
+        let topology = Topology::new([(NodeId(0), None)], protocol::Shape { row_size: 1, mergers: 1 });
+        let homes = Homes::new(topology.into(), vec![Some(NodeId(0)), None]);
+        let seated = Vec::from_iter(registry(&homes, 2).into_iter().map(|it| it.validators));
+        assert_eq!(seated, [1, 0].map(|validator| Runs::from_iter([validator])));
+    }
 }

@@ -114,7 +114,7 @@ pub struct Registered {
     pub validators: Runs,
     /// Their home row; 0 where the strategy has no subtrees.
     pub home: u32,
-    /// Their operator as the *chain* records it; the same number for all where it does not.
+    /// Their operator's rank in the order of seats. Those of whom the *chain* records none have the lowest.
     pub operator: u32,
 }
 
