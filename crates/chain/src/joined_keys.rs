@@ -1,4 +1,4 @@
-//! The keys of the validators that joined after genesis, at about 110 bytes each however many copies there are.
+//! The keys of the validators that joined after genesis, at about 130 bytes each however many copies there are.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, PoisonError, RwLock};

@@ -1,31 +1,35 @@
 //! A value for every validator, in pages that copies share.
 //!
-//! A node holds a registry for each of some 70 epochs. A copy costs nothing, and a change to it costs the pages that it
-//! touches and 8 bytes for each other page. Reading is two steps, where a persistent tree takes four and a search.
+//! A node holds a registry for each of some 70 epochs. A copy costs nothing, and a change to it costs the page and the
+//! chapter that it touches. Reading is three fixed steps, since every slot reads every validator.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-const PAGE: usize = 256;
+/// Small, because exits and changes of stake are scattered.
+const PAGE: usize = 32;
+/// In pages.
+const CHAPTER: usize = 32;
+
+type Chapter<T> = [Option<Arc<[T; PAGE]>>; CHAPTER];
 
 /// An endless list, whose entries are the `usual` value until they are set.
 #[derive(Clone, Debug)]
 pub(crate) struct Paged<T> {
     usual: T,
-    pages: Arc<Vec<Option<Arc<[T; PAGE]>>>>,
+    chapters: Arc<Vec<Arc<Chapter<T>>>>,
 }
 
 impl<T: Clone + PartialEq> Paged<T> {
     pub(crate) fn new(usual: T) -> Self {
-        Self { usual, pages: Arc::default() }
+        Self { usual, chapters: Arc::default() }
     }
 
     #[inline]
     pub(crate) fn get(&self, at: usize) -> &T {
-        match self.pages.get(at / PAGE) {
-            Some(Some(page)) => &page[at % PAGE],
-            _ => &self.usual,
-        }
+        let number = at / PAGE;
+        let page = self.chapters.get(number / CHAPTER).and_then(|chapter| chapter[number % CHAPTER].as_ref());
+        page.map_or(&self.usual, |page| &page[at % PAGE])
     }
 
     pub(crate) fn set(&mut self, at: usize, value: T) {
@@ -47,15 +51,14 @@ impl<T: Clone + PartialEq> Paged<T> {
 
     /// Makes the entries from `first` on the usual value again.
     pub(crate) fn reset_from(&mut self, first: usize) {
-        self.fill(first..first.next_multiple_of(PAGE), self.usual.clone());
-        if self.pages.len() > first.div_ceil(PAGE) {
-            Arc::make_mut(&mut self.pages).truncate(first.div_ceil(PAGE));
-        }
+        self.fill(first..first.next_multiple_of(PAGE * CHAPTER), self.usual.clone());
+        Arc::make_mut(&mut self.chapters).truncate(first.div_ceil(PAGE * CHAPTER));
     }
 
     /// The entries that differ from the usual value, in order.
     pub(crate) fn unusual(&self) -> impl Iterator<Item = (usize, &T)> {
-        let pages = self.pages.iter().enumerate().filter_map(|(number, page)| Some((number, page.as_ref()?)));
+        let pages = self.chapters.iter().flat_map(|chapter| chapter.iter());
+        let pages = pages.enumerate().filter_map(|(number, page)| Some((number, page.as_ref()?)));
         pages.flat_map(|(number, page)| (number * PAGE..).zip(page.iter())).filter(|it| *it.1 != self.usual)
     }
 
@@ -72,17 +75,18 @@ impl<T: Clone + PartialEq> Paged<T> {
     }
 
     fn page_mut(&mut self, number: usize) -> &mut [T; PAGE] {
-        let pages = Arc::make_mut(&mut self.pages);
-        pages.resize(pages.len().max(number + 1), None);
+        let chapters = Arc::make_mut(&mut self.chapters);
+        chapters.resize_with(chapters.len().max(number / CHAPTER + 1), Arc::default);
+        let chapter = Arc::make_mut(&mut chapters[number / CHAPTER]);
         let blank = || Arc::new(std::array::from_fn(|_| self.usual.clone()));
-        Arc::make_mut(pages[number].get_or_insert_with(blank))
+        Arc::make_mut(chapter[number % CHAPTER].get_or_insert_with(blank))
     }
 }
 
 impl<T: Clone + PartialEq> PartialEq for Paged<T> {
     fn eq(&self, other: &Self) -> bool {
         self.usual == other.usual
-            && (Arc::ptr_eq(&self.pages, &other.pages) || self.unusual().eq(other.unusual()))
+            && (Arc::ptr_eq(&self.chapters, &other.chapters) || self.unusual().eq(other.unusual()))
     }
 }
 
@@ -105,6 +109,9 @@ mod tests {
         let shared = [0, 1, 2, 3].map(|page| std::ptr::eq(original.get(page * PAGE), copy.get(page * PAGE)));
         assert_eq!(shared, [true, false, true, true]);
 
+        let far = 2 * PAGE * CHAPTER - 1;
+        copy.fill(far..far + 2, 9);
+        assert_eq!((copy.runs().pop(), *copy.get(far + 1)), (Some((far, 2, 9)), 9));
         copy.reset_from(5);
         assert_eq!(Vec::from_iter(copy.unusual()), [(3, &7), (4, &7)]);
     }

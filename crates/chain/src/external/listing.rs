@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::roster::endpoint;
 use crate::{PeerId, Roster, RosterNode};
 
+/// Of a record as JSON. Every node keeps it for good.
+const LONGEST: usize = 1 << 10;
+
 /// One item of an epoch's `nodes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(untagged)]
@@ -22,6 +25,9 @@ pub enum NodeRecord {
 impl NodeRecord {
     fn checked(&self) -> Result<&RosterNode, String> {
         match self {
+            Self::Entry(node) if !can_be_saved(node) => {
+                Err(format!("it is over {LONGEST} bytes, or its address has no plain spelling"))
+            }
             Self::Entry(node) => node.check().map(|()| node),
             Self::Malformed(json) => {
                 let cause = RosterNode::deserialize(json).err().map(|it| it.to_string()).unwrap_or_default();
@@ -29,6 +35,12 @@ impl NodeRecord {
             }
         }
     }
+}
+
+/// One that did not read back as it was written would end the log there.
+fn can_be_saved(node: &RosterNode) -> bool {
+    let json = serde_json::to_vec(node).unwrap_or_default();
+    json.len() <= LONGEST && serde_json::from_slice::<RosterNode>(&json).is_ok_and(|read| read == *node)
 }
 
 /// Gives the records that make a valid roster of `roster`, in order, and why each other is refused, by its place.
@@ -141,6 +153,17 @@ mod tests {
     #[test]
     fn a_node_whose_move_is_refused_keeps_its_address() {
         assert_eq!(refused(&[(3, 1), (1, 2)]), [0, 1]);
+    }
+
+    #[test]
+    fn a_record_that_the_log_could_not_hold_is_refused() {
+        let long = RosterNode { region: Some("e".repeat(LONGEST)), ..node((1, 1)) };
+        let parts = [multiaddr::Protocol::Dns("a/b".into()), multiaddr::Protocol::Udp(2)];
+        let odd = RosterNode { address: parts.into_iter().collect(), ..node((2, 2)) };
+        assert_eq!(
+            sift(&Roster::default(), &[long, odd, node((3, 3))].map(NodeRecord::Entry)).0,
+            [node((3, 3))]
+        );
     }
 
     #[test]
