@@ -28,6 +28,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | --- | --- |
 | [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
+| [growing-registry](growing-registry.md) | Why did a validator that joined cost 17 kB, and a check at every start? |
+| [boot](boot.md) | How does a newcomer get the network's files from a node that it cannot trust? |
 | [takeover](takeover.md) | Who sums a committee whose whole column is lost? |
 | [api-answers](api-answers.md) | What may the API claim, who waits behind whom, and who learns a builder's address? |
 | [served-not-accepted](served-not-accepted.md) | Why did a node seem to serve votes that it had never accepted? |
