@@ -78,6 +78,11 @@ impl NodeFolder {
         self.0.join("log")
     }
 
+    /// Why the launcher's reads of its aggregates failed, if any did.
+    pub(super) fn failed_reads(&self) -> PathBuf {
+        self.0.join("failed-reads")
+    }
+
     pub(super) fn birth(&self) -> PathBuf {
         self.0.join("pid")
     }

@@ -29,6 +29,7 @@ mod reads;
 mod setup;
 mod shaper;
 mod slashable;
+mod spool;
 mod strategy;
 mod supervisor;
 mod temptation;
@@ -42,6 +43,7 @@ use folders::Folders;
 use host::Host;
 use launcher::Ending;
 pub use options::{Options, mebibytes};
+pub use spool::unpack;
 pub use strategy::StrategyName;
 
 /// Threads of the launcher. It only keeps time and reads replies, and must leave the cores to the nodes.
@@ -70,6 +72,7 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
         return Ok(false);
     };
     println!("all nodes are stopped; checking their records");
+    unpack(&folders.records)?;
     let passed = match host.index {
         Some(index) => summarise(folders, index, options.summaries_mib)?,
         None => judge(&host, outside_faults)?,

@@ -1,5 +1,7 @@
 //! The outside of one node: where to reach it, and the record of what was done to it and seen of it.
 
+use std::fs::File;
+use std::io::Write;
 use std::sync::Arc;
 
 use check::files::{Stream, Writer};
@@ -92,9 +94,8 @@ impl Observed {
             None => Ok(Default::default()),
         });
         // Whether a read that failed was owed is for the checker to say.
-        let [aggregates, overlapping] = parsed
-            .inspect_err(|error| tracing::debug!(node.id = self.id, slot = slot.0, ?error, "no reading"))
-            .ok()?;
+        let [aggregates, overlapping] =
+            parsed.inspect_err(|error| self.note_failed_read(at, slot, error)).ok()?;
         self.record_at(
             at,
             Entry::Read(Box::new(Reading {
@@ -106,36 +107,65 @@ impl Observed {
         );
         Some(aggregates)
     }
+
+    /// Keeps the cause, for whoever traces a missing reading.
+    fn note_failed_read(&self, at: Micros, slot: Slot, error: &anyhow::Error) {
+        let file =
+            File::options().create(true).append(true).open(self.setup.folders.node(self.id).failed_reads());
+        let _ = file.and_then(|mut file| file.write_all(format!("{at} slot {slot}: {error:#}\n").as_bytes()));
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use scenario::{Plan, Scenario};
+    use std::net::Ipv4Addr;
+    use std::path::Path;
+
+    use check::record::{Bitlist, Bytes, Members};
+    use serde_json::{Value, json};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
 
     use super::*;
-    use crate::folders::Folders;
-    use crate::placement::Ports;
-    use crate::setup::Manifest;
+
+    fn running_node(folder: &Path, base_port: Option<u16>) -> Observed {
+        let setup = Setup::of_one_node(folder, base_port);
+        let heartbeat = Arc::new(Heartbeat::create(&setup.folders.heartbeat(), b"run").unwrap());
+        let status = Status { birth: Some(Birth { pid: 0, at: 0, alone_at: 0 }), ..Status::default() };
+        Observed::new(setup, 0, watch::channel(status).1, heartbeat).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_reading_is_recorded_with_the_aggregates_that_overlap_the_best() {
+        let (folder, api) =
+            (tempfile::tempdir().unwrap(), TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap());
+        let node = running_node(folder.path(), Some(api.local_addr().unwrap().port() - 1));
+        let data = node.setup.plan.dev_chain().value(&node.setup.spec, Slot(0), 0);
+        let [best, other] = [(0b1011, 1), (0b1110, 2)].map(|(bits, byte)| {
+            let (bits, signature) = (Bitlist(vec![bits]), Bytes([byte; 96]));
+            let served = json!({"committee_index": "1", "aggregation_bits": bits, "data": data, "signature": signature});
+            (served, Aggregate { committee: 1, data: evidence::vote_data(&data), members: Members::Bits(bits), signature })
+        });
+        let answer = async {
+            let mut request = BufReader::new(api.accept().await.unwrap().0).lines();
+            while request.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            let reply =
+                format!("HTTP/1.0 200 OK\r\n\r\n{}", json!({"data": [best.0], "overlapping": [other.0]}));
+            request.into_inner().write_all(reply.as_bytes()).await.unwrap();
+        };
+        tokio::join!(answer, node.read(Slot(0)));
+
+        let line = std::fs::read(folder.path().join("records/0/outside-0000.jsonl")).unwrap();
+        let mut line: Value = serde_json::from_slice(&line).unwrap();
+        let reading: Reading = serde_json::from_value(line["entry"]["read"].take()).unwrap();
+        assert_eq!((reading.aggregates, reading.overlapping), (vec![best.1], vec![other.1]));
+    }
 
     #[test]
     fn a_host_that_loses_power_was_alive_until_its_last_record() {
-        let (folder, scenario) =
-            (tempfile::tempdir().unwrap(), "name = 't'\n[chain]\n[operators]\nnodes = 1\n");
-        let [out, data, records] = [(); 3].map(|()| folder.path().to_owned());
-        let manifest = Manifest {
-            scenario: scenario.into(),
-            strategy: Default::default(),
-            start: 0,
-            ports: Ports::counting_from(None, 1).unwrap(),
-            linking: Default::default(),
-            hosts: vec![[127, 0, 0, 1].into()],
-            folders: Folders { out, data, records },
-            program: Default::default(),
-        };
-        let setup = Arc::new(Setup::new(manifest, Plan::new(Scenario::parse(scenario).unwrap())));
-        let file = setup.folders.heartbeat();
-        let heartbeat = Arc::new(Heartbeat::create(&file, b"run").unwrap());
-        let node = Observed::new(setup, 0, watch::channel(Status::default()).1, heartbeat).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let node = running_node(folder.path(), None);
+        let file = node.setup.folders.heartbeat();
         let replied = clock::now();
         node.record(Entry::Read(Box::new(Reading {
             slot: 0,

@@ -164,3 +164,23 @@ impl Setup {
         })
     }
 }
+
+#[cfg(test)]
+impl Setup {
+    /// A run with all its files in one folder.
+    pub(super) fn of_one_node(folder: &Path, base_port: Option<u16>) -> std::sync::Arc<Self> {
+        let scenario = "name = 't'\n[chain]\n[operators]\nnodes = 1\n";
+        let [out, data, records] = [(); 3].map(|()| folder.to_owned());
+        let manifest = Manifest {
+            scenario: scenario.into(),
+            strategy: Default::default(),
+            start: 0,
+            ports: Ports::counting_from(base_port, 1).unwrap(),
+            linking: Default::default(),
+            hosts: vec![[127, 0, 0, 1].into()],
+            folders: Folders { out, data, records },
+            program: Default::default(),
+        };
+        Self::new(manifest, Plan::new(Scenario::parse(scenario).unwrap())).into()
+    }
+}

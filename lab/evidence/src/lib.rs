@@ -10,7 +10,5 @@ mod wire;
 
 pub use run::{describe_run, slot_plan};
 pub use signing::signing;
-pub use trace::{
-    Sets, aggregate, entry, equivocation, message, peer_id, runs, step, under_subnets, verified, vote_data,
-};
+pub use trace::{aggregate, entry, equivocation, form, message, peer_id, runs, step, verified, vote_data};
 pub use wire::Wiretap;

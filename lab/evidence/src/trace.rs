@@ -1,6 +1,5 @@
 //! What a core says of itself, and what it gives its verifier.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 
 use check::record::{self, Bytes, Entry, Runs};
@@ -8,38 +7,30 @@ use protocol::{
     Aggregate, Claim, CommitteeIndex, Event, Evidence, Form, Message, Peer, Point, Purpose, SlotView, Source,
     Value,
 };
-use rustc_hash::FxHashMap;
 use types::{AttestationData, Seats, Slot, ValidatorIndex};
 
-/// One step of a core's trace.
-///
-/// `guest_id` gives the checker's id for a guest: a builder's own, or any id past the run's nodes.
-/// `view_of` finds a running slot's view; a step whose slot it does not know is reported as lost.
+/// One step of a core's trace. `view_of` finds a running slot's view; a step whose slot it does not know is reported as lost.
 pub fn entry<V: AsRef<SlotView>>(
     event: &Event,
     guest_id: impl Fn(u32) -> u32,
     view_of: impl Fn(Slot) -> Option<V>,
-    sets: &Sets,
 ) -> Entry {
-    match step(
-        event,
-        guest_id,
-        |it| Some(with_members(it, sets.runs(&it.seats), view_of(it.slot())?.as_ref())),
-        |it| sets.runs(it),
-    ) {
+    match step(event, guest_id, |it| Some(message(it, view_of(it.slot())?.as_ref())), runs) {
         Ok((slot, committee, event)) => Entry::Duty { slot, committee, event },
         Err(other) => other,
     }
 }
 
-/// The slot, committee and step of an [`entry`], with messages and seats as `write` and `write_seats` give them. One
-/// that is about no duty, or whose message cannot be written, comes whole, as the error.
+/// The slot, committee and step of one event of a core, with messages and seats as `write` and `write_seats` give them.
+/// One that is about no duty, or whose message cannot be written, comes as a whole entry, in place of an error.
+///
+/// `guest_id` gives the checker's id for a guest: a builder's own, or any id past the run's nodes.
 #[expect(clippy::result_large_err, reason = "it is no error, and is used at once")]
-pub fn step<M, S>(
-    event: &Event,
+pub fn step<'a, M, S>(
+    event: &'a Event,
     guest_id: impl Fn(u32) -> u32,
-    write: impl Fn(&Message) -> Option<M>,
-    write_seats: impl Fn(&Seats) -> S,
+    write: impl Fn(&'a Message) -> Option<M>,
+    write_seats: impl Fn(&'a Seats) -> S,
 ) -> Result<(u64, u32, record::Event<M, S>), Entry> {
     use record::Event as Step;
     let id = |peer: &Peer| peer_id(*peer, &guest_id);
@@ -49,7 +40,7 @@ pub fn step<M, S>(
         Source::Peer(peer) => record::Source::Peer(id(peer)),
     };
     let name = |value: &Option<Arc<Value>>| value.as_ref().map(|value| Bytes(value.name()));
-    let about = |it: &Message, step: &dyn Fn(M) -> Step<M, S>| {
+    let about = |it: &'a Message, step: &dyn Fn(M) -> Step<M, S>| {
         Ok((it.slot().0, it.committee.into(), step(write(it).ok_or(Entry::Lost { count: 1 })?)))
     };
     match event {
@@ -109,16 +100,6 @@ pub fn verified<P>(claims: &[Claim<P>]) -> impl Iterator<Item = Entry> {
     })
 }
 
-/// The same entry under `subnets`, where a merge is an aggregator's, and is checked in order to be passed on.
-pub fn under_subnets(mut entry: Entry) -> Entry {
-    if let Entry::Duty { event: record::Event::Checking { message, purpose, .. }, .. } = &mut entry
-        && message.form == record::Form::Merge
-    {
-        *purpose = record::Purpose::Serve;
-    }
-    entry
-}
-
 /// The checker's id for a peer.
 pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
     match peer {
@@ -129,32 +110,16 @@ pub fn peer_id(peer: Peer, guest_id: impl Fn(u32) -> u32) -> u32 {
 
 /// A message of the slot of `view`.
 pub fn message(message: &Message, view: &SlotView) -> record::Message {
-    with_members(message, runs(&message.seats), view)
-}
-
-fn with_members(message: &Message, members: Runs, view: &SlotView) -> record::Message {
     record::Message {
         value: Bytes(message.value.name()),
-        members,
+        members: runs(&message.seats),
         signature: Bytes(message.signature),
         form: form(&message.form, message.committee, view),
     }
 }
 
-/// The sets of seats that have been written as runs. A trace names each several times, and writing one is slow.
-#[derive(Debug, Default)]
-pub struct Sets(RefCell<FxHashMap<Seats, Runs>>);
-
-impl Sets {
-    fn runs(&self, seats: &Seats) -> Runs {
-        if seats.first().is_none_or(|first| first.index() + seats.len() == seats.end().index()) {
-            return runs(seats);
-        }
-        self.0.borrow_mut().entry(seats.clone()).or_insert_with(|| runs(seats)).clone()
-    }
-}
-
-pub(crate) fn form(form: &Form, committee: CommitteeIndex, view: &SlotView) -> record::Form {
+/// What a message of this committee claims to be.
+pub fn form(form: &Form, committee: CommitteeIndex, view: &SlotView) -> record::Form {
     match form {
         Form::Single => record::Form::Single,
         Form::Merge => record::Form::Merge,

@@ -4,21 +4,24 @@
 //! But a busy machine can hold it up for longer. So a node that is to be killed serves no reading that is ahead of its trace.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use check::files::{Stream, Writer};
-use check::record::{Cost, Counter, Entry, Micros, Record};
-use evidence::{Sets, Wiretap};
+use anyhow::Context;
+use check::record::{self, Cost, Counter, Entry, Micros};
+use evidence::Wiretap;
 use node::Handle;
-use protocol::{Event, Message, SlotView, Time};
+use protocol::{Event, Form, Message, SlotView, Time};
 use types::{Seats, Slot};
 
 use super::meter::{self, Meter};
 use super::trace::{Note, NoteQueue, Waiting};
 use crate::progress::SlotStats;
 use crate::setup::Setup;
+use crate::spool::Spool;
 use crate::strategy::StrategyName;
 use crate::wan::Wan;
 use crate::{clock, listener};
@@ -43,7 +46,7 @@ pub(super) struct Recorder {
     setup: Arc<Setup>,
     me: u32,
     sources: Sources,
-    writer: Writer,
+    spool: Spool,
     slots: BTreeMap<Slot, Filling>,
     wiretap: Wiretap,
     /// The slot whose cost is being counted.
@@ -52,6 +55,8 @@ pub(super) struct Recorder {
     shaper_us_at_start: u64,
     /// The most at any visit in that slot, since the core frees its state as the slot ends.
     own_memory_bytes: Option<u64>,
+    /// Kept open, as opening it costs a good part of a visit.
+    statm: File,
 }
 
 /// One counter in the slot under way.
@@ -91,20 +96,21 @@ impl Filling {
 
 impl Recorder {
     pub(super) fn new(setup: Arc<Setup>, me: u32, sources: Sources) -> anyhow::Result<Self> {
-        let writer = Writer::create_packed(&setup.folders.records, me, Stream::Trace)?;
+        let spool = Spool::create(&setup.folders.records, me)?;
         let counting = setup.slot_now();
         let (slots, wiretap, counters, own_memory_bytes) = Default::default();
         Ok(Self {
             setup,
             me,
             sources,
-            writer,
+            spool,
             slots,
             wiretap,
             counting,
             counters,
             shaper_us_at_start: 0,
             own_memory_bytes,
+            statm: File::open("/proc/self/statm").context("cannot open /proc/self/statm")?,
         })
     }
 
@@ -117,15 +123,15 @@ impl Recorder {
             let Waiting { notes, lost, readers } = self.sources.notes.take();
             self.write_notes(notes, lost)?;
             self.compare_counters();
-            let own = resident_bytes().map(|(all, shared)| all.saturating_sub(shared));
+            let own = resident_bytes(&self.statm).map(|(all, shared)| all.saturating_sub(shared));
             self.own_memory_bytes = self.own_memory_bytes.max(own);
             if self.setup.clock.until(next_slot).is_zero() {
                 self.turn_slot()?;
             }
             if stopped {
-                return Ok(self.writer.finish()?);
+                return self.spool.finish();
             }
-            self.writer.flush()?;
+            self.spool.flush()?;
             drop(readers);
         }
     }
@@ -134,7 +140,6 @@ impl Recorder {
         // Only the roster has names here, so builders are strangers like any guest.
         let strangers = self.setup.plan.nodes.len() as u32;
         let guest_id = |guest: u32| strangers.saturating_add(guest);
-        let sets = Sets::default();
         for (mut at, note) in notes {
             let view_of = |slot| self.slots.get(&slot).map(|it| it.view.clone());
             let entries = match note {
@@ -145,14 +150,8 @@ impl Recorder {
                     {
                         slot.count(at, message);
                     }
-                    let entry = evidence::entry(
-                        &event,
-                        guest_id,
-                        |slot| self.slots.get(&slot).map(|it| &it.view),
-                        &sets,
-                    );
-                    let is_subnets = self.setup.strategy == StrategyName::Subnets;
-                    vec![if is_subnets { evidence::under_subnets(entry) } else { entry }]
+                    self.write_event(at, &event, guest_id)?;
+                    continue;
                 }
                 Note::Link(peer, up) => vec![Entry::Link { peer: evidence::peer_id(peer, guest_id), up }],
                 // The listener records what it gets, and an answer that is recorded twice would seem sent twice.
@@ -172,13 +171,36 @@ impl Recorder {
                     continue;
                 }
             };
-            entries.into_iter().try_for_each(|entry| self.writer.write(&Record { at, entry }))?;
+            entries.iter().try_for_each(|entry| self.spool.write(at, entry))?;
         }
         let lost = (lost > 0).then_some(Entry::Lost { count: lost });
         for entry in self.sources.attacks.drain().into_iter().chain(lost) {
-            self.writer.write(&Record { at: clock::now(), entry })?;
+            self.spool.write(clock::now(), &entry)?;
         }
         Ok(())
+    }
+
+    fn write_event(
+        &mut self,
+        at: Micros,
+        event: &Event,
+        guest_id: impl Fn(u32) -> u32,
+    ) -> anyhow::Result<()> {
+        let slots = &self.slots;
+        let step =
+            evidence::step(event, guest_id, |it| Some((it, &*slots.get(&it.slot())?.view)), |seats| seats);
+        let mut step = match step {
+            Ok(step) => step,
+            Err(other) => return self.spool.write(at, &other),
+        };
+        // Under `subnets` a merge is an aggregator's, and is checked in order to be passed on.
+        if let record::Event::Checking { message: (message, _), purpose, .. } = &mut step.2
+            && self.setup.strategy == StrategyName::Subnets
+            && message.form == Form::Merge
+        {
+            *purpose = record::Purpose::Serve;
+        }
+        self.spool.write_step(at, step)
     }
 
     /// The true time of a reading of the node's clock, which was taken just before `seen`.
@@ -216,7 +238,7 @@ impl Recorder {
             cpu_us: Some(cpu_us),
             shaper_cpu_us,
             signatures_checked: Some(spent(Counter::SignaturesChecked)),
-            rss_bytes: resident_bytes().map(|(all, _)| all),
+            rss_bytes: resident_bytes(&self.statm).map(|(all, _)| all),
             own_memory_bytes,
         };
         let counted = Counter::ALL.iter().zip(before).filter_map(|(&counter, counting)| {
@@ -228,7 +250,7 @@ impl Recorder {
             })
         });
         for entry in counted.chain([Entry::Cost(Box::new(cost))]) {
-            self.writer.write(&Record { at: clock::now(), entry })?;
+            self.spool.write(clock::now(), &entry)?;
         }
 
         let start = self.setup.clock.unix(self.setup.plan.slot_start(slot));
@@ -242,9 +264,10 @@ impl Recorder {
 }
 
 /// All of this process that is in memory, and the part that is shared: the key table and the program.
-fn resident_bytes() -> Option<(u64, u64)> {
-    let text = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let bytes =
-        |field| Some(text.split(' ').nth(field)?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
-    bytes(1).zip(bytes(2))
+fn resident_bytes(statm: &File) -> Option<(u64, u64)> {
+    let mut line = [0; 128];
+    let length = statm.read_at(&mut line, 0).ok()?;
+    let mut pages = str::from_utf8(&line[..length]).ok()?.split_ascii_whitespace().skip(1);
+    let mut bytes = || Some(pages.next()?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+    bytes().zip(bytes())
 }

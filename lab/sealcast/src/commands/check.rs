@@ -26,6 +26,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
+    // A launcher that did not live to the end has left its nodes' traces in their spools.
+    args.dirs.iter().try_for_each(|dir| devnet::unpack(dir))?;
     if let Some(host) = args.summarise {
         for dir in &args.dirs {
             println!("{}", check::summarise_host(dir, host, args.summaries_mib)?);
