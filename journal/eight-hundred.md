@@ -20,6 +20,6 @@ Written before any machine was started. **Simulated** at `ffd814b5`, with `--cos
 | `-day`, the first 5 | 0 | 584 | 461 | 153 | 309 |
 | the same on `40x6` | 0 | 696 | 463 | 154 | 312 |
 | `-heal`, 3 | 0, 0, **12,250** | never | 2,296 | 457 | 539 |
-| `-day-faults`, the first 4 | **277**, 0, 0, **46,252** | never | 1,258 | 407 | 456 |
+| `-day-faults`, 6 | **277**, 0, 0, **46,252**, 0, 0 | never | 1,151 | 357 | 445 |
 
 So we expect no collapse on any day, and misses when a fifth of the nodes crash, when the day's network splits, and when a split heals.
