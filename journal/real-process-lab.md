@@ -37,6 +37,26 @@ entries are written before it goes on, since a signature that left unrecorded wo
 We began with plain lines, until one run of `box-128-attacks` wrote 8.9 GB in 92 s, to the disk that the signers sync to.
 The recorder's share is part of every reported `cpu_ms`.
 
+### A spool in place of JSON
+
+On 40 machines that recorder took 23 to 49 ms a slot, or 7% to 8% of a node, and in a collapse 147 ms. So the node now writes a binary spool: seats stay a bitmap, and a message is written once for all its steps.
+The launcher unpacks it to the same JSON lines after the run. We chose that over teaching the checker a second format, since the judge and every script that reads records stay as they are.
+Writing only after the deadline was not tried: a killed node would lose more of its trace than the checker allows.
+
+Measured with `bench/threads.py` in the test profile, on three busy cores: `larchmont-day` with 12 nodes and 20,480 validators, seeds 41001 to 41003, old and new in turn.
+
+| | the recorder, ms a slot | its share of the node | kB sent |
+| --- | --- | --- | --- |
+| JSON and zstd | 22.0, 19.1, 20.9 | 6.4%, 6.4%, 5.9% | 209, 194, 170 |
+| **the spool** | 11.6, 11.2, 14.4 | 3.5%, 3.6%, 3.8% | 238, 233, 278 |
+
+The spool's runs all sent more, which we did not trace; an earlier pair went the other way, 294 against 224 kB. It has not been measured in a release build, in a collapse, or on many machines.
+
+Most of what is left is waking 80 times a slot with cold caches. We had guessed that the wiretap would be next, but it was opening `/proc/self/statm`, which now stays open.
+
+**Not explained:** the readings that went missing on 125 machines in slots of 2 s, and the one failure of `checks_are_traced`. Neither recurred in [six runs on 40 machines](eight-hundred.md), which had the old recorder.
+The launcher now keeps the cause of each failed read.
+
 ## One host of a thousand
 
 One host's share of `larchmont` (three nodes, with no peers to reach), held to one core: nodes answer 0.6 s after the

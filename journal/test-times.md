@@ -53,3 +53,20 @@ Builds, lints and the dependency check have no deadlines, and run at once. Only 
 namespaces, they run in three lanes, each with cores and ports of its own. The lanes still share the disk and the memory bus. Anywhere else they run one step at a time.
 
 The copy with the planted bugs was built twice, once for its binary and once for its tests. It is now built once.
+
+## The operator's tests, side by side
+
+A later run took 2,400 s on 32 cores (measured, with warm caches): 270 s of builds, and then lanes of 1,650, 2,127 and 846 s. In the longest, the operator's 206 tests took turns under one lock, for 833 s in the test profile and 1,096 s in release.
+Their long ones took 266 s of the first lane too.
+
+| option | |
+| --- | --- |
+| several turns of the lock, in one process | A process that one test forks holds the others' sockets for a moment. Not tried. |
+| `cargo nextest` | One more tool to build, and it would still need a wrapper for the namespaces. Not tried. |
+| **a runner that gives each test a process and a namespace** | 218 tests in 301 s, four at once on three cores, of which they used 0.45 (measured once, in the test profile). No test or rig changes. |
+
+They now run once, against the release build, which is what operators get. So no debug assertion is checked in these tests; the devnet's and `interop`'s nodes still have them.
+The failover stories moved to the lane that this frees, and the planted bugs take whichever half of the cores is free first. Every step has as many cores as before.
+
+By that run's times, the second half is free after about 700 s and has caught the planted bugs at 1,000 s, and `long` ends at 1,080 s. So the tests take 18 minutes in place of 35 (calculated).
+The aim of 20 minutes with the builds is missed, and the simulator's long tests, 911 s, are what is left to cut. The failover stories still run in real time, and the rigs are not yet one.
