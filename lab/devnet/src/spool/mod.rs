@@ -130,6 +130,13 @@ impl Spool {
     }
 }
 
+impl Drop for Spool {
+    /// Closing the file would leave it locked while a child that was just forked has its copy.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
 /// Replaces each spool in a run's folder by the records that it holds. Those of running nodes are left alone.
 pub fn unpack(dir: &Path) -> anyhow::Result<()> {
     files_in(&dir.join(RECORDS)).into_par_iter().try_for_each(|folder| {
