@@ -1175,10 +1175,10 @@ components:
         exits: *uints
     Outcome:
       description: docs/guides/watching.md explains each, with its reasons.
-      enum: [in_block, delivered, counted, pending, unconfirmed, left_out, refused, not_signed, missed, not_seen, no_duty, unknown]
+      enum: [in_block, delivered, counted, late, pending, unconfirmed, left_out, refused, not_signed, missed, not_seen, no_duty, unknown]
     VoteAnswer:
       type: object
-      required: [validator, slot, outcome, reason, message, in_batch, submitted_ms, confirmed_ms, confirmed_by, block]
+      required: [validator, slot, outcome, reason, message, in_batch, head_ms, sync_ms, submitted_ms, confirmed_ms, confirmed_by, block]
       properties:
         validator: &number {type: integer}
         slot: *number
@@ -1186,6 +1186,8 @@ components:
         reason: &reason {type: string, description: A stable name for programs.}
         message: &message {type: string, description: "The reason for people, with its fix."}
         in_batch: {type: boolean, description: Whether it entered the network at this node in a sealed batch.}
+        head_ms: {type: [integer, "null"], description: "When the chain gave this node the vote's value, from the slot's start."}
+        sync_ms: {type: [integer, "null"], description: "For a key in the node's signer, its longest wait for the disk in the slot."}
         submitted_ms: {type: [integer, "null"], description: "When it came to this node, from the slot's start."}
         confirmed_ms: {type: [integer, "null"], description: "When a peer showed it, or else acknowledged it."}
         confirmed_by: {type: [integer, "null"], description: That peer's id.}
@@ -1225,7 +1227,7 @@ components:
                 items: {type: object, required: [slot, outcome, reason, block], properties: {slot: *number, outcome: *outcome, reason: *reason, block: *block}}
     RecentSlot:
       type: object
-      required: [slot, votes, voters, last_vote_ms, peers, witnessed, own_votes, own_votes_arrived, own_votes_failed, own_votes_in_blocks, failure, votes_refused]
+      required: [slot, votes, voters, last_vote_ms, peers, witnessed, own_votes, own_votes_arrived, own_votes_late, lateness, own_votes_failed, own_votes_in_blocks, failure, votes_refused]
       properties:
         slot: *number
         votes: {type: integer, description: Validators in its aggregates.}
@@ -1235,6 +1237,8 @@ components:
         witnessed: {type: boolean, description: "As for `liveness`. If not, more may have voted than `votes` says."}
         own_votes: *number
         own_votes_arrived: *number
+        own_votes_late: {type: integer, description: Among those that arrived.}
+        lateness: {<<: *failure, description: The commonest reason among the late ones.}
         own_votes_failed: *number
         votes_refused: {type: integer, description: "Sent by API clients, refused, and in no aggregate. They may be forged, so they alone make no validator an own one."}
         own_votes_in_blocks: {type: [integer, "null"], description: Null unless a beacon chain's blocks have been read.}

@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: "Validators of {{ $labels.instance }} had a duty and cast no vote"
           description: Check that their validator client or signer runs. The node's page lists them.
+      - alert: SealcastOwnVotesLate
+        expr: increase(sealcast_own_votes_late_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Votes of {{ $labels.instance }} were late: {{ $labels.reason }}"
+          description: The node's log says where the time went.
       - alert: SealcastVotesNotInBlocks
         expr: increase(sealcast_own_votes_not_in_blocks_total[15m]) > 0
         labels: { severity: warning }

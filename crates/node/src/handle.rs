@@ -496,6 +496,7 @@ impl Handle {
     /// Notes how long the signer waited for its disk, and warns if that was long.
     pub fn note_disk_sync(&self, took: Duration) {
         self.metrics().disk_sync_time.observe(took.as_secs_f64());
+        self.0.ledger.synced(self.current_slot().unwrap_or_default(), took);
         if took > SLOW_SYNC {
             warn!(
                 sync_ms = took.as_millis() as u64,

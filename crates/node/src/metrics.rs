@@ -64,6 +64,9 @@ pub struct Metrics {
     pub(crate) equivocations: Counter,
     pub(crate) own_votes: Counter,
     pub(crate) own_votes_left_out: Counter,
+    own_votes_late: Labelled,
+    pub(crate) own_head_time: Histogram,
+    pub(crate) own_signing_time: Histogram,
     pub(crate) missed_duties: Counter,
     pub(crate) own_votes_not_in_blocks: Counter,
     pub(crate) inclusion_delay: Histogram,
@@ -167,6 +170,23 @@ impl Metrics {
                 "own_votes_left_out",
                 "Of those, the ones that no peer confirmed within their slot, or that the signer was too late with",
             ),
+            own_votes_late: add(
+                r,
+                "own_votes_late",
+                "Own votes that arrived, but came after half the slot, by reason",
+            ),
+            own_head_time: add_times(
+                r,
+                "own_vote_head_seconds",
+                "From a slot's start until the head of its last own vote came",
+                0.01,
+            ),
+            own_signing_time: add_times(
+                r,
+                "own_vote_signing_seconds",
+                "From that head until the vote came, signed and synced",
+                0.005,
+            ),
             missed_duties: add(r, "missed_duties", "Duties of this node's validators for which no vote came"),
             own_votes_not_in_blocks: add(
                 r,
@@ -212,6 +232,10 @@ impl Metrics {
         Refusal::iter().for_each(|reason| drop(metrics.refused(reason)));
         signer::Refusal::VARIANTS.iter().for_each(|reason| drop(metrics.not_signed(reason)));
         metrics
+    }
+
+    pub(crate) fn late(&self, reason: &'static str) -> Counter {
+        self.own_votes_late.get_or_create(&[("reason", reason)]).clone()
     }
 
     pub(crate) fn refused(&self, reason: Refusal) -> Counter {

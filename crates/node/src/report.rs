@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use protocol::Peer;
+use strum::VariantNames;
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::admission::Refused;
-use crate::ledger::Fate;
+use crate::ledger::{Delay, Fate};
 
 /// Votes are promised only to a node whose clock is this close.
 pub(crate) const TOLERATED_SKEW: Duration = Duration::from_millis(250);
@@ -44,6 +45,7 @@ pub(crate) struct SlotSummary {
 pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummary>) {
     let metrics = handle.metrics();
     let mut before = metrics.totals();
+    Delay::VARIANTS.iter().for_each(|reason| drop(metrics.late(reason)));
     while let Some(summary) = summaries.recv().await {
         let totals = metrics.totals();
         let peers = metrics.traffic.peers.get() as usize;
@@ -97,6 +99,7 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         if let Some((why, votes)) = &summary.own_votes_left_out {
             own_votes_left_out(summary.slot, *votes as u64, why);
         }
+        time_own_votes(&handle, summary.slot);
         if let Some((why, duties)) = &summary.missed {
             warn!(slot = summary.slot.0, duties, reason = why.reason(), "duties were missed: {why}");
         }
@@ -115,6 +118,22 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
                 "the clock is skewed against the peers'; check time synchronisation"
             );
         }
+    }
+}
+
+/// Shows where the time of an ended slot's own votes went, and warns if they were late.
+fn time_own_votes(handle: &Handle, slot: Slot) {
+    let (Some(record), metrics) = (handle.0.ledger.slot(slot), handle.metrics()) else { return };
+    let counted = record.votes.values().filter(|vote| vote.is_counted());
+    if let Some((submitted_ms, head_ms)) =
+        counted.filter_map(|vote| vote.submitted_ms.zip(vote.head_ms)).max()
+    {
+        metrics.own_head_time.observe(f64::from(head_ms) / 1000.0);
+        metrics.own_signing_time.observe(f64::from(submitted_ms.saturating_sub(head_ms)) / 1000.0);
+    }
+    if let Some((why, votes)) = record.commonest(Fate::has_arrived_late) {
+        metrics.late(why.reason()).inc_by(votes as u64);
+        warn!(slot = slot.0, votes, reason = why.reason(), "own votes were late: {why}");
     }
 }
 

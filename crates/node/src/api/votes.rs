@@ -44,6 +44,8 @@ struct Answer {
     #[serde(flatten)]
     why: Why,
     in_batch: bool,
+    head_ms: Option<u32>,
+    sync_ms: Option<u32>,
     submitted_ms: Option<u32>,
     confirmed_ms: Option<u32>,
     confirmed_by: Option<NodeId>,
@@ -138,11 +140,24 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 }),
                 None => of_anothers(validator, record),
             });
-            let OwnVote { in_batch, submitted_ms, confirmation, .. } = own.cloned().unwrap_or_default();
+            let OwnVote { in_batch, head_ms, submitted_ms, is_signers, confirmation, .. } =
+                own.cloned().unwrap_or_default();
             let (confirmed_ms, confirmed_by) = confirmation.map(|it| (it.at_ms, it.by)).unzip();
             let why = fate.unwrap_or(Fate::NotKept).into();
             let block = record.as_ref().zip(own).and_then(|(record, vote)| InBlock::of(slot, record, vote));
-            Ok(Answer { validator, slot, why, in_batch, submitted_ms, confirmed_ms, confirmed_by, block })
+            let sync_ms = record.as_ref().filter(|_| is_signers).map(|record| record.sync_ms);
+            Ok(Answer {
+                validator,
+                slot,
+                why,
+                in_batch,
+                head_ms,
+                sync_ms,
+                submitted_ms,
+                confirmed_ms,
+                confirmed_by,
+                block,
+            })
         };
         ids.iter().map(answer).collect::<ApiResult<Vec<_>>>()
     });
@@ -174,6 +189,9 @@ struct RecentSlot {
     witnessed: bool,
     own_votes: usize,
     own_votes_arrived: usize,
+    /// Among those, and their commonest reason.
+    own_votes_late: usize,
+    lateness: Option<Why>,
     own_votes_failed: usize,
     /// None unless a beacon chain's blocks have been read.
     own_votes_in_blocks: Option<usize>,
@@ -189,6 +207,7 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
         let newest_first = api.node.0.ledger.ended().into_iter().rev().take(limit);
         let slots = newest_first.filter_map(|(slot, record)| {
             let (end, (failure, failed)) = (record.end?, record.commonest(Fate::is_failure).unzip());
+            let (lateness, late) = record.commonest(Fate::has_arrived_late).unzip();
             let count =
                 |wanted: fn(&OwnVote) -> bool| record.votes.values().filter(|vote| wanted(vote)).count();
             Some(RecentSlot {
@@ -204,6 +223,8 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
                     .values()
                     .filter(|vote| vote.is_ours() && record.fate(vote).has_arrived())
                     .count(),
+                own_votes_late: late.unwrap_or(0),
+                lateness: lateness.map(Why::from),
                 own_votes_failed: failed.unwrap_or(0),
                 own_votes_in_blocks: (record.blocks != LaterBlocks::Unread)
                     .then(|| count(|vote| vote.block.is_some())),

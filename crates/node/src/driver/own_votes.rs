@@ -13,6 +13,8 @@ pub(super) struct Submitted {
     pub(super) message: Arc<Message>,
     pub(super) by_signer: bool,
     pub(super) at: Time,
+    /// When the chain gave its value.
+    pub(super) head_at: Time,
 }
 
 #[derive(Default)]
@@ -45,12 +47,17 @@ impl OwnVotes {
         submitted: &Submitted,
         refused: Option<(Refusal, &Seats)>,
     ) {
-        let Submitted { message, by_signer, at } = submitted;
+        let Submitted { message, by_signer, at, head_at } = submitted;
         let enter = |seats: &Seats, change: &dyn Fn(&mut OwnVote)| {
             enter(ledger, view, message.committee, seats, change)
         };
         let reach = |seats: &Seats, stage: Stage| {
-            enter(seats, &|vote| vote.submit(stage.clone(), *by_signer, millis_into(view, *at)));
+            enter(seats, &|vote| {
+                if !vote.is_counted() && matches!(stage, Stage::Counted) {
+                    vote.head_ms = Some(millis_into(view, *head_at));
+                }
+                vote.submit(stage.clone(), *by_signer, millis_into(view, *at));
+            });
         };
         if refused.is_none() && matches!(message.form, Form::Batch(_)) {
             enter(&message.seats, &|vote| vote.in_batch |= !vote.is_counted());
@@ -181,7 +188,8 @@ mod tests {
             Message { committee: 0, value, seats: seats(1, 5), signature: [0; 96], form: Form::Merge };
 
         own.confirmed(&ledger, &view, (0, &seats(0, 2)), (NodeId(7), ReceiptKind::Shown, Time(1000)));
-        let submitted = Submitted { message: message.into(), by_signer: true, at: Time(2000) };
+        let submitted =
+            Submitted { message: message.into(), by_signer: true, at: Time(2000), head_at: Time(0) };
         own.judged(&ledger, &view, &submitted, Some((Refusal::Overlap, &seats(4, 5))));
         own.confirmed(&ledger, &view, (0, &seats(0, 4)), (NodeId(8), ReceiptKind::Acknowledged, Time(3000)));
         own.confirmed(&ledger, &view, (0, &seats(0, 3)), (NodeId(9), ReceiptKind::Shown, Time(4000)));
@@ -229,7 +237,12 @@ mod tests {
             let value = Value::new(Default::default());
             let message =
                 Message { committee: 0, value, seats, signature: [0; 96], form: Form::Merge }.into();
-            own.judged(&ledger, &view, &Submitted { message, by_signer: true, at: Time(0) }, None);
+            own.judged(
+                &ledger,
+                &view,
+                &Submitted { message, by_signer: true, at: Time(0), head_at: Time(0) },
+                None,
+            );
         }
         own.confirmed(&ledger, &view, (0, &seats(0, 6)), (NodeId(7), ReceiptKind::Acknowledged, Time(1)));
         own.confirmed(&ledger, &view, (0, &seats(0, 3)), (NodeId(7), ReceiptKind::Shown, Time(2)));

@@ -11,7 +11,7 @@ use protocol::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
-use types::{NodeId, Seats, Slot, ValidatorIndex};
+use types::{Hash256, NodeId, Seats, Slot, ValidatorIndex};
 
 use super::attendance::Attended;
 use super::own_votes::{OwnVotes, Submitted, millis_into};
@@ -29,6 +29,8 @@ const LAST_OWED: f64 = 0.75;
 #[derive(Default)]
 struct Running {
     last_growth: Option<Time>,
+    /// When each value became known, unless it was as the slot was prepared.
+    values: FxHashMap<Hash256, Time>,
     /// Promise 2 counts a message once, however often it is pushed. Colluders can give different seats one signature,
     /// and a batch has that of its merge.
     forwards: FxHashSet<(CommitteeIndex, SignatureBytes, Seats, bool)>,
@@ -135,7 +137,19 @@ impl Publisher {
     ) {
         self.handle.metrics().own_votes.inc_by(message.seats.len() as u64);
         let by_signer = matches!(origin, Origin::Signer { .. });
-        self.awaiting_verdict.insert(ticket, Submitted { message: message.clone(), by_signer, at });
+        let learnt = self.running.get(&message.slot()).and_then(|it| it.values.get(&message.value.root));
+        let head_at = match origin {
+            // A beacon chain's values are known before one of them is the head.
+            Origin::Signer { asked_at, .. } if self.handle.beacon_chain().is_some() => *asked_at,
+            _ => learnt.copied().unwrap_or(Time(0)),
+        };
+        self.awaiting_verdict.insert(ticket, Submitted { message: message.clone(), by_signer, at, head_at });
+    }
+
+    pub(super) fn learnt(&mut self, now: Time, value: &Value) {
+        if let Some(running) = self.running.get_mut(&value.data.slot) {
+            running.values.entry(value.root).or_insert(now);
+        }
     }
 
     pub(super) fn awaits_verdicts(&self) -> bool {

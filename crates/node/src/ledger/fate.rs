@@ -6,6 +6,7 @@ use std::fmt;
 use protocol::{ReceiptKind, Refusal};
 use serde::Serialize;
 
+use super::lateness::Lateness;
 use super::record::{LaterBlocks, OwnVote, SlotEnd, SlotRecord, Stage};
 use crate::meaning::meaning;
 
@@ -16,6 +17,8 @@ pub(crate) enum Outcome {
     InBlock,
     Delivered,
     Counted,
+    /// It was delivered or counted, but perhaps not by the time that builders read the aggregates.
+    Late,
     Pending,
     /// It left this node, or should have, and nobody has said that it arrived. It may have.
     Unconfirmed,
@@ -38,6 +41,7 @@ pub(crate) enum Fate {
     NotHandedOver,
     ShownByPeer,
     NobodyToConfirm,
+    ArrivedLate(Lateness),
     FromElsewhere,
     Running,
     Stalled,
@@ -106,8 +110,7 @@ impl Fate {
             (Stage::Counted, Some(end)) if end.peers == 0 && receipt.is_none() => Self::NoPeers,
             (Stage::Counted, Some(_)) if vote.came_by_a_guest => Self::FromElsewhere,
             (Stage::Counted, Some(end)) if end.is_clock_skewed => Self::ClockSkewed,
-            // Stock clients vote a moment after one third, and that is not why a vote is lost.
-            (Stage::Counted, Some(end)) if vote.submitted_ms > Some(end.third_ms * 3 / 2) => Self::Late,
+            (Stage::Counted, Some(end)) if vote.submitted_ms.is_some_and(|at| end.is_late(at)) => Self::Late,
             (Stage::Counted, Some(end)) if !end.is_witnessed => Self::OutOfReach,
             (Stage::Counted, Some(_)) if receipt.is_some() && vote.is_cut_across => Self::CutAcross,
             (Stage::Counted, Some(_)) if receipt.is_some() => Self::NotMerged,
@@ -130,6 +133,7 @@ impl Fate {
             Self::InBlock => Outcome::InBlock,
             Self::ShownByPeer => Outcome::Delivered,
             Self::NobodyToConfirm | Self::FromElsewhere => Outcome::Counted,
+            Self::ArrivedLate(_) => Outcome::Late,
             Self::Running => Outcome::Pending,
             Self::Stalled | Self::NoPeers | Self::ClockSkewed | Self::Late | Self::OutOfReach => {
                 Outcome::Unknown
@@ -147,7 +151,11 @@ impl Fate {
     }
 
     pub(crate) fn has_arrived(&self) -> bool {
-        matches!(self.outcome(), Outcome::InBlock | Outcome::Delivered | Outcome::Counted)
+        matches!(self.outcome(), Outcome::InBlock | Outcome::Delivered | Outcome::Counted | Outcome::Late)
+    }
+
+    pub(crate) fn has_arrived_late(&self) -> bool {
+        self.outcome() == Outcome::Late
     }
 
     /// Whether it was left out, or may well have been. A peer may hold it, and have had no way or time to say so.
@@ -189,6 +197,7 @@ impl Fate {
         match self {
             Self::SignersRefused(why) | Self::ClientsRefused(why) | Self::OnlyRefused(why) => why.into(),
             Self::NotSigned(why) => why.label(),
+            Self::ArrivedLate(lateness) => lateness.delay.into(),
             other => other.into(),
         }
     }
@@ -222,6 +231,7 @@ impl fmt::Display for Fate {
             }
             Self::ShownByPeer => "a peer has shown that it holds the vote",
             Self::NobodyToConfirm => "the vote is in this node's aggregate, and no peer is expected to confirm it",
+            Self::ArrivedLate(lateness) => return lateness.fmt(f),
             Self::FromElsewhere => "the vote came through another node, and is in this node's aggregate",
             Self::Running => "the slot is not over; ask again",
             Self::Stalled => {
@@ -301,7 +311,12 @@ impl SlotRecord {
             return Fate::NotHandedOver;
         }
         let is_overdue = self.blocks == LaterBlocks::Enough && vote.block.is_none();
-        if is_overdue && fate.has_arrived() { Fate::NotInBlock } else { fate }
+        let lateness = || Lateness::of(vote, self.end.as_ref()?, self.sync_ms);
+        match fate {
+            _ if is_overdue && fate.has_arrived() => Fate::NotInBlock,
+            Fate::ShownByPeer | Fate::NobodyToConfirm => lateness().map_or(fate, Fate::ArrivedLate),
+            _ => fate,
+        }
     }
 
     pub(crate) fn fates(&self) -> impl Iterator<Item = Fate> {

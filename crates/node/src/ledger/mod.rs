@@ -8,12 +8,14 @@
 //! Writers hold the lock for one message's votes. Readers take whole slots by reference count, and hold it no longer.
 
 mod fate;
+mod lateness;
 mod record;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use chain::Committees;
 use parking_lot::Mutex;
@@ -21,6 +23,7 @@ use rustc_hash::FxHashSet;
 use types::{Slot, ValidatorIndex};
 
 pub(crate) use self::fate::{Fate, Outcome, commonest};
+pub(crate) use self::lateness::Delay;
 pub(crate) use self::record::{Confirmation, LaterBlocks, OwnVote, Place, SlotEnd, SlotRecord, Stage};
 use crate::history::{Best, KEPT_SLOTS};
 
@@ -117,6 +120,13 @@ impl Ledger {
                 vote.place = duty.filter(|_| begins_anew).map_or(vote.place, Place::from);
                 duty.is_some() || vote.is_counted()
             });
+        }
+    }
+
+    /// The embedded signer has waited this long for its disk.
+    pub(crate) fn synced(&self, slot: Slot, took: Duration) {
+        if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
+            record.sync_ms = record.sync_ms.max(took.as_millis().try_into().unwrap_or(u32::MAX));
         }
     }
 

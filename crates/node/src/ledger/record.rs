@@ -19,6 +19,8 @@ pub(crate) struct SlotRecord {
     /// Its final aggregates, shared with the history.
     pub(crate) aggregates: Arc<[Best]>,
     pub(crate) blocks: LaterBlocks,
+    /// The embedded signer's longest wait for its disk.
+    pub(crate) sync_ms: u32,
     /// Its place in the order of opening. Slots' numbers do not give that once the clock has been wrong.
     pub(super) opened: u64,
 }
@@ -94,6 +96,13 @@ pub(crate) struct SlotEnd {
     pub(crate) expects_receipts: bool,
 }
 
+impl SlotEnd {
+    /// Whether a vote that came then had lost half of its time to spread. Stock clients vote a moment after they are due.
+    pub(super) fn is_late(&self, at_ms: u32) -> bool {
+        at_ms > self.third_ms * 3 / 2
+    }
+}
+
 /// One of our validators in one slot. Times are from the slot's start.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct OwnVote {
@@ -115,6 +124,8 @@ pub(crate) struct OwnVote {
     pub(crate) handed_over: Option<bool>,
     /// The slot of the first block that holds the vote.
     pub(crate) block: Option<Slot>,
+    /// When the chain gave the value that it is for.
+    pub(crate) head_ms: Option<u32>,
     pub(crate) submitted_ms: Option<u32>,
     /// The first receipt of the best kind so far.
     pub(crate) confirmation: Option<Confirmation>,

@@ -157,3 +157,22 @@ fn a_key_that_leaves_the_signer_misses_no_duty_that_was_still_to_come() {
     };
     assert_eq!([signers(4), signers(5)], [[Some(true); 4], [Some(true), Some(true), Some(false), None]]);
 }
+
+#[test]
+fn a_vote_that_arrives_late_is_called_so_and_the_longest_wait_is_named() {
+    let shown = |head_ms, at_ms| OwnVote { head_ms: Some(head_ms), ..counted(at_ms, &[ReceiptKind::Shown]) };
+    for (vote, sync_ms, end, reason) in [
+        (shown(1900, 2000), 5, HEALTHY, "shown_by_peer"),
+        (shown(2500, 2504), 3, HEALTHY, "late_head"),
+        (shown(900, 2504), 1500, HEALTHY, "slow_disk"),
+        (shown(900, 2504), 3, HEALTHY, "slow_signer"),
+        (OwnVote { is_signers: false, ..shown(900, 2504) }, 1500, HEALTHY, "slow_client"),
+        (counted(2504, &[]), 3, SlotEnd { expects_receipts: false, ..HEALTHY }, "slow_signer"),
+        // A repeat of one that had come through another node, or before a restart.
+        (OwnVote { submitted_ms: Some(2504), ..shown(900, 1400) }, 3, HEALTHY, "shown_by_peer"),
+        (shown(2500, 2504), 3, SlotEnd { is_whole: false, ..HEALTHY }, "shown_by_peer"),
+    ] {
+        let fate = SlotRecord { end: Some(end), sync_ms, ..SlotRecord::default() }.fate(&vote);
+        assert_eq!((fate.reason(), fate.has_arrived(), fate.is_failure()), (reason, true, false));
+    }
+}

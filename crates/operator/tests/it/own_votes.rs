@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use types::{PublicKeyBytes, SignatureBytes, Slot};
 
+use crate::own_chain::{fed_from_outside, post_slot, tell, tell_epochs};
 use crate::support::{refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
@@ -228,4 +229,29 @@ fn a_signer_that_is_stuck_misses_duties_though_the_roster_names_no_operators() {
         scope.spawn(|| node::run(config, hooks).unwrap());
         wait_for("five slots of missed duties", || net.metric(0, MISSED).filter(|missed| *missed >= 40.0));
     });
+}
+
+#[test]
+fn votes_for_a_head_that_came_late_are_called_late_by_the_api_the_metrics_the_log_and_the_doctor() {
+    let mut net = fed_from_outside(Shape { nodes: 1, slot_ms: 2000, ..Shape::default() });
+    net.start(0);
+    tell(&net, &[0], None, &[]);
+    for slot in 0..3 {
+        net.wait_for_slot(slot);
+        if slot > 0 {
+            assert_eq!(post_slot(&net, 0, &json!({"slot": slot.to_string()})).unwrap().0, 200);
+            std::thread::sleep(net.network.spec.slot_duration().mul_f64(0.55));
+        }
+        tell(&net, &[0], Some(slot), &[]);
+    }
+    tell_epochs(&net, &[0], Some(3), &[]);
+    assert_eq!(fate(&net, 0, 2, 7), "late late_head");
+    assert!(read(&net, 0, "votes/2?id=7")[0]["head_ms"].as_u64() >= Some(1100));
+    wait_for("two warnings", || (net.logged(0, "own votes were late").len() == 2).then_some(()));
+    assert_eq!(net.metric(0, r#"sealcast_own_votes_late_total{reason="late_head"}"#), Some(96.0));
+    assert!(net.metric(0, "sealcast_own_vote_head_seconds_sum") >= Some(2.2));
+    assert_says(
+        &doctor(&net, 0, None).1,
+        &["FAIL agreement 48 of its own 48 votes of slot 2 were late", "its head so late"],
+    );
 }

@@ -4,7 +4,7 @@ import { byId, cell, drawRows, element, percent, poll, sentence, setText, shareO
 
 const MOODS = {
   in_block: "good", delivered: "good", counted: "good",
-  unconfirmed: "bad", left_out: "bad", refused: "bad", not_signed: "bad", missed: "bad",
+  late: "bad", unconfirmed: "bad", left_out: "bad", refused: "bad", not_signed: "bad", missed: "bad",
 };
 const SIGNS = { good: "✓", bad: "✕", quiet: "?" };
 const moodOf = (outcome) => MOODS[outcome] ?? "quiet";
@@ -45,7 +45,7 @@ function describe({ validator, slot, outcome, message, submitted_ms, confirmed_m
   const steps = [`Validator ${validator}, slot ${slot}`];
   if (submitted_ms !== null) steps.push(`submitted ${whole(submitted_ms)} ms in`);
   if (confirmed_by !== null) {
-    const word = outcome === "delivered" ? "shown" : block ? "confirmed" : "acknowledged";
+    const word = ["delivered", "late"].includes(outcome) ? "shown" : block ? "confirmed" : "acknowledged";
     steps.push(`${word} by node ${confirmed_by} at ${whole(confirmed_ms)} ms`);
   }
   if (block) steps.push(blockStory(block));
@@ -78,12 +78,13 @@ function drawValidators({ total, failing, failure, validators }) {
 }
 
 function drawSlots(slots) {
-  const own = ({ own_votes, own_votes_arrived, own_votes_in_blocks, failure }) => {
+  const own = ({ own_votes, own_votes_arrived, own_votes_in_blocks, failure, lateness }) => {
     if (!own_votes) return cell("none", "quiet");
     const inBlocks = own_votes_in_blocks === null ? "" : `, ${whole(own_votes_in_blocks)} in blocks`;
     const text = `${whole(own_votes_arrived)} of ${whole(own_votes)} arrived${inBlocks}`;
     const isWell = own_votes_in_blocks === null ? own_votes_arrived : own_votes_in_blocks === own_votes;
-    return failure ? cell(`${text}: ${words(failure.reason)}`, "bad") : cell(text, isWell ? "good" : "quiet");
+    const trouble = failure ?? lateness;
+    return trouble ? cell(`${text}: ${words(trouble.reason)}`, "bad") : cell(text, isWell ? "good" : "quiet");
   };
   const row = (slot) => [
     cell(slot.slot),

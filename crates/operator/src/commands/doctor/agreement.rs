@@ -82,7 +82,19 @@ fn recent_slots(own: &Survey) -> Vec<Finding> {
             format!("the client's log says why, and so does /sealcast/v1/votes/{}?id=VALIDATOR", slot.slot),
         )
     });
-    [coverage, own_votes].into_iter().chain(refused).collect()
+    [coverage, own_votes].into_iter().chain(late_votes(own)).chain(refused).collect()
+}
+
+/// One late slot may be a late block, which is not the operator's to mend.
+fn late_votes(own: &Survey) -> Option<Finding> {
+    let mut late = own.slots.iter().filter_map(|slot| Some((slot, slot.lateness.as_ref()?)));
+    let (slot, why) = late.next()?;
+    let (cause, fix) = cause_and_fix(&why.message);
+    let what = format!(
+        "{} of its own {} votes of slot {} were late: {cause}",
+        slot.own_votes_late, slot.own_votes, slot.slot
+    );
+    Some(if late.next().is_some() { Finding::fail(what, fix) } else { Finding::warn(what, fix) })
 }
 
 async fn aggregates(own: &Survey, other: &Survey) -> Result<Finding> {

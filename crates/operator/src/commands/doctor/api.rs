@@ -115,6 +115,9 @@ pub(super) struct RecentSlot {
     pub(super) voters: usize,
     pub(super) own_votes: usize,
     pub(super) own_votes_arrived: usize,
+    #[serde(default)]
+    pub(super) own_votes_late: usize,
+    pub(super) lateness: Option<Failure>,
     pub(super) own_votes_failed: usize,
     pub(super) votes_refused: usize,
     pub(super) failure: Option<Failure>,
