@@ -14,9 +14,10 @@ use anyhow::Context;
 use check::record::{self, Cost, Counter, Entry, Micros};
 use evidence::Wiretap;
 use node::Handle;
-use protocol::{Event, Form, Message, SlotView, Time};
-use types::{Seats, Slot};
+use protocol::{Event, Form, Time};
+use types::Slot;
 
+use super::filling::Filling;
 use super::meter::{self, Meter};
 use super::trace::{Note, NoteQueue, Waiting};
 use crate::progress::SlotStats;
@@ -65,33 +66,6 @@ struct Counting {
     at_start: u64,
     /// The node's figure and ours, from the visit at which they were closest.
     closest: Option<(u64, u64)>,
-}
-
-/// How one slot fills up.
-struct Filling {
-    view: Arc<SlotView>,
-    seen: Vec<Seats>,
-    to_quorum: usize,
-    quorum_at: Option<Micros>,
-}
-
-impl Filling {
-    fn new(view: Arc<SlotView>) -> Self {
-        let validators: usize = view.committees.iter().map(|committee| committee.size()).sum();
-        let seen = vec![Seats::new(); view.committees.len()];
-        Self { view, seen, to_quorum: (validators * 2).div_ceil(3), quorum_at: None }
-    }
-
-    fn count(&mut self, at: Micros, message: &Message) {
-        let Some(seen) = self.seen.get_mut(usize::from(message.committee)).filter(|_| self.to_quorum > 0)
-        else {
-            return;
-        };
-        let before = seen.len();
-        seen.add(&message.seats);
-        self.to_quorum = self.to_quorum.saturating_sub(seen.len() - before);
-        self.quorum_at = (self.to_quorum == 0).then_some(at);
-    }
 }
 
 impl Recorder {
@@ -164,7 +138,9 @@ impl Recorder {
                 }
                 Note::Entry(entry) => vec![*entry],
                 Note::View(view) => {
-                    self.slots.entry(view.slot).or_insert_with(|| Filling::new(view));
+                    self.slots
+                        .entry(view.slot)
+                        .or_insert_with(|| Filling::new(view, self.setup.plan.stake()));
                     if self.slots.len() > SLOTS_KEPT {
                         self.slots.pop_first();
                     }
