@@ -8,7 +8,7 @@ import made_up_chain
 import pytest
 from eth_consensus_specs.utils import bls
 from eth_consensus_specs.utils.ssz.ssz_typing import BitList, Container, List, Uint64, Uint128, Union
-from network import REPO, SEALCAST, Network, events, free_ports, sealcast
+from network import REPO, SEALCAST, Network, events, free_ports, sealcast, wait_for
 from oracle import Oracle, from_json, list_of, public_key, spec, to_json, value
 from programs import Programs
 from test_beacon_node import start_node
@@ -176,7 +176,9 @@ def balance(validator, epoch):
 
 
 class BeaconNode(made_up_chain.BeaconNode):
-    """Balances change in every epoch. It does not keep the state of slot 6, nor at first that of slot 8."""
+    """Balances change in every epoch, and with the reorg in slot 3.
+
+    It does not keep the state of slot 6, nor at first that of slot 8."""
 
     def reply(self, path, query, request):
         head_slot = max(0, int(self.head()[0]))
@@ -186,8 +188,9 @@ class BeaconNode(made_up_chain.BeaconNode):
                     return None
                 reply = super().reply(["beacon", "states", "head", "validators"], query, request)
                 epoch = (head_slot if state == "head" else int(state)) // 2
+                old_fork = int(self.chain.now() < 3)
                 for it in reply["data"]:
-                    it["validator"]["effective_balance"] = str(balance(int(it["index"]), epoch))
+                    it["validator"]["effective_balance"] = str(balance(int(it["index"]), epoch) + old_fork)
                 return reply
             case ["beacon", "headers", "head"]:
                 message = {"slot": str(head_slot), "parent_root": made_up_chain.root("parent")}
@@ -204,6 +207,13 @@ def test_beside_a_beacon_chain_the_weights_are_the_effective_balances_of_the_slo
         sealcast("network", "add-node", file, "--before-start", "--peer-id", peer, "--address", address)
         flags = ["--identity", "a.key", "--beacon-node", beacon_node.url, "--interop-keys", "0-11", "--no-hand-over"]
         node = start_node(programs, "a", *flags)
+
+        def total_stake():
+            return node.get("/sealcast/v1/validator_sets/2").json().get("data", {}).get("total_stake")
+
+        wait_for("the balances", total_stake)
+        after_reorg = sum(balance(member, 1) for member in chain.committees(1)[2, 0])
+        wait_for("those of the reorg", lambda: total_stake() == str(after_reorg))
         chain.sleep_until(5.5)
         told = quorums(node, **{"Last-Event-ID": "5"})
         domain = spec.compute_domain(

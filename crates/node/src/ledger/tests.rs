@@ -162,7 +162,7 @@ fn a_key_that_leaves_the_signer_misses_no_duty_that_was_still_to_come() {
 fn a_vote_that_arrives_late_is_called_so_and_the_longest_wait_is_named() {
     let shown = |head_ms, at_ms| OwnVote { head_ms: Some(head_ms), ..counted(at_ms, &[ReceiptKind::Shown]) };
     for (vote, sync_ms, end, reason) in [
-        (shown(1900, 2000), 5, HEALTHY, "shown_by_peer"),
+        (shown(1900, 1999), 5, HEALTHY, "shown_by_peer"),
         (shown(2500, 2504), 3, HEALTHY, "late_head"),
         (shown(900, 2504), 1500, HEALTHY, "slow_disk"),
         (shown(900, 2504), 3, HEALTHY, "slow_signer"),
