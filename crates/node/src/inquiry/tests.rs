@@ -179,8 +179,10 @@ fn two_thirds_of_the_roster_are_not_enough_unless_the_rest_is_named_as_stopped()
 }
 
 #[test]
-fn an_empty_roster_leaves_nobody_to_wait_for() {
-    assert_eq!(clear(&Network::new(0, 0).ask(), 7, 0), Ok(()));
+fn an_empty_roster_leaves_nobody_to_wait_for_but_a_present_operator() {
+    let (replies, validator, operator) = (Network::new(0, 0).ask(), ValidatorIndex(7), NodeId(0));
+    assert_eq!(replies.suffice_for(validator, None, [operator]), Ok(()));
+    assert_eq!(clear(&replies, 7, 0), Err(Doubt::SilentOperator { validator, operator }));
 }
 
 #[test]
