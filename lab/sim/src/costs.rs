@@ -9,11 +9,12 @@ const BUSY_BOX: &str = include_str!("../costs/busy-box.toml");
 
 /// The sets of prices that are built in, by name. Each file replaces some prices of those before it.
 /// `journal/simulator.md` and `journal/true-prices.md` say how they were made.
-const SETS: [(&str, &[&str]); 6] = [
+const SETS: [(&str, &[&str]); 7] = [
     ("quiet", &[QUIET]),
     ("crowded", &[include_str!("../costs/crowded.toml")]),
     ("fitted", &[include_str!("../costs/fitted.toml")]),
     ("first-round", &[include_str!("../costs/first-round.toml")]),
+    ("quiet-now", &[QUIET, include_str!("../costs/quiet-now.toml")]),
     ("busy-box", &[QUIET, BUSY_BOX]),
     ("busy-cluster", &[QUIET, BUSY_BOX, include_str!("../costs/busy-cluster.toml")]),
 ];
@@ -107,6 +108,12 @@ pub struct Costs {
     /// On shared machines only: the most by which one machine's prices differ from these, as a share.
     #[serde(default)]
     pub spread: f64,
+    /// On shared machines only: the mean share of time in which the hypervisor has a machine's cores.
+    #[serde(default)]
+    pub stolen: f64,
+    /// Not CPU: the mean length of a spell in which it has them, or has not.
+    #[serde(default)]
+    pub stall: f64,
     /// Not CPU: after so long unused, half of something has left the caches. With 0, every turn costs one `wake`.
     #[serde(default)]
     pub cooling: f64,
@@ -149,10 +156,33 @@ impl Costs {
         let scale =
             |(name, price): (String, toml::Value)| (name, (price.as_float().unwrap_or(0.0) * factor).into());
         let scaled = toml::Table::from_iter(table.into_iter().map(scale));
-        let Costs { summing_share, crowding, unfairness, spread, cooling, read_interval, sync, boot, .. } =
-            *self;
+        let Costs {
+            summing_share,
+            crowding,
+            unfairness,
+            spread,
+            stolen,
+            stall,
+            cooling,
+            read_interval,
+            sync,
+            boot,
+            ..
+        } = *self;
         let scaled = scaled.try_into().expect("it has the same keys");
-        Costs { summing_share, crowding, unfairness, spread, cooling, read_interval, sync, boot, ..scaled }
+        Costs {
+            summing_share,
+            crowding,
+            unfairness,
+            spread,
+            stolen,
+            stall,
+            cooling,
+            read_interval,
+            sync,
+            boot,
+            ..scaled
+        }
     }
 
     /// As a TOML file, each to three figures.

@@ -73,6 +73,8 @@ pub(super) struct Cpu {
     allowance: Allowance,
     /// 1 when healthy, less when slowed, 0 when paused.
     speed: f64,
+    /// Whether the hypervisor has the machine's cores just now. No thread can foresee that.
+    is_stalled: bool,
     /// One for each busy thread, the heaviest first.
     jobs: Vec<Job>,
     as_of: Micros,
@@ -80,7 +82,7 @@ pub(super) struct Cpu {
 
 impl Cpu {
     pub(super) fn new(cores: f64) -> Self {
-        Cpu { allowance: Allowance::Cores(cores), speed: 1.0, jobs: Vec::new(), as_of: 0 }
+        Cpu { allowance: Allowance::Cores(cores), speed: 1.0, is_stalled: false, jobs: Vec::new(), as_of: 0 }
     }
 
     /// Lets time pass. The other methods act at the time last given here.
@@ -95,8 +97,8 @@ impl Cpu {
         self.share_out();
     }
 
-    pub(super) fn allow(&mut self, allowance: Allowance) {
-        self.allowance = allowance;
+    pub(super) fn allow(&mut self, allowance: Allowance, is_stalled: bool) {
+        (self.allowance, self.is_stalled) = (allowance, is_stalled);
         self.share_out();
     }
 
@@ -153,7 +155,7 @@ impl Cpu {
             (self.allowance, self.jobs.iter().map(|job| job.thread.weight()).sum::<f64>());
         for job in &mut self.jobs {
             let share = share(left, job.thread.weight(), weights);
-            job.rate = share * self.speed;
+            job.rate = if self.is_stalled { 0.0 } else { share * self.speed };
             weights -= job.thread.weight();
             if let Allowance::Cores(cores) = &mut left {
                 *cores -= share;

@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 
 use protocol::Claim;
 use rand::Rng;
+use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxBuildHasher;
 use scenario::stream;
 
@@ -20,6 +21,8 @@ pub(super) const TIME_SLICE: Micros = 1000;
 const SAME_CORE: Micros = 200_000;
 /// Packets come before the nodes' threads, but leave them a little, so that every job has an end.
 const MOST_FOR_PACKETS: f64 = 0.9;
+/// The most that a real host was seen to lose.
+const MOST_STOLEN: f64 = 0.6;
 
 /// What the engine keeps of a node between windows, so that it need not touch one that is idle.
 #[derive(Clone, Copy, Default)]
@@ -35,6 +38,7 @@ pub(super) struct Outlook {
 pub(super) struct Sharing {
     cores: f64,
     machines: Vec<Machine>,
+    rng: ChaCha8Rng,
     now: Micros,
 }
 
@@ -42,6 +46,10 @@ pub(super) struct Sharing {
 struct Machine {
     /// The share by which all work takes longer here than on an average machine.
     slowness: f64,
+    /// The share of time in which the hypervisor has its cores, whether it has them now, and when that may next change.
+    stolen: f64,
+    is_stalled: bool,
+    spell_ends: Micros,
     load: f64,
     /// The microseconds of work on packets that it has yet to do, and the cores that this takes just now.
     backlog: f64,
@@ -53,9 +61,12 @@ impl Sharing {
         let mut rng = stream(world.plan.scenario.seed, "machines", 0);
         let machine = |_| {
             let place = rng.random::<f64>() - rng.random::<f64>();
-            Machine { slowness: world.options.costs.spread * place, ..Machine::default() }
+            // Most real hosts lose a little and a few lose much, as in this sum of two exponentials.
+            let stolen = (world.options.costs.stolen * (exponential(&mut rng) + exponential(&mut rng)) / 2.0)
+                .min(MOST_STOLEN);
+            Machine { slowness: world.options.costs.spread * place, stolen, ..Machine::default() }
         };
-        Sharing { cores, machines: (0..count).map(machine).collect(), now: 0 }
+        Sharing { cores, machines: (0..count).map(machine).collect(), rng, now: 0 }
     }
 
     /// Begins a slice at `now`.
@@ -71,6 +82,11 @@ impl Sharing {
         }
         for machine in &mut self.machines {
             machine.taken = (machine.backlog / TIME_SLICE as f64).min(self.cores * MOST_FOR_PACKETS);
+            if machine.stolen > 0.0 && machine.spell_ends <= now {
+                machine.is_stalled = self.rng.random_bool(machine.stolen);
+                machine.spell_ends =
+                    now.saturating_add((world.options.costs.stall * exponential(&mut self.rng)) as Micros);
+            }
         }
     }
 
@@ -86,14 +102,22 @@ impl Sharing {
         (node.observer.usage.crowding, node.observer.usage.slowness) =
             (busy * costs.crowding, machine.slowness);
         node.process.cpu.advance(self.now);
-        node.process.cpu.allow(Allowance::PerThread(share));
+        node.process.cpu.allow(Allowance::PerThread(share), machine.is_stalled);
         outlook.next = node.process.cpu.next_done().map_or(outlook.next, |(done, _)| done.min(outlook.next));
         if outlook.next < end {
             let next = node.run(world, end);
             let packet_work = std::mem::take(&mut node.interface.packets) as f64 * costs.packet;
             *outlook = Outlook { next, load: node.process.cpu.load(), packet_work };
         }
+        if machine.is_stalled && outlook.load > 0.0 {
+            outlook.next = outlook.next.min(machine.spell_ends.max(end));
+        }
     }
+}
+
+/// With a mean of 1.
+fn exponential(rng: &mut ChaCha8Rng) -> f64 {
+    -(1.0 - rng.random::<f64>()).ln()
 }
 
 /// From -1 to 1: how a node fares in the queue of the core that it is on just now.
@@ -169,6 +193,7 @@ mod tests {
             "unfairness = 0.7",
             "packet = 200",
             "spread = 0.3",
+            "stolen = 0.2\nstall = 20000",
         ] {
             assert!(run(None, price) == plain_alone, "{price}");
             assert!(run(shared, price) != plain_shared, "{price}");
