@@ -166,9 +166,11 @@ mod tests {
 
     #[test]
     fn a_tangle_too_large_to_search_excuses_nothing() {
-        let star = |sums: usize| Sums::new((1..=sums as u32).map(|vote| Runs::from_iter([0, vote])));
-        assert_eq!(star(MOST_TANGLED_SUMS).stuck(&(0..2).into()).len(), MOST_TANGLED_SUMS - 1);
-        assert!(star(MOST_TANGLED_SUMS + 1).stuck(&(0..2).into()).is_empty());
+        // Every sum holds vote 0 and one other, and the node lacks only the last.
+        let stuck =
+            |sums: u32| Sums::new((1..=sums).map(|it| Runs::from_iter([0, it]))).stuck(&(0..sums).into());
+        assert_eq!(stuck(MOST_TANGLED_SUMS as u32), Runs::one(MOST_TANGLED_SUMS as u32));
+        assert!(stuck(MOST_TANGLED_SUMS as u32 + 1).is_empty());
     }
 
     #[test]
