@@ -10,7 +10,7 @@ use aes_gcm_siv::aead::{Aead, Payload};
 use aes_gcm_siv::{Aes128GcmSiv, KeyInit};
 use arbitrary::Arbitrary;
 use net::{
-    Batch, Config, Constants, Endpoint, FIRST_STRANGER, Identity, MAX_DATAGRAM, Listed, Now, Peer, Priority,
+    Batch, Config, Constants, Endpoint, FIRST_STRANGER, Identity, Listed, MAX_DATAGRAM, Now, Peer, Priority,
 };
 use types::NodeId;
 
