@@ -21,7 +21,15 @@ Give a newly broken promise its bug's number in the list, and add a section here
 Finding 3 below is [traced and mended](across-a-restart.md#a-slot-in-which-no-peer-agrees), by the one who reports it here.
 
 `steady_nodes_witness` was wrong. It demanded `witnessed: true` of a steady node that lacks a vote which a peer holds, where the reference says that the mark is `false`. That happens to votes of a slot's last moments, which no promise covers.
-It now allows `false` only if the node's final reading does lack a vote that one of its peers' has, and no node had served any such vote by three quarters of the slot. Its plant, which makes every mark `false`, is unchanged. No second reader has checked this.
+It now allows `false` only if the node's final reading does lack a vote that one of its peers' has, and no node had served any such vote by three quarters of the slot. Its plant, which makes every mark `false`, is unchanged. No second reader has checked this, and no run has played it.
+
+| run and seed, at `fb45f217`, in the dev profile on two cores | result |
+| --- | --- |
+| asked 837048795 (served votes) | passed |
+| plain 356349619 | **failed:** `every_node_was_read`, 3 of 1,062, all in slot 2. Every other clause that was tried held |
+
+So the equal marks that `digests_are_as_documented` once met on that seed did not recur in 912 cases, and are not traced. By reading, a node replies so when it is not ready, and it stops being ready after standing still for 500 ms, which the clause cannot see on a busy machine.
+It also does when it has counted more than its digest holds yet, which the clause excuses in all but a slot's last exchange. `flood` was not played.
 
 ## After the fixes of wrong answers
 
