@@ -91,6 +91,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [simulator](simulator.md) | How far can the simulator be trusted? |
 | [simulator-rework](simulator-rework.md) | How does it run the shipped signer and charge the core, and why do the saved seeds pass? |
 | [simulator-memory](simulator-memory.md) | What made a full-size slot take 40 GB? |
+| [simulator-speed](simulator-speed.md) | Why can the simulator not be made four times as fast from outside the core? |
+| [true-prices](true-prices.md) | Which prices predict real machines, and how well? |
 | [scorecard](scorecard.md) | How is a change to the core judged by all cases at once, and short of CPU? |
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
