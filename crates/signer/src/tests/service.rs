@@ -63,6 +63,21 @@ fn a_signer_whose_earlier_steps_use_up_the_slot_reports_its_sync_and_the_votes_t
     assert_eq!(Vec::from_iter(heard), [Told::Missed(Slot(5), ALL.len() as u64), Told::Synced]);
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn only_the_signers_thread_gains_priority_and_it_runs_even_if_it_may_not() {
+    use rustix::process::{getpriority_process, nice};
+
+    let niceness = || getpriority_process(None).unwrap();
+    let usual = niceness();
+    let allowed = std::thread::spawn(move || nice(-5).map_or(usual, |_| niceness())).join().unwrap();
+    let (rig, (told, _heard)) = (Rig::new(), channel());
+    let host = Asking(rig.value(Slot(5), 0), told);
+    let routine = Routine { batches: true, script: None };
+    let service = Service::start(rig.sealed_for(Slot(5)), routine, |_| host).unwrap();
+    assert_eq!((service.mailbox().call(move |_| niceness()).unwrap(), niceness()), (allowed, usual));
+}
+
 /// A host that has other duties for slot 5 than the signer has planned.
 struct Reorged {
     head: AttestationData,
