@@ -486,3 +486,31 @@ These verdicts are a model's, which wrote none of the changes but the three that
 | The audit's new run `restored` copies the disk a slot earlier | Its timing changed after a failure, and **the test was wrong:** it took a recorded vote that was sent again for a second one. As strict: the clock is as far behind, and the disk lacks one more vote |
 
 **The audit's restored machine** (`ba3e8a4`) now copies its disk a slot before the four that it comes back to. A second reader, a model, found it as strict: the same four slots are tried for a conflict, and a vote that the disk holds may rightly be sent again.
+
+## A second reading of all changes since `ffd814b5`
+
+Up to the rebuilt core at `3ae79045`. These verdicts are model-labelled. The reader wrote none of the changes but the one that it names, and ran nothing.
+
+| what changed | verdict |
+| --- | --- |
+| The checker's search of overlaps is cached | As strict. A class that was held in part had two equal columns, so its rest was stuck before too. The cache's key is all that the search reads, and a tangle that is too large still excuses nothing |
+| `quorum_ms` goes by stake; unlisted operators; the order of seats with no operator | As strict. A run with no stake, and with all operators listed, is judged as before. `new-address` excuses nothing, and saved seeds draw from the same faults |
+| The audit's `steady_nodes_witness` | **Looser, with cause:** it demanded `true` where `false` is the truth. It also excused a reply with no mark, and the reader made it demand `false`. It dates a vote by its first reading, so one that came just before three quarters may be excused here |
+| `late` counts as arrived; two paths lose `?id=0` | As strict. What arrived must still equal what was counted. With that parameter the paths would now be refused for another reason |
+| The operator's tests run once, in release | As strict in what they assert: release checks overflows, and no crate has a debug assertion. Each must report one pass. **Thinner:** a rare failure has one chance for two, and none runs with the laboratory's features or the standard library's debug checks |
+| CI's lanes, and the step `failover` | As strict. The same tests run, and a step without its mark fails the run |
+| The feed's flipped bits and failing disk | As strict, on the log. The old files of changes are read by the function that `recent.json` still tests |
+| Two cases leave `a_bad_update_is_named_...` | Another rule, with its upgrade step. Both are in `a_bad_roster_record_refuses_only_itself` |
+| The upgraded node of 0.1.0 is told the time | **Looser, with cause:** it no longer shows an upgrade with no step and no peer, which is now meant to wait. `restored.rs` tests the wait and the command, and keeps its two old stories |
+| `an_empty_roster_...`; `Silent` to `Alone` in the poll of the time | Stricter, and as strict. The old claim stays for a former operator, and a present one must answer |
+| The BLS weights | Stricter: each lane, at each fill, with strays and errors that cancel. The edge weights went with the code that took plain ones. The fuzzer now spoils many lists, so it compares fewer sums |
+| `no-subgroup-test`, and other planted bugs' anchors | As strict. It removes the new test too, under the same clause |
+| The stranger of known issue 93 | Must pass now, but is a member. **The old story,** of a voter that can prove no key and finds no place, is no longer played here |
+| Known issue 347 must pass | Stricter, with the same case and seeds. Three seeds do not show that its kind has ended |
+| `time_spent_on_the_cpu_...` | One seed's slowest builder gives way to the mean of twelve, and the median is added. That one seed no longer has to hold, and the claim is tested as strictly |
+| The core's `spending` and `fetch` | As strict, as `limiter` and `requests`, and the first gains two tests |
+| The core's `pace`, now in `walk` | **Looser.** Doses of 40 for 1,000 never reach the wait for a flood, which comes closest to the deadline. Stragglers of 10 in 160 do not test the 32nd of a committee. Test `next_wave` for a flood, and 100 of 6,250 |
+| The core's `walk` | **Slightly looser:** its steps have no dissenter, so they no longer show that none is asked early. Stricter for a supplier whose sum crosses |
+| The core's `memory` | **Reversed:** a supplier that was passed over before it sent anything was not blamed, and now is, unless it is silent. That is another rule, and no test guards an honest one that is slow |
+| The core's `mending` | Three first probes for four, which is tuning; all twenty are still demanded next. The trickle's bound moved to `walk` unchanged |
+| `outlets.rs`, `test_openapi.py`, the fuzzers of containers and feed files | Stricter. They only gain cases |

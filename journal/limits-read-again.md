@@ -23,7 +23,7 @@ The page said that no release could mend any of them. Four are prices that we ha
 ## What became of them
 
 The sentence that fell is mended: [refused votes are named, and an operator off the roster is awaited](asking-who-voted.md#smaller-choices). The first limit hid a fifth choice, to go on when no peer answers, and [that is mended too](peers-time.md#when-nobody-answers).
-The four choices stay, for these reasons. None of their alternatives was built, and no second reader has tried these arguments.
+The four choices stay, for these reasons. None of their alternatives was built.
 
 **A hostile node holds up any watch.** To demand a signature with each name would also drop names that honest nodes cannot prove. A merger that is sent a vote for a value that it does not know has only the value's root, which hides the slot,
 so the signature could be of any age. Under other committees it cannot even tell whose key to try. Those names are all that is left of a fork whose own node has fallen silent. So the choice is between a watch that waits and one that passes a live key.
@@ -38,3 +38,16 @@ A new field could carry the second, but the core would then have to gather both 
 **A power cut.** An append of 8 kB took 0.07 to 0.08 ms at the median, and under 0.2 ms at p99. With a sync it took 1.0 to 1.3 ms, and 8 to 14 ms (measured, three runs of 200 each in turn, on a shared disk).
 A stream reads every 10 ms, so that is up to 100 syncs a second, on the disk for which every vote waits, and a sync's time on each reading of a builder. What was only served was never confirmed as saved, and peers hold it too.
 So it is data that can be gathered again, and the node carries on without it.
+
+## Those four arguments, read by another
+
+These verdicts are model-labelled, and by reading alone.
+
+| argument | verdict |
+| --- | --- |
+| A hostile node holds up any watch | **Fell in part.** There is a third way: if an original brought its value and its validators to the first hop, each name could be proved. Its price is not known. And the wait does harm: a key that cannot start loses rewards. Under hand-over a name still gives `liveness` a 503, so one roster node can hold up a stock client's doppelganger check, which the promise in the next argument forbids |
+| `--stopped-node`, and hand-over | **Stood** |
+| A reorg of the running slot's committees | **Stood,** as a price that was declined |
+| A power cut | **Stood,** since nothing was confirmed as saved. But peers need not hold it: the node may be alone or cut off. A sync once a slot, for which no reader waits, would bound the loss and was not weighed |
+
+The rows that stood above stand. The first limit's "whole roster" is the roster that the node knows: one that is restored to a time when it was alone asks nobody.

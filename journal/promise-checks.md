@@ -21,7 +21,7 @@ Give a newly broken promise its bug's number in the list, and add a section here
 Finding 3 below is [traced and mended](across-a-restart.md#a-slot-in-which-no-peer-agrees), by the one who reports it here.
 
 `steady_nodes_witness` was wrong. It demanded `witnessed: true` of a steady node that lacks a vote which a peer holds, where the reference says that the mark is `false`. That happens to votes of a slot's last moments, which no promise covers.
-It now allows `false` only if the node's final reading does lack a vote that one of its peers' has, and no node had served any such vote by three quarters of the slot. Its plant, which makes every mark `false`, is unchanged. No second reader has checked this, and no run has played it.
+It now allows `false` only if the node's final reading does lack a vote that one of its peers' has, and no node had served any such vote by three quarters of the slot. Its plant, which makes every mark `false`, is unchanged. A [second reader](changed-tests.md#a-second-reading-of-all-changes-since-ffd814b5) has checked this. No run below played it.
 
 | run and seed, at `fb45f217`, in the dev profile on two cores | result |
 | --- | --- |
