@@ -112,6 +112,10 @@ impl ExternalFeed {
             fitting = std::mem::replace(epochs, Epochs::new(digest, genesis.clone())).change_count();
             warn!(number = fitting, %error, "{MISFIT}");
         }
+        // Only the log can be given to a newcomer, and the operator may delete an earlier release's files after this start.
+        if let Err(error) = feed.save_changes() {
+            warn!(%error, "cannot move the chain's changes into their log; keep the files change-*.json");
+        }
         recent.slots.into_iter().for_each(|update| drop(feed.take_values(update, now)));
         Ok(feed)
     }

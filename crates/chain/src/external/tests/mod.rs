@@ -351,6 +351,21 @@ fn the_files_of_a_release_that_wrote_no_hash_are_read() {
 }
 
 #[test]
+fn an_earlier_releases_changes_move_into_the_log_at_the_first_start_that_can_write_it() {
+    let rig = Rig::new();
+    drop(rig.open());
+    let change = json!({"epoch": "6", "seed": Hash256::ZERO, "changes_before": "0", "exits": ["2"]});
+    let [old, log] = ["change-000000.json", "changes-1.log"].map(|name| folder(&rig).join(name));
+    std::fs::write(&old, change.to_string()).unwrap();
+    std::fs::create_dir(&log).unwrap();
+    assert_eq!(rig.open().status().changes, 1);
+    std::fs::remove_dir(&log).unwrap();
+    drop(rig.open());
+    std::fs::remove_file(&old).unwrap();
+    assert_eq!(active(&rig.open(), 6).unwrap(), [0, 1, 3]);
+}
+
+#[test]
 fn a_change_takes_effect_while_the_disk_fails_and_is_acknowledged_only_after_that() {
     let rig = Rig::new();
     let (feed, in_the_way) = (rig.open(), folder(&rig).join("changes-1.log"));
