@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use super::*;
 use crate::service::Service;
-use crate::worker::{Host, Routine, Worker};
+use crate::worker::{Host, Routine, Turn, Worker};
 
 #[derive(Debug, PartialEq)]
 enum Told {
@@ -61,6 +61,22 @@ fn a_signer_whose_earlier_steps_use_up_the_slot_reports_its_sync_and_the_votes_t
     // It takes the steps that are due before it reads the request to stop.
     drop(Service::start(signer, Routine { batches: true, script: None }, |_| host).unwrap());
     assert_eq!(Vec::from_iter(heard), [Told::Missed(Slot(5), ALL.len() as u64), Told::Synced]);
+}
+
+#[test]
+fn a_slot_that_the_start_has_barred_is_not_reported_as_missed() {
+    let (rig, (told, heard)) = (Rig::new(), channel());
+    let mut signer = rig.start_in(Slot(5), 100);
+    let duty = Duty { validator: ALL[0], committee: 0, position: 0, committee_size: 30, home: 0 };
+    signer.assign(Slot(5), vec![duty]);
+    let host = Slow { head: rig.value(Slot(5), 0), now_ms: rig.now_ms.clone(), told };
+    let held_up = |_| Some(Turn { after: Duration::from_secs(1), ..Turn::default() });
+    let mut worker = Worker::new(signer, Routine { batches: false, script: Some(Arc::new(held_up)) }, host);
+    for _ in 0..2 {
+        while worker.step().is_none() {}
+        rig.now_ms.fetch_add(4000, Relaxed);
+    }
+    assert_eq!(heard.try_iter().find(|told| *told != Told::Synced), None);
 }
 
 #[test]
