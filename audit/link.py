@@ -6,9 +6,9 @@ import sys
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parent.parent / "interop"))
-from datagrams import CHALLENGE, PAYLOAD, WELCOME, Pair, public_key
+from datagrams import CHALLENGE, HELLO, PAYLOAD, WELCOME, Pair, public_key
 
-__all__ = ["Link", "Pair", "public_key"]
+__all__ = ["CHALLENGE", "HELLO", "WELCOME", "Link", "Pair", "public_key"]
 HELLO_EVERY, HELLO_AGAIN = 1, 0.25
 PATIENCE = 2
 

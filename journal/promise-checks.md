@@ -16,6 +16,51 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The time, quorums, members and boot
+
+A model that wrote none of this code played a part of the audit at `3190dd2b`, and four new runs: `rebooted`, `quorums`, `members` and `newcomers`. The binary was of the dev profile.
+All runs shared seven cores with each other, and some with a build, under a load of 15 to 55 on 32. Only `pauses` and `restarts` had a load of votes; the others have seven nodes or fewer.
+No key voted twice, no vote was denied, no quorum was early or told twice, and no certificate was false.
+
+### What was found
+
+1. **Open: confirmed votes that no node serves.** A node that is cut off takes a batch, serves it, and restarts at 0.3 of the slot, as the cut heals. Its peers hold a batch that shares one key with it.
+   The node gives a 503 for that slot, even two slots after its end, and with no kill it gives a 200. [The rule for a resumed slot](across-a-restart.md#a-slot-in-which-no-peer-agrees) needs the rival to be in one of its two lives, and here it is in neither.
+   It takes a key in two batches, and no answer is false.
+2. **Following the changelog lost a chain's changes.** It lets `change-*.json` be deleted after one start, but they moved into the log only with the chain's next post. A start, a stop and that deletion left 0 of 30. They now move at the start.
+3. **A false alert.** If the wait for the peers' time outlasted the slot of a restart, the node warned of `signer_late` and raised `sealcast_own_votes_left_out_total`, though that vote had been delivered. A barred slot no longer counts as missed.
+4. **The manual promised that a node's certificates show both quorums** where a third of the stake votes twice. All three nodes showed only the value that they had counted first. The manual now says so: a node is not owed an equivocator's second vote.
+
+No second tester has tried those two fixes.
+
+### The runs
+
+| run and seed | result |
+| --- | --- |
+| pauses 800464902, restarts 211674745, asked 801293855, newcomers 877262286 | passed |
+| restored 327393778 | **failed** in `exported_keys_stay_retired`, 2 of 8. The new clause passes on that seed |
+| rebooted 624075587, members 472448266 | **failed** by three wrong clauses. The new ones pass on those seeds |
+| quorums 956612099 | **failed** twice by finding 4: first with no cut, where the API refuses the second votes, and then with one. It passes with the clause for the new promise |
+| asked 258504245 (refused and late votes) | passed |
+| asked 928256350 (a rival batch) | **failed** by finding 1, and stays so |
+| rebooted 383722144 (the alert) | passed with a restart at half the slot, **failed** by finding 3 with one at 0.9 and a silent peer, and passed after the fix |
+| a script that kills the migration at its writes and its sync, and tears its log | 15 cases passed before the fix of finding 2, and 13 after it |
+
+A reboot was played by changing the boot id in `known-time`, and NAT by the packet filter on loopback. Not played: `--watch-epochs` itself, quorums beside a beacon chain, members under a flood, and all other runs of the audit.
+
+### Clauses that were changed
+
+Only the first has had a second reader.
+
+| clause | change | why |
+| --- | --- | --- |
+| `steady_nodes_witness` ([below](#the-refusal-that-was-left-open-and-p121)) | none | Accepted. It excuses only a `false` that is true, of votes that no promise covers. It held in 485 cases, and caught its plant |
+| `exported_keys_stay_retired` | A peer is up | With none, keystores now wait. Its two controls failed, and its other six cases proved nothing |
+| `keystores_wait_only_for_a_peer_or_the_operator` | It leaves out the slot of the reboot | That vote was the earlier life's, sent again from the record |
+| `only_a_true_credential_makes_a_member` | A copy of the credential in use must get `key_in_use`. The false ones are now dated later, and must get `bad_signature` | A node refuses those that are no later before it checks them |
+| `a_roster_node_behind_nat_votes` | Packets to the node are dropped as they are sent | The filter had dropped replies too |
+| `stake_that_votes_twice_counts_once_for_each_value` | Both quorums must show at some node, and not at each | **Weaker,** as the promise is (finding 4) |
+
 ## The refusal that was left open, and P121
 
 Finding 3 below is [traced and mended](across-a-restart.md#a-slot-in-which-no-peer-agrees), by the one who reports it here.

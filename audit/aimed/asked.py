@@ -5,7 +5,7 @@ import signal
 from collections.abc import Callable, Iterator
 
 import hosts
-from workload import BATCHES
+from workload import BATCHES, SINGLES
 
 from .restored import Machines, Verdicts
 from .unseen import cut, denials
@@ -139,11 +139,58 @@ def served_votes_outlive_restarts(make: Callable) -> Verdicts:
                 net.boot(victim)
 
 
+def confirmed_votes_outlive_a_restart_beside_a_rival(make: Callable) -> Verdicts:
+    """A node that is cut off takes a batch, serves it and restarts. Its peers hold a batch that shares one key with it."""
+    net = make(3, kind=Machines)
+    for node in range(3):
+        net.boot(node)
+    slot = net.slot() + 2
+    net.until(slot + 0.05)
+    with cut(net, [0], [1, 2]):
+        for node, members in enumerate([range(50), range(49, 100)]):
+            net.call(net.api(node), BATCHES, [net.chain.batch(0, list(members), net.chain.value(slot, 0))])
+        net.until(slot + 0.3)
+        before = net.held(0, slot)
+        net.kill("node-0")
+        net.boot(0)
+    yield None if before else "not tried: nothing was served"
+    net.until(slot + 1.3)
+    lost = before - net.held(0, slot)
+    yield f"it answers {net.reading(0, slot)[0]}, without {len(lost)} votes that it had confirmed" if lost else None
+
+
+def a_vote_that_was_refused_or_late_is_not_denied(make: Callable) -> Verdicts:
+    """Each goes to its operator, to another roster node, and to an operator that is then paused, cut off or restarted."""
+    net, slot, keys = network(make)
+    for node, fault in (OPERATOR, None), (4, None), (OPERATOR, "pause"), (OPERATOR, "cut"), (OPERATOR, "empty"):
+        wrong = [(0, net.chain.value(slot - 1, 0)), (0, net.chain.value(slot, 2)), (9, net.chain.value(slot, 0))]
+        voters, child = [next(keys) for _ in range(5)], net.children[f"node-{node}"]
+        net.until(slot + 0.4)
+        posts = [(SINGLES, net.chain.single(committee, key, value)) for (committee, value), key in zip(wrong, voters)]
+        for path, item in [*posts, (BATCHES, net.chain.batch(0, voters[3:], net.chain.value(slot - 1, 0)))]:
+            status = net.call(net.api(node), path, [item])[0]
+            yield None if status == 400 else f"not tried: a vote that should be refused got {status}"
+        if fault == "pause":
+            child.send_signal(signal.SIGSTOP)
+        elif fault == "empty":
+            net.kill(f"node-{node}", fault)
+            net.boot(node)
+        with cut(net, [node], range(OPERATOR)) if fault == "cut" else contextlib.nullcontext():
+            net.until(slot + 1.05)
+            for key in voters:  # one that is in doubt would hide the answer for the others
+                yield from denials(net, [key % 4], slot, [key])
+        child.send_signal(signal.SIGCONT)
+        yield from [] if fault else [is_idle(net, 2, slot, next(keys))]
+        slot = net.slot() + 2
+
+
 CLAUSES = [
+    a_vote_that_was_refused_or_late_is_not_denied,
     an_operator_that_restarts_with_a_slow_clock_denies_no_vote,
     a_key_on_a_forked_operator_is_not_denied_under_loss,
     a_key_on_a_forked_spare_is_not_denied_under_loss,
     an_operator_that_restarts_in_the_epoch_denies_no_vote,
     a_paused_operator_denies_no_vote,
     served_votes_outlive_restarts,
+    confirmed_votes_outlive_a_restart_beside_a_rival,
 ]

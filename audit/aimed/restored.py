@@ -25,10 +25,13 @@ class Machines(Stage):
         super().__init__(folder, port, seed, nodes, {})
         self.behind: dict[int, float] = {}
         self.justified: int | None = None  # if set, the chain has stalled there
-        self.identity(self.builder)
         (folder / "keystores").mkdir()
         for node in range(nodes + 1):
-            threading.Thread(target=self.feed, args=[node], daemon=True).start()
+            self.add_machine(node)
+
+    def add_machine(self, node: int) -> None:
+        self.identity(node)
+        threading.Thread(target=self.feed, args=[node], daemon=True).start()
 
     def clock(self, behind: float) -> str:
         library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
@@ -41,6 +44,9 @@ class Machines(Stage):
     def slot_at(self, node: int) -> int:
         return int((time.time() - self.behind[node] - self.genesis) / self.slot_s)
 
+    def epochs(self, slot: int) -> list[dict]:
+        return [{"epoch": str(slot + n), "seed": self.chain.epoch_seed, "changes_before": "0"} for n in range(3)]
+
     def feed(self, node: int) -> None:
         told = None
         while not self.is_over:
@@ -48,7 +54,7 @@ class Machines(Stage):
             child = self.children.get(f"node-{node}")
             if not child or child.returncode is not None or told == (child, slot := self.slot_at(node)):
                 continue
-            epochs = [{"epoch": str(slot + n), "seed": self.chain.epoch_seed, "changes_before": "0"} for n in range(3)]
+            epochs = self.epochs(slot)
             if all(self.call(self.api(node), "/sealcast/v1/chain/epochs", it, token=TOKEN)[0] == 200 for it in epochs):
                 heads = (2,) if node in self.forked else (0, 1)
                 self.post_slot(self.api(node), slot, [self.chain.value(slot, h, self.justified) for h in heads], TOKEN)
@@ -226,8 +232,9 @@ def imported_history_follows_the_keys(make: Callable) -> Verdicts:
 
 def exported_keys_stay_retired(make: Callable) -> Verdicts:
     """On any disk, and after an older history. They come back with their own, and only where it is imported."""
-    net = make(2, kind=Machines)
+    net = make(3, kind=Machines)
     net.store(0)
+    net.boot(2)  # with no peer, keystores would be silent anyway
     yield None if net.votes_in_a_life(0) else "not tried: the key never voted"
     shutil.copytree(net.folder / "node-0", net.folder / "node-0.old")
     net.history("older.json", net.slot() - 5)

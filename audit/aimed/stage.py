@@ -22,6 +22,12 @@ EMBEDDED, CLIENTS = 100, 10  # keys of each honest node: in its signer, and at t
 POSSESSION = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 
 
+def deposit(secret: int) -> dict[str, str]:
+    key = (eth.G1Point() * eth.Scalar(secret)).to_compressed_bytes()
+    proof = (eth.G2Point.hash_to_curve(key, POSSESSION) * eth.Scalar(secret)).to_compressed_bytes()
+    return {"pubkey": eth.to_hex(key), "proof_of_possession": eth.to_hex(proof)}
+
+
 class OneCommittee(Chain):
     """Every epoch has the same seed. Each node's validators follow the last one's, so a seat is a validator's index."""
 
@@ -66,11 +72,7 @@ class Stage(Net):
     def make_file(self, validators, more):
         if not self.opposite:
             return super().make_file(validators, more)
-        deposits = []
-        for secret in (eth.Scalar(self.secret(validator)) for validator in range(validators)):
-            key = (eth.G1Point() * secret).to_compressed_bytes()
-            proof = (eth.G2Point.hash_to_curve(key, POSSESSION) * secret).to_compressed_bytes()
-            deposits.append({"pubkey": eth.to_hex(key), "proof_of_possession": eth.to_hex(proof)})
+        deposits = [deposit(self.secret(validator)) for validator in range(validators)]
         (self.folder / "deposits.json").write_text(json.dumps(deposits))
         self.run(f"network new network.toml --deposits deposits.json --genesis-time {self.genesis} {more}")
 
