@@ -24,14 +24,15 @@ No key voted twice, no vote was denied, no quorum was early or told twice, and n
 
 ### What was found
 
-1. **Open: confirmed votes that no node serves.** A node that is cut off takes a batch, serves it, and restarts at 0.3 of the slot, as the cut heals. Its peers hold a batch that shares one key with it.
-   The node gives a 503 for that slot, even two slots after its end, and with no kill it gives a 200. [The rule for a resumed slot](across-a-restart.md#a-slot-in-which-no-peer-agrees) needs the rival to be in one of its two lives, and here it is in neither.
-   It takes a key in two batches, and no answer is false.
+1. **Confirmed votes that no node served.** A node that is cut off takes a batch, serves it, and restarts at 0.3 of the slot, as the cut heals. Its peers hold a batch that shares one key with it.
+   The node gave a 503 for that slot, even two slots after its end, and with no kill it gave a 200. [The rule for a resumed slot](across-a-restart.md#a-slot-in-which-no-peer-agrees) needed the rival to be in one of its two lives, and here it was in neither.
+   Where what peers have sent of a committee overlaps its own votes in part, it is now enough to have been sent it. The node must still have been in touch for the last third, no digest may show more, and the slot is not `witnessed`.
+   That also lets pass a node that was sent such votes and had no CPU to check them, as one that never restarted does. `restarts` was not played after this fix.
 2. **Following the changelog lost a chain's changes.** It lets `change-*.json` be deleted after one start, but they moved into the log only with the chain's next post. A start, a stop and that deletion left 0 of 30. They now move at the start.
 3. **A false alert.** If the wait for the peers' time outlasted the slot of a restart, the node warned of `signer_late` and raised `sealcast_own_votes_left_out_total`, though that vote had been delivered. A barred slot no longer counts as missed.
 4. **The manual promised that a node's certificates show both quorums** where a third of the stake votes twice. All three nodes showed only the value that they had counted first. The manual now says so: a node is not owed an equivocator's second vote.
 
-No second tester has tried those two fixes.
+No second tester has tried those three fixes.
 
 ### The runs
 
@@ -42,7 +43,7 @@ No second tester has tried those two fixes.
 | rebooted 624075587, members 472448266 | **failed** by three wrong clauses. The new ones pass on those seeds |
 | quorums 956612099 | **failed** twice by finding 4: first with no cut, where the API refuses the second votes, and then with one. It passes with the clause for the new promise |
 | asked 258504245 (refused and late votes) | passed |
-| asked 928256350 (a rival batch) | **failed** by finding 1, and stays so |
+| asked 928256350 (a rival batch) | **failed** by finding 1, and passed after the fix, as did 837048795 (served votes) |
 | rebooted 383722144 (the alert) | passed with a restart at half the slot, **failed** by finding 3 with one at 0.9 and a silent peer, and passed after the fix |
 | a script that kills the migration at its writes and its sync, and tears its log | 15 cases passed before the fix of finding 2, and 13 after it |
 

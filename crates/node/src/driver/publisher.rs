@@ -237,12 +237,19 @@ impl Publisher {
     }
 
     /// Whether a resumed slot that is ending has every vote that peers have shown, in what is `counted` or in what an
-    /// earlier life has served.
+    /// earlier life has served. It is enough to have been sent those that overlap its own in part, since no wait adds them.
     pub(super) fn holds_all_shown(&self, view: &SlotView, counted: &[Aggregate<Signature>]) -> bool {
         self.running.get(&view.slot).filter(|_| self.has_resumed(view)).is_some_and(|running| {
             let mut held = seats_in(counted);
+            let is_rival = |own: &Seats, sent: &Seats| !own.is_disjoint(sent) && !own.is_subset(sent);
+            let addable = Vec::from_iter(
+                running
+                    .sent
+                    .iter()
+                    .filter(|(index, sent)| !held.get(*index).is_some_and(|own| is_rival(own, sent))),
+            );
             running.sent.iter().for_each(|(committee, seats)| held.entry(*committee).or_default().add(seats));
-            Unchecked::new(view, &running.sent, counted).are_all_in(&self.handle.earlier(view.slot))
+            Unchecked::new(view, addable, counted).are_all_in(&self.handle.earlier(view.slot))
                 && running.shown.is_within(view, &held, &running.sent)
         })
     }

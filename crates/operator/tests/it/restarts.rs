@@ -135,6 +135,27 @@ fn what_was_served_stays_on_every_outlet_whatever_later_lives_count() {
     assert_every_outlet_has(&net, &[0, 1, 2, 3, 4, 5, 6], &[]);
 }
 
+/// Node 0 starts, confirms a batch of 3 and 4 while it is cut off, and is back with its peers late in slot 0, which then ends.
+fn confirm_alone_and_restart_late(net: &mut Testnet) {
+    // It is cut off: it listens elsewhere, and nobody does at its peers' addresses.
+    let (usual, mut cut_off) = (net.configs[0].clone(), net.network.clone());
+    for (entry, port) in net.network.roster.nodes().iter().zip(0..).skip(1) {
+        let address = format!("/ip4/127.0.0.1/udp/{port}").parse().unwrap();
+        cut_off.roster.upsert(chain::RosterNode { address, ..entry.clone() });
+    }
+    (net.configs[0].network, net.configs[0].listen) = (net.path("cut.toml"), Some(free_address()));
+    cut_off.save(&net.configs[0].network).unwrap();
+    net.start(0);
+    confirm(net, 0, 0, &[3, 4]);
+    net.configs[0] = usual;
+    // A node that starts after this is not owed the slot.
+    let late = net.network.spec.slot_start(Slot(0)) + Duration::from_millis(4400);
+    std::thread::sleep(late.saturating_sub(unix_time()));
+    restart(net, 0);
+
+    net.wait_for_slot(1);
+}
+
 /// Nobody can split either batch, so no peer ever holds what node 0 has counted.
 #[test]
 fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot_with_both() {
@@ -145,23 +166,8 @@ fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot
     confirm(&net, 1, 0, &[0, 1, 2, 3]);
     wait_for("the peers' batch", || held(&net, 0, 0).filter(|votes| *votes == 4));
 
-    // It is cut off: it listens elsewhere, and nobody does at its peers' addresses.
-    let (usual, mut cut_off) = (net.configs[0].clone(), net.network.clone());
-    for (entry, port) in net.network.roster.nodes().iter().zip(0..).skip(1) {
-        let address = format!("/ip4/127.0.0.1/udp/{port}").parse().unwrap();
-        cut_off.roster.upsert(chain::RosterNode { address, ..entry.clone() });
-    }
-    (net.configs[0].network, net.configs[0].listen) = (net.path("cut.toml"), Some(free_address()));
-    cut_off.save(&net.configs[0].network).unwrap();
-    restart(&mut net, 0);
-    confirm(&net, 0, 0, &[3, 4]);
-    net.configs[0] = usual;
-    // A node that starts after this is not owed the slot.
-    let late = net.network.spec.slot_start(Slot(0)) + Duration::from_millis(4400);
-    std::thread::sleep(late.saturating_sub(unix_time()));
-    restart(&mut net, 0);
-
-    net.wait_for_slot(1);
+    net.stop(0, Signal::KILL);
+    confirm_alone_and_restart_late(&mut net);
     for _ in 0..2 {
         let all = read(&net, 0, "/sealcast/v1/aggregates/0");
         assert_eq!(voters_of_each(&net, &all["data"]), [[0, 1, 2, 3]]);
@@ -169,6 +175,21 @@ fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot
         assert_eq!(all["witnessed"], false);
         restart(&mut net, 0);
     }
+}
+
+#[test]
+fn a_node_that_restarts_late_serves_its_confirmed_batch_though_it_never_held_its_peers_rival() {
+    let mut net = without_keys(Shape { validators: 8, committees: 1, slot_ms: 9000, ..Shape::default() });
+    net.begin_in(3);
+    (1..3).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    confirm(&net, 1, 0, &[0, 1, 2, 3]);
+    wait_for("the peers' batch", || held(&net, 2, 0).filter(|votes| *votes == 4));
+
+    confirm_alone_and_restart_late(&mut net);
+    let all = read(&net, 0, "/sealcast/v1/aggregates/0");
+    assert_eq!(voters_of_each(&net, &all["data"]), [[3, 4]]);
+    assert_eq!(all["witnessed"], false);
 }
 
 /// Nodes 0 to 2 confirm votes, and a builder that does not come back brings those of node 3.

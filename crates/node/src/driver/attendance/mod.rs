@@ -8,7 +8,8 @@
 //!   moment, or caught up afterwards. It must have had a value in time to count votes. That is decided once, at its end.
 //!   One with a later start is final too if the node has *resumed* it, with the votes that its last life wrote down, and
 //!   has caught up. Those may be nowhere else. If they overlap its peers' in part, no peer ever agrees with it. So it has
-//!   also caught up if it was in touch for the slot's last third, and its lives together hold all that peers have shown.
+//!   also caught up if it was in touch for the slot's last third, and its lives together hold all that peers have shown,
+//!   but for a rival that it was sent and cannot add.
 //! - It was *witnessed* if the node ran from its start, was never away from one third on, had a value to count, and
 //!   kept hearing roster peers. Only then may the node say that somebody did not vote, and only if enough of the
 //!   roster was in its [reach](super::reach).
