@@ -36,49 +36,49 @@ pub(super) enum Cause {
     Originals,
     /// 2: the same, of late votes
     LateOriginals,
-    /// 3, 8, 19: an original to any other node
+    /// 2, 5, 11: an original to any other node
     Copies,
-    /// 3: an original to a node that was sent it before
+    /// 2: an original to a node that was sent it before
     OriginalsAgain,
-    /// 5: a merger's first sum to another
+    /// 4: a merger's first sum to another
     Cells,
-    /// 5: its later sums
+    /// 4: its later sums
     CellsAgain,
-    /// 2, 5: its sums of late votes
+    /// 2, 4: its sums of late votes
     LateCells,
-    /// 5, 6: originals that it pushes to the column
+    /// 4: originals that it pushes to the column
     Pieces,
-    /// 7: the first sum to a follower
+    /// 5: the first sum to a follower
     Totals,
-    /// 7: later sums
+    /// 5: later sums
     TotalsAgain,
-    /// 2, 7: sums of late votes
+    /// 2, 5: sums of late votes
     LateTotals,
-    /// 8: answers to a request for repair
+    /// 5: answers to a request for repair
     Answers,
-    /// 17: answers to or from a go-between
+    /// 11: answers to or from a go-between
     BridgeAnswers,
-    /// 1, 13: batches announced ahead
+    /// 1, 8: batches announced ahead
     Memberships,
-    /// 1, 10: requests to follow
+    /// 1, 7: requests to follow
     Follows,
-    /// 6, 10: requests for unseen votes
+    /// 7: requests for unseen votes
     Asks,
-    /// 6, 11, 13: requests for exactly some seats
+    /// 7, 8: requests for exactly some seats
     ExactAsks,
-    /// 17: complaints, and a go-between's notices and requests
+    /// 11: complaints, and a go-between's notices and requests
     Bridging,
-    /// 5, 6, 18: offers of votes
+    /// 4: offers of votes
     Offers,
-    /// 9, 16: digests and their replies
+    /// 6: digests and their replies
     Digests,
-    /// 3: receipts for originals
+    /// 2: receipts for originals
     Receipts,
-    /// 12: probes in the sender's row
+    /// 9: probes in the sender's row
     RowProbes,
-    /// 3, 10, 12: probes of other nodes
+    /// 2, 7, 9: probes of other nodes
     FarProbes,
-    /// 12: replies to probes
+    /// 9: replies to probes
     Acks,
     /// slot numbers, value names, datagram headers, and frames with none of the above
     Framing,

@@ -197,8 +197,7 @@ fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
 /// The roster's go-betweens would do.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time() {
+fn a_builder_among_go_betweens_gets_its_totals_in_time() {
     assert_keeps(
         Delivered,
         [2, 3, 4].map(|seed| Scenario { seed, ..case!("347-builder-among-go-betweens") }),

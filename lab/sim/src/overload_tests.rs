@@ -95,3 +95,35 @@ phase = [{ at = 1, for = 1, release_ms = [2480, 2480] }]
     let trial = Trial::run(with(text, &[]), &Options::default());
     assert!(trial.passed_but_for(&[]), "{trial}");
 }
+
+/// A case of the scorecard with as many rows, and a quarter of its columns.
+fn narrow(text: &str) -> Scenario {
+    let chain = ["chain.validators=32000", "chain.committees=16", "operators.sizes.max=3000"];
+    with(
+        text,
+        &[&chain[..], &["operators.nodes=240", "operators.builders=2", "protocol.row_size=16"]].concat(),
+    )
+}
+
+/// Each node has a fifth of a core. A network that notices the split only by its missing totals misses here.
+#[test]
+#[ignore = "long"]
+fn a_network_that_lags_notices_a_split_in_time() {
+    let split = narrow(include_str!("../../scorecard/cases/half-split.toml"));
+    let (machines, costs) = (Some(Machines { count: 6, cores: 8.0 }), Costs::named("crowded").unwrap());
+
+    assert_delivered(
+        (1..=4).map(|seed| Scenario { seed, ..split.clone() }),
+        &Options { machines, costs, ..Options::default() },
+    );
+}
+
+/// A source whose two mergers both withhold must not take its own thin total for a slow network.
+#[test]
+#[ignore = "long"]
+fn a_realistic_day_is_delivered_while_a_fifth_withholds() {
+    let attack = r#"attack=[{ kind = "withhold", at = 0, for = 2, nodes = { set = "hostile" } }]"#;
+    let text = include_str!("../../../scenarios/box-128-day-attacks.toml");
+    let day = with(text, &["slots=2", "warmup_slots=1", attack]);
+    assert_delivered((1..=2).map(|seed| Scenario { seed, ..day.clone() }), &Options::default());
+}

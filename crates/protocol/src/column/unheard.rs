@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use types::Slot;
 
 use super::duty::Duty;
-use super::io::Scene;
+use super::scene::Scene;
 use crate::Point;
 
 /// A node that is only cut off has such slots too. So many are kept, and beyond the last no more votes than this.
@@ -22,15 +22,15 @@ struct Kept<P> {
 }
 
 /// Oldest first.
-pub(super) struct Unheard<P>(VecDeque<Kept<P>>);
+pub(crate) struct Unheard<P>(VecDeque<Kept<P>>);
 
 impl<P: Point> Unheard<P> {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Unheard(VecDeque::new())
     }
 
     /// A slot has ended with these duties. They are kept if it is such a one.
-    pub(super) fn offer(&mut self, scene: &Scene, mut duties: Vec<Duty<P>>) {
+    pub(crate) fn offer(&mut self, scene: &Scene, mut duties: Vec<Duty<P>>) {
         duties.retain(|duty| !duty.pool.seen().is_empty());
         let has_peers = scene.place.anyone(0).next().is_some();
         if duties.is_empty() || !has_peers || !duties.iter().all(Duty::is_unheard) {
@@ -42,12 +42,12 @@ impl<P: Point> Unheard<P> {
         }
     }
 
-    pub(super) fn has(&self, slot: Slot, seating: u32) -> bool {
+    pub(crate) fn has(&self, slot: Slot, seating: u32) -> bool {
         self.0.iter().any(|kept| (kept.slot, kept.seating) == (slot, seating))
     }
 
     /// The duties of the slot that had votes.
-    pub(super) fn take(&mut self, slot: Slot) -> Vec<Duty<P>> {
+    pub(crate) fn take(&mut self, slot: Slot) -> Vec<Duty<P>> {
         let place = self.0.iter().position(|kept| kept.slot == slot);
         place.and_then(|place| self.0.remove(place)).map(|kept| kept.duties).unwrap_or_default()
     }

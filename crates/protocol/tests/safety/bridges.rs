@@ -1,4 +1,4 @@
-//! Rule 17 among whole cores: splits that a few nodes bridge, with lost frames and with hostile nodes.
+//! Rule 11 among whole cores: splits that a few nodes bridge, with lost frames and with hostile nodes.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

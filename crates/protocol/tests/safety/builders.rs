@@ -1,4 +1,4 @@
-//! Rule 17 among whole cores: splits that only a builder bridges, where every vote is a single.
+//! Rule 11 among whole cores: splits that only a builder bridges, where every vote is a single.
 
 use sealcast_protocol::Shape;
 use types::Seats;

@@ -1,4 +1,4 @@
-//! Rule 18: a node notes whose votes it could not check, and no stranger can make it think so.
+//! Rule 6: a node notes whose votes it could not check, and no stranger can make it think so.
 
 use sealcast_protocol::Shape;
 use sealcast_protocol::wire::{Item, Subject};

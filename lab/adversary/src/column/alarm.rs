@@ -1,4 +1,4 @@
-//! Against rule 14: raises the alarm in its column with one frame to each merger, and no key.
+//! Against rule 9: raises the alarm in its column with one frame to each merger, and no key.
 //!
 //! An early foreign sum once made its subtree suspect before it was checked, and the identity point brought no ban.
 

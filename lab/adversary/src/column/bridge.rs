@@ -1,4 +1,4 @@
-//! Against rule 17: makes go-betweens where there is no split, claims to be one, and floods both standing requests.
+//! Against rule 11: makes go-betweens where there is no split, claims to be one, and floods both standing requests.
 
 use protocol::wire::{Item, Want, WantKind};
 use protocol::{Peer, Point};

@@ -1,4 +1,4 @@
-//! Against rule 4: one request is answered again and again, with one more secret vote each time.
+//! Against rule 3: one request is answered again and again, with one more secret vote each time.
 //!
 //! Every answer is valid, adds a vote and holds a seat that was asked for, so each costs a check, and only a quota
 //! on answers stands in the way. A vote that was not asked for is glued to one that was, which has gone ahead alone.

@@ -1,4 +1,4 @@
-//! Against rules 4 and 6: makes the cells of honest mergers look like a censor's, and censors nothing itself.
+//! Against rules 3 and 4: makes the cells of honest mergers look like a censor's, and censors nothing itself.
 //!
 //! In each subtree one colluder's vote is the *bait*, and goes to the home's mergers as a single. The rest of the column
 //! gets it earlier, in a batch with a secret vote. A pushed batch does not wait for its row as a foreign sum does, so it is

@@ -1,4 +1,4 @@
-//! Against rules 8 and 10: a censor whose sums are the fullest, and which keeps spoiling the honest answer.
+//! Against rules 5 and 7: a censor whose sums are the fullest, and which keeps spoiling the honest answer.
 //!
 //! Colluders with many seats keep their votes secret, and those pad its totals beyond any honest one. Colluders with few
 //! vote openly, and are left out of its totals, so an honest answer holds them. During repair it sends *bids*: one open

@@ -1,4 +1,4 @@
-//! Against rules 12 and 13: has honest batches split into singles, with no key in two signers.
+//! Against rules 8 and 9: has honest batches split into singles, with no key in two signers.
 //!
 //! A fifth that answers no probe makes every node troubled. After that a mere request for part of a batch splits it. A
 //! subtle attacker is silent only early in the slot, since a node remembers its trouble until the slot ends.

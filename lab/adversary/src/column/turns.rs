@@ -1,7 +1,7 @@
 //! Against whatever a node remembers: attackers that outbid in some slots, and serve honestly in the others.
 //!
 //! Plain ones work in two shifts, so a merger that was good in the last slot is bad in this one. Those off duty still keep
-//! their votes secret for the others. Subtle ones all strike together, each time that rule 14's alarm has lapsed.
+//! their votes secret for the others. Subtle ones all strike together, each time that rule 9's alarm has lapsed.
 
 use protocol::wire::Item;
 use protocol::{CommitteeIndex, Peer, Point};

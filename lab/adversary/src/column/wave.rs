@@ -1,4 +1,4 @@
-//! Against rules 5 and 10: a censor that fakes a wave of votes, so that its victims wait for the rest of it.
+//! Against rules 4 and 7: a censor that fakes a wave of votes, so that its victims wait for the rest of it.
 //!
 //! | to | it sends | so that |
 //! | --- | --- | --- |

@@ -1,10 +1,10 @@
 //! What a hostile peer must not get out of the rules of repair.
 
-use super::super::io::votes;
-use super::super::queue::{Entry, Lane, Queue, Taken};
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, batch, request, sum};
 use super::*;
+use crate::column::counting::queue::{Entry, Lane, Queue, Taken};
+use crate::column::io::votes;
 use crate::wire::Delivery::{Answer, Urgent, Wave};
 
 const STRANGER: Peer = Peer::Guest(Peer::NAMED_GUESTS);

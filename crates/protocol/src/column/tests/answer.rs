@@ -1,8 +1,8 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use super::super::answer::rest;
 use super::*;
+use crate::column::serving::answer::rest;
 
 /// The sums of the answer, and the seats that it is stuck on.
 fn answer(pool: &Pool<Sum>, want: &Want, held_back: Seats) -> (Vec<Seats>, Seats) {

@@ -1,4 +1,4 @@
-//! Rule 6: asking the sources for what their mergers left out.
+//! Rule 4: asking the sources for what their mergers left out.
 
 use super::scripted::Size::{self, Large, Small};
 use super::scripted::{MERGER, Node, sum};

@@ -1,11 +1,11 @@
-//! Rule 17, part by part, at one node. `tests/safety/bridges.rs` has whole networks.
+//! Rule 11, part by part, at one node. `tests/safety/bridges.rs` has whole networks.
 
 use std::collections::BTreeSet;
 
-use super::super::server::Server;
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, batch, request, sum};
 use super::*;
+use crate::column::serving::server::Server;
 use crate::wire::Delivery::{Answer, Urgent, Wave};
 use crate::wire::WantKind::{Cover, Gather, Only};
 use crate::{Event, Refusal};

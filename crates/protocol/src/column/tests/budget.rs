@@ -1,6 +1,6 @@
-use super::super::budget::{Account, Fund};
-use super::super::quotas::WANTS_PER_DUTY;
 use super::*;
+use crate::column::quotas::WANTS_PER_DUTY;
+use crate::column::serving::budget::{Account, Fund};
 
 /// How many answers of 1,000 bytes are paid for.
 fn drain(fund: &mut Fund, account: &mut Account, scene: &Scene, now: Time) -> usize {

@@ -1,10 +1,10 @@
 use std::collections::BTreeSet;
 
-use super::super::carrier::Carrier;
-use super::super::forwards::Forwards;
-use super::super::place::WITNESSES;
-use super::super::times::NEVER;
 use super::*;
+use crate::column::hops::carrier::Carrier;
+use crate::column::hops::forwards::Forwards;
+use crate::column::place::WITNESSES;
+use crate::column::times::NEVER;
 
 /// A node with one vote, whose home is row 3. That row's mergers are 3 and 13.
 struct Sender {

@@ -1,7 +1,7 @@
-use super::super::cells::{Cells, Wave};
-use super::super::forwards::Forwards;
-use super::super::quotas::MERGES_PER_DUTY;
 use super::*;
+use crate::column::hops::cells::{Cells, Wave};
+use crate::column::hops::forwards::Forwards;
+use crate::column::quotas::MERGES_PER_DUTY;
 
 /// Node 3, which gathers the seats from 48 to 63.
 struct Merger {

@@ -1,6 +1,6 @@
-use super::super::clock::Clock;
-use super::super::times::SKEW;
 use super::*;
+use crate::column::network::clock::Clock;
+use crate::column::times::SKEW;
 
 /// Our lead in milliseconds, once we have probed at `start` peers whose clocks are behind ours by these.
 fn lead(start: u64, behind: impl IntoIterator<Item = i64>) -> i64 {

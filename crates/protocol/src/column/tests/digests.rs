@@ -1,7 +1,7 @@
-use super::super::digests::{Digests, History, Likeness, Reply};
-use super::super::quotas::DIGESTS_PER_SLOT;
 use super::*;
 use crate::Refusal;
+use crate::column::quotas::DIGESTS_PER_SLOT;
+use crate::column::repair::digests::{Digests, History, Likeness, Reply};
 
 /// A node with two committees. The first holds nothing.
 struct Node {

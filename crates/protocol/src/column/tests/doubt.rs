@@ -1,6 +1,5 @@
-//! Rules 10 and 11: a censor's padding keeps every node in doubt, and that must not make each deal with everyone.
+//! Rules 7 and 8: a censor's padding keeps every node in doubt, and that must not make each deal with everyone.
 
-use super::super::duty::Duty;
 use super::scripted::Size::{Short, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, request, sum};
 use super::*;
@@ -18,10 +17,10 @@ fn a_follower_asks_outside_the_column_unless_many_committees_are_in_doubt() {
         duty.walk.admit(answer_from(3, 0..150), SEATS.into(), at(1400));
         (1700..2600).step_by(200).any(|millis| {
             io.now = at(millis);
-            duty.walk.doubt(Some(peer(50)));
-            duty.walk.saw(peer(50), 160, 150);
-            duty.round(&[], is_widespread, &scene, &mut io);
-            sent_wants(&mut io).iter().any(|(to, _)| *to == 50)
+            let more = Mark { count: SEATS, hash: 0 };
+            duty.doubt.hear(0, [(peer(50), 0, more)].into_iter(), &duty.holding, SEATS.into());
+            duty.doubt.is_raised = true;
+            round(&mut duty, is_widespread, &scene, &mut io).iter().any(|(to, _)| *to == 50)
         })
     };
     assert!(asks_outside(64, false) && asks_outside(4, true) && !asks_outside(64, true));

@@ -1,6 +1,6 @@
-use super::super::carrier::Carrier;
-use super::super::holding::Holding;
 use super::*;
+use crate::column::hops::carrier::Carrier;
+use crate::column::repair::holding::Holding;
 
 #[test]
 fn a_piece_is_owed_as_a_whole() {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::super::place::WITNESSES;
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, Size, request, sum};
 use super::*;
+use crate::column::place::WITNESSES;
 use crate::wire::Delivery::{LateAnswer, LateWave, Wave};
 use crate::wire::Mark;
 

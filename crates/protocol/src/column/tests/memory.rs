@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
-use super::super::memory::{Memory, Shown};
 use super::*;
+use crate::column::network::memory::{Memory, Shown};
 
 fn nodes(numbers: Range<u32>) -> BTreeSet<NodeId> {
     numbers.map(NodeId).collect()
@@ -20,11 +20,9 @@ fn a_supplier_is_blamed_for_half_the_votes_but_not_for_a_fifth() {
 }
 
 #[test]
-fn a_supplier_that_was_passed_over_before_it_sent_anything_is_not_blamed() {
-    let (scene, mut shown) = (scene(23).0, Shown::by(Some(NodeId(3))));
-    shown.excuse_silence();
-    shown.note(NodeId(3), &seats(0..1), false);
-    assert!(shown.censors(&seats(0..SEATS), scene.committee(0), None).is_empty());
+fn a_supplier_that_has_sent_nothing_by_the_deadline_is_blamed() {
+    let (scene, shown) = (scene(23).0, Shown::by(Some(NodeId(3))));
+    assert_eq!(shown.censors(&seats(0..SEATS), scene.committee(0), None), [NodeId(3)]);
 }
 
 #[test]

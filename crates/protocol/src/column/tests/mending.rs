@@ -1,11 +1,9 @@
-//! Rules 8 to 11 at a follower, when a fault leaves it little time.
+//! Repair at a follower, when a fault leaves it little time.
 
-use super::super::duty::Duty;
-use super::super::pace::Pace;
-use super::super::times::{SLACK, TICK};
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, Node, Size, request, sum};
 use super::*;
+use crate::column::times::{SLACK, TICK};
 use crate::wire::Delivery::Answer;
 
 fn follower(size: Size) -> Node {
@@ -35,24 +33,16 @@ fn no_sum_waits_for_another_mergers_turn() {
 }
 
 #[test]
-fn a_trickle_of_sums_leaves_three_rounds_to_ask_others() {
-    let (times, mut pace) = (scene(23).0.times, Pace::default());
-    (1600..2600).step_by(50).for_each(|now| pace.trickled(false, &times, at(now)));
-    assert!(pace.pouring_until() + 3 * times.round() <= times.deadline);
-}
-
-#[test]
 fn a_step_that_had_to_probe_is_taken_as_soon_as_a_merger_answers() {
     let ((scene, mut io), mut duty) = (scene(23), Duty::new(0, false));
     (io.now, duty.pool) = (at(1700), pool_of([0..100, 100..150]));
     duty.walk.admit(answer_from(3, 0..150), SEATS.into(), io.now);
     silence(30..50, &mut io);
-    duty.walk.doubt(None);
-    duty.round(&[], false, &scene, &mut io);
-    assert!(sent_wants(&mut io).is_empty());
+    duty.doubt.is_raised = true;
+    assert!(round(&mut duty, false, &scene, &mut io).is_empty());
     io.peers.acked(NodeId(13), stamp(io.now), io.now + TRIP);
     duty.resume(&scene, &mut io);
-    assert!(matches!(sent_wants(&mut io)[..], [(13, _)]));
+    assert!(matches!(asked(&mut duty, &scene, &mut io)[..], [(13, _)]));
 }
 
 #[test]
@@ -130,12 +120,11 @@ fn if_a_round_of_probes_finds_no_merger_all_near_ones_are_probed() {
         io.peers.acked(node, stamp(at(0)), at(0) + TRIP);
     }
     silence(30..50, &mut io);
-    scene.times.mend();
-    duty.walk.doubt(None);
+    scene.times.mend(true);
+    duty.doubt.is_raised = true;
     let [first, second] = [(); 2].map(|()| {
-        duty.round(&[], false, &scene, &mut io);
-        sent_wants(&mut io);
+        round(&mut duty, false, &scene, &mut io);
         scene.place.column(0).filter(|node| io.peers.is_probed(*node)).count()
     });
-    assert_eq!((first, second), (4, 20));
+    assert_eq!((first, second), (3, 20));
 }

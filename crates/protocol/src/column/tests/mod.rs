@@ -13,7 +13,6 @@ mod clock;
 mod digests;
 mod doubt;
 mod fellows;
-mod fetch;
 mod forwards;
 mod holding;
 mod hostile;
@@ -24,17 +23,19 @@ mod memory;
 mod mending;
 mod orphans;
 mod outbox;
-mod pace;
+mod requests;
+
+mod limiter;
 mod peers;
 mod place;
 mod pool;
 mod queue;
 mod remnants;
+mod scheduler;
 mod scripted;
 mod server;
 mod shelf;
 mod spares;
-mod spending;
 mod splits;
 mod times;
 mod trouble;
@@ -48,11 +49,14 @@ use std::time::Duration;
 use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::Role;
-use super::clock::stamp;
-use super::io::{Io, Scene};
+use super::counting::pool::Pool;
+use super::counting::queue::{Route, Waiting};
+use super::duty::Duty;
+use super::io::Io;
+use super::network::clock::stamp;
 use super::place::Place;
-use super::pool::Pool;
-use super::queue::{Route, Waiting};
+use super::repair::allowance::Allowance;
+use super::scene::Scene;
 use crate::wire::{Frame, Item, Want, WantKind};
 use crate::{
     Form, Homes, Message, Peer, Point, Shape, SignatureBytes, SlotView, Source, Time, Topology, Value,
@@ -185,7 +189,7 @@ fn silence(nodes: impl IntoIterator<Item = u32>, io: &mut Io<Sum>) {
 /// Lets all frames out, notes their probes, and returns the other items.
 fn sent(io: &mut Io<Sum>) -> Vec<(u32, Item)> {
     let mut items = Vec::new();
-    while let Some((to, frame, has_probe)) = io.outbox.next(io.now) {
+    while let Some((to, frame, has_probe)) = io.outbox.next(&mut io.limiter, io.now) {
         let (Peer::Node(NodeId(number)) | Peer::Guest(number)) = to;
         if has_probe {
             io.peers.probed(NodeId(number), 0, io.now);
@@ -211,4 +215,18 @@ fn sent_votes(io: &mut Io<Sum>) -> Vec<Seats> {
 fn sent_wants(io: &mut Io<Sum>) -> Vec<(u32, Want)> {
     let want = |(to, item)| if let Item::Want(want) = item { Some((to, want)) } else { None };
     sent(io).into_iter().filter_map(want).collect()
+}
+
+/// Lets a duty's requests that are due leave, and returns them.
+fn asked(duty: &mut Duty<Sum>, scene: &Scene, io: &mut Io<Sum>) -> Vec<(u32, Want)> {
+    duty.ask(&mut Allowance::default(), usize::MAX, scene, io);
+    sent_wants(io)
+}
+
+/// The same after a round of repair.
+fn round(duty: &mut Duty<Sum>, is_widespread: bool, scene: &Scene, io: &mut Io<Sum>) -> Vec<(u32, Want)> {
+    if let Some(lack) = duty.lack(is_widespread, scene, io).filter(|lack| !lack.can_wait) {
+        duty.step(&lack, scene, io);
+    }
+    asked(duty, scene, io)
 }

@@ -1,4 +1,4 @@
-//! Rules 3, 6 and 13 while a fault is mended: where a vote goes whose mergers or source are lost.
+//! Rules 2, 4 and 8 while a fault is mended: where a vote goes whose mergers or source are lost.
 
 use std::collections::BTreeSet;
 

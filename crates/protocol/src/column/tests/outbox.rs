@@ -1,6 +1,7 @@
-use super::super::io::votes;
-use super::super::outbox::{Outbox, Turn};
 use super::*;
+use crate::column::io::votes;
+use crate::column::limiter::Limiter;
+use crate::column::outbox::{Outbox, Turn};
 use crate::wire::Delivery;
 
 fn put(outbox: &mut Outbox, to: u32, slot: u64, turn: Turn) {
@@ -12,7 +13,7 @@ fn drain(outbox: &mut Outbox, mut now: Time) -> Vec<(Time, Peer, Frame)> {
     let mut frames = Vec::new();
     while let Some(due) = outbox.next_wakeup() {
         now = now.max(due);
-        let (to, bytes, _) = outbox.next(now).unwrap();
+        let (to, bytes, _) = outbox.next(&mut Limiter::default(), now).unwrap();
         assert!(bytes.len() <= 1200);
         frames.push((now, to, Frame::decode(&bytes).unwrap()));
     }
@@ -30,7 +31,7 @@ fn frames_fit_a_datagram_and_leave_no_faster_than_the_uplink() {
     assert_eq!(frames.iter().map(|(.., frame)| frame.items.len()).sum::<usize>(), 1000);
 
     (0..1000).for_each(|_| put(&mut outbox, 1, 0, Turn::Repair));
-    assert!(std::iter::from_fn(|| outbox.next(at(1000))).count() < frames.len() / 2);
+    assert!(std::iter::from_fn(|| outbox.next(&mut Limiter::default(), at(1000))).count() < frames.len() / 2);
 }
 
 #[test]
@@ -75,7 +76,7 @@ fn a_slots_backlog_ends_with_it() {
 fn a_clock_that_is_put_back_does_not_close_the_uplink() {
     let mut outbox = Outbox::new(10.0);
     (1..3).for_each(|to| put(&mut outbox, to, 0, Turn::Wave));
-    outbox.next(at(3_600_000));
-    outbox.next(at(0));
+    outbox.next(&mut Limiter::default(), at(3_600_000));
+    outbox.next(&mut Limiter::default(), at(0));
     assert!(outbox.next_wakeup().is_none_or(|due| due < at(1000)));
 }

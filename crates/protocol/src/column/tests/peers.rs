@@ -1,5 +1,5 @@
-use super::super::peers::Peers;
 use super::*;
+use crate::column::network::peers::Peers;
 
 /// Probes these nodes at `start`, and lets those answer for which `answers` holds.
 fn call(peers: &mut Peers, nodes: Range<u32>, start: u64, answers: impl Fn(u32) -> bool) {
@@ -11,7 +11,7 @@ fn call(peers: &mut Peers, nodes: Range<u32>, start: u64, answers: impl Fn(u32) 
 }
 
 fn pick(count: usize, scene: &Scene, io: &mut Io<Sum>) -> Vec<u32> {
-    io.pick(NodeId::all(NODES - 1), 0, count, scene).into_iter().map(|node| node.0).collect()
+    io.pick(NodeId::all(NODES - 1), 0, (count, 2), scene).into_iter().map(|node| node.0).collect()
 }
 
 #[test]
@@ -39,7 +39,9 @@ fn the_fewer_answer_the_more_are_tried() {
         let (scene, mut io) = scene(79);
         call(&mut io.peers, 100..228, 0, |node| node % one_in == 0);
         assert!(pick(1, &scene, &mut io).is_empty() && !io.peers.is_scarce());
-        std::iter::from_fn(|| io.outbox.next(at(1000))).filter(|(.., has_probe)| *has_probe).count()
+        std::iter::from_fn(|| io.outbox.next(&mut io.limiter, at(1000)))
+            .filter(|(.., has_probe)| *has_probe)
+            .count()
     };
     assert!(1 < tried(2) && tried(2) < tried(4));
 }

@@ -4,9 +4,9 @@ use bls::{KeySum, PublicKey, SecretKey, Signature};
 use proptest::collection::{btree_set, vec};
 use proptest::prelude::*;
 
-use super::super::pool::{Fit, Tally};
 use super::*;
 use crate::Misfit;
+use crate::column::counting::pool::{Fit, Tally};
 
 fn under_another_value(run: Range<u16>) -> Arc<Message> {
     let value = Value::new(AttestationData { index: 1, ..AttestationData::default() });

@@ -1,4 +1,4 @@
-//! Rules 4 and 11: what is had from a lost merger's cells, when the last cuts across a piece.
+//! Rules 3 and 8: what is had from a lost merger's cells, when the last cuts across a piece.
 
 use super::scripted::Size::Small;
 use super::scripted::{MERGER, Node, request, sum};

@@ -5,11 +5,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::super::Column;
-use super::super::io::votes;
-use super::super::outbox::Turn;
-use super::super::times::Times;
 use super::hostile::check;
 use super::*;
+use crate::column::io::votes;
+use crate::column::outbox::Turn;
+use crate::column::times::Times;
 use crate::wire::{Delivery, Mark};
 use crate::{BatchProof, Event, Input, Origin, Output, Strategy as _};
 
@@ -145,7 +145,7 @@ impl Node {
     }
 
     pub(super) fn supplier(&self) -> u32 {
-        self.core.slots[&Slot(0)].duties[0].walk.supplier().unwrap().0
+        self.core.slots[&Slot(0)].duties[0].walk.supplier.unwrap().0
     }
 
     pub(super) fn is_troubled(&self) -> bool {

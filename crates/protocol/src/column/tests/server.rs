@@ -1,7 +1,7 @@
-use super::super::quotas::WANTS_PER_DUTY;
-use super::super::server::{Server, Stock};
 use super::*;
 use crate::Refusal;
+use crate::column::quotas::WANTS_PER_DUTY;
+use crate::column::serving::server::{Server, Stock};
 
 /// Node 3 after one-third slot. Node 13 is its twin, 4 is in its column, and 23 follows it.
 struct Merger {

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use super::super::asks::Asks;
-use super::super::walk::Walk;
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, Node};
 use super::*;
@@ -13,14 +11,14 @@ const GUEST: u32 = 200;
 #[test]
 fn a_guest_follows_a_spare_only_once_no_merger_may_answer() {
     for last_merger_answers in [true, false] {
-        let ((scene, mut io), mut walk, mut asks) = (scene(GUEST), Walk::default(), Asks::default());
+        let ((scene, mut io), mut duty) = (scene(GUEST), Duty::new(0, false));
         let answer = |node, io: &mut Io<Sum>| {
             io.peers.probed(NodeId(node), 0, at(0));
             io.peers.acked(NodeId(node), stamp(at(0)), at(0) + TRIP);
         };
         let mut follow = |io: &mut Io<Sum>| {
-            walk.follow(want(WantKind::Rest, Seats::new()), &mut asks, &scene, io);
-            Vec::from_iter(sent_wants(io).into_iter().map(|(to, _)| to))
+            duty.follow(&scene, io);
+            Vec::from_iter(asked(&mut duty, &scene, io).into_iter().map(|(to, _)| to))
         };
         (20..NODES).for_each(|spare| answer(spare, &mut io));
         silence(0..19, &mut io);

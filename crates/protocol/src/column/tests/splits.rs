@@ -1,7 +1,7 @@
-use super::super::quotas::PROOFS_PER_DUTY;
-use super::super::splits::Splits;
 use super::*;
 use crate::Output;
+use crate::column::quotas::PROOFS_PER_DUTY;
+use crate::column::repair::splits::Splits;
 
 /// Our one batch has the seats from 10 to 99.
 fn with_batch() -> (Splits, Io<Sum>) {

@@ -1,9 +1,9 @@
-//! Rule 12: noticing a fault, and not taking it to be over too soon.
+//! Rule 9: noticing a fault, and not taking it to be over too soon.
 
-use super::super::peers::Peers;
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, Node};
 use super::*;
+use crate::column::network::peers::Peers;
 
 fn peers(roster_size: usize) -> Peers {
     let mut peers = Peers::default();

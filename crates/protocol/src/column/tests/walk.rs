@@ -1,22 +1,19 @@
 use std::collections::BTreeSet;
 
-use super::super::asks::Asks;
-use super::super::walk::Walk;
 use super::*;
 
 /// Node 23, which merges nothing, once it has asked a supplier to follow.
 struct Follower {
     scene: Scene,
     io: Io<Sum>,
-    walk: Walk,
-    asks: Asks,
+    duty: Duty<Sum>,
     supplier: u32,
 }
 
 impl Follower {
     fn new() -> Self {
         let (scene, io) = scene(23);
-        let mut follower = Follower { scene, io, walk: Walk::default(), asks: Asks::default(), supplier: 0 };
+        let mut follower = Follower { scene, io, duty: Duty::new(0, false), supplier: 0 };
         follower.follow();
         follower.io.now = at(1400);
         follower
@@ -25,12 +22,15 @@ impl Follower {
     fn with_total() -> Self {
         let mut follower = Follower::new();
         assert_eq!(follower.hear(follower.supplier, 0..150), [seats(0..150)]);
+        follower.duty.pool = pool_of([0..100, 100..150]);
         follower
     }
 
     fn follow(&mut self) {
-        self.walk.follow(want(WantKind::Rest, Seats::new()), &mut self.asks, &self.scene, &mut self.io);
-        let [(supplier, Want { kind: WantKind::Follow, .. })] = sent_wants(&mut self.io)[..] else {
+        self.duty.follow(&self.scene, &mut self.io);
+        let [(supplier, Want { kind: WantKind::Follow, .. })] =
+            asked(&mut self.duty, &self.scene, &mut self.io)[..]
+        else {
             panic!("one merger is followed");
         };
         self.supplier = supplier;
@@ -38,25 +38,24 @@ impl Follower {
 
     /// What may be checked once this answer has come.
     fn hear(&mut self, from: u32, run: Range<u16>) -> Vec<Seats> {
-        seats_of(self.walk.admit(answer_from(from, run), SEATS.into(), self.io.now))
+        seats_of(self.duty.walk.admit(answer_from(from, run), SEATS.into(), self.io.now))
     }
 
     /// Who is asked in a round.
     fn round(&mut self) -> Vec<u32> {
-        self.walk.round(want(WantKind::Rest, Seats::new()), false, &mut self.asks, &self.scene, &mut self.io);
-        sent_wants(&mut self.io).into_iter().map(|(to, _)| to).collect()
+        round(&mut self.duty, false, &self.scene, &mut self.io).into_iter().map(|(to, _)| to).collect()
     }
 
     /// Doubts, and returns the one merger that this has asked.
     fn step(&mut self) -> u32 {
-        self.walk.doubt(Some(peer(50)));
+        self.duty.doubt.is_raised = true;
         let [node] = self.round()[..] else { panic!("near mergers take turns") };
         node
     }
 
     fn wait_until(&mut self, now: Time) -> Vec<Seats> {
         self.io.now = now;
-        seats_of(self.walk.end_step(now, &self.scene.times))
+        seats_of(self.duty.walk.end_turn(now, &self.scene.times))
     }
 }
 
@@ -64,9 +63,10 @@ impl Follower {
 fn a_node_follows_a_merger_of_its_row_and_the_twin_if_that_is_silent() {
     let mut follower = Follower::new();
     let first = follower.supplier;
-    assert!(!follower.walk.needs_supplier(&follower.scene, &mut follower.io));
+    follower.duty.follow(&follower.scene, &mut follower.io);
+    assert!(asked(&mut follower.duty, &follower.scene, &mut follower.io).is_empty());
     silence([first], &mut follower.io);
-    assert!(follower.walk.needs_supplier(&follower.scene, &mut follower.io));
+
     follower.follow();
     assert_eq!(BTreeSet::from([first, follower.supplier]), [3, 13].into());
 }
@@ -86,9 +86,9 @@ fn with_a_total_and_no_doubt_it_asks_nobody() {
 #[test]
 fn a_thin_total_gives_way_to_a_full_one_and_is_tried_at_the_last_call() {
     let mut follower = Follower::new();
-    assert!(follower.hear(3, 0..20).is_empty() && !follower.walk.has_total());
+    assert!(follower.hear(3, 0..20).is_empty() && !follower.duty.walk.has_total());
     assert_eq!(follower.hear(13, 10..160), [seats(10..160)]);
-    assert_eq!(follower.walk.next_due(&follower.scene.times), follower.scene.times.last_call);
+    assert_eq!(follower.duty.walk.next_due(&follower.scene.times), follower.scene.times.last_call);
     assert_eq!(follower.wait_until(follower.scene.times.last_call), [seats(0..20)]);
 }
 
@@ -97,7 +97,7 @@ fn a_thin_total_is_counted_in_time_if_nobody_has_more() {
     let mut follower = Follower::new();
     follower.hear(3, 0..20);
     assert_eq!(follower.wait_until(follower.scene.times.last_call), [seats(0..20)]);
-    assert!(follower.walk.has_total());
+    assert!(follower.duty.walk.has_total());
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn while_one_merger_has_its_turn_no_other_sum_is_counted() {
     let asked = follower.step();
     assert_eq!(follower.hear(follower.supplier, 150..153), []);
     assert_eq!(follower.hear(asked, 152..160), [seats(152..160)]);
-    assert_eq!(follower.wait_until(follower.walk.next_due(&follower.scene.times)), [seats(150..153)]);
+    assert_eq!(follower.wait_until(follower.duty.walk.next_due(&follower.scene.times)), [seats(150..153)]);
 }
 
 #[test]
@@ -131,9 +131,11 @@ fn lasting_doubt_walks_through_the_whole_column() {
 #[test]
 fn a_supplier_whose_sum_crosses_ours_is_told_what_we_hold() {
     let mut follower = Follower::with_total();
-    follower.walk.crossed(Source::Peer(peer(7)));
-    assert!(!follower.walk.is_in_doubt());
-    follower.walk.crossed(Source::Peer(peer(follower.supplier)));
+    follower.duty.walk.crossed(Source::Peer(peer(7)), &follower.scene.times, at(1400));
+    assert!(!follower.duty.is_in_doubt());
+    let supplier = Source::Peer(peer(follower.supplier));
+    let at_once = [(); 2].map(|()| follower.duty.walk.crossed(supplier, &follower.scene.times, at(1400)));
+    assert_eq!(at_once, [true, false], "the second time it waits for the next round");
     assert_eq!(follower.round(), [follower.supplier]);
 }
 
@@ -145,13 +147,33 @@ fn with_many_committees_a_far_step_asks_only_two_mergers() {
         io.peers.probed(NodeId(50), 1, at(0));
         io.peers.acked(NodeId(50), stamp(at(0)), at(200));
         scene.measure(&io);
-        let mut follower = Follower { scene, io, walk: Walk::default(), asks: Asks::default(), supplier: 0 };
+        let mut follower = Follower { scene, io, duty: Duty::new(0, false), supplier: 0 };
         follower.follow();
         follower.hear(follower.supplier, 0..150);
+        follower.duty.pool = pool_of([0..100, 100..150]);
         follower.step();
         follower.wait_until(at(1600));
-        follower.walk.doubt(None);
+        follower.duty.doubt.is_raised = true;
         follower.round().len()
     };
     assert!(asked(64) == 2 && asked(4) > 4);
+}
+
+#[test]
+fn no_doses_put_repair_off_until_it_is_too_late() {
+    for (is_mending, rounds_left) in [(false, 4), (true, 3)] {
+        let Follower { mut scene, mut duty, .. } = Follower::with_total();
+        (scene.times.is_mending, duty.pool) = (is_mending, pool_of([0..100, 100..150]));
+        (1600..2600).step_by(50).for_each(|now| duty.poured(40, &scene, at(now)));
+        assert!(at(1800) < duty.walk.pouring_until);
+        assert!(duty.walk.pouring_until + rounds_left * scene.times.round() <= scene.times.deadline);
+    }
+}
+
+#[test]
+fn stragglers_put_nothing_off() {
+    let Follower { scene, mut duty, .. } = Follower::with_total();
+    duty.pool = pool_of([0..100, 100..150]);
+    duty.poured(10, &scene, at(1700));
+    assert_eq!(duty.walk.pouring_until, Time(0));
 }

@@ -1,0 +1,113 @@
+//! The numbers that a network's size sets.
+
+use super::place::{ENOUGH_MERGERS, Place, WITNESSES};
+use crate::wire::MOST_NAMED;
+
+/// A longer column makes each wave dear.
+const FEW_ROWS: usize = 12;
+/// A frame to each of so many mergers, and the check of each answer, take about a slack on half a core.
+const FEW_MERGERS: usize = 128;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Effort {
+    /// Whether a node can afford to deal with every merger of every committee, and to mend late votes beside owed ones.
+    pub(crate) is_small: bool,
+    /// Whether a go-between deals only with each region's first merger, since all are too many.
+    pub(crate) has_heads: bool,
+    /// Whether go-betweens may stand in a row, and builders be such.
+    pub(crate) has_chains: bool,
+    /// The frames of a round's allowance: for what only we lack, and in all while we and the network are short of CPU.
+    pub(crate) own_requests: usize,
+    pub(crate) congested: usize,
+
+    /// How many sources an audit may ask while the network lags.
+    pub(crate) audited: usize,
+    /// After a fault, how many steps a node takes in doubt before it turns to witnesses.
+    pub(crate) excused: usize,
+    /// Spares fill a column up to so many witnesses, and so many suppliers, although some of its mergers answer.
+    pub(crate) witnesses: usize,
+    pub(crate) suppliers: usize,
+    /// How many gatherers get a vote at once that is cast after the deadline.
+    pub(crate) late_copies: usize,
+    /// How many more mergers are asked beside a far one.
+    pub(crate) far_mergers: usize,
+    /// How many probes of a pulse go beyond our row.
+    pub(crate) far_probes: usize,
+    /// How many nodes are asked for part of a piece whose giver is lost.
+    pub(crate) searched: usize,
+    /// How many peers are told whom we cannot reach, at first and in each round, and how many of those each is told of.
+    pub(crate) told: usize,
+    pub(crate) told_later: usize,
+    pub(crate) named: usize,
+    /// How many complaints must hold before a node is a go-between, at most.
+    pub(crate) complaints: usize,
+}
+
+impl Effort {
+    const SMALL: Self = Effort {
+        is_small: true,
+        has_heads: false,
+        has_chains: true,
+        congested: 16,
+        own_requests: 32,
+
+        audited: 32,
+        excused: 0,
+        witnesses: 2 * WITNESSES,
+        suppliers: ENOUGH_MERGERS,
+        late_copies: WITNESSES / 2,
+        far_mergers: WITNESSES / 2,
+        far_probes: 4,
+        searched: 64,
+        told: 32,
+        told_later: 16,
+        named: MOST_NAMED,
+        complaints: 1,
+    };
+
+    const MEDIUM: Self = Effort {
+        is_small: false,
+        excused: 2,
+        far_mergers: 1,
+        far_probes: 0,
+        searched: 0,
+        told_later: 4,
+        named: 1,
+        complaints: 4,
+        ..Self::SMALL
+    };
+
+    const LARGE: Self = Effort {
+        is_small: false,
+        has_heads: true,
+        has_chains: false,
+        congested: 2,
+        own_requests: 16,
+
+        audited: 0,
+        excused: 2,
+        witnesses: 0,
+        suppliers: 0,
+        late_copies: 1,
+        far_mergers: 1,
+        far_probes: 0,
+        searched: 0,
+        told: 8,
+        told_later: 4,
+        named: 1,
+        complaints: 4,
+    };
+
+    pub(crate) fn of(place: &Place, committees: usize) -> Self {
+        let (rows, columns) = (place.rows().len(), committees.min(place.topology.columns()));
+        let column = rows * place.topology.mergers_per_row();
+        let Effort { has_chains, witnesses, suppliers, late_copies, .. } = Self::SMALL;
+        match () {
+            () if rows >= FEW_ROWS => Self::LARGE,
+            () if committees * column <= FEW_MERGERS => Self::SMALL,
+            () if columns * column <= 2 * FEW_MERGERS => Self::MEDIUM,
+            // A short column may be all hostile or all lost, however many others there are.
+            () => Effort { has_chains, witnesses, suppliers, late_copies, ..Self::LARGE },
+        }
+    }
+}

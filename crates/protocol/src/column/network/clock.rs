@@ -1,0 +1,40 @@
+//! Rule 1: how far our clock is from most peers'. It moves only the timetable, and by no more than the promises allow.
+
+use std::collections::VecDeque;
+
+use crate::Time;
+use crate::column::times::{SKEW, TICK};
+
+/// A fifth of these can lie without moving the median far.
+const SAMPLES: usize = 32;
+const FEWEST: usize = 5;
+
+/// What a probe and a clock item say of a time: its milliseconds, wrapped.
+pub(crate) fn stamp(now: Time) -> u16 {
+    (now.0 / 1000) as u16
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Clock {
+    /// By how many milliseconds we were ahead of each of the last peers.
+    leads: VecDeque<i16>,
+    median: i16,
+}
+
+impl Clock {
+    /// A peer's clock showed `theirs` as it answered a probe that left at `left`.
+    pub(crate) fn compare(&mut self, left: u16, theirs: u16, now: Time) {
+        let halfway = left.wrapping_add(stamp(now).wrapping_sub(left) / 2);
+        self.leads.truncate(SAMPLES - 1);
+        self.leads.push_front(halfway.wrapping_sub(theirs) as i16);
+        let mut sorted = Vec::from(self.leads.clone());
+        self.median = *sorted.select_nth_unstable(self.leads.len() / 2).1;
+    }
+
+    /// In microseconds. Less than a tick is taken for noise.
+    pub(crate) fn lead(&self) -> i64 {
+        let (lead, most) = (i64::from(self.median) * 1000, SKEW.as_micros() as i64);
+        let is_sure = self.leads.len() >= FEWEST && lead.unsigned_abs() >= TICK.as_micros() as u64;
+        if is_sure { lead.clamp(-most, most) } else { 0 }
+    }
+}

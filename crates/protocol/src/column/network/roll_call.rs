@@ -1,0 +1,136 @@
+//! Rule 9: finding out who can be reached.
+//!
+//! A fault must not go unnoticed until something is missed, and probes are what a network under load needs least. So
+//! each node probes only a few of its row. One that misses many of them, or many cells, is *alert*: it calls its whole
+//! row and says why, and a few such calls alert the others.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashSet;
+use types::NodeId;
+
+use crate::column::io::Io;
+use crate::column::outbox::Turn;
+use crate::column::scene::Scene;
+use crate::column::times::{NEVER, TICK};
+use crate::wire::Item;
+use crate::{Peer, Time};
+
+/// Enough to tell a half of the network from a tenth, and all of a small one.
+const SAMPLE: usize = 32;
+/// How many silent peers are tried again in each round, to notice when a partition heals.
+const RETRIES: usize = 4;
+/// How many peers a pulse probes.
+pub(crate) const PULSE: usize = 8;
+/// So many missing acks of a pulse alert a node, and so many alert nodes of its row.
+const MANY: usize = 3;
+
+/// One slot's probes: pulses, our row once we are alert, a sample at the first trouble, and everyone if few answer.
+#[derive(Debug, Default)]
+pub(crate) struct RollCall {
+    pulse_at: Time,
+    /// When those of the last pulse should have answered, and who they are.
+    pulse: Option<(Time, Vec<NodeId>)>,
+    alerted_by: FxHashSet<NodeId>,
+    was_uneasy: bool,
+    has_sampled: bool,
+    /// The change of the network after which everyone was last called. An answer from before one says nothing.
+    called_for: Option<Time>,
+    retry_at: Time,
+}
+
+impl RollCall {
+    /// A node says that it is alert.
+    pub(crate) fn alerted<P>(&mut self, by: NodeId, scene: &Scene, io: &mut Io<P>) {
+        if io.now >= scene.times.third
+            && scene.place.topology.row_of(by) == Some(scene.place.row)
+            && self.alerted_by.insert(by)
+            && self.alerted_by.len() >= MANY
+            && !io.peers.has_been_troubled()
+        {
+            alert(scene, io);
+        }
+    }
+
+    /// Returns when it is next due.
+    pub(crate) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+        // A node that deals with few peers would else not notice that many are gone.
+        if io.peers.is_uneasy() && !std::mem::replace(&mut self.was_uneasy, true) {
+            call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, scene, io);
+            call(SAMPLE / 4, scene, io);
+        }
+        if !io.peers.is_troubled() {
+            return if io.peers.has_been_troubled() { NEVER } else { self.beat(scene, io) };
+        }
+        if !std::mem::replace(&mut self.has_sampled, true) {
+            call(SAMPLE.saturating_sub(io.peers.probes_under_way()), scene, io);
+        }
+        let change = io.peers.changed_at();
+        if io.peers.is_scarce() && self.called_for.replace(change) != Some(change) {
+            call(usize::MAX, scene, io);
+        }
+        if self.retry_at <= io.now {
+            self.retry_at = io.now + scene.times.round();
+            let peers = &io.peers;
+            let given_up = peers.tried().filter(|node| peers.is_silent(*node) && !peers.is_probed(*node));
+            for node in given_up.choose_multiple(&mut io.rng, RETRIES) {
+                io.probe(node, scene.slot(), Turn::Repair);
+            }
+        }
+        self.retry_at
+    }
+
+    /// The pulses, from one-third slot until the digests do their work. Returns when the next step is due.
+    fn beat<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+        let is_missed = |node: &&NodeId| io.peers.is_probed(**node) || io.peers.is_silent(**node);
+        if let Some((_, called)) = self.pulse.take_if(|(due, _)| *due <= io.now)
+            && called.iter().filter(is_missed).count() >= MANY
+        {
+            alert(scene, io);
+        }
+        let (times, far) = (&scene.times, scene.effort.far_probes);
+        if (self.pulse_at.max(times.third + TICK)..times.first_round).contains(&io.now) {
+            self.pulse_at = times.next_pulse(io.now);
+            let due = io.now + io.peers.least_patience(scene.place.region(scene.place.row));
+            self.pulse.get_or_insert((due, call_row(PULSE - far, scene, io)));
+            sample(far, scene, io);
+        }
+        let next = if io.now < times.first_round { self.pulse_at.max(times.third + TICK) } else { NEVER };
+        self.pulse.as_ref().map_or(next, |(due, _)| next.min(*due))
+    }
+}
+
+/// Many peers may be gone. Our own row answers soonest, and has our suppliers and as a rule our gatherers.
+pub(crate) fn alert<P>(scene: &Scene, io: &mut Io<P>) {
+    if !std::mem::replace(&mut io.peers.is_alert, true) {
+        for node in call_row(2 * SAMPLE, scene, io) {
+            io.outbox.put(Peer::Node(node), scene.slot(), &Item::Unreached(Vec::new()), Turn::Request);
+        }
+    }
+}
+
+/// Probes so many of our row that we have heard from, and returns them.
+fn call_row<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+    let row = scene.place.topology.members(scene.place.row).iter().copied();
+    let live = row.filter(|node| io.peers.is_live(*node) && !io.peers.is_probed(*node));
+    let called = live.choose_multiple(&mut io.rng, count);
+    called.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Request));
+    called
+}
+
+/// Probes peers at random. A split may leave each row whole, and a go-between takes several round trips to find.
+pub(crate) fn sample<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
+    let peers = &io.peers;
+    let nodes = scene.place.anyone(0).filter(|node| !peers.is_silent(*node) && !peers.is_probed(*node));
+    for node in if count == 0 { Vec::new() } else { nodes.choose_multiple(&mut io.rng, count) } {
+        io.probe(node, scene.slot(), Turn::Request);
+    }
+}
+
+fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
+    let unknown =
+        scene.place.anyone(io.rng.random::<u32>() as usize).filter(|node| io.peers.is_unknown(*node));
+    for node in unknown.take(count).collect::<Vec<_>>() {
+        io.probe(node, scene.slot(), Turn::Bulk);
+    }
+}

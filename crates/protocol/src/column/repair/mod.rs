@@ -1,0 +1,22 @@
+//! Rules 6 to 8 and 10. Each of the `rounds` compares `digests`, which may leave a duty in `doubt`. Then `walking` picks a
+//! merger to ask, and `cutting` finds who can cut a piece that is in the way. They only plan `requests`: the `scheduler`
+//! sends them all, out of one `allowance`. If a whole column fails, `replacing` turns to the next.
+
+pub(super) mod allowance;
+pub(super) mod audit;
+pub(super) mod cuts;
+pub(super) mod cutting;
+pub(super) mod digests;
+pub(super) mod doubt;
+pub(super) mod holding;
+pub(super) mod readiness;
+pub(super) mod replacing;
+pub(super) mod requests;
+pub(super) mod richest;
+pub(super) mod rivals;
+pub(super) mod rounds;
+pub(super) mod scheduler;
+pub(super) mod splits;
+pub(super) mod takeover;
+pub(super) mod walk;
+pub(super) mod walking;
