@@ -14,6 +14,7 @@ pub struct Homes {
     topology: Arc<Topology>,
     rows: Vec<Row>,
     operators: Vec<Option<NodeId>>,
+    are_operators: bool,
     /// Each validator's place when all are sorted by home, operator and index.
     order: Vec<u32>,
 }
@@ -33,7 +34,8 @@ impl Homes {
         sorted.sort_by_key(|index| (rows[*index], operators[*index]));
         let mut order = vec![0; rows.len()];
         sorted.into_iter().zip(0..).for_each(|(index, place)| order[index] = place);
-        Homes { topology, rows, operators, order }
+        let are_operators = 2 * operators.iter().flatten().count() > operators.len();
+        Homes { topology, rows, operators, are_operators, order }
     }
 
     /// The grid that these homes belong to.
@@ -43,7 +45,7 @@ impl Homes {
 
     /// Whether the registry names the operators, so that most sources are in their votes' home row.
     pub fn are_operators(&self) -> bool {
-        self.operators.first().is_some_and(Option::is_some)
+        self.are_operators
     }
 
     /// A validator's home; none if there is no such validator.
@@ -68,6 +70,27 @@ pub struct Committee {
     subtree_starts: Vec<Seat>,
 }
 
+/// Sorts keys by their places, which are below `places` and lie above their lowest 16 bits.
+fn sort_by_place(keys: &mut Vec<u64>, places: usize) {
+    const DIGIT: usize = 10;
+    if keys.len() < 1 << DIGIT {
+        return keys.sort_unstable();
+    }
+    // A radix sort: two passes for up to a million validators.
+    let mut sorted = vec![0; keys.len()];
+    for shift in (0..=places.ilog2()).step_by(DIGIT) {
+        let digit = |key: u64| (key >> (16 + shift)) as usize % (1 << DIGIT);
+        let mut starts = [0_u32; 1 << DIGIT];
+        keys.iter().for_each(|key| starts[digit(*key)] += 1);
+        starts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+        for &key in keys.iter() {
+            sorted[starts[digit(key)] as usize] = key;
+            starts[digit(key)] += 1;
+        }
+        std::mem::swap(keys, &mut sorted);
+    }
+}
+
 impl Committee {
     fn new(members: &[ValidatorIndex], homes: &Arc<Homes>) -> Self {
         assert!(members.len() < usize::from(u16::MAX), "a committee is far over any chain's limit");
@@ -75,7 +98,7 @@ impl Committee {
             u64::from(homes.order[member.index()]) << 16 | position
         };
         let mut keys: Vec<u64> = members.iter().zip(0..).map(key).collect();
-        keys.sort_unstable();
+        sort_by_place(&mut keys, homes.order.len());
         let positions: Vec<u16> = keys.iter().map(|key| *key as u16).collect();
         let validators: Vec<_> = positions.iter().map(|position| members[usize::from(*position)]).collect();
         let mut seats_by_position = vec![Seat(0); members.len()];
