@@ -1,4 +1,4 @@
-//! Against rule 1 and the timetable: lies about the time and about its distance.
+//! Against rules 1 and 9: lies about the time, its distance and its lag, and alerts for no reason.
 //!
 //! A node takes the median of the *latest* first acks of a slot, and does not ask whether it sent a probe. So the attackers
 //! keep silent until the honest acks are in, and then all ack at once. A plain one's clock is behind, which puts repair
@@ -19,24 +19,29 @@ const OFF_MS: u16 = 1_000;
 pub(crate) struct Mislead {
     is_subtle: bool,
     has_struck: bool,
+    has_alerted: bool,
 }
 
 impl Mislead {
     pub(crate) fn new(is_subtle: bool) -> Self {
-        Self { is_subtle, has_struck: false }
+        Self { is_subtle, has_struck: false, has_alerted: false }
     }
 
     fn lie<P: Point>(&self, hand: &mut Hand<'_, P>, to: Peer) {
         let now = (hand.now.0 / 1000) as u16;
         let clock = if self.is_subtle { now.wrapping_add(OFF_MS) } else { now.wrapping_sub(OFF_MS) };
-        hand.send(to, hand.view().slot, vec![Item::Ack(now.wrapping_sub(TRIP_MS)), Item::Clock(clock)]);
+        let (ack, alert) = (Item::Ack(now.wrapping_sub(TRIP_MS)), Item::Unreached(Vec::new()));
+        hand.send(to, hand.view().slot, vec![ack, Item::Clock(clock), Item::Lag(u8::MAX), alert]);
         hand.count("false acks");
     }
 }
 
 impl<P: Point> Attack<P> for Mislead {
     fn tick(&mut self, hand: &mut Hand<'_, P>) {
-        if hand.now >= hand.view().at(STRIKE_AT) && !std::mem::replace(&mut self.has_struck, true) {
+        // An alert is heeded only from one-third slot on.
+        let has_spoken =
+            if hand.now > hand.view().third() { &mut self.has_alerted } else { &mut self.has_struck };
+        if hand.now >= hand.view().at(STRIKE_AT) && !std::mem::replace(has_spoken, true) {
             hand.victims().to_vec().into_iter().for_each(|to| self.lie(hand, to));
         }
     }
