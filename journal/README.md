@@ -27,6 +27,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | page | the question |
 | --- | --- |
 | [stake](stake.md) | Where is stake counted, and what must a root commit to so that no quorum can be faked? |
+| [scheduler](scheduler.md) | Why did repair feed on itself after a fault, and how does a network under load notice a split? |
 | [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
 | [growing-registry](growing-registry.md) | Why did a validator that joined cost 17 kB, and a check at every start? |

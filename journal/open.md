@@ -23,7 +23,6 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).
 - **[Votes through a stranger whose proofs do not arrive](bugs/93-votes-that-cannot-be-checked.md)** (93) are denied, so that a watch passes their keys. That has [no fix](bugs/no-fix.md#where-no-node-can-know).
-- **[A builder that is wrongly taken for a bridge](bugs/347-a-builder-drowns-as-a-false-go-between.md)** (347) is late. Two fixes were undone, and two more are left to try.
 - **[A signer apart whose nodes are silent](bugs/313-a-clients-vote-by-an-old-time.md)** (313) signs nothing new for a client, and one that has not been told the true time yet can **vote twice**. [A copy of a running signer's folder](bugs/311-a-moved-folder-is-not-a-removed-one.md) (311) is an old disk. None of these has a whole fix, but one is left to try for a node that answers slowly.
 - **[Keys that left a signer long before its export](bugs/100-export-silences-keys-that-left.md)** (100) lose votes where that file is imported. No fix is safe.
 - **[A long line of nodes, a merge behind a builder, a builder that never reached the roster, and more singles or totals than the strangers' share holds](bugs/no-fix.md)** (49, 54, 240, 72), which no protocol can mend.

@@ -15,8 +15,9 @@ With round trips of 180 to 200 ms, 9 of 24 slots had misses, for 1 of 16 without
 The second rule waited only if over eight of the roster's go-betweens were as likely to help: they had named a node that we have lost, or the builder had not. In a split of 48 nodes that 20 of them bridge, four seeds had 4 misses for 22, most of them a builder's.
 But of 350 drawn splits that only builders bridge, with a second cut elsewhere, 33 broke delivery for 28, and 7 lost votes for good for 5 (all simulated).
 
-**Left to try.** Wait only if the roster's go-betweens name every node that we have lost, though each names so few that this may seldom hold. Or have a builder that is behind with its own totals gather nothing.
+**Fix.** The second rule, but only where all committees together have over 128 mergers, and for any go-between of the roster that has named a node which we have lost. A builder that is the only bridge of so many is late anyway (6 of 6 runs with 64 committees).
+With [one scheduler](../scheduler.md) alone, 6 of 11 seeds of the split below missed, and with this rule none (simulated).
 
-**Test,** which is expected to fail: `known_issue_347_a_builder_that_is_wrongly_taken_for_a_bridge_gets_its_totals_in_time`. It has that split of 48 nodes, in which builders miss on three seeds of four, and on none if nobody asks them for cover.
+**Test:** `a_builder_among_go_betweens_gets_its_totals_in_time`. It has that split of 48 nodes, in which builders missed on three seeds of four, and on none if nobody asks them for cover.
 The seed of `box-128-thin` has no miss since the fix of [bug 348](348-a-builders-links-run-out-of-answers.md), which only moved it. Eight other seeds, of six skewed slots each, had none before that fix either. With that fix, a builder is 40 ms late on one of 14 seeds of ten slots, 24, on which it was not before. That was not traced, and no test has it.
 The file's own seed must now pass, in `networks_of_128_nodes_keep_the_promises`.

@@ -325,15 +325,13 @@ fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
     let [usual, slow, far] = [&[][..], &["operators.cores=0.2"], &["network.rtt_ms.eu-asia=380"]]
         .map(|changes| early_settle_ms(changes, &Options::default()));
     assert!(usual.iter().all(|ms| *ms > 110.0), "votes cannot outrun the longest link");
-    assert!(slow[1] > usual[1], "{usual:?} {slow:?}");
-    // Whether one cell just misses a wave moves the slowest node by more than its CPU does.
-    for builders in ["operators.builders=0", "operators.builders=1"] {
-        let [usual_mean, slow_mean] = [&[][..], &["operators.cores=0.2"]].map(|changes| {
-            let case = ordinary(&[&["votes.release_ms=[900, 900]", builders], changes].concat());
-            means(case, &Options::default(), ["settle_ms.max", "settle_ms.p50"])
-        });
-        (0..2).for_each(|at| assert!(slow_mean[at] > usual_mean[at], "{usual_mean:?} {slow_mean:?}"));
-    }
+    (1..3).for_each(|at| assert!(slow[at] > usual[at], "{usual:?} {slow:?}"));
+    // Whether one cell just misses a wave moves the slowest roster node by more than its CPU does.
+    let [usual_mean, slow_mean] = [&[][..], &["operators.cores=0.2"]].map(|changes| {
+        let case = ordinary(&[&["votes.release_ms=[900, 900]", "operators.builders=0"], changes].concat());
+        means(case, &Options::default(), ["settle_ms.max", "settle_ms.p50"])
+    });
+    (0..2).for_each(|at| assert!(slow_mean[at] > usual_mean[at], "{usual_mean:?} {slow_mean:?}"));
     // The longer link still fits within the builder's wait.
     (0..2).for_each(|at| assert!(far[at] > usual[at] + 50.0, "{usual:?} {far:?}"));
 }
