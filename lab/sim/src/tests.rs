@@ -322,18 +322,19 @@ fn a_strategy_that_loses_votes_fails_the_run() {
 
 #[test]
 fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
-    let [usual, slow, far] = [&[][..], &["operators.cores=0.2"], &["network.rtt_ms.eu-asia=380"]]
-        .map(|changes| early_settle_ms(changes, &Options::default()));
+    let changes = [&[][..], &["operators.cores=0.2"], &["network.rtt_ms.eu-asia=380"]];
+    let [usual, slow, far] = changes.map(|changes| early_settle_ms(changes, &Options::default()));
     assert!(usual.iter().all(|ms| *ms > 110.0), "votes cannot outrun the longest link");
     (1..3).for_each(|at| assert!(slow[at] > usual[at], "{usual:?} {slow:?}"));
-    // Whether one cell just misses a wave moves the slowest roster node by more than its CPU does.
-    let [usual_mean, slow_mean] = [&[][..], &["operators.cores=0.2"]].map(|changes| {
+    // Whether one cell just misses a wave moves the slowest roster node by more than its CPU or its link does.
+    let [usual_mean, slow_mean, far_mean] = changes.map(|changes| {
         let case = ordinary(&[&["votes.release_ms=[900, 900]", "operators.builders=0"], changes].concat());
         means(case, &Options::default(), ["settle_ms.max", "settle_ms.p50"])
     });
     (0..2).for_each(|at| assert!(slow_mean[at] > usual_mean[at], "{usual_mean:?} {slow_mean:?}"));
     // The longer link still fits within the builder's wait.
-    (0..2).for_each(|at| assert!(far[at] > usual[at] + 50.0, "{usual:?} {far:?}"));
+    assert!(far[1] > usual[1] + 50.0, "{usual:?} {far:?}");
+    (0..2).for_each(|at| assert!(far_mean[at] > usual_mean[at] + 50.0, "{usual_mean:?} {far_mean:?}"));
 }
 
 #[test]

@@ -14,12 +14,11 @@ pub(crate) struct Effort {
     pub(crate) is_small: bool,
     /// Whether a go-between deals only with each region's first merger, since all are too many.
     pub(crate) has_heads: bool,
-    /// Whether go-betweens may stand in a row, and builders be such.
-    pub(crate) has_chains: bool,
+    /// Whether spares are soon needed, go-betweens may stand in a row, and builders be such.
+    pub(crate) has_few_rows: bool,
     /// The frames of a round's allowance: for what only we lack, and in all while we and the network are short of CPU.
     pub(crate) own_requests: usize,
     pub(crate) congested: usize,
-
     /// How many sources an audit may ask while the network lags.
     pub(crate) audited: usize,
     /// After a fault, how many steps a node takes in doubt before it turns to witnesses.
@@ -47,7 +46,7 @@ impl Effort {
     const SMALL: Self = Effort {
         is_small: true,
         has_heads: false,
-        has_chains: true,
+        has_few_rows: true,
         congested: 16,
         own_requests: 32,
 
@@ -80,7 +79,7 @@ impl Effort {
     const LARGE: Self = Effort {
         is_small: false,
         has_heads: true,
-        has_chains: false,
+        has_few_rows: false,
         congested: 2,
         own_requests: 16,
 
@@ -101,13 +100,13 @@ impl Effort {
     pub(crate) fn of(place: &Place, committees: usize) -> Self {
         let (rows, columns) = (place.rows().len(), committees.min(place.topology.columns()));
         let column = rows * place.topology.mergers_per_row();
-        let Effort { has_chains, witnesses, suppliers, late_copies, .. } = Self::SMALL;
+        let Effort { has_few_rows, witnesses, suppliers, late_copies, .. } = Self::SMALL;
         match () {
             () if rows >= FEW_ROWS => Self::LARGE,
             () if committees * column <= FEW_MERGERS => Self::SMALL,
             () if columns * column <= 2 * FEW_MERGERS => Self::MEDIUM,
             // A short column may be all hostile or all lost, however many others there are.
-            () => Effort { has_chains, witnesses, suppliers, late_copies, ..Self::LARGE },
+            () => Effort { has_few_rows, witnesses, suppliers, late_copies, ..Self::LARGE },
         }
     }
 }

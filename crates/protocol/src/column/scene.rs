@@ -91,7 +91,7 @@ impl Scene {
 
     /// Rule 11. A builder can pass on only originals, and could not check those of a large network.
     pub(crate) fn may_go_between(&self, is_guest: bool) -> bool {
-        !is_guest || self.effort.has_chains
+        !is_guest || self.effort.has_few_rows
     }
 
     /// Rounds are no further apart in a long slot, so a quota that they use grows with it.

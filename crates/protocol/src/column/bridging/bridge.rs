@@ -152,7 +152,7 @@ impl Bridge {
     }
 
     /// Whether a go-between has named no node that we have lost.
-    fn is_idle(&self, peer: Peer, peers: &Peers) -> bool {
+    pub(crate) fn is_idle(&self, peer: Peer, peers: &Peers) -> bool {
         self.known.get(&peer).is_none_or(|named| !named.iter().any(|it| peers.is_lost(*it)))
     }
 
@@ -173,7 +173,7 @@ impl Bridge {
         // Those who have complained often must not keep out one who has not.
         let is_full = self.complaints.len() >= COMPLAINTS_PER_SLOT && self.complainers[&by] > 1;
         // In a large network, every node of a plain split would else test dozens.
-        if self.is_confirmed || is_full || (!scene.effort.has_chains && self.has_lost_a_side(io)) {
+        if self.is_confirmed || is_full || (!scene.effort.has_few_rows && self.has_lost_a_side(io)) {
             return;
         }
         let is_other =

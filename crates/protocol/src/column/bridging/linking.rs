@@ -66,7 +66,7 @@ impl<P: Point> Duty<P> {
 
     /// Makes the links that are missing.
     fn make_links(&mut self, bridge: &mut Bridge, is_troubled: bool, scene: &Scene, io: &mut Io<P>) {
-        let (place, Effort { is_small, has_heads, has_chains, .. }) = (&scene.place, scene.effort);
+        let (place, Effort { has_heads, has_few_rows, .. }) = (&scene.place, scene.effort);
         let mut ranking = bridge.ranking(self.committee, scene, &io.peers);
         if self.links.is_followed() || ranking.iter().take(FOLLOWED).any(|node| place.is_me(*node)) {
             let followers = Vec::from_iter(self.links.followers.keys().copied());
@@ -97,17 +97,17 @@ impl<P: Point> Duty<P> {
         let is_chained = is_troubled && self.links.is_followed();
         // The few mergers that it reaches may all be hostile.
         let column = || place.column(self.committee);
-        let is_stranded =
-            has_chains && 3 * column().filter(|node| io.peers.may_answer(*node)).count() <= column().count();
+        let is_stranded = has_few_rows
+            && 3 * column().filter(|node| io.peers.may_answer(*node)).count() <= column().count();
         // A go-between has few followers in a large network, and each costs it whole totals.
         let first =
             if !has_heads { FOLLOWED + self.links.more } else { 1 + self.links.more / (2 * FOLLOWED) };
         // A short column can be lost whole before so many are silent that it is trouble.
         let has_no_column =
-            has_chains && column().all(|node| io.peers.is_lost(node)) && bridge.is_cut_off(io);
+            has_few_rows && column().all(|node| io.peers.is_lost(node)) && bridge.is_cut_off(io);
         let count = match () {
             () if is_head && bridge.is_cut_off(io) => first,
-            () if bridge.is_between() && are_few && has_chains => {
+            () if bridge.is_between() && are_few && has_few_rows => {
                 ranking.retain(|it| is_chained || bridge.has_complained(*it));
                 FOLLOWED
             }
@@ -120,7 +120,11 @@ impl<P: Point> Duty<P> {
         let nodes = Vec::from_iter(ranking.into_iter().filter(|node| !place.is_me(*node)).map(Peer::Node));
         self.links.way_out = nodes.first().copied().filter(|_| has_heads && (is_troubled || count > 0));
         // A builder has only originals, which are dear. So it is asked only for what our own side has not brought.
-        let is_builders_turn = io.now >= scene.times.first_total && (is_small || nodes.is_empty());
+        // With many committees it would drown, so a go-between of the roster that may help has until the last call.
+        let has_help =
+            !scene.effort.is_small && nodes.first().is_some_and(|it| !bridge.is_idle(*it, &io.peers));
+        let is_builders_turn =
+            io.now >= if has_help { scene.times.last_call } else { scene.times.first_total };
         // It can gather only what each merger has at first hand.
         let of_builders =
             if self.i_merge && bridge.is_cut_off(io) { FOLLOWED + self.links.more } else { count };

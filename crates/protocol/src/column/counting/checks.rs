@@ -435,7 +435,7 @@ impl<P: Point> SlotState<P> {
                 self.own_votes += gained.len();
                 let wave = times.late_wave(asked_at).filter(|_| is_late);
                 // A client waits until a peer has its vote. Only a large network's owed votes are worth that wait.
-                let is_held = from != Source::Api || (!scene.effort.is_small && io.now < times.deadline);
+                let is_held = from != Source::Api || (!scene.effort.has_few_rows && io.now < times.deadline);
                 duty.carrier.carry(message.clone(), home, wave, true);
                 if from == Source::Api {
                     duty.carrier.answer_for_last();

@@ -198,7 +198,7 @@ impl<P: Point> Duty<P> {
             let mut witnesses = place.gatherers(place.row, self.committee).filter(is_heard).take(WITNESSES);
             let is_needed =
                 is_troubled || self.links.is_followed() || witnesses.any(|node| place.is_me(node));
-            (scene.effort.has_chains && is_needed)
+            (scene.effort.has_few_rows && is_needed)
                 || !place.column(self.committee).any(|node| is_heard(&node))
         };
         self.i_merge || (self.serves(scene, is_troubled) && stands_in())

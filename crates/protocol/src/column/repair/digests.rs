@@ -252,8 +252,14 @@ fn partners<P>(scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
     let [near, any] = [(); 2]
         .map(|()| place.anyone(io.rng.random::<u32>() as usize).filter(|node| !peers.is_silent(*node)));
     let is_near = |node: &NodeId| place.region_of(*node) == place.region(place.row);
-    let mut partners: Vec<_> = near.filter(is_near).take(1).collect();
-    partners.extend(any.filter(|node| !partners.contains(node)).take(2 - partners.len()).collect::<Vec<_>>());
+    // Our own row has our own suppliers, so its agreement shows little.
+    let is_apart = |node: &NodeId| place.topology.row_of(*node) != Some(place.row);
+    let mut near = near.filter(is_near);
+    let mut partners = Vec::from_iter(near.clone().take(2).find(is_apart).or_else(|| near.next()));
+    let others =
+        any.clone().take(8).filter(is_apart).take(1).chain(any).filter(|node| !partners.contains(node));
+    partners.extend(Vec::from_iter(others.take(2 - partners.len())));
+    partners.dedup();
     if peers.is_troubled() {
         let live = peers.tried().filter(|node| peers.is_live(*node) && !partners.contains(node));
         partners.extend(live.choose_multiple(&mut io.rng, 2));

@@ -163,7 +163,7 @@ impl<P: Point> SlotState<P> {
             && !self.digests.replies().iter().any(has_more)
     }
 
-    /// Any reply that differs is heeded in a few committees, or after a fault, and else only a majority.
+    /// Any reply that differs is heeded by a merger, in a few committees, or after a fault, and else only a majority.
     fn heed_replies(&mut self, io: &Io<P>) {
         let (scene, (replies, agreed)) = (&self.scene, self.digests.take_replies());
         let hear = |(at, duty): (usize, &mut Duty<P>)| {
@@ -175,7 +175,8 @@ impl<P: Point> SlotState<P> {
         let are_few = findings.iter().filter(|it| **it == Finding::Differs).count() <= FEW_DOUBTS;
         let heeded = if are_few || scene.times.is_mending { Finding::Differs } else { Finding::Outvoted };
         for (Duty { doubt, walk, i_merge, committee, .. }, finding) in self.duties.iter_mut().zip(findings) {
-            doubt.is_raised = finding >= heeded || (doubt.is_raised && !doubt.is_shared);
+            doubt.is_raised = finding >= if *i_merge { Finding::Differs } else { heeded }
+                || (doubt.is_raised && !doubt.is_shared);
             // While a column mends a fault, all sets differ. Only a fuller one shows that our supplier is behind.
             // But a hostile one can pad its total, so from the last call on, a set that nobody shares is doubted too.
             if scene.times.is_mending
@@ -220,7 +221,6 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Rule 9: if many near mergers have not spoken, a fault has likely begun, and a roll call finds it soonest.
-
     pub(crate) fn miss_near_mergers(&mut self, io: &mut Io<P>) {
         let (place, Some(duty)) = (&self.scene.place, self.merged().next()) else { return };
         let members = self.scene.committee(duty.committee);

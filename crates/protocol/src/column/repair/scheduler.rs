@@ -89,13 +89,17 @@ impl<P: Point> Duty<P> {
     pub(crate) fn ask(&mut self, allowance: &mut Allowance, room: usize, scene: &Scene, io: &mut Io<P>) {
         for (ask, peer, seats) in self.requests.take_due(io.now) {
             let want = self.want(ask, peer, &seats, scene);
+            let is_hearsay = matches!(ask, Ask::Shown | Ask::ShownAgain | Ask::Lead)
+                && scene.place.merger_for(peer, self.committee).is_none();
+            let room = if is_hearsay { room.min(FOR_THE_COLUMN / 2) } else { room };
             let earliest = match ask {
                 Ask::Rest(kind) if kind.is_link() && !allowance.is_under(FOR_A_BRIDGE) => {
                     allowance.renews_at()
                 }
                 Ask::Rest(_) => io.now,
                 _ if want.wanted.is_empty() => continue,
-                _ if !allowance.is_under(room) => io.now + SLACK / 2,
+                // Anyone can show votes, or send a batch that does not fit. The limiter bounds what strangers cost us.
+                _ if !peer.is_stranger() && !allowance.is_under(room) => io.now + SLACK / 2,
                 Ask::Lead => self.walk.dry_at(&scene.times),
                 Ask::Shown | Ask::ShownAgain if want.wanted.run_count() > FEW_RUNS => {
                     self.walk.pouring_until.max(scene.times.first_round + SLACK)
@@ -110,7 +114,7 @@ impl<P: Point> Duty<P> {
                 let overdue = io.now + scene.patience(peer, &io.peers) + 2 * SLACK;
                 self.requests.plan(Ask::ShownAgain, peer, &want.wanted, overdue);
             }
-            if self.requests.send(peer, want, scene, io) {
+            if self.requests.send(peer, want, scene, io) && !peer.is_stranger() {
                 allowance.spend(peer, io.now);
             }
         }

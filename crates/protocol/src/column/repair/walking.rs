@@ -194,7 +194,9 @@ impl<P: Point> Duty<P> {
             || scene.effort.is_small
             || scene.times.is_mending;
         let is_dry = may_be_apart && self.walk.steps >= 2 && io.now >= self.walk.dry_at(&scene.times);
-        let is_pressed = !self.i_merge && scene.times.is_after_last_call(io.now) && may_be_apart;
+        let is_pressed = !self.i_merge
+            && scene.times.is_after_last_call(io.now)
+            && (may_be_apart || !scene.effort.has_few_rows);
         // A count is only its sender's word, so the highest is no reason.
         let dissenters = &mut self.doubt.dissenters;
         dissenters.shuffle(&mut io.rng);

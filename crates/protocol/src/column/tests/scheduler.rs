@@ -26,6 +26,21 @@ fn a_round_has_one_allowance_of_which_a_mergers_lack_gets_the_first() {
 }
 
 #[test]
+fn no_number_of_false_leads_keeps_a_cut_from_leaving() {
+    let (scene, mut io) = scene(3);
+    let mut state = SlotState::<Sum>::new(scene);
+    let (requests, strangers) =
+        (&mut state.duties[0].requests, (0..256).map(|it| Peer::Guest(Peer::NAMED_GUESTS + it)));
+    strangers
+        .chain((20..80).map(peer))
+        .for_each(|it| requests.plan(Ask::ShownAgain, it, &seats(0..9), at(0)));
+    requests.plan(Ask::Cut, peer(4), &seats(20..29), at(0));
+    io.now = at(1700);
+    state.ask(&mut io);
+    assert!(sent_wants(&mut io).iter().any(|(to, _)| *to == 4));
+}
+
+#[test]
 fn a_liar_is_outvoted_and_a_majority_is_not() {
     let (duty, mut doubt) = (Duty::<Sum>::new(0, false), Doubt::default());
     let findings = [(1, 1), (2, 0), (1, 1), (0, 2)].map(|(agreed, differed)| {

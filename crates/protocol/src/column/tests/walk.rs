@@ -48,6 +48,8 @@ impl Follower {
 
     /// Doubts, and returns the one merger that this has asked.
     fn step(&mut self) -> u32 {
+        // Votes still come, so the peer that differs is not asked.
+        (self.duty.doubt.dissenters, self.duty.walk.grew_at) = (vec![(peer(50), 0)], self.io.now);
         self.duty.doubt.is_raised = true;
         let [node] = self.round()[..] else { panic!("near mergers take turns") };
         node
@@ -168,6 +170,9 @@ fn no_doses_put_repair_off_until_it_is_too_late() {
         assert!(at(1800) < duty.walk.pouring_until);
         assert!(duty.walk.pouring_until + rounds_left * scene.times.round() <= scene.times.deadline);
     }
+    let times = scene(23).0.times;
+    let after_a_flood = times.next_wave(false, true, at(2550));
+    assert!(times.last_call < after_a_flood && after_a_flood + 4 * times.round() <= times.deadline);
 }
 
 #[test]
