@@ -48,10 +48,12 @@ impl Follower {
 
     /// Doubts, and returns the one merger that this has asked.
     fn step(&mut self) -> u32 {
-        // Votes still come, so the peer that differs is not asked.
-        (self.duty.doubt.dissenters, self.duty.walk.grew_at) = (vec![(peer(50), 0)], self.io.now);
+        self.duty.doubt.dissenters = vec![(peer(50), 0)];
         self.duty.doubt.is_raised = true;
-        let [node] = self.round()[..] else { panic!("near mergers take turns") };
+        // The peer that differs may be asked too, once two mergers have been.
+        let is_early = self.duty.walk.steps < 2;
+        let asked = Vec::from_iter(self.round().into_iter().filter(|node| *node != 50 || is_early));
+        let [node] = asked[..] else { panic!("near mergers take turns") };
         node
     }
 
