@@ -428,8 +428,7 @@ fn known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heals() {
 
 /// A node calls a vote of its clients `unconfirmed` unless a peer has shown it. The control sends each vote once.
 #[test]
-#[should_panic(expected = "all hold them, and no peer has shown them")]
-fn known_issue_405_singles_that_are_sent_to_two_nodes_are_shown_to_the_first() {
+fn singles_that_are_sent_to_two_nodes_are_shown_to_the_first() {
     for (copies, seed) in [1, 2].into_iter().flat_map(|copies| (0..12).map(move |seed| (copies, seed))) {
         let mut world = World::new(Plan {
             seed,
