@@ -12,7 +12,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[Many builders that no node has named](bugs/72-builders-starve-each-other.md)** (72), with many heads or late votes. Left to trace: why the transport still drops some of what is paced.
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault, and often on thin links with skewed clocks. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
-- **[128 nodes under faults and attacks or on thin links, and some small random networks](bugs/59-slow-repair.md)** (59), saved seed 534 among them.
+- **[128 nodes under faults and attacks or on thin links, and some small random networks](bugs/59-slow-repair.md)** (59).
 - **[An orderly restart of all of a row's mergers](bugs/400-orderly-stops-of-both-mergers.md)** (400) can make their followers late, mostly in a young network with long round trips.
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
@@ -29,7 +29,6 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **Beside another chain,** keys in our signer lose their vote of the epoch in which it restarts, unless it had voted, or stopped in order, in the same slot. The signing promise
   [forces that](restart-or-reshuffle.md#a-restart) once another slot has begun. It forces that for [a crash before the slot's vote](bugs/39-restart-within-a-slot.md) (39) too.
 - **A leap of the clock that cuts a running slot short** costs its node the rest of that slot ([bug 50](bugs/50-clock-that-was-ahead.md)).
-- **What the last attack found,** with no further fix tried: [a needless alert](bugs/405-a-mergers-own-vote-left-out.md) (405).
 
 ## Weak
 

@@ -79,5 +79,5 @@ Among variants that were equally good, we kept one with which both saved seeds p
 
 ## What is not done
 
-The core did not shrink: 13,063 lines became about 13,400, and it tests a mode about as often as before. Every larger part that we tried to drop turned out to earn its place.
+The core did not shrink: 13,063 lines became 13,502, and it tests a mode about as often as before. Every larger part that we tried to drop turned out to earn its place.
 Frames, bytes and checks share one limiter, but answers and each duty's quotas still have their own. About sixty times are still worked out where they are used.
