@@ -332,6 +332,11 @@ fn time_spent_on_the_cpu_and_the_wire_shows_in_the_settle_time() {
         means(case, &Options::default(), ["settle_ms.max", "settle_ms.p50"])
     });
     (0..2).for_each(|at| assert!(slow_mean[at] > usual_mean[at], "{usual_mean:?} {slow_mean:?}"));
+    let [usual_built, slow_built] = [changes[0], changes[1]].map(|changes| {
+        let case = ordinary(&[&["votes.release_ms=[900, 900]", "operators.builders=1"], changes].concat());
+        means(case, &Options::default(), ["settle_ms.max", "settle_ms.p50"])
+    });
+    (0..2).for_each(|at| assert!(slow_built[at] > usual_built[at], "{usual_built:?} {slow_built:?}"));
     // The longer link still fits within the builder's wait.
     assert!(far[1] > usual[1] + 50.0, "{usual:?} {far:?}");
     (0..2).for_each(|at| assert!(far_mean[at] > usual_mean[at] + 50.0, "{usual_mean:?} {far_mean:?}"));

@@ -256,10 +256,12 @@ fn partners<P>(scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
     let is_apart = |node: &NodeId| place.topology.row_of(*node) != Some(place.row);
     let mut near = near.filter(is_near);
     let mut partners = Vec::from_iter(near.clone().take(2).find(is_apart).or_else(|| near.next()));
-    let others =
-        any.clone().take(8).filter(is_apart).take(1).chain(any).filter(|node| !partners.contains(node));
-    partners.extend(Vec::from_iter(others.take(2 - partners.len())));
-    partners.dedup();
+    let mut others = any.clone().take(8).filter(is_apart).take(1).chain(any);
+    while partners.len() < 2
+        && let Some(node) = others.find(|node| !partners.contains(node))
+    {
+        partners.push(node);
+    }
     if peers.is_troubled() {
         let live = peers.tried().filter(|node| peers.is_live(*node) && !partners.contains(node));
         partners.extend(live.choose_multiple(&mut io.rng, 2));

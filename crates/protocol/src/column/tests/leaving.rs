@@ -66,6 +66,20 @@ fn after_the_deadline_a_merger_says_twice_at_most_that_it_holds_what_another_off
 }
 
 #[test]
+fn the_receipt_for_an_offer_gets_no_receipt() {
+    let mut merger = Node::without(Small, MERGER, []);
+    let Item::Votes(subject, ..) = sum(200..201, Wave) else { unreachable!() };
+    let offers = |node: &Node| node.who_got(|item| *item == Item::Offer(subject.clone()));
+    merger.submit(200);
+    merger.peers_hold = Some(0);
+    merger.run_until(3200);
+    assert!(offers(&merger).contains(&TWIN));
+    merger.hear(TWIN, [Item::Offer(subject.clone())]);
+    merger.run_for(20);
+    assert!(offers(&merger).is_empty());
+}
+
+#[test]
 fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
     for (size, millis) in [Small, Large].into_iter().flat_map(|size| [1400, 1700, 2500].map(|it| (size, it)))
     {

@@ -165,11 +165,20 @@ fn scene(me: u32) -> (Scene, Io<Sum>) {
 
 /// The same with other regions, and so many committees.
 fn scene_of(me: u32, region: fn(NodeId) -> Option<&'static str>, committees: usize) -> (Scene, Io<Sum>) {
+    scene_with_seats(me, region, committees, SEATS)
+}
+
+fn scene_with_seats(
+    me: u32,
+    region: fn(NodeId) -> Option<&'static str>,
+    committees: usize,
+    size: u16,
+) -> (Scene, Io<Sum>) {
     let shape = Shape { row_size: 8, mergers: 2 };
     let topology = Arc::new(Topology::new(NodeId::all(NODES).map(|node| (node, region(node))), shape));
-    let operators = (0..u32::from(SEATS)).map(|validator| Some(NodeId(validator / 2))).collect();
+    let operators = (0..u32::from(size)).map(|validator| Some(NodeId(validator / 2 % NODES))).collect();
     let homes = Arc::new(Homes::new(topology.clone(), operators));
-    let members: Vec<_> = ValidatorIndex::all(SEATS.into()).collect();
+    let members: Vec<_> = ValidatorIndex::all(size.into()).collect();
     let members = vec![&members; committees];
     let view = Arc::new(SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, members));
     let place = Arc::new(Place::new(&topology, &Role::Member(NodeId(me)), 0));

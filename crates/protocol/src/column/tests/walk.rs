@@ -50,8 +50,8 @@ impl Follower {
     fn step(&mut self) -> u32 {
         self.duty.doubt.dissenters = vec![(peer(50), 0)];
         self.duty.doubt.is_raised = true;
-        // The peer that differs may be asked too, once two mergers have been.
-        let is_early = self.duty.walk.steps < 2;
+        // The peer that differs may be asked too, once two mergers have been and the column has run dry.
+        let is_early = self.duty.walk.steps < 2 || self.io.now < self.duty.walk.dry_at(&self.scene.times);
         let asked = Vec::from_iter(self.round().into_iter().filter(|node| *node != 50 || is_early));
         let [node] = asked[..] else { panic!("near mergers take turns") };
         node
@@ -163,6 +163,13 @@ fn with_many_committees_a_far_step_asks_only_two_mergers() {
     assert!(asked(64) == 2 && asked(4) > 4);
 }
 
+/// A follower of a committee of 6,250, of which it holds so many.
+fn large_duty(held: u16) -> (Scene, Duty<Sum>) {
+    let mut duty = Duty::new(0, false);
+    duty.pool = pool_of([0..3000, 3000..held]);
+    (scene_with_seats(23, |_| None, 1, 6250).0, duty)
+}
+
 #[test]
 fn no_doses_put_repair_off_until_it_is_too_late() {
     for (is_mending, rounds_left) in [(false, 4), (true, 3)] {
@@ -172,9 +179,10 @@ fn no_doses_put_repair_off_until_it_is_too_late() {
         assert!(at(1800) < duty.walk.pouring_until);
         assert!(duty.walk.pouring_until + rounds_left * scene.times.round() <= scene.times.deadline);
     }
-    let times = scene(23).0.times;
-    let after_a_flood = times.next_wave(false, true, at(2550));
-    assert!(times.last_call < after_a_flood && after_a_flood + 4 * times.round() <= times.deadline);
+    let (scene, mut duty) = large_duty(5000);
+    (1600..2600).step_by(50).for_each(|now| duty.poured(1000, &scene, at(now)));
+    assert!(scene.times.last_call < duty.walk.pouring_until);
+    assert!(duty.walk.pouring_until + 4 * scene.times.round() <= scene.times.deadline);
 }
 
 #[test]
@@ -182,5 +190,8 @@ fn stragglers_put_nothing_off() {
     let Follower { scene, mut duty, .. } = Follower::with_total();
     duty.pool = pool_of([0..100, 100..150]);
     duty.poured(10, &scene, at(1700));
+    assert_eq!(duty.walk.pouring_until, Time(0));
+    let (scene, mut duty) = large_duty(6000);
+    duty.poured(100, &scene, at(1700));
     assert_eq!(duty.walk.pouring_until, Time(0));
 }
