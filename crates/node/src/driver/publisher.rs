@@ -38,6 +38,8 @@ struct Running {
     unchecked: BTreeMap<CommitteeIndex, Seats>,
     /// Those, and all others that roster peers have sent. A sum that partly overlaps another may never be counted.
     sent: BTreeMap<CommitteeIndex, Seats>,
+    /// Those that came in such a sum.
+    crossed: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
     shown: Shown,
@@ -56,6 +58,7 @@ impl Running {
     fn unseat(&mut self, old: &SlotView) {
         self.unseated.extend(validators(old, &std::mem::take(&mut self.unchecked)));
         self.sent.clear();
+        self.crossed.clear();
     }
 
     /// Those who are in doubt at the slot's end.
@@ -203,6 +206,12 @@ impl Publisher {
         }
     }
 
+    pub(super) fn crossed(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
+        if let Some(running) = self.running.get_mut(&slot) {
+            running.crossed.entry(committee).or_default().add(seats);
+        }
+    }
+
     /// Notes a message from our signer, a client or a guest, for those who ask whose votes have entered here.
     fn entered(&mut self, message: &Message) {
         if let Some(view) = self.handle.view(message.slot()) {
@@ -241,15 +250,9 @@ impl Publisher {
     pub(super) fn holds_all_shown(&self, view: &SlotView, counted: &[Aggregate<Signature>]) -> bool {
         self.running.get(&view.slot).filter(|_| self.has_resumed(view)).is_some_and(|running| {
             let mut held = seats_in(counted);
-            let is_rival = |own: &Seats, sent: &Seats| !own.is_disjoint(sent) && !own.is_subset(sent);
-            let addable = Vec::from_iter(
-                running
-                    .sent
-                    .iter()
-                    .filter(|(index, sent)| !held.get(*index).is_some_and(|own| is_rival(own, sent))),
-            );
+            let addable = only_unchecked(&running.sent, &running.crossed);
             running.sent.iter().for_each(|(committee, seats)| held.entry(*committee).or_default().add(seats));
-            Unchecked::new(view, addable, counted).are_all_in(&self.handle.earlier(view.slot))
+            Unchecked::new(view, &addable, counted).are_all_in(&self.handle.earlier(view.slot))
                 && running.shown.is_within(view, &held, &running.sent)
         })
     }

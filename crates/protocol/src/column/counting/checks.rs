@@ -180,6 +180,9 @@ impl<P: Point> SlotState<P> {
         duty.remnants.keep(&waiting, &duty.pool);
         let reason = if fit == Fit::Crosses { Refusal::Overlap } else { Refusal::NothingNew };
         io.refuse(from, Some(scene.slot()), reason);
+        if fit == Fit::Crosses && matches!(from, Source::Peer(Peer::Node(_))) {
+            io.emit(Output::Crossed(scene.slot(), message.committee, message.seats.clone()));
+        }
         if let Some(ticket) = waiting.ticket {
             // Its votes have reached us, however long their singles take.
             if fit == Fit::Crosses && !waiting.is_late {
