@@ -103,6 +103,10 @@ impl<P: Point> SlotState<P> {
         let is_home = home == Some(self.scene.place.row);
         let has_seals = || waiting.message.membership().is_some_and(|it| !duty.rivals.holds(&it));
         // Each job costs a pairing, so what a wave will need waits for company until that wave hurries it.
+        let is_thin = || {
+            let members = self.scene.committee(waiting.message.committee);
+            home.is_some_and(|row| 2 * waiting.message.seats.len() < Seats::from(members.subtree(row)).len())
+        };
         let (lane, due) = match (waiting.from, waiting.route) {
             (_, Route::Own(_))
                 if waiting.is_late
@@ -145,6 +149,10 @@ impl<P: Point> SlotState<P> {
             (_, Route::Column) if waiting.is_late => (Lane::Late, io.now),
             (_, Route::Answer) if io.now + 2 * SLACK < times.third && duty.i_merge => {
                 (Lane::Column, io.now + 2 * SLACK)
+            }
+            // A cell that leaves early is whole, as a rule. A thin one would be in the way of its twin's.
+            (_, Route::Column) if io.now + 4 * SLACK < times.third && is_thin() => {
+                (Lane::Column, times.first_total - 2 * TICK)
             }
             (_, Route::Column) if !self.totals.has_sent() => {
                 (Lane::Column, io.now.max(times.third + TICK) + TICK / 2)

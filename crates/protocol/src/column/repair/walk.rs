@@ -92,6 +92,10 @@ impl Walk {
         self.turn = Some((node, until));
     }
 
+    pub(crate) fn holds_back(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     pub(crate) fn has_turn_at(&self, time: Time) -> bool {
         self.turn.is_some_and(|(_, until)| until > time)
     }

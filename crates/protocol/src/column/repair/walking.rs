@@ -139,8 +139,11 @@ impl<P: Point> Duty<P> {
         if !walk.has_total() || (is_thin && self.doubt.is_raised && walk.steps < SEARCHES) {
             // Its total may have been lost. Any other will do as well, so they need not take turns.
             let again = walk.supplier.filter(|it| walk.steps == 0 && !io.peers.is_silent(*it));
-            let more =
-                1 + walk.steps.min(1) + usize::from(times.is_after_last_call(io.now) && !lack.is_widespread);
+            // A thin total is counted at the last call, and is in the way of every other from then on.
+            let is_last_chance = walk.holds_back() && times.is_after_last_call(io.now + 2 * times.round());
+            let more = 1
+                + usize::from(walk.steps > 0 || is_last_chance)
+                + usize::from(times.is_after_last_call(io.now) && !lack.is_widespread);
             again.into_iter().for_each(|node| self.visit(node, WantKind::Follow, scene, io));
             self.follow_more(more, scene, io);
             self.walk.steps += 1;
