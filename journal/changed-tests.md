@@ -514,3 +514,16 @@ Up to the rebuilt core at `3ae79045`. These verdicts are model-labelled. The rea
 | The core's `memory` | **Reversed:** a supplier that was passed over before it sent anything was not blamed, and now is, unless it is silent. That is another rule, and no test guards an honest one that is slow |
 | The core's `mending` | Three first probes for four, which is tuning; all twenty are still demanded next. The trickle's bound moved to `walk` unchanged |
 | `outlets.rs`, `test_openapi.py`, the fuzzers of containers and feed files | Stricter. They only gain cases |
+
+### After `3ae79045`
+
+Two more readers, both models that wrote none of the changes, ran nothing.
+
+| what changed | verdict |
+| --- | --- |
+| `time_spent_on_the_cpu_...` | As strict in its claim. For the long link, one seed's slowest roster node gives way to the mean of twelve, with the same 50 ms, and the median is added. It changed after a failure, and the reader saw no figures that show that to be chance. The reader's lines for the builder were added |
+| Known issue 405 must pass | Stricter: the same workload, on twelve seeds that include the old one |
+| The core's `walk` | Was still looser for floods, stragglers and the dissenter. It now has the reader's replacements |
+| The audit's `exported_keys_stay_retired` has a peer up | Stricter. With no peer, its six silent cases proved nothing |
+| Three new clauses of `rebooted` and `members`, which were replaced after they failed | As strict, by the journal's account of their first forms |
+| `stake_that_votes_twice_counts_once_for_each_value` | **Looser, with cause:** it demanded what the forwarding promise forbids. The manual's weaker sentence loosens none of the four promises |

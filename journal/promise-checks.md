@@ -26,8 +26,8 @@ No key voted twice, no vote was denied, no quorum was early or told twice, and n
 
 1. **Confirmed votes that no node served.** A node that is cut off takes a batch, serves it, and restarts at 0.3 of the slot, as the cut heals. Its peers hold a batch that shares one key with it.
    The node gave a 503 for that slot, even two slots after its end, and with no kill it gave a 200. [The rule for a resumed slot](across-a-restart.md#a-slot-in-which-no-peer-agrees) needed the rival to be in one of its two lives, and here it was in neither.
-   Where what peers have sent of a committee overlaps its own votes in part, it is now enough to have been sent it. The node must still have been in touch for the last third, no digest may show more, and the slot is not `witnessed`.
-   That also lets pass a node that was sent such votes and had no CPU to check them, as one that never restarted does. `restarts` was not played after this fix.
+   Where a peer's sum overlaps its own votes in part, it is now enough to have been sent it. The node must still have been in touch for the last third, no digest may show more, and the slot is not `witnessed`.
+   The first form of the fix compared all that peers had sent, and a second reader found that it let a node answer that was merely behind. No test shows that such a node now refuses, and the audit was not played on the second form.
 2. **Following the changelog lost a chain's changes.** It lets `change-*.json` be deleted after one start, but they moved into the log only with the chain's next post. A start, a stop and that deletion left 0 of 30. They now move at the start.
 3. **A false alert.** If the wait for the peers' time outlasted the slot of a restart, the node warned of `signer_late` and raised `sealcast_own_votes_left_out_total`, though that vote had been delivered. A barred slot no longer counts as missed.
 4. **The manual promised that a node's certificates show both quorums** where a third of the stake votes twice. All three nodes showed only the value that they had counted first. The manual now says so: a node is not owed an equivocator's second vote.

@@ -77,6 +77,11 @@ Two tests moved with nearly every change, so we measured rates, and mended what 
 
 Among variants that were equally good, we kept one with which both saved seeds pass. **The next change to the core may well move them again.**
 
+That choice did not hold: we had tried a saved copy of 534, and the test's own form failed. Two traces gave two changes, after which it passes. **Neither was measured by itself on other seeds.**
+
+- A hostile merger pushed six votes that cut across an honest batch, long before its twin's cell, and the batch's source was then cut off. A cell that comes that early with under half of its row now waits until just before first total.
+- One miss was left. A follower that held a thin total back asked only one more merger before the last call, and then counted it. It now asks two.
+
 ## What is not done
 
 The core did not shrink: 13,063 lines became 13,502, and it tests a mode about as often as before. Every larger part that we tried to drop turned out to earn its place.
