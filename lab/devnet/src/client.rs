@@ -123,8 +123,15 @@ impl Client {
 
     /// Posts a batch's membership ahead of its votes. The reply says nothing of its signatures.
     pub(super) async fn announce(&self, batch: &BatchAttestation) {
-        let mut membership = json!(batch);
-        membership["slot"] = batch.data.slot.to_string().into();
+        // The endpoint refuses any other field.
+        let membership = json!({
+            "slot": batch.data.slot.to_string(),
+            "committee_index": batch.committee_index.to_string(),
+            "aggregation_bits": batch.aggregation_bits,
+            "batcher": batch.batcher.to_string(),
+            "batch_seal": batch.batch_seal,
+            "batcher_signature": batch.batcher_signature,
+        });
         self.post("sealcast/v1/memberships", &[membership]).await;
     }
 

@@ -17,6 +17,16 @@ use super::observed::Observed;
 /// A check with no subgroup test lets a stray point through about once in 13 equations, and makes one for each.
 const STRAYS: usize = 24;
 
+/// A point of order 13 that vanishes under one weight in 13, plain or sparse. A sparse weight is `a + bω`, and `ω` takes
+/// this point to a multiple of itself. Most others, such as `Signature::of_order_13`, vanish under only one in 169.
+fn stray() -> Signature {
+    const ENCODED: &str = "0x94d1785672e08c0c6e0f0b7501a368a1342c9c83b30d83e66d6e5843244477ca\
+                           da68d698b5ebfafe0881211fdc49c7aa0a454b3c77915893e1587bbe574093ed\
+                           37e920de160153b2f2a42316522f35e5e0429452c155b46547de7652a7fc45a8";
+    let bytes: types::SignatureBytes = serde_json::from_value(ENCODED.into()).expect("it is 96 bytes of hex");
+    Signature::from_bytes(&bytes.0).expect("it is on the curve")
+}
+
 pub(super) async fn post(node: Arc<Observed>, slot: Slot, duties: Arc<Duties>) {
     let setup = node.setup.clone();
     // From the last node down, so that it is seldom the one whose signer is being tried.
@@ -56,7 +66,7 @@ impl<'a> Forger<'a> {
 
     /// From the last seat down: the identity, two whose errors cancel, and points outside the subgroup.
     fn singles(&self) -> Vec<SingleAttestation> {
-        let (error, stray) = (self.sign(&[Seat(0)], Hash256::ZERO), Signature::of_order_13());
+        let (error, stray) = (self.sign(&[Seat(0)], Hash256::ZERO), stray());
         let single = |(nth, seat): (usize, Seat)| {
             let vote = self.sign(&[seat], self.spec.vote_root(&self.data));
             let signature = match nth {
