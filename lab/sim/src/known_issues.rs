@@ -274,12 +274,14 @@ fn the_first_three_seeds_of_a_censoring_fifth_are_delivered() {
     assert_keeps(Delivered, [1, 2, 3].map(|seed| Scenario { seed, ..case!("60-censor") }));
 }
 
-/// About one seed in twenty misses.
+/// With 250 nodes few seeds miss, so the scorecard's 800 are played too.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_60_a_censoring_fifth_causes_no_miss() {
-    assert_keeps(Delivered, [105, 112, 119, 120].map(|seed| Scenario { seed, ..case!("60-censor") }));
+    let few = [105, 112, 119, 120].map(|seed| Scenario { seed, ..case!("60-censor") });
+    let many = Scenario { seed: 840200, ..case!("../../scorecard/cases/censor") };
+    assert_keeps(Delivered, few.into_iter().chain([many]));
 }
 
 #[test]
