@@ -82,6 +82,20 @@ That choice did not hold: we had tried a saved copy of 534, and the test's own f
 - A hostile merger pushed six votes that cut across an honest batch, long before its twin's cell, and the batch's source was then cut off. A cell that comes that early with under half of its row now waits until just before first total.
 - One miss was left. A follower that held a thin total back asked only one more merger before the last call, and then counted it. It now asks two.
 
+Together, with two smaller mends, they moved the scorecard's misses both ways: bridges, ample 9 → 201; day under attacks, ample 2,883 → 3,807 and short 13,005 → 18,655; heal, short 1,599 → 254; censor, short 23,790 → 21,567. One seed cannot tell that from chance.
+The short day under attacks also broke `votes_when_asked` once, which is not traced.
+
+## On real processes
+
+`ffd814b5` and `3ae79045` in turn, three runs each on seed 2244149686 (measured). The host was busy in the old core's first run.
+
+| | misses | settle p99, ms | frames |
+| --- | --- | --- | --- |
+| `box-128` | 0 → 0 | 394-401 → 390-392 | 436-440 → 398-413 |
+| `box-160-day` | 3, 1, 2 → 0 | 1,047-1,326 → 857-1,005, a gain no larger than the old range | 440-452 → 425-433 |
+| `box-128-faults` | 14, 28, 0 → 0 | 1,105-1,228 → 685-712 | 840-863 → 626-636 |
+| `box-128-day-attacks` | 19,045, 9,284, 13,476 → 1,245, 1,692, 1,808 | never → 1,499-1,517 | 2,325-2,592 → 1,372-1,709 |
+
 ## What is not done
 
 The core did not shrink: 13,063 lines became 13,502, and it tests a mode about as often as before. Every larger part that we tried to drop turned out to earn its place.
