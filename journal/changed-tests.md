@@ -489,7 +489,7 @@ These verdicts are a model's, which wrote none of the changes but the three that
 
 ## A second reading of all changes since `ffd814b5`
 
-Up to the rebuilt core at `3ae79045`. These verdicts are model-labelled. The reader wrote none of the changes but the one that it names, and ran nothing.
+Up to the rebuilt core at `3186de8e`. These verdicts are model-labelled. The reader wrote none of the changes but the one that it names, and ran nothing.
 
 | what changed | verdict |
 | --- | --- |
@@ -515,7 +515,7 @@ Up to the rebuilt core at `3ae79045`. These verdicts are model-labelled. The rea
 | The core's `mending` | Three first probes for four, which is tuning; all twenty are still demanded next. The trickle's bound moved to `walk` unchanged |
 | `outlets.rs`, `test_openapi.py`, the fuzzers of containers and feed files | Stricter. They only gain cases |
 
-### After `3ae79045`
+### After `3186de8e`
 
 Two more readers, both models that wrote none of the changes, ran nothing.
 
@@ -527,3 +527,5 @@ Two more readers, both models that wrote none of the changes, ran nothing.
 | The audit's `exported_keys_stay_retired` has a peer up | Stricter. With no peer, its six silent cases proved nothing |
 | Three new clauses of `rebooted` and `members`, which were replaced after they failed | As strict, by the journal's account of their first forms |
 | `stake_that_votes_twice_counts_once_for_each_value` | **Looser, with cause:** it demanded what the forwarding promise forbids. The manual's weaker sentence loosens none of the four promises |
+| `known_issue_60_...` gains the scorecard's 800 nodes, since its four seeds stopped missing | As strict, by a third reader. Those four could miss again unnoticed, and should move to a test that must pass |
+| The devnet's forger posts only a membership's fields, and uses another stray point | Stricter, by the same reader: two planted bugs had gone uncaught. It still ignores the reply, and `Signature::of_order_13` is still the point that sparse weights seldom cancel |

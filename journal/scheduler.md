@@ -87,7 +87,7 @@ The short day under attacks also broke `votes_when_asked` once, which is not tra
 
 ## On real processes
 
-`ffd814b5` and `3ae79045` in turn, three runs each on seed 2244149686 (measured). The host was busy in the old core's first run.
+`ffd814b5` and the core of `3186de8e` in turn, three runs each on seed 2244149686 (measured). The host was busy in the old core's first run.
 
 | | misses | settle p99, ms | frames |
 | --- | --- | --- | --- |

@@ -25,6 +25,6 @@ Auditing only rows whose cells are thin did about as well at 128 nodes, but woul
 **Left to try.** Mergers could keep every vote as a piece of its own, so that one honest answer always completes a node, whatever it has counted.
 No gossip can be [certain](no-fix.md) against that many, but we calculate that such a design would miss between once in many slots and about a hundred times a slot.
 
-**Test,** which is expected to fail: `known_issue_60_a_censoring_fifth_causes_no_miss`, in `lab/sim/src/known_issues.rs`. It has three of the few seeds that still miss and one that did, and 250 nodes, since a full-size slot takes over 20 GB. `scenarios/larchmont-censor.toml` is the full case.
+**Test,** which is expected to fail: `known_issue_60_a_censoring_fifth_causes_no_miss`. Its case of 800 nodes has 48 misses, and its four seeds of 250 nodes now have none.
 
 The margin is thin. Between two later changes that touched no rule of this case, seed 1 had one miss, of 31 ms. A tester's networks of 8 to 12 real nodes missed no vote in 29 slots with kills and cuts, but had no censor (measured).
