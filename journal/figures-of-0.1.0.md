@@ -4,7 +4,7 @@ Each figure is marked *measured* (real processes, signatures, sockets and disks)
 Only [what the fixes cost](#what-the-fixes-cost) has figures from after the bug fixes. The other sections are older, and none of their seeds was tuned on. [The first grid's figures](../experiments/first-grid/performance.md) have a page of their own.
 
 **On 128 real nodes, votes that come by one-third slot are delivered on a tidy day, and under faults in five runs of six, but not under attack (measured). At 2,500 nodes, most faults tried now cause no miss, and a half split on a realistic day causes a few (simulated).
-A censor causes tens of thousands there. So did `crowded` prices on older code, which have not been run again. Late votes can miss nodes even with no fault.** See the [known issues](../README.md#known-issues).
+A censor causes tens of thousands there. So did `crowded` prices on older code, which have not been run again. Late votes can miss nodes even with no fault.** See the [known issues](../docs/known-issues.md).
 
 ## What the fixes cost
 
@@ -157,7 +157,7 @@ So a censor makes nearly 1 sample in 5 miss in its first slot, 1 in 300 in its s
 | `box-128-faults` | measured, `9eeb6e8` | 838 to 1,028 | 488 to 537 | 99 to 112 | 263 to 275 | 0, **213, 1**, as the half split begins |
 | `box-128-attacks` | the same | 1,117 to 1,318 | 1,058 to 1,269 | 249 to 298 | 428 to 486 | **117, 991, 659**, most under `forge` with `junk` |
 
-The measured runs had one quiet machine of 32 cores, which gives a node half the CPU of a simulated one; `--machines 1x32` simulates that. CI simulates every `box-128` scenario, and expects `-attacks`, `-siege` and `-thin` to fail by their [known issues](../README.md#known-issues). It runs small real networks of every fault and attack, but not `.ci/run boxes`.
+The measured runs had one quiet machine of 32 cores, which gives a node half the CPU of a simulated one; `--machines 1x32` simulates that. CI simulates every `box-128` scenario, and expects `-attacks`, `-siege` and `-thin` to fail by their [known issues](../docs/known-issues.md). It runs small real networks of every fault and attack, but not `.ci/run boxes`.
 The misses on this page leave out attackers' own validators, as the checker then did (known issue 61).
 
 ## Sweeps and random networks, simulated

@@ -4,7 +4,7 @@ The figures are in [docs/performance.md](../docs/performance.md).
 
 ## Missed
 
-Each of these loses votes, delays them or gives a wrong answer, and they come before any speed work. They are the README's [known issues](../README.md#known-issues), which name the tests that are expected to fail.
+Each of these loses votes, delays them or gives a wrong answer, and they come before any speed work. They are the [known issues](../docs/known-issues.md), which name the tests that are expected to fail.
 
 - **[Bridges and one-way cuts](bugs/49-bridges.md)** (49), now and then, more with two bridges in a row, and most where batches overlap.
 - **[Overlapping batches](bugs/52-overlaps-cut-by-the-wrong-node.md)** (52) of equivocators, beyond a one-way cut.

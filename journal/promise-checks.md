@@ -180,7 +180,7 @@ Of 129 promises, 122 hold, 3 are broken (P5, P97 and P100), one is only reported
   So probably the node did ask, and the fault is the audit's. The record does not have the node's requests, so the promise counts as broken. No test shows this, and no fix was tried.
 - **P121 held,** but nothing has mended what broke it at `849333f`, and that case needs a vote in a slot's last moments.
 - **The one change to the code since `849333f`,** in a signer apart's wait for a slow node ([bug 313](bugs/313-a-clients-vote-by-an-old-time.md)), is in these binaries. But the audit asks for no vote through the Remote Signing API, and so does not try it.
-  Nor does a promise that holds here say anything of [the other faults that it does not play](#what-the-audit-does-not-play), or lift a [known issue](../README.md#known-issues). The core has changed since P31 and P32 were simulated.
+  Nor does a promise that holds here say anything of [the other faults that it does not play](#what-the-audit-does-not-play), or lift a [known issue](../docs/known-issues.md). The core has changed since P31 and P32 were simulated.
 
 ## The whole check at `849333f`
 
@@ -231,7 +231,7 @@ Of 129 promises, 122 hold, 3 are broken (P97, P100 and P121), one is only report
   So the builder did lack a vote, and its answer is the safe one, but the clause allows a steady node no `false`. Probably that node's digest showed the vote, for which [bug 180](bugs/180-denied-while-behind.md)'s rule makes a builder disown the slot. The record has no digests to prove it. No test shows this.
 - **P49 and P50 hold again.** Nodes restarted on their own disks at 0.8 and 0.88 of a slot and counted their votes again, and no steady node refused an answer. So do the eight others that newly broke at `a71e6dc`. The audit's own faults that are named below are not mended.
 - **One later change to the code** was not in these binaries. `fd87f4c` undoes a signer apart's longer wait for a slow node, with which a tester had made it **vote twice** for a client ([bug 313](bugs/313-a-clients-vote-by-an-old-time.md)).
-  The audit asks for no vote through the Remote Signing API, and so did not find that. Nor does a promise that holds here say anything of [the other faults that it does not play](#what-the-audit-does-not-play), or lift a [known issue](../README.md#known-issues).
+  The audit asks for no vote through the Remote Signing API, and so did not find that. Nor does a promise that holds here say anything of [the other faults that it does not play](#what-the-audit-does-not-play), or lift a [known issue](../docs/known-issues.md).
 - **The core has changed** since P31 and P32 were simulated, by the mends of bugs 348, 349, 404 and 405 among others.
 
 ## Fourteen runs at `3a45ba5`
@@ -576,7 +576,7 @@ Each run was played once, on a fresh seed, and no clause was changed for it. Of 
 Of 120 promises, 111 hold, 5 are broken (P21, P22, P35, P97 and P100), one is only reported, and 3 were not played. P18 and P120, which bug 70 broke, now hold.
 
 - **Not played** were `simulated` and the stock clients. So the list keeps P31 and P32 as broken at `956593b`, and P80 as undecided at `5401b0a` and `49054f1`.
-- **A promise that holds here held in these cases.** The README's [known issues](../README.md#known-issues) break some of them in others, such as P19 (bug 49), P47 (bugs 1 and 93) and P115 (bugs 152 and 155).
+- **A promise that holds here held in these cases.** The [known issues](../docs/known-issues.md) break some of them in others, such as P19 (bug 49), P47 (bugs 1 and 93) and P115 (bugs 152 and 155).
 - **One later commit,** `39a445e`, changes `doubts.rs` and `history.rs` so that they do not import each other. It was not in these binaries.
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |

@@ -91,3 +91,7 @@ asked for, with a vote that was still on its way. The grid's counts include the 
 since no signer makes a cell either, so they are upper bounds.
 
 The attack cost `flat` 10% more CPU. It cost the grid 42% more, and its p99 rose to 434, 470 and 466 ms.
+
+## A published figure
+
+For one committee on 2,500 nodes, [Handel](https://github.com/Consensys/handel) reaches 99% of the votes in 720 ms on average, and a node sends 46 kB. That is from its authors' results; we did not run it.

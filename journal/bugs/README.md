@@ -36,5 +36,5 @@ last section says what they found. The file of a bug that is still open says so 
 | 375 to 380 | imports, passwords, an empty record and slow aggregates; 375 and 378 are risks of slashing |
 | 400 to 405 | votes that mergers lose, delay or call left out, and the slots that a restart keeps |
 
-The open ones are the README's [known issues](../../README.md#known-issues). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
+The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.

@@ -1,8 +1,8 @@
-//! The open bugs that the simulator shows, each as a test of what should hold. The README's known issues list them.
+//! The open bugs that the simulator shows, each as a test of what should hold. `docs/known-issues.md` lists them.
 //!
 //! Each is expected to fail, and only by the clause that it names. If one "did not panic", all its cases keep that
 //! clause now, as its output shows. Then see with fresh seeds whether the bug is mended or has only moved. If it is
-//! mended, take the `should_panic` off, move the test to `tests`, and strike the issue from the README.
+//! mended, take the `should_panic` off, move the test to `tests`, and strike the issue from that page.
 
 use check::Clause::{self, Delivered, DeliveredFromAttackers, LateDelivered, LateSpread};
 use scenario::Scenario;

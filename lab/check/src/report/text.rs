@@ -91,7 +91,7 @@ impl Display for Report {
         }
         f.write_str(match (self.passed, self.passed_but_for_known_issues) {
             (true, _) => "PASSED",
-            (false, true) => "FAILED, in clauses that the README's known issues list",
+            (false, true) => "FAILED, in clauses that docs/known-issues.md lists",
             (false, false) => "FAILED",
         })
     }
