@@ -41,7 +41,20 @@ block, since its balances are then those of the epoch before. This was tested ag
 
 ## Figures
 
-They are in [docs/certificates.md](../docs/certificates.md#cost): one run for each size, of six samples. A subscriber costs the network thread 1.5 ms a slot at 400,000 validators.
+These were measured by `bench/certificates.py`, at a builder with one peer, in the test profile, on two cores of an AMD EPYC. Each is the median in ms, with the worst in brackets.
+
+| with 1% absent | 1,000 validators | 400,000 |
+| --- | --- | --- |
+| the event, after the votes are counted | 2.8 (7.8) | 7.0 (8.4) |
+| the network thread's CPU in a slot, without and with a subscriber | 14.2, 14.2 | 17.0, 18.5 |
+| the same for the HTTP threads | 2.8, 12.4 | 3.7, 14.8 |
+| a certificate | 3.4 (4.5) | 14 (25) |
+| then its proof | 1.4 (3.0) | 53 (97) |
+| the node's first root | 2.6 | 285 |
+| each later root | 1.2 (1.4) | 21 (37) |
+| `sealcast certificate verify` | 19 (28) | 298 (614) |
+
+That is one run for each size, of six samples. A subscriber costs the network thread 1.5 ms a slot at 400,000 validators.
 The first root takes 1.2 million hashes, and verifying is nearly all the decoding of 4,000 keys. Stakes were all 1, so uneven ones will miss the cache more.
 
 ## Wrong guesses
