@@ -17,6 +17,7 @@
 | `packet` 27 | [the transport's benchmark](transport.md): the whole machine less the process. Tunnels run ahead of the nodes' threads |
 | `stolen` 0.2 | `/proc/stat` of the 40 machines below, which lost from 0 to 61% |
 | `stall` 10,000 | **chosen,** from two values. With 50,000 the first two slots took 2,227 and 1,021 frames |
+| `transit` 10,000 | [traces of the 40 machines](full-size.md#why-the-simulator-had-too-few-frames). The runs below were simulated without it |
 
 ## Against real runs
 

@@ -114,6 +114,9 @@ pub struct Costs {
     /// Not CPU: the mean length of a spell in which it has them, or has not.
     #[serde(default)]
     pub stall: f64,
+    /// Not CPU, and on shared machines only: the mean time that a datagram takes beyond the scenario's delay.
+    #[serde(default)]
+    pub transit: f64,
     /// Not CPU: after so long unused, half of something has left the caches. With 0, every turn costs one `wake`.
     #[serde(default)]
     pub cooling: f64,
@@ -163,6 +166,7 @@ impl Costs {
             spread,
             stolen,
             stall,
+            transit,
             cooling,
             read_interval,
             sync,
@@ -177,6 +181,7 @@ impl Costs {
             spread,
             stolen,
             stall,
+            transit,
             cooling,
             read_interval,
             sync,

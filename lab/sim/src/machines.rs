@@ -194,6 +194,7 @@ mod tests {
             "packet = 200",
             "spread = 0.3",
             "stolen = 0.2\nstall = 20000",
+            "transit = 10000",
         ] {
             assert!(run(None, price) == plain_alone, "{price}");
             assert!(run(shared, price) != plain_shared, "{price}");

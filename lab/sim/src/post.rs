@@ -59,8 +59,11 @@ impl Interface {
     fn depart(&mut self, world: &World, to: Address, now: Micros, len: usize) -> Micros {
         let network = &world.plan.scenario.network;
         self.up_free = self.up_free.max(now as f64) + transfer_time(len, network.up_limit_mbit_s());
+        let transit = if world.options.machines.is_some() { world.options.costs.transit } else { 0.0 };
+        let luck = self.rng.random::<f64>();
         // The scenario gives the jitter of a round trip.
-        world.latency(self.address, to) + (self.rng.random::<f64>() * network.jitter_ms * 1e3 / 2.0) as Micros
+        let jitter = luck * network.jitter_ms * 1e3 / 2.0;
+        world.latency(self.address, to) + (jitter + luck * 2.0 * transit) as Micros
     }
 
     pub(super) fn downlink_backlog(&self, now: Micros) -> Micros {
