@@ -22,4 +22,26 @@ Keystores were told by name and place, so an import left some out in silence, an
 
 A `.json` file that is not JSON still fails both, since it may be a damaged keystore.
 
+### What else lies in a real folder
+
+The first reading by content took any JSON with `crypto` or `uuid` for a keystore. That was a wrong guess: the clients' sources show that it failed the folder of every Lighthouse that had run once, and every Charon cluster's. No other client was run.
+
+| file | has | told by |
+| --- | --- | --- |
+| Lighthouse's `validator_key_cache.json` | `crypto` | `uuids`, and no version |
+| Lodestar's `local_keystores.cache` | a keystore's form, with all secrets joined | its name, since with one key nothing else differs |
+| Charon's `cluster-definition.json` | `uuid` | its version is not 4 |
+| wallets, accounts' keys, Nimbus's network key | `crypto` | their version with one more field, or their public key |
+
+Each rule needs a positive sign, so a damaged keystore still fails the import. Lighthouse's `enabled: false` and Nimbus's `.disable` were ignored, which could start a key that signs elsewhere.
+
+| question | chosen | what lost, and why |
+| --- | --- | --- |
+| Prysm's wallet | Open it: it is one keystore around a JSON list | A hint to run Prysm's backup, which needs Prysm to work still |
+| passwords | Try each place where a client keeps one, and name those tried | A flag for the client. Folders mix layouts, and a wrong try costs only time |
+| accents | Try without them, and composed; then lock the copy anew | A hint. Only a password that has accents pays for the tries |
+| a history with no chain | Take it only if it is empty | Taking any: a testnet's history would pass for protection. Taking an empty one with a root of zeros, which EIP-3076's own tests refuse |
+| `null` for a key's list, or `{}` for a vote, as an old Teku wrote | Refuse, naming the place | Reading them as empty: they could as well be lost votes |
+| a history of 170 MB in a request | A limit of 256 MiB, and an error that names the command | No limit: the body is held three times over, in the signer's process |
+
 Adding a key by the Keymanager API compressed the public key of every key that was held. The folder now keeps a set of their names. Five lots of 1,500 trivial keystores took 1.7, 3.2, 5.8, 7.1 and 10.0 s of CPU before, and 0.6 to 0.7 s each after (measured once each, on a busy machine).

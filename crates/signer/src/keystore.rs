@@ -1,18 +1,21 @@
 //! EIP-2335 keystores: one secret key, encrypted under a password.
 
-use std::fmt;
-use std::path::Path;
+mod password;
+
+use std::fmt::Display;
 
 use aes::cipher::{KeyIvInit, StreamCipher};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bls::SecretKey;
+use hex::FromHex;
 use serde::{Deserialize, Deserializer, Serialize};
 use sha2::{Digest, Sha256};
 use types::{Hash256, PublicKeyBytes};
-use unicode_normalization::UnicodeNormalization;
 use zeroize::Zeroizing;
 
+pub use self::password::Password;
+
 const VERSION: u64 = 4;
-const BYTE_ORDER_MARK: char = '\u{feff}';
 /// The standard's costs: scrypt's `n` with `r` of 8, and pbkdf2's `c`.
 const STANDARD_COST: u32 = 1 << 18;
 /// Eight times the standard's cost. A file that asks for more would hang us or exhaust memory.
@@ -37,60 +40,6 @@ fn malformed(why: &str) -> KeystoreError {
     KeystoreError::Malformed(why.into())
 }
 
-/// A password as EIP-2335 normalises it. Line ends are control codes, so a file's last newline does not count.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Password(Zeroizing<String>);
-
-impl Password {
-    /// Normalises `text`. A tool that copies a password file into a request keeps its byte order mark, which is dropped.
-    pub fn new(text: &str) -> Self {
-        let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
-        Password(Zeroizing::new(text.nfkd().filter(|c| !c.is_control()).collect()))
-    }
-
-    /// The password in a file.
-    pub fn read(path: &Path) -> std::io::Result<Self> {
-        let bytes = Zeroizing::new(std::fs::read(path)?);
-        Ok(Self::new(&Zeroizing::new(text::decode(&bytes)?.into_owned())))
-    }
-
-    /// As a program that takes a file's byte order mark for text has read it.
-    fn marked(&self) -> Self {
-        Password(Zeroizing::new(format!("{BYTE_ORDER_MARK}{}", self.as_str())))
-    }
-
-    /// Whether nothing is left after normalising.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Whether it begins or ends with a space, which is part of it and cannot be seen in its file.
-    pub fn has_outer_spaces(&self) -> bool {
-        self.0.trim() != self.as_str()
-    }
-
-    pub(crate) fn as_str(&self) -> &str {
-        &self.0
-    }
-
-    /// One password made of several. None of them has a line end, so no other list gives the same.
-    pub(crate) fn join(parts: &[Password]) -> Self {
-        Password(Zeroizing::new(Vec::from_iter(parts.iter().map(Password::as_str)).join("\n")))
-    }
-}
-
-impl<'de> Deserialize<'de> for Password {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self::new(&Zeroizing::new(String::deserialize(deserializer)?)))
-    }
-}
-
-impl fmt::Debug for Password {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Password(hidden)")
-    }
-}
-
 /// How a new keystore stretches its password. Both use the standard's costs.
 #[derive(Clone, Copy, Debug, Default, strum::EnumString, strum::Display)]
 #[strum(serialize_all = "lowercase")]
@@ -109,7 +58,7 @@ pub struct Keystore {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     description: Option<String>,
     #[serde(default)]
-    pubkey: String,
+    pubkey: Option<String>,
     #[serde(default)]
     path: Option<String>,
     uuid: String,
@@ -128,7 +77,7 @@ pub(crate) struct Crypto {
 struct Module<F> {
     #[serde(flatten)]
     function: F,
-    #[serde(with = "hex")]
+    #[serde(serialize_with = "hex::serialize", deserialize_with = "unhex")]
     message: Vec<u8>,
 }
 
@@ -140,14 +89,14 @@ enum Kdf {
         n: u64,
         r: u32,
         p: u32,
-        #[serde(with = "hex")]
+        #[serde(serialize_with = "hex::serialize", deserialize_with = "unhex")]
         salt: Vec<u8>,
     },
     Pbkdf2 {
         dklen: usize,
         c: u32,
         prf: String,
-        #[serde(with = "hex")]
+        #[serde(serialize_with = "hex::serialize", deserialize_with = "unhex")]
         salt: Vec<u8>,
     },
 }
@@ -163,9 +112,14 @@ enum Checksum {
 enum Cipher {
     #[serde(rename = "aes-128-ctr")]
     Aes128Ctr {
-        #[serde(with = "hex")]
+        #[serde(serialize_with = "hex::serialize", deserialize_with = "unhex")]
         iv: [u8; 16],
     },
+}
+
+/// Some tools put `0x` before it.
+fn unhex<'de, D: Deserializer<'de>, T: FromHex<Error: Display>>(deserializer: D) -> Result<T, D::Error> {
+    T::from_hex(String::deserialize(deserializer)?.trim_start_matches("0x")).map_err(serde::de::Error::custom)
 }
 
 /// The stretched password: half for the cipher, half for the checksum.
@@ -174,7 +128,7 @@ struct Stretched(Zeroizing<[u8; 32]>);
 impl Stretched {
     /// Both functions end in PBKDF2, so a longer `dklen` begins with these same 32 bytes.
     fn new(kdf: &Kdf, password: &Password) -> Result<Self, KeystoreError> {
-        let (password, mut key) = (password.0.as_bytes(), Zeroizing::new([0; 32]));
+        let (password, mut key) = (password.as_str().as_bytes(), Zeroizing::new([0; 32]));
         match kdf {
             Kdf::Scrypt { dklen: ..32, .. } | Kdf::Pbkdf2 { dklen: ..32, .. } => {
                 return Err(malformed("dklen is under 32"));
@@ -244,6 +198,38 @@ impl Crypto {
     }
 }
 
+/// What a keystore holds.
+pub(crate) struct Contents {
+    /// One, unless it is Prysm's wallet.
+    pub secrets: Vec<SecretKey>,
+    /// Whether it states its public key, and any tool would open it with this password. Only then is it kept as it is.
+    pub is_standard: bool,
+}
+
+impl Contents {
+    pub(crate) fn only_key(&self) -> Result<SecretKey, KeystoreError> {
+        match &self.secrets[..] {
+            [secret] => Ok(secret.clone()),
+            _ => Err(malformed("it is Prysm's wallet, which `sealcast keys import` takes")),
+        }
+    }
+}
+
+fn secrets_in(bytes: &[u8]) -> Result<Vec<SecretKey>, KeystoreError> {
+    #[derive(Deserialize)]
+    struct PrysmWallet<'a> {
+        #[serde(borrow)]
+        private_keys: Option<Vec<&'a str>>,
+    }
+    let key = |bytes: &[u8]| SecretKey::from_bytes(bytes.try_into().ok()?).ok();
+    let encoded = |text| key(&Zeroizing::new(BASE64_STANDARD.decode(text).ok()?));
+    let secrets = match serde_json::from_slice(bytes) {
+        Ok(PrysmWallet { private_keys }) => private_keys.into_iter().flatten().map(encoded).collect(),
+        Err(_) => key(bytes).map(|key| vec![key]),
+    };
+    secrets.ok_or_else(|| malformed("its secret is not a BLS key"))
+}
+
 impl Keystore {
     /// Reads a keystore's JSON.
     pub fn parse(json: &[u8]) -> Result<Self, KeystoreError> {
@@ -262,32 +248,37 @@ impl Keystore {
         Keystore {
             crypto: Crypto::lock(&secret.to_bytes()[..], password, stretch),
             description: None,
-            pubkey: hex::encode(secret.public_key().to_bytes()),
+            pubkey: Some(hex::encode(secret.public_key().to_bytes())),
             path: Some(String::new()),
             uuid: uuid::Uuid::new_v4().to_string(),
             version: VERSION,
         }
     }
 
-    /// The secret key, checked against the public key that the file states. One that was locked with a byte order mark
-    /// before its password opens too, since its owner could not see that.
+    /// The secret key, checked against the public key that the file states.
     pub fn decrypt(&self, password: &Password) -> Result<SecretKey, KeystoreError> {
-        let bytes = match self.crypto.open(password) {
-            Err(KeystoreError::WrongPassword) => self.crypto.open(&password.marked()),
-            outcome => outcome,
-        }?;
-        let not_one_key = "its secret is not 32 bytes; if it is Prysm's wallet, `validator accounts backup` makes keystores";
-        let bytes = bytes[..].try_into().map_err(|_| malformed(not_one_key))?;
-        let secret = SecretKey::from_bytes(bytes).map_err(|_| malformed("its secret is not a BLS key"))?;
-        if !self.pubkey.is_empty() && self.public_key() != Some(secret.public_key().into()) {
-            return Err(malformed("its pubkey is not its secret's"));
+        self.open(password)?.only_key()
+    }
+
+    /// All that it holds. It opens too if the tool that locked it has spelt the password in its own way.
+    pub(crate) fn open(&self, password: &Password) -> Result<Contents, KeystoreError> {
+        for spelling in password.spellings() {
+            let secrets = match self.crypto.open(&spelling) {
+                Err(KeystoreError::WrongPassword) => continue,
+                bytes => secrets_in(&bytes?)?,
+            };
+            let is_named = self.pubkey.as_ref().is_some_and(|it| !it.is_empty());
+            if is_named && secrets.iter().any(|it| self.public_key() != Some(it.public_key().into())) {
+                return Err(malformed("its pubkey is not its secret's"));
+            }
+            return Ok(Contents { secrets, is_standard: is_named && spelling == *password });
         }
-        Ok(secret)
+        Err(KeystoreError::WrongPassword)
     }
 
     /// The public key that the file states, if it does.
     pub fn public_key(&self) -> Option<PublicKeyBytes> {
-        hex::decode(self.pubkey.trim_start_matches("0x")).ok()?.try_into().ok().map(PublicKeyBytes)
+        FromHex::from_hex(self.pubkey.as_ref()?.trim_start_matches("0x")).ok().map(PublicKeyBytes)
     }
 
     /// How its key was derived from a seed, if it says.
@@ -338,8 +329,21 @@ mod tests {
         std::fs::write(&file, "\u{feff}hush\r\n").unwrap();
         let password = Password::read(file.path()).unwrap();
         assert_eq!(password.as_str(), "hush");
-        let marked = Keystore::encrypt(&secret, &password.marked(), Stretch::Pbkdf2);
+        let marked = Keystore::encrypt(&secret, &Password::new("\u{feff}\u{feff}hush"), Stretch::Pbkdf2);
         assert_eq!(marked.decrypt(&password).unwrap().public_key(), secret.public_key());
+    }
+
+    #[test]
+    fn a_keystore_opens_though_its_tool_dropped_accents_or_did_not_normalise() {
+        let (secret, password) = (SecretKey::interop(7), Password::new("mañana"));
+        let spellings = password.spellings();
+        let texts = Vec::from_iter(spellings.iter().map(Password::as_str));
+        assert_eq!(texts, ["man\u{303}ana", "manana", "ma\u{f1}ana", "\u{feff}man\u{303}ana"]);
+        for spelling in spellings {
+            let contents = Keystore::encrypt(&secret, &spelling, Stretch::Pbkdf2).open(&password).unwrap();
+            assert_eq!(contents.only_key().unwrap().public_key(), secret.public_key());
+            assert_eq!(contents.is_standard, spelling == password);
+        }
     }
 
     #[test]
@@ -351,6 +355,11 @@ mod tests {
         };
         assert_eq!(open(&good, &password), Ok(secret.public_key()));
         assert_eq!(open(&good, &Password::new("wrong horse")), Err(KeystoreError::WrongPassword));
+        let mut loose = good.clone();
+        let checksum = good["crypto"]["checksum"]["message"].as_str().unwrap();
+        loose["crypto"]["checksum"]["message"] = json!(format!("0x{}", checksum.to_uppercase()));
+        loose["pubkey"] = Value::Null;
+        assert_eq!(open(&loose, &password), Ok(secret.public_key()));
         let scrypt = |n: u64, r: u32| {
             let params = json!({"dklen": 32, "n": n, "r": r, "p": 1, "salt": ""});
             json!({"function": "scrypt", "params": params, "message": ""})

@@ -103,12 +103,12 @@ enum Action {
     },
     /// Check EIP-2335 keystores made elsewhere, and copy them in
     Import {
-        /// Keystores, or folders with keystores at any depth
+        /// Keystores, folders with keystores at any depth, Lighthouse's validator_definitions.yml, or Prysm's wallet
         #[arg(required = true)]
         from: Vec<PathBuf>,
         #[command(flatten)]
         folder: Folder,
-        /// A file with their present password, if it is another, or the other client's folder of passwords. They are then encrypted again under ours
+        /// A file with their present password, or a folder of their passwords, unless those lie where their client keeps them. They are then encrypted again under ours
         #[arg(long, value_name = "PATH")]
         old_password_file: Option<PathBuf>,
     },
@@ -128,9 +128,10 @@ enum Action {
         #[command(flatten)]
         folder: Folder,
     },
-    /// Write a stopped signer's history as EIP-3076, and its seals beside that as NAME.seals.json. The disk may be an
-    /// old one, so the history covers all that the keys could have signed until now, by this machine's clock. The keys then
-    /// sign no more here until they are imported again
+    /// Write a stopped signer's history as EIP-3076, and its seals beside that as NAME.seals.json
+    ///
+    /// The disk may be an old one, so the history covers all that the keys could have signed until now, by this
+    /// machine's clock. The keys then sign no more here until they are imported again
     ExportHistory {
         #[command(flatten)]
         history: History,
@@ -175,10 +176,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     match args.action {
         Action::New { folder, count, kdf } => {
             let password = folder.password()?;
-            for _ in 0..count {
-                let secret = SecretKey::random();
-                folder.add(secret.public_key().into(), &Keystore::encrypt(&secret, &password, kdf))?;
-            }
+            let lock = |_: &u32| Keystore::encrypt(&SecretKey::random(), &password, kdf);
+            folder.add(&Vec::from_iter(0..count), lock)?;
         }
         Action::Import { from, folder, old_password_file } => {
             import(&from, &folder, old_password_file.as_deref())?

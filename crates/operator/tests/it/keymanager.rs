@@ -116,6 +116,34 @@ fn last_target(reply: &Value) -> Option<u64> {
 }
 
 #[test]
+fn a_history_or_the_lack_of_one_is_taken_as_each_tool_sends_it() {
+    let mut net = without_keys(Shape { nodes: 1, ..Shape::default() });
+    let (settings, api) = managed(&net, "inside");
+    net.configs[0].signer = settings;
+    net.start(0);
+    api.list();
+    let (zero, spec) = (keystore(0), chain::Network::load(&net.configs[0].network).unwrap().spec);
+    let history = |root: Value, data: Value| json!({"metadata": {"interchange_format_version": "5", "genesis_validators_root": root}, "data": data});
+    let votes = json!([{"source_epoch": "8999", "target_epoch": "9000"}]);
+    let data = json!([{"pubkey": public(0), "signed_blocks": [], "signed_attestations": votes}]);
+    let post = |history: Value| {
+        let keystores: [Value; 1] = [serde_json::from_str(&zero).unwrap()];
+        let body = json!({"keystores": keystores, "passwords": [PASSWORD], "slashing_protection": history});
+        api.send(Method::POST, Some(TOKEN), &body).unwrap()
+    };
+    let (status, reply) = post(history(Value::Null, data.clone()));
+    assert!(status == 400 && reply.to_string().contains("genesis_validators_root"), "{reply}");
+    let tekus = r#"{"metadata": {"interchange_format_version": "5"}, "data": []}"#;
+    assert_eq!(statuses(&api.import(&[&zero], &json!(tekus)).unwrap()), ["imported"]);
+    for none in ["", " \r\n", "null", &history(Value::Null, json!([])).to_string()] {
+        assert_eq!(statuses(&api.import(&[&zero], &json!(none)).unwrap()), ["duplicate"]);
+    }
+    net.wait_for_votes(0, 0, 1);
+    assert_eq!(post(history(json!(spec.genesis_validators_root), data)).0, 200);
+    assert_eq!(last_target(&api.delete(&[0]).unwrap()), Some(9000));
+}
+
+#[test]
 #[ignore = "long"]
 fn keys_move_with_their_history_from_a_node_to_a_signer_apart() {
     let mut net = without_keys(Shape { nodes: 1, slot_ms: 600, ..Shape::default() });

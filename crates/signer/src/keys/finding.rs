@@ -6,15 +6,19 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
-use walkdir::WalkDir;
 
 use super::cache::CACHE_FILE;
 use super::error::{KeyError, blame};
-use super::history::HISTORY_FILE;
 use crate::keystore::Keystore;
 
-/// A keystore has under a thousand, and a history or a database beside it may have gigabytes.
-const MAX_KEYSTORE_BYTES: u64 = 1 << 22;
+/// A keystore has under a thousand, and a database beside it may have gigabytes, in thousands of files.
+const MAX_KEYSTORE_BYTES: u64 = 1 << 16;
+/// Prysm's wallet has 260 for each key.
+const MAX_JSON_BYTES: u64 = 1 << 24;
+
+const NO_KEYSTORE: &str = "it is not a keystore";
+pub(super) const A_CACHE: &str = "it is a signer's key cache";
+pub(super) const REMOTE: &str = "a remote signer has that key; import that signer's keystores";
 
 /// What a folder holds.
 #[derive(Default)]
@@ -26,7 +30,7 @@ pub struct Found {
 }
 
 impl Found {
-    fn add(&mut self, path: PathBuf, content: Content) {
+    pub(super) fn add(&mut self, path: PathBuf, content: Content) {
         match content {
             Content::Keystore(keystore) => self.keystores.push((path, *keystore)),
             Content::Other(why) => self.passed_over.push((path, why.into())),
@@ -34,29 +38,29 @@ impl Found {
     }
 }
 
-enum Content {
+pub(super) enum Content {
     Keystore(Box<Keystore>),
     Other(&'static str),
 }
 
-fn name_of(path: &Path) -> String {
+pub(super) fn name_of(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into()
 }
 
-fn is_hidden(path: &Path) -> bool {
+pub(super) fn is_hidden(path: &Path) -> bool {
     name_of(path).starts_with('.')
 }
 
-fn is_json(path: &Path) -> bool {
+pub(super) fn is_json(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "json")
 }
 
-fn content_of(path: &Path) -> Result<Content, KeyError> {
+pub(super) fn content_of(path: &Path) -> Result<Content, KeyError> {
     // Ethereum's deposit tool leaves its own files among the keystores, and so do editors and macOS.
     let is_claimed = is_json(path) && !is_hidden(path) && !name_of(path).starts_with("deposit");
     let bytes = match path.metadata() {
         Ok(file) if !file.is_file() => return Ok(Content::Other("it is not a plain file")),
-        Ok(file) if file.len() > MAX_KEYSTORE_BYTES => {
+        Ok(file) if file.len() > if is_json(path) { MAX_JSON_BYTES } else { MAX_KEYSTORE_BYTES } => {
             return Ok(Content::Other("it is too large for a keystore"));
         }
         file => file.and_then(|_| fs::read(path)),
@@ -66,16 +70,37 @@ fn content_of(path: &Path) -> Result<Content, KeyError> {
         bytes => bytes.map_err(blame(path))?,
     };
     let json = text::decode(&bytes).ok().and_then(|text| serde_json::from_str::<Value>(&text).ok());
-    let has = |field| json.as_ref().is_some_and(|json| json.get(field).is_some());
-    Ok(if name_of(path) == CACHE_FILE {
-        Content::Other("it is a signer's key cache")
-    } else if has("crypto") || has("uuid") || json.is_none() && is_claimed {
-        Content::Keystore(Keystore::parse(&bytes).map_err(blame(path))?.into())
-    } else if has("metadata") {
-        Content::Other("it is slashing-protection history, which `sealcast keys import-history` takes")
-    } else {
-        Content::Other("it is not a keystore")
-    })
+    let other = match json {
+        _ if name_of(path) == CACHE_FILE => Some(A_CACHE),
+        Some(json) => other_than_a_keystore(&json),
+        None => (!is_claimed).then_some(NO_KEYSTORE),
+    };
+    match other {
+        Some(why) => Ok(Content::Other(why)),
+        None => Ok(Content::Keystore(Keystore::parse(&bytes).map_err(blame(path))?.into())),
+    }
+}
+
+/// Clients keep several other secrets in much the same form, often in the same folder.
+fn other_than_a_keystore(json: &Value) -> Option<&'static str> {
+    let has = |field| json.get(field).is_some();
+    let text = |pointer| json.pointer(pointer).and_then(Value::as_str).unwrap_or_default();
+    let a_wallet = "it is a wallet, and no validator's keystore";
+    match json["version"].as_u64() {
+        None if has("uuids") => Some(A_CACHE),
+        Some(1) if has("uuid") && has("type") => Some(a_wallet),
+        Some(3) if has("address") => Some("it is an account's key, and no validator's"),
+        Some(4) if has("next_account") && text("/crypto/cipher/message").len() == 128 => Some(a_wallet),
+        // As libp2p encodes a key of secp256k1. No BLS key begins so.
+        _ if text("/pubkey").starts_with("08021221") => Some("it is a node's network key"),
+        Some(4) if has("uuid") => None,
+        _ if has("crypto") => None,
+        _ if has("metadata") => {
+            Some("it is slashing-protection history, which `sealcast keys import-history` takes")
+        }
+        _ if has("pubkey") && ["url", "remote", "remotes"].into_iter().any(has) => Some(REMOTE),
+        _ => Some(NO_KEYSTORE),
+    }
 }
 
 fn entries_of(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
@@ -111,37 +136,6 @@ pub fn keystores_in(dir: &Path) -> Result<Vec<(PathBuf, Keystore)>, KeyError> {
 /// The files that [`find_own`] looks into.
 pub(super) fn keystore_paths(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     Ok(entries_of(dir)?.into_iter().filter(|path| is_json(path)).collect())
-}
-
-/// The keystores to import from any client's folder, at any depth and under any name.
-pub fn find_anywhere(dir: &Path) -> Result<Found, KeyError> {
-    let mut found = Found::default();
-    let mut entries = WalkDir::new(dir).min_depth(1).follow_links(true).sort_by_file_name().into_iter();
-    while let Some(entry) = entries.next() {
-        let (is_dir, path) = match entry {
-            Ok(entry) => (entry.file_type().is_dir(), entry.into_path()),
-            Err(error) if error.depth() == 0 => return Err(blame(dir)(error)),
-            Err(error) => {
-                found.passed_over.push((error.path().unwrap_or(dir).into(), error.to_string()));
-                continue;
-            }
-        };
-        let content = match name_of(&path).as_str() {
-            _ if is_dir && !is_hidden(&path) => continue,
-            _ if is_dir => {
-                entries.skip_current_dir();
-                Content::Other("it is a hidden folder; name it, to import what is in it")
-            }
-            HISTORY_FILE => continue,
-            "withdrawal-keystore.json" => Content::Other("it is a withdrawal key, which no signer needs"),
-            name if name.contains(".json.") && !is_json(&path) => {
-                Content::Other("its name says that it was set aside; name it, to import it")
-            }
-            _ => content_of(&path)?,
-        };
-        found.add(path, content);
-    }
-    Ok(found)
 }
 
 /// The keystore in a file.

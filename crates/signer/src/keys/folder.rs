@@ -231,13 +231,14 @@ impl Folder {
         let passwords = self.passwords.clone();
         move |json, password| {
             let keystore = Keystore::parse(json.as_bytes())?;
-            let key = Key::from(keystore.decrypt(&password)?);
+            let contents = keystore.open(&password)?;
+            let key = Key::from(contents.only_key()?);
             let kept_under = match &*passwords {
                 Passwords::Shared(ours) => ours.clone(),
                 // As it will be read from its file.
                 Passwords::Folder(_) => Password::new(password.as_str()),
             };
-            let keystore = match kept_under == password && keystore.public_key().is_some() {
+            let keystore = match kept_under == password && contents.is_standard {
                 true => keystore,
                 false => {
                     Keystore::encrypt(key.secret(), &kept_under, Stretch::Scrypt).with_path_of(&keystore)

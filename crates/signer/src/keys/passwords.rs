@@ -1,12 +1,11 @@
 //! Where keystores' passwords are kept.
 
-use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
-use crate::keystore::{Keystore, Password};
+use crate::keystore::Password;
 
 /// What `--password-file` names.
 pub(super) enum Passwords {
@@ -38,29 +37,6 @@ impl Passwords {
                 Password::read(&file).map_err(blame(&file))
             }
         }
-    }
-
-    /// The password of another client's keystore at `path`. Lighthouse, Nimbus and Lodestar name its file for the key, as
-    /// they do the keystore's folder. Teku and Charon have `NAME.txt` for `NAME.json`, in the same subfolders.
-    pub(super) fn of_foreign(&self, path: &Path, keystore: &Keystore) -> Result<Password, KeyError> {
-        let folder = match self {
-            Passwords::Shared(password) => return Ok(password.clone()),
-            Passwords::Folder(folder) => folder,
-        };
-        let text_file = path.with_extension("txt");
-        let parts =
-            Vec::from_iter(text_file.iter().filter(|part| !["/", ".", ".."].map(OsStr::new).contains(part)));
-        let by_place = (0..parts.len()).map(|skipped| PathBuf::from_iter(&parts[skipped..]));
-        let key = keystore.public_key().map(|key| key.to_string());
-        let by_key = key.iter().flat_map(|key| [key.into(), format!("{key}.txt").into()]);
-        let by_folder = path.parent().and_then(Path::file_name).map(PathBuf::from);
-        let mut files = by_key.chain(by_place).chain(by_folder).map(|name: PathBuf| folder.join(name));
-        let file = files.find(|file| file.is_file()).ok_or_else(|| {
-            let name = text_file.file_name().unwrap_or_default().display();
-            let key = key.as_deref().unwrap_or("0xPUBLIC_KEY");
-            blame(path)(format!("{} holds its password neither as {key} nor as {name}", folder.display()))
-        })?;
-        Password::read(&file).map_err(blame(&file))
     }
 
     /// A password that only one who knows those of all these keys can make.

@@ -153,7 +153,7 @@ fn a_removed_key_is_set_aside_with_its_password_and_never_over_another() {
     fs::write(dispatcher.path("keystores/0.json.deleted"), "an earlier one").unwrap();
     assert!(matches!(dispatcher.open(false).unwrap().remove(&[public(0)])[..], [Ok(true)]));
     assert_eq!(keystores_in(&dispatcher.path("keystores")).unwrap().len(), 5);
-    assert_eq!(find_anywhere(&dispatcher.path("keystores")).unwrap().keystores.len(), 5);
+    assert_eq!(Foreign::find(&[dispatcher.path("keystores")], None).unwrap().found.keystores.len(), 5);
     let password = Password::read(&dispatcher.path(&format!("passwords/{}.deleted", public(0)))).unwrap();
     let kept = read_keystore(&dispatcher.path("keystores/0.json.deleted-2")).unwrap();
     assert_eq!(public(0), kept.decrypt(&password).unwrap().public_key().into());

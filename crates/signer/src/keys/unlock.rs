@@ -8,7 +8,7 @@ use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
 use super::passwords::Passwords;
-use crate::keystore::{Keystore, Password};
+use crate::keystore::Keystore;
 use crate::{Bls, Scheme};
 
 /// Each scrypt keystore takes 256 MiB while it is opened.
@@ -54,37 +54,28 @@ pub fn unlock(keystores: &[(PathBuf, Keystore)], passwords: &Path) -> Result<Vec
     unlock_with(keystores, &Passwords::at(passwords)?)
 }
 
-/// The same for another client's keystores, whose passwords a folder may hold under that client's names.
-pub fn unlock_foreign(keystores: &[(PathBuf, Keystore)], passwords: &Path) -> Result<Vec<Key>, KeyError> {
-    let passwords = Passwords::at(passwords)?;
-    unlock_each(keystores, |path, keystore| passwords.of_foreign(path, keystore))
-}
-
 pub(super) fn unlock_with(
     keystores: &[(PathBuf, Keystore)],
     passwords: &Passwords,
 ) -> Result<Vec<Key>, KeyError> {
-    unlock_each(keystores, |path, keystore| match (passwords, keystore.public_key()) {
-        (Passwords::Shared(password), _) => Ok(password.clone()),
-        (_, Some(public)) => passwords.of(&public),
-        (_, None) => Err(blame(path)("it states no pubkey to find its password by")),
-    })
+    let unlock_one = |(path, keystore): &(PathBuf, Keystore)| {
+        let password = match (passwords, keystore.public_key()) {
+            (Passwords::Shared(password), _) => password.clone(),
+            (_, Some(public)) => passwords.of(&public)?,
+            (_, None) => return Err(blame(path)("it states no pubkey to find its password by")),
+        };
+        keystore.decrypt(&password).map(Key::from).map_err(blame(path))
+    };
+    stretch_each(keystores, unlock_one).collect()
 }
 
-fn unlock_each(
-    keystores: &[(PathBuf, Keystore)],
-    password_of: impl Fn(&Path, &Keystore) -> Result<Password, KeyError> + Sync,
-) -> Result<Vec<Key>, KeyError> {
-    let unlock_one = |(path, keystore): &(PathBuf, Keystore)| {
-        keystore.decrypt(&password_of(path, keystore)?).map(Key::from).map_err(blame(path))
-    };
-    let Some((first, _)) = keystores.first() else { return Ok(Vec::new()) };
+/// Does work that stretches a password for each item, a few at once, and gives the outcomes in order as they are asked for.
+pub fn stretch_each<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> impl Iterator<Item = R> {
     // Threads of their own, since the node that runs meanwhile needs the common ones.
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(OPENED_AT_ONCE);
-    let threads = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(blame(first))?;
-    let mut keys = Vec::with_capacity(keystores.len());
-    for some in keystores.chunks(OPENED_AT_ONCE) {
-        keys.extend(threads.install(|| some.par_iter().map(unlock_one).collect::<Result<Vec<_>, _>>())?);
-    }
-    Ok(keys)
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
+    items.chunks(threads).flat_map(move |some| match &pool {
+        Ok(pool) => pool.install(|| some.par_iter().map(&work).collect()),
+        Err(_) => Vec::from_iter(some.iter().map(&work)),
+    })
 }

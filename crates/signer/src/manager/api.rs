@@ -14,8 +14,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
@@ -32,8 +33,8 @@ use crate::keystore::Password;
 use crate::service::Mailbox;
 use crate::settings::{listen_on, read_token};
 
-/// Holds 10,000 keystores, and another client's whole history for them at 64 votes each.
-const BODY_LIMIT: usize = 128 << 20;
+/// Holds 10,000 keystores, and a history that lists 1.5 million votes. Reading a body takes three times its size in memory.
+const BODY_LIMIT: usize = 256 << 20;
 /// For strangers, and as many for those who have the token.
 const CONNECTIONS: usize = 256;
 
@@ -141,7 +142,10 @@ async fn read<T: DeserializeOwned + Send + 'static>(
     form: &'static str,
 ) -> Result<T, Error> {
     let too_long = |_| {
-        bad_request(format!("the body broke off, or is over {BODY_LIMIT} bytes; send fewer keys at once"))
+        bad_request(format!(
+            "the body broke off, or is over {BODY_LIMIT} bytes; if the history is that large, stop the signer, give \
+             it to `sealcast keys import-history`, and then send the keys without it"
+        ))
     };
     let body = to_bytes(request.into_body(), BODY_LIMIT).await.map_err(too_long)?;
     blocking(move || {
@@ -170,12 +174,30 @@ async fn list(State(api): State<Api>) -> Json<Value> {
     Json(json!({"data": Vec::from_iter(api.keys.lock().await.list().map(entry))}))
 }
 
+/// A file within a request. The standard has its JSON as text, and some tools send the JSON itself.
+struct Enclosed(String);
+
+impl<'de> Deserialize<'de> for Enclosed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let json = <&RawValue>::deserialize(deserializer)?.get();
+        let text = if json.starts_with('{') { Ok(json.into()) } else { serde_json::from_str(json) };
+        text.map(Enclosed).map_err(serde::de::Error::custom)
+    }
+}
+
+impl Enclosed {
+    fn history(self) -> Result<Option<Interchange>> {
+        let json = text::decode(self.0.as_bytes())?;
+        Ok(if json.trim().is_empty() { None } else { serde_json::from_str(&json)? })
+    }
+}
+
 async fn import(State(api): State<Api>, request: Request) -> Reply {
     #[derive(Deserialize)]
     struct Import {
-        keystores: Vec<String>,
+        keystores: Vec<Enclosed>,
         passwords: Vec<Password>,
-        slashing_protection: Option<String>,
+        slashing_protection: Option<Enclosed>,
     }
     let form = r#"{"keystores": [JSON as text], "passwords": [text], "slashing_protection": JSON as text}"#;
     let Import { keystores, passwords, slashing_protection } = read(request, form).await?;
@@ -185,15 +207,13 @@ async fn import(State(api): State<Api>, request: Request) -> Reply {
             "there are {keystores} keystores and {passwords} passwords; give one for each"
         )));
     }
-    let parse =
-        |json: String| anyhow::Ok(serde_json::from_str::<Interchange>(&text::decode(json.as_bytes())?)?);
-    let history = blocking(move || slashing_protection.map(parse).transpose()).await?;
+    let history = blocking(move || slashing_protection.map_or(Ok(None), Enclosed::history)).await?;
     let history = history
         .map_err(|error| bad_request(format!("slashing_protection must be an EIP-3076 file: {error}")))?;
 
     let open = api.keys.lock().await.folder().expect("the API runs only with a folder").opener();
     let mut newcomers = Vec::new();
-    for (json, password) in keystores.into_iter().zip(passwords) {
+    for (Enclosed(json), password) in keystores.into_iter().zip(passwords) {
         let (open, turn) = (open.clone(), api.opening.clone().lock_owned().await);
         let opened = blocking(move || (open(&json, password), turn).0).await?;
         newcomers.push(opened.map_err(|error| error.to_string()));

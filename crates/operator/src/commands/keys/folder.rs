@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use signer::keys::keystores_in;
+use signer::keys::{keystores_in, stretch_each};
 use signer::keystore::{Keystore, Password};
-use types::PublicKeyBytes;
 
 use crate::commands::files::write_new;
 
@@ -52,11 +51,15 @@ impl Folder {
         Ok(if self.keystores.exists() { keystores_in(&self.keystores)? } else { Vec::new() })
     }
 
-    pub(super) fn add(&self, public: PublicKeyBytes, keystore: &Keystore) -> Result<()> {
+    /// Adds the keystore that `lock` makes of each item.
+    pub(super) fn add<T: Sync>(&self, items: &[T], lock: impl Fn(&T) -> Keystore + Sync) -> Result<()> {
         let made = chain::disk::make_private_folder(&self.keystores);
         made.with_context(|| format!("cannot make folder {}", self.keystores.display()))?;
-        write_new(&self.keystores.join(format!("{public}.json")), keystore)?;
-        println!("{public}");
+        for keystore in stretch_each(items, lock) {
+            let public = keystore.public_key().expect("only keystores that state their key are kept");
+            write_new(&self.keystores.join(format!("{public}.json")), &keystore)?;
+            println!("{public}");
+        }
         Ok(())
     }
 }

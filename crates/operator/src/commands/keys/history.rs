@@ -14,6 +14,8 @@ use types::{PublicKeyBytes, Spec};
 
 use crate::commands::files::Draft;
 
+const A_HISTORY: &str = "an EIP-3076 interchange file, which each client's own command exports from its slashing-protection database";
+
 #[derive(clap::Args)]
 pub(super) struct History {
     /// The EIP-3076 file, such as history.json
@@ -143,7 +145,7 @@ impl History {
     }
 
     pub(super) fn import(&self, keystores: Option<&Path>) -> Result<()> {
-        let history: Interchange = read(&self.file, "an EIP-3076 interchange file")?;
+        let history: Interchange = read(&self.file, A_HISTORY)?;
         let read_seals = || read::<SealInterchange>(&self.seals_file(), "a file of seals");
         let seals = self.seals_file().exists().then(read_seals).transpose()?;
         let usual = Some(Path::new("keystores")).filter(|dir| dir.is_dir());
@@ -211,6 +213,8 @@ fn tell_of_retired(before: usize, after: usize) {
 }
 
 fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    let json = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_str(&json).with_context(|| format!("{} is not {what}", path.display()))
+    let is_not = || format!("{} is not {what}", path.display());
+    ensure!(!path.is_dir(), is_not());
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_str(&text::decode(&bytes).with_context(is_not)?).with_context(is_not)
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use signer::keys::{KeptHistory, KeystoresLock, find_anywhere, read_keystore, unlock_foreign};
+use signer::keys::{Foreign, Found, Incoming, KeptHistory, KeystoresLock};
 use signer::keystore::{Keystore, Stretch};
 use types::PublicKeyBytes;
 
@@ -14,10 +14,13 @@ use crate::commands::files::refuse_to_replace;
 
 pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&Path>) -> Result<()> {
     let password = folder.password()?;
-    let keystores = find(from)?;
+    let foreign = Foreign::find(from, old_passwords)?;
+    let Found { keystores, passed_over } = &foreign.found;
+    passed_over.iter().for_each(|(path, why)| eprintln!("Passed over {}: {why}.", path.display()));
     // All are opened before any is copied, so that a bad one changes nothing.
-    let keys = unlock_foreign(&keystores, old_passwords.unwrap_or(&folder.password_file))?;
-    let coming = HashSet::from_iter(keys.iter().map(|key| key.public().into()));
+    let keys = foreign.open(&folder.password_file, &password)?;
+    ensure!(!keys.is_empty(), "found no keystore to import");
+    let coming = HashSet::from_iter(keys.iter().map(|it| it.key.public().into()));
     let sources = HashSet::from_iter(keystores.iter().map(|(path, _)| chain::disk::folder_of(path)));
     let _lock = bring_history(&folder.keystores, sources, &coming)?;
 
@@ -25,8 +28,9 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     for (path, keystore) in folder.held()? {
         held.entry(keystore.public_key()).or_default().push((path, keystore));
     }
-    for (key, (_, keystore)) in keys.iter().zip(&keystores) {
-        let public: PublicKeyBytes = key.public().into();
+    let mut new = Vec::new();
+    for incoming in keys {
+        let public: PublicKeyBytes = incoming.key.public().into();
         let mut is_there = !imported.insert(public);
         for (path, old) in held.remove(&Some(public)).unwrap_or_default() {
             match old.decrypt(&password) {
@@ -36,34 +40,17 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         }
         if is_there {
             println!("{public} is there already");
-        } else if old_passwords.is_some() || keystore.public_key().is_none() {
-            folder.add(public, &Keystore::encrypt(key.secret(), &password, Stretch::default()))?;
         } else {
-            folder.add(public, keystore)?;
+            new.push(incoming);
         }
     }
+    folder.add(&new, |Incoming { key, keystore }| {
+        keystore.cloned().unwrap_or_else(|| Keystore::encrypt(key.secret(), &password, Stretch::default()))
+    })?;
     eprintln!(
         "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."
     );
     Ok(())
-}
-
-fn find(from: &[PathBuf]) -> Result<Vec<(PathBuf, Keystore)>> {
-    let mut keystores = Vec::new();
-    for path in from {
-        if path.is_dir() {
-            let found = find_anywhere(path)?;
-            found
-                .passed_over
-                .iter()
-                .for_each(|(path, why)| eprintln!("Passed over {}: {why}.", path.display()));
-            keystores.extend(found.keystores);
-        } else {
-            keystores.push((path.clone(), read_keystore(path)?));
-        }
-    }
-    ensure!(!keystores.is_empty(), "found no keystore to import");
-    Ok(keystores)
 }
 
 /// Gives the folder `dir` the history that the `sources` keep for these keys, and takes back those that had left it.
