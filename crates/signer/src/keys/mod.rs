@@ -29,4 +29,5 @@ pub use history::{HISTORY_FILE, KeptHistory};
 pub use interop::InteropKeys;
 pub(crate) use survey::digest;
 pub use survey::{Surveyed, survey};
+pub(crate) use unlock::OPENED_AT_ONCE;
 pub use unlock::{Key, stretch_each, unlock};

@@ -12,7 +12,7 @@ use crate::keystore::Keystore;
 use crate::{Bls, Scheme};
 
 /// Each scrypt keystore takes 256 MiB while it is opened.
-pub(super) const OPENED_AT_ONCE: usize = 4;
+pub(crate) const OPENED_AT_ONCE: usize = 4;
 
 /// A validator's key.
 #[derive(Clone, Debug)]

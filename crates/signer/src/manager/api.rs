@@ -1,7 +1,7 @@
 //! The standard Keymanager API, on a loopback port of its own and always behind a token.
 //!
-//! Keystores are opened one at a time, with no lock held, so that a large import neither starves the votes nor holds
-//! up a removal. A change that has begun is finished even if its client goes away.
+//! Keystores are opened on at most half of the cores, with no lock held, so that a large import neither starves the votes
+//! nor holds up a removal. A change that has begun is finished even if its client goes away.
 
 use std::sync::Arc;
 
@@ -14,13 +14,15 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use futures::{StreamExt, TryFutureExt, stream};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::spawn_blocking;
 use tracing::info;
 use types::PublicKeyBytes;
@@ -29,6 +31,7 @@ use super::held::{Failure, HeldKeys, Status};
 use super::watch::Watch;
 use crate::Settings;
 use crate::interchange::Interchange;
+use crate::keys::OPENED_AT_ONCE;
 use crate::keystore::Password;
 use crate::service::Mailbox;
 use crate::settings::{listen_on, read_token};
@@ -41,6 +44,8 @@ const CONNECTIONS: usize = 256;
 pub(super) struct Server {
     listener: TcpListener,
     token: String,
+    /// Not the runtime's blocking threads, which are few, and which votes need.
+    openers: Arc<ThreadPool>,
 }
 
 #[derive(Clone)]
@@ -49,8 +54,7 @@ struct Api {
     keys: Arc<Mutex<HeldKeys>>,
     signer: Mailbox,
     watch: Watch,
-    /// Held while a keystore is opened.
-    opening: Arc<Mutex<()>>,
+    openers: Arc<ThreadPool>,
 }
 
 impl Server {
@@ -77,11 +81,14 @@ impl Server {
         );
         let listener = listen_on(address, "--keymanager-api")?;
         info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the Keymanager API");
-        Ok(Some(Server { listener, token }))
+        let threads =
+            std::thread::available_parallelism().map_or(1, |it| it.get() / 2).clamp(1, OPENED_AT_ONCE);
+        let openers = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "keystores".into());
+        Ok(Some(Server { listener, token, openers: openers.build()?.into() }))
     }
 
     pub(super) async fn serve(self, keys: Arc<Mutex<HeldKeys>>, signer: Mailbox, watch: Watch) {
-        let api = Api { token: self.token.into(), keys, signer, watch, opening: Arc::default() };
+        let api = Api { token: self.token.into(), keys, signer, watch, openers: self.openers };
         let token = api.token.clone();
         let unknown =
             "there is only /eth/v1/keystores here: fee recipients and the like are the validator client's";
@@ -212,12 +219,14 @@ async fn import(State(api): State<Api>, request: Request) -> Reply {
         .map_err(|error| bad_request(format!("slashing_protection must be an EIP-3076 file: {error}")))?;
 
     let open = api.keys.lock().await.folder().expect("the API runs only with a folder").opener();
-    let mut newcomers = Vec::new();
-    for (Enclosed(json), password) in keystores.into_iter().zip(passwords) {
-        let (open, turn) = (open.clone(), api.opening.clone().lock_owned().await);
-        let opened = blocking(move || (open(&json, password), turn).0).await?;
-        newcomers.push(opened.map_err(|error| error.to_string()));
-    }
+    let (openers, at_once) = (api.openers.clone(), api.openers.current_num_threads());
+    let begin = move |(Enclosed(json), password)| {
+        let (open, (tell, opened)) = (open.clone(), oneshot::channel());
+        openers.spawn(move || drop(tell.send(open(&json, password).map_err(|error| error.to_string()))));
+        opened.unwrap_or_else(|error| Err(error.to_string()))
+    };
+    let newcomers =
+        stream::iter(keystores.into_iter().zip(passwords)).map(begin).buffered(at_once).collect().await;
     let mut keys = api.keys.lock_owned().await;
     let statuses =
         blocking(move || keys.import(&api.signer, newcomers, history, || api.watch.first_epoch())).await??;
