@@ -6,8 +6,10 @@
 
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
+
+use tempfile::{NamedTempFile, TempPath};
 
 /// Makes a folder and those above it that are missing, and syncs each into its parent. It may exist already.
 pub fn make_folder(path: &Path) -> io::Result<()> {
@@ -83,15 +85,55 @@ fn sync_if_ours(path: &Path) -> io::Result<()> {
 /// permissions, and a symbolic link to it stays a link.
 pub fn write_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let path = &fs::canonicalize(path).unwrap_or_else(|_| path.into());
-    let folder = folder_of(path);
-    make_folder(folder)?;
-    let mut file = tempfile::Builder::new().make_in(folder, |path| File::create_new(path))?;
+    make_folder(folder_of(path))?;
+    let draft = Draft::new(path, 0o666)?;
     if let Ok(old) = path.metadata() {
-        let _ = take_access(file.as_file(), &old);
+        let _ = take_access(draft.file.as_file(), &old);
     }
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
+    draft.with(bytes)?.replace(sync_folder)
+}
+
+/// A file that is written beside `path`, and gets that name only once it is whole and synced. Dropping it removes it.
+pub struct Draft<'a> {
+    file: NamedTempFile,
+    path: &'a Path,
+}
+
+impl<'a> Draft<'a> {
+    /// An empty one with these permissions, under a name that no other writer has.
+    pub fn new(path: &'a Path, mode: u32) -> io::Result<Self> {
+        let create = |name: &Path| File::options().write(true).create_new(true).mode(mode).open(name);
+        Ok(Draft { file: tempfile::Builder::new().make_in(folder_of(path), create)?, path })
+    }
+
+    /// The same for the only writer of `path`, which can find under `name` what a crash has left.
+    pub fn named(name: &Path, path: &'a Path, mode: u32) -> io::Result<Self> {
+        let file = File::options().write(true).create(true).truncate(true).mode(mode).open(name)?;
+        Ok(Draft { file: NamedTempFile::from_parts(file, TempPath::try_from_path(name)?), path })
+    }
+
+    /// Writes and syncs its content.
+    pub fn with(self, bytes: &[u8]) -> io::Result<Self> {
+        self.file.as_file().write_all(bytes)?;
+        self.file.as_file().sync_all()?;
+        Ok(self)
+    }
+
+    /// Gives it its name durably, unless another file has that.
+    pub fn create(self) -> io::Result<()> {
+        self.file.persist_noclobber(self.path)?;
+        sync_folder(folder_of(self.path))
+    }
+
+    /// The same in place of any other. `sync` is [`sync_folder`], or wraps it.
+    pub fn replace(self, sync: fn(&Path) -> io::Result<()>) -> io::Result<()> {
+        self.file.persist(self.path)?;
+        sync(folder_of(self.path))
+    }
+}
+
+/// Makes the names in a folder durable.
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 

@@ -1,12 +1,9 @@
 //! A node's identity: an Ed25519 key, kept as 64 hex digits in a file that only its owner can read.
 
-use std::fs;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
-use chain::disk::{folder_of, make_folder};
+use chain::disk::{Draft, folder_of, make_folder};
 use libp2p_identity::ed25519::{self, Keypair, SecretKey};
 use libp2p_identity::{PeerId, PublicKey};
 
@@ -38,10 +35,7 @@ pub fn peer_id_of(public_key: &[u8; 32]) -> Option<PeerId> {
 pub fn save(identity: &Identity, path: &Path) -> anyhow::Result<()> {
     let write = || {
         make_folder(folder_of(path))?;
-        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        writeln!(file, "{}", hex::encode(identity.secret()))?;
-        file.sync_all()?;
-        fs::File::open(folder_of(path))?.sync_all()
+        Draft::new(path, 0o600)?.with(format!("{}\n", hex::encode(identity.secret())).as_bytes())?.create()
     };
     write()
         .with_context(|| format!("cannot make identity file {}; name a new, writable file", path.display()))

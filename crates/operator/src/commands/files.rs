@@ -1,12 +1,10 @@
 //! The flags by which `sealcast node` and `sealcast signer` both find their files, and the rule that no command replaces one.
 
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use chain::disk::Draft;
 use serde::Serialize;
-use tempfile::NamedTempFile;
 
 #[derive(clap::Args)]
 pub(super) struct Files {
@@ -35,30 +33,17 @@ pub(super) fn refuse_to_replace(path: &Path) -> anyhow::Result<()> {
 
 /// Writes JSON to a file that only its owner can read: whole, durably, and never over another.
 pub(super) fn write_new(path: &Path, content: &impl Serialize) -> anyhow::Result<()> {
-    Draft::new(path, content)?.publish()
+    draft(path, content)?()
 }
 
-/// The same in two steps. Most that can fail is in the first.
-pub(super) struct Draft<'a>(NamedTempFile, &'a Path);
-
-impl<'a> Draft<'a> {
-    pub(super) fn new(path: &'a Path, content: &impl Serialize) -> anyhow::Result<Self> {
-        refuse_to_replace(path)?;
-        let write = || {
-            let mut file = NamedTempFile::new_in(chain::disk::folder_of(path))?;
-            file.write_all(&serde_json::to_vec_pretty(content)?)?;
-            file.as_file().sync_all()?;
-            anyhow::Ok(Draft(file, path))
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    pub(super) fn publish(self) -> anyhow::Result<()> {
-        let Draft(file, path) = self;
-        let name = || {
-            file.persist_noclobber(path)?;
-            anyhow::Ok(File::open(chain::disk::folder_of(path))?.sync_all()?)
-        };
-        name().with_context(|| format!("cannot write {}", path.display()))
-    }
+/// The same in two steps, of which it returns the second. Most that can fail is in the first.
+pub(super) fn draft(
+    path: &Path,
+    content: &impl Serialize,
+) -> anyhow::Result<impl FnOnce() -> anyhow::Result<()>> {
+    refuse_to_replace(path)?;
+    let (json, cannot) =
+        (serde_json::to_vec_pretty(content)?, move || format!("cannot write {}", path.display()));
+    let draft = Draft::new(path, 0o600).and_then(|it| it.with(&json)).with_context(cannot)?;
+    Ok(move || draft.create().with_context(cannot))
 }

@@ -1,9 +1,9 @@
 //! Writing, removing and setting aside files of secrets, so that a crash leaves each whole or absent.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use chain::disk::{Draft, folder_of};
 
 /// Writes or replaces a file that only its owner can read, durably.
 pub(super) fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
@@ -16,12 +16,7 @@ pub(super) fn replace_readable(path: &Path, content: &[u8]) -> io::Result<()> {
 }
 
 fn replace_with_mode(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {
-    let draft = draft_of(path);
-    let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
-    file.write_all(content)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    sync_folder_of(path)
+    Draft::named(&draft_of(path), path, mode)?.with(content)?.replace(sync_folder)
 }
 
 /// Removes a file durably, and any draft of it that a crash has left. It need not exist.
@@ -33,7 +28,7 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
         }
     }
     // Even if it was gone: an earlier try may have been killed before its sync.
-    sync_folder_of(path)
+    sync_folder(folder_of(path))
 }
 
 /// As [`remove`], but keeps the file as `NAME.deleted`, or with a number if that holds something else.
@@ -55,16 +50,12 @@ fn draft_of(path: &Path) -> PathBuf {
     path.with_added_extension("draft")
 }
 
-fn sync_folder_of(path: &Path) -> io::Result<()> {
-    sync_folder(path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new(".")))
-}
-
 pub(super) fn sync_folder(folder: &Path) -> io::Result<()> {
     #[cfg(test)]
     if FAILING_SYNCS.replace(FAILING_SYNCS.get().saturating_sub(1)) > 0 {
         return Err(io::Error::other("the test's disk fails"));
     }
-    File::open(folder)?.sync_all()?;
+    chain::disk::sync_folder(folder)?;
     #[cfg(feature = "faulty-disk")]
     ON_FOLDER_SYNC.get().inspect(|tell| tell(folder));
     Ok(())

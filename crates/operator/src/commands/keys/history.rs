@@ -12,7 +12,7 @@ use signer::keys::{KeptHistory, KeystoresLock, keystores_in};
 use signer::{RECORD_FILE, Record, record_dir};
 use types::{PublicKeyBytes, Spec};
 
-use crate::commands::files::Draft;
+use crate::commands::files::draft;
 
 const A_HISTORY: &str = "an EIP-3076 interchange file, which each client's own command exports from its slashing-protection database";
 
@@ -114,7 +114,8 @@ impl History {
         let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
-        let drafts = [Draft::new(&self.file, &history)?, Draft::new(&seals, &record.export_seals())?];
+        let sealed = record.export_seals();
+        let (publish, publish_seals) = (draft(&self.file, &history)?, draft(&seals, &sealed)?);
         let stored = HashSet::<&PublicKeyBytes>::from_iter(&held);
         let others =
             Vec::from_iter(history.data.iter().map(|it| it.pubkey).filter(|key| !stored.contains(key)));
@@ -123,7 +124,8 @@ impl History {
             kept.save()
                 .context("cannot note that the keys have left, so a restart would sign with them again")?;
         }
-        drafts.into_iter().try_for_each(Draft::publish)?;
+        publish()?;
+        publish_seals()?;
         println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
         if !held.is_empty() {
             eprintln!(

@@ -86,8 +86,7 @@ fn bring_history(
 fn set_aside(path: &Path) -> Result<()> {
     let kept = path.with_added_extension("unopened");
     refuse_to_replace(&kept)?;
-    let moved =
-        fs::rename(path, &kept).and_then(|()| fs::File::open(chain::disk::folder_of(path))?.sync_all());
+    let moved = fs::rename(path, &kept).and_then(|()| chain::disk::sync_folder(chain::disk::folder_of(path)));
     moved.with_context(|| format!("cannot move {} away", path.display()))?;
     eprintln!("{} does not open with this password, and is now {}.", path.display(), kept.display());
     Ok(())
