@@ -199,8 +199,9 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
+    use chain::ranking::Standing;
+
     use super::*;
-    use crate::pool::Standing;
 
     /// Epoch 1 of a chain with two slots an epoch, from `(slot, index, members)`.
     fn assembled(listed: &[(u64, u32, &[u32])]) -> Result<(Committees, u32)> {

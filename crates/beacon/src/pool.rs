@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use chain::ranking::Standing::{self, Crippled, Slow, Unknown, Unusable, Usable};
+use chain::ranking::{first_asked, is_asked};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
@@ -18,24 +20,10 @@ use types::{
     Attestation, Epoch, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec, ValidatorIndex,
 };
 
-use self::Standing::{Crippled, Slow, Unknown, Unusable, Usable};
 use crate::backlog::Backlog;
 use crate::client::{AGGREGATES, Post, Refused, SETTINGS, SINGLES, SUBSCRIPTIONS, Syncing, is_busy};
 use crate::sending::{NotTaken, Recipient};
 use crate::{BeaconNode, Sending};
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Standing {
-    /// It is not known to be on our chain and fork.
-    Unknown,
-    /// It is, but is not synced. While there is none better, a client's other business still goes to it.
-    Unusable,
-    /// It is synced, but keeps us waiting or refuses values. While no other is usable it is still asked, as a client would.
-    Slow,
-    /// It is synced and prompt, and has given way only because its execution client is offline.
-    Crippled,
-    Usable,
-}
 
 /// The part of a slot that the followed node has to take a block, before the others are offered it too.
 const BLOCK_DIVISOR: u32 = 8;
@@ -565,14 +553,6 @@ fn json(path: &'static str, fork: Option<&str>, list: &[impl Serialize]) -> Resu
         headers.insert(HeaderName::from_static("eth-consensus-version"), fork.try_into()?);
     }
     Ok(Post { path, headers, body: serde_json::to_vec(list)?.into() })
-}
-
-fn first_asked(all: &[Standing], lowest: Standing) -> Option<usize> {
-    (0..all.len()).find(|rank| is_asked(all, *rank, lowest))
-}
-
-fn is_asked(all: &[Standing], rank: usize, lowest: Standing) -> bool {
-    all[rank] >= lowest && all.iter().all(|other| *other <= all[rank])
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ mod key_table;
 mod manifest;
 mod network;
 mod paged;
+pub mod ranking;
 mod registry;
 mod roster;
 mod roster_change;

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, anyhow};
+use chain::ranking::{Standing, in_order};
 use futures::future::{OptionFuture, join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
@@ -148,12 +149,15 @@ impl<'a> Gateways<'a> {
     }
 
     fn in_order(&self) -> Vec<&'a Client> {
-        let connected = (0..self.ways.len()).filter(|rank| self.connected[*rank].load(Relaxed));
-        let faults =
-            |rank| (!self.has_chain(rank), self.is_stuck(rank), self.ways[rank].is_outrun.load(Relaxed));
-        let mut ways = Vec::from_iter(connected.map(|rank| (faults(rank), &self.ways[rank].node)));
-        ways.sort_by_key(|(faults, _)| *faults);
-        ways.into_iter().map(|(_, node)| node).collect()
+        let standing = |(rank, way): (usize, &Way)| match () {
+            () if !self.connected[rank].load(Relaxed) => Standing::Unknown,
+            () if !self.has_chain(rank) => Standing::Unusable,
+            () if self.is_stuck(rank) => Standing::Slow,
+            () if way.is_outrun.load(Relaxed) => Standing::Crippled,
+            () => Standing::Usable,
+        };
+        let all = Vec::from_iter(self.ways.iter().enumerate().map(standing));
+        in_order(&all, Standing::Unusable).into_iter().map(|rank| &self.ways[rank].node).collect()
     }
 
     /// The first answer, or else the first failure. The next node is asked as soon as the last has failed or is slow.
