@@ -19,6 +19,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use chain::Monotonic;
+
 /// Our clock is believed if it is this near to a beacon node's range.
 const TOLERANCE: Duration = Duration::from_millis(250);
 /// Two clocks drift apart by one part in this many at most, which is as fast as NTP slews.
@@ -32,7 +34,7 @@ pub(crate) fn reached(our_clock: Duration, proven: Duration) -> Duration {
 /// The range that a beacon node's clock was in, at this time of our monotonic clock.
 #[derive(Clone)]
 pub(crate) struct Reading {
-    pub at: Duration,
+    pub at: Monotonic,
     pub range: Range<Duration>,
     /// How wide it would be if the answer had taken no time.
     pub grain: Duration,
@@ -44,8 +46,8 @@ impl Reading {
         self.range.end.saturating_sub(self.range.start) > self.grain.saturating_add(TOLERANCE)
     }
 
-    pub(crate) fn range_at(&self, monotonic: Duration) -> Range<Duration> {
-        let since = monotonic.saturating_sub(self.at);
+    pub(crate) fn range_at(&self, monotonic: Monotonic) -> Range<Duration> {
+        let since = monotonic.since(self.at);
         let drift = since / DRIFT_DIVISOR;
         self.range.start.saturating_add(since - drift)..self.range.end.saturating_add(since + drift)
     }
@@ -79,7 +81,7 @@ impl ChainTime {
     }
 
     /// The earliest and the latest that the time can be, by the latest clock. After a quick answer they are the same.
-    pub(crate) fn bounds(&self, our_clock: Duration, monotonic: Duration) -> Option<(Duration, Duration)> {
+    pub(crate) fn bounds(&self, our_clock: Duration, monotonic: Monotonic) -> Option<(Duration, Duration)> {
         if let Some(now) = self.now(our_clock, monotonic) {
             let is_unsure = self.prompt.values().all(Reading::is_wide);
             let ends = self.prompt.values().filter(|_| is_unsure).map(|it| it.range_at(monotonic).end);
@@ -91,7 +93,7 @@ impl ChainTime {
 
     /// None before the first prompt reading. Where our clock is wrong, this errs to the other side: a slow clock must not
     /// reopen a slot that has been signed, and a fast one must not open one that has not come.
-    fn now(&self, our_clock: Duration, monotonic: Duration) -> Option<Duration> {
+    fn now(&self, our_clock: Duration, monotonic: Monotonic) -> Option<Duration> {
         let by = |reading: &Reading| match reading.range_at(monotonic) {
             range if our_clock + TOLERANCE < range.start => range.end - Duration::from_nanos(1),
             range if our_clock.saturating_sub(TOLERANCE) > range.end => range.start,
@@ -113,11 +115,15 @@ mod tests {
         for &(rank, at, second) in readings {
             time.note(
                 rank,
-                Reading { at: MS(at), range: MS(second * 1000)..MS(second * 1000 + 1000), grain: MS(1000) },
+                Reading {
+                    at: Monotonic(MS(at)),
+                    range: MS(second * 1000)..MS(second * 1000 + 1000),
+                    grain: MS(1000),
+                },
                 MS(5000),
             );
         }
-        let now = time.now(MS(ours), MS(readings.last().map_or(0, |it| it.1) + 100))?;
+        let now = time.now(MS(ours), Monotonic(MS(readings.last().map_or(0, |it| it.1) + 100)))?;
         Some((now.as_micros() + 5000) / 10_000 * 10)
     }
 

@@ -12,11 +12,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use chain::{EpochInfo, Feed};
+use chain::{Clock, EpochInfo, Feed, Monotonic};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use types::{AttestationData, Epoch, Hash256, Slot, Spec};
@@ -45,9 +44,6 @@ const WAIT_UNTIL: f64 = 0.9;
 /// half the slot on, and aggregates are due at two thirds.
 const AFTER_CLIENTS: f64 = 0.6;
 
-/// Reads the time since the Unix epoch.
-pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
-
 /// When validators stop waiting for the block of `slot`.
 fn deadline(spec: &Spec, slot: Slot) -> Duration {
     let due = spec.deadlines(slot).votes(spec.slot_duration());
@@ -65,8 +61,8 @@ struct State {
     epochs: BTreeMap<Epoch, EpochInfo>,
     /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
     doubts: BTreeMap<Epoch, Hash256>,
-    /// When each of them came into doubt, by the monotonic clock.
-    doubted_since: BTreeMap<Epoch, Duration>,
+    /// When each of them came into doubt.
+    doubted_since: BTreeMap<Epoch, Monotonic>,
     /// The last epoch whose committees a reorg may have changed without their being read again.
     outdated: Option<Epoch>,
     slots: BTreeMap<Slot, Reports>,
@@ -98,7 +94,7 @@ impl Drop for Question<'_> {
 pub struct BeaconFeed {
     spec: Spec,
     clock: Clock,
-    monotonic: Clock,
+    monotonic: Clock<Monotonic>,
     is_in_step: bool,
     state: RwLock<State>,
     pub(crate) new_doubt: Notify,
@@ -110,11 +106,10 @@ impl BeaconFeed {
     /// Starts from the network file's constants, which are left as they are.
     pub fn new(spec: &Spec, clock: Clock) -> Self {
         let spec = Spec { forks: spec.forks.to_vec().into(), ..spec.clone() };
-        let made = Instant::now();
         Self {
             spec,
             clock,
-            monotonic: Arc::new(move || made.elapsed()),
+            monotonic: Monotonic::clock(),
             is_in_step: false,
             state: RwLock::default(),
             new_doubt: Notify::new(),
@@ -123,7 +118,7 @@ impl BeaconFeed {
     }
 
     /// On another monotonic clock than the machine's.
-    pub fn with_monotonic(self, monotonic: Clock) -> Self {
+    pub fn with_monotonic(self, monotonic: Clock<Monotonic>) -> Self {
         Self { monotonic, ..self }
     }
 
@@ -217,33 +212,39 @@ impl BeaconFeed {
         state.begun = state.begun.max(Some(slot));
     }
 
-    pub(crate) fn monotonic(&self) -> Duration {
+    pub(crate) fn monotonic(&self) -> Monotonic {
         (self.monotonic)()
     }
 
-    /// Notes that the clock of beacon node `rank` was in `range` at some moment since `asked_at`, which is monotonic.
-    pub(crate) fn note_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration, is_prompt: bool) {
+    /// Notes that the clock of beacon node `rank` was in `range` at some moment since `asked_at`.
+    pub(crate) fn note_time(
+        &self,
+        rank: usize,
+        range: Range<Duration>,
+        asked_at: Monotonic,
+        is_prompt: bool,
+    ) {
         let reading = self.reading(range, asked_at);
         let note = if is_prompt { ChainTime::note } else { ChainTime::note_slow };
         note(&mut self.state.write().time, rank, reading, 2 * self.spec.slot_duration());
     }
 
     /// The same for what signers rely on, where every answer counts.
-    pub(crate) fn bound_time(&self, rank: usize, range: Range<Duration>, asked_at: Duration) {
+    pub(crate) fn bound_time(&self, rank: usize, range: Range<Duration>, asked_at: Monotonic) {
         self.bound_latest(rank, range.clone(), asked_at);
         let reading = self.reading(range, asked_at);
         self.state.write().bounds.note(rank, reading, 2 * self.spec.slot_duration());
     }
 
     /// The same from a beacon node that may be unusable. It can bar a slot, and opens none.
-    pub(crate) fn bound_latest(&self, rank: usize, range: Range<Duration>, asked_at: Duration) {
+    pub(crate) fn bound_latest(&self, rank: usize, range: Range<Duration>, asked_at: Monotonic) {
         let reading = self.reading(range, asked_at);
         self.state.write().any_bounds.note(rank, reading, 2 * self.spec.slot_duration());
     }
 
-    fn reading(&self, range: Range<Duration>, asked_at: Duration) -> Reading {
+    fn reading(&self, range: Range<Duration>, asked_at: Monotonic) -> Reading {
         let (at, grain) = (self.monotonic(), range.end.saturating_sub(range.start));
-        Reading { at, range: range.start..range.end.saturating_add(at.saturating_sub(asked_at)), grain }
+        Reading { at, range: range.start..range.end.saturating_add(at.since(asked_at)), grain }
     }
 
     /// The range that the clock of beacon node `rank` is in.
@@ -442,7 +443,7 @@ impl BeaconFeed {
     pub fn has_awaited_committees(&self, slot: Slot) -> Duration {
         let (state, epoch) = (self.state.read(), self.spec.epoch_of(slot));
         let since = state.doubted_since.get(&epoch).filter(|_| state.doubts.contains_key(&epoch));
-        since.map_or(Duration::ZERO, |since| self.monotonic().saturating_sub(*since))
+        since.map_or(Duration::ZERO, |since| self.monotonic().since(*since))
     }
 
     /// Whether the committees that it gave for `epoch`, and no longer keeps, may be those of another fork.

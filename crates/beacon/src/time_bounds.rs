@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use chain::Monotonic;
+
 use crate::chain_time::Reading;
 
 /// Some servers write their `Date` only once in this time.
@@ -32,12 +34,12 @@ impl TimeBounds {
         self.0.insert(rank, reading);
     }
 
-    pub(crate) fn of(&self, rank: usize, monotonic: Duration) -> Option<Range<Duration>> {
+    pub(crate) fn of(&self, rank: usize, monotonic: Monotonic) -> Option<Range<Duration>> {
         Some(self.0.get(&rank)?.range_at(monotonic))
     }
 
     /// By the latest clock.
-    pub(crate) fn at(&self, monotonic: Duration) -> Option<Range<Duration>> {
+    pub(crate) fn at(&self, monotonic: Monotonic) -> Option<Range<Duration>> {
         let ranges = self.0.values().map(|reading| reading.range_at(monotonic));
         ranges.reduce(|a, b| a.start.max(b.start)..a.end.max(b.end))
     }

@@ -21,6 +21,7 @@ mod roster_change;
 mod schedule;
 mod shuffle;
 mod stakes;
+mod time;
 mod toml_file;
 mod validators;
 
@@ -39,5 +40,6 @@ pub use roster_change::RosterChange;
 pub use schedule::RosterSchedule;
 pub use shuffle::shuffle;
 pub use stakes::{StakeRun, Stakes};
+pub use time::{Clock, Monotonic};
 pub use toml_file::from_toml;
 pub use validators::{OperatorRun, Validators};

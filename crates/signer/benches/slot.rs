@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use chain::DevChain;
+use chain::{DevChain, Monotonic};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use sealcast_signer::{
@@ -49,8 +49,12 @@ impl Subject {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).expect("a folder");
         let (slot, calendar) = (slot.clone(), spec.clone());
         let clock: Clock = Arc::new(move || calendar.slot_start(Slot(slot.load(Relaxed))));
-        let options =
-            Options { clock: clock.clone(), monotonic: clock, announce_up_to, ..Options::default() };
+        let options = Options {
+            clock: clock.clone(),
+            monotonic: Monotonic::simulated(clock),
+            announce_up_to,
+            ..Options::default()
+        };
         let store = FileStore::lock(dir.path()).expect("a new folder");
         let held = ValidatorIndex::all(keys).collect::<InteropKeys>().keys(None);
         let mut signer = Signer::open(Bls, spec.clone(), held, store, options).expect("a record");

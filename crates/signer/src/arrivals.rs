@@ -3,7 +3,7 @@
 //! A key that arrives may have been signing elsewhere until that moment, and its seals do not travel with it. So it
 //! gets a [`Horizon`] of its own, as if the signer had just started on an empty disk.
 
-use std::time::Duration;
+use chain::Monotonic;
 
 use crate::horizon::Horizon;
 use crate::record::KeySet;
@@ -31,7 +31,7 @@ impl Arrivals {
         }
     }
 
-    pub(crate) fn follow(&mut self, progress: Progress, asked_at: Duration) {
+    pub(crate) fn follow(&mut self, progress: Progress, asked_at: Monotonic) {
         self.0.iter_mut().for_each(|(_, horizon)| horizon.follow(progress, asked_at));
     }
 

@@ -30,15 +30,12 @@
 //! there it is that of `H`, unless the note rules that out. Only an operator's [vouch](crate::vouch) lifts it.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
+use chain::{Clock, Monotonic};
 use types::{Epoch, FeedKind, Slot, Spec};
 
 use crate::{Reached, Refusal};
-
-/// Reads the time: since the Unix epoch, unless it is said to be monotonic.
-pub type Clock = Arc<dyn Fn() -> Duration + Send + Sync>;
 
 /// An earlier life's clock may have been 250 ms fast, and this one's may be 250 ms slow.
 pub const CLOCK_MARGIN: Duration = Duration::from_millis(500);
@@ -82,9 +79,9 @@ pub struct Latest {
     /// Since the Unix epoch.
     pub time: Duration,
     /// When it was asked for.
-    pub asked_at: Duration,
+    pub asked_at: Monotonic,
     /// When it had come.
-    pub heard_at: Duration,
+    pub heard_at: Monotonic,
 }
 
 /// Whose word it is that a vote is due, and that its source is the chain's.
@@ -121,8 +118,8 @@ impl Ceiling {
 pub(crate) struct Horizon {
     spec: Spec,
     clock: Clock,
-    pub(crate) monotonic: Clock,
-    started: Duration,
+    pub(crate) monotonic: Clock<Monotonic>,
+    started: Monotonic,
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
@@ -147,7 +144,7 @@ pub(crate) struct Horizon {
 
 impl Horizon {
     /// Call it after the folder is locked, when no earlier life can be running.
-    pub(crate) fn new(spec: Spec, clock: Clock, monotonic: Clock) -> Self {
+    pub(crate) fn new(spec: Spec, clock: Clock, monotonic: Clock<Monotonic>) -> Self {
         let mut horizon = Horizon {
             spec,
             clock,
@@ -174,14 +171,14 @@ impl Horizon {
         Horizon::new(self.spec.clone(), self.clock.clone(), self.monotonic.clone())
     }
 
-    /// `asked_at` is monotonic, and no later than the report was made.
-    pub(crate) fn follow(&mut self, progress: Progress, asked_at: Duration) {
+    /// `asked_at` is no later than the report was made.
+    pub(crate) fn follow(&mut self, progress: Progress, asked_at: Monotonic) {
         let begun = slot_after(progress.slot);
         if let Some(slot) = progress.slot.map(|slot| slot.saturating_add(progress.unsure_by)) {
             let next = slot.saturating_add(1);
             // The first report's slot was not over when it was asked for. Later ones show only that theirs has begun by now.
             let floor = match self.begun_by_feed {
-                None => self.floor_if(self.spec.slot_start(next), asked_at.saturating_sub(self.started)),
+                None => self.floor_if(self.spec.slot_start(next), asked_at.since(self.started)),
                 Some(_) => self.floor_if(self.spec.slot_start(slot), self.uptime()),
             };
             self.floor_by_feed = self.floor_by_feed.max(floor.min(next));
@@ -345,12 +342,12 @@ impl Horizon {
     }
 
     fn uptime(&self) -> Duration {
-        (self.monotonic)().saturating_sub(self.started)
+        (self.monotonic)().since(self.started)
     }
 
     /// The first slot that had not begun when this life did, if the time was `time` at the monotonic time `at`.
-    fn slot_after_start(&self, time: Duration, at: Duration) -> Slot {
-        slot_after(self.spec.slot_at(time.saturating_add(self.started).saturating_sub(at)))
+    fn slot_after_start(&self, time: Duration, at: Monotonic) -> Slot {
+        slot_after(self.spec.slot_at(self.started.unix_time(time, at)))
     }
 
     /// The first slot that no earlier life could have signed, if the time was `time` at this `uptime`.

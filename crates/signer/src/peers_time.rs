@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use chain::Monotonic;
+
 /// What a node has learnt by asking its roster peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeersTime<T = Duration> {
@@ -47,5 +49,5 @@ pub struct Reached {
     /// Since the Unix epoch.
     pub time: Duration,
     /// By the signer's monotonic clock.
-    pub by: Duration,
+    pub by: Monotonic,
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bls::Signature;
+use chain::Monotonic;
 use ssz::Encode;
 use types::{AttestationData, FeedKind, Slot, Spec, ValidatorIndex};
 
@@ -38,7 +39,7 @@ pub struct Options<P = Signature> {
     /// The signer's own clock.
     pub clock: Clock,
     /// A clock that is never stepped, counted from any moment.
-    pub monotonic: Clock,
+    pub monotonic: Clock<Monotonic>,
     /// Is told all that the signer does.
     pub observer: Option<Observer<P>>,
 }
@@ -47,12 +48,11 @@ impl<P> Default for Options<P> {
     /// On the machine's clocks.
     fn default() -> Self {
         let clock = Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let made = Instant::now();
         Options {
             min_batch: 2,
             announce_up_to: ANNOUNCE_UP_TO,
             clock,
-            monotonic: Arc::new(move || made.elapsed()),
+            monotonic: Monotonic::clock(),
             observer: None,
         }
     }
@@ -138,7 +138,7 @@ impl<S: Scheme> Signer<S> {
     /// Reads the record, and meanwhile listens for the chain. The later its first report is heard, the more is barred.
     pub(crate) fn start(
         &mut self,
-        mut report: impl FnMut() -> Option<(Progress, Duration)>,
+        mut report: impl FnMut() -> Option<(Progress, Monotonic)>,
     ) -> Result<(), RecordError> {
         if self.unplanned.is_some() {
             let read = std::thread::scope(|scope| {
@@ -208,8 +208,8 @@ impl<S: Scheme> Signer<S> {
         self.follow_report(progress, (self.horizon.monotonic)());
     }
 
-    /// The same for a report that may have been made at any time since `asked_at`, which is monotonic.
-    pub(crate) fn follow_report(&mut self, progress: Progress, asked_at: Duration) {
+    /// The same for a report that may have been made at any time since `asked_at`.
+    pub(crate) fn follow_report(&mut self, progress: Progress, asked_at: Monotonic) {
         self.horizon.follow(progress, asked_at);
         self.arrivals.follow(progress, asked_at);
     }

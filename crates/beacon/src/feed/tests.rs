@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -148,10 +149,11 @@ fn slow_answers_bound_the_present_slot_whatever_our_clock_says() {
                     let now = now.clone();
                     Arc::new(move || ms(now.load(Relaxed).saturating_add_signed(error)))
                 };
-                let feed = BeaconFeed::new(&spec, clock(error)).with_monotonic(clock(0));
+                let feed =
+                    BeaconFeed::new(&spec, clock(error)).with_monotonic(Monotonic::simulated(clock(0)));
                 let date = spec.slot_start(Slot(0)) + ms((asked_at + stamped_after) / 1000 * 1000);
                 for (rank, date) in [(0, date), (1, date - ms(60_000))] {
-                    feed.note_time(rank, date..date + ms(1000), ms(asked_at), false);
+                    feed.note_time(rank, date..date + ms(1000), Monotonic(ms(asked_at)), false);
                 }
                 for _ in 0..50 {
                     let present = Slot(now.load(Relaxed) / 12_000);
@@ -174,12 +176,12 @@ fn a_prompt_answer_that_took_a_while_does_not_bear_out_a_slow_clock() {
     for delay in [300, 1200, 2700] {
         let now = ms(59_900 + delay);
         let feed = BeaconFeed::new(&spec, Arc::new(move || start + ms(59_500)))
-            .with_monotonic(Arc::new(move || now));
-        feed.note_time(0, start + ms(59_000)..start + ms(60_000), ms(59_900), true);
+            .with_monotonic(Monotonic::simulated(Arc::new(move || now)));
+        feed.note_time(0, start + ms(59_000)..start + ms(60_000), Monotonic(ms(59_900)), true);
         assert_eq!(feed.rough_slot(Duration::ZERO), Some((Slot(4), 1)), "after {delay} ms");
         // Any node's quick answer ends the doubt.
         let date = start + ms(now.as_secs() * 1000);
-        feed.note_time(1, date..date + ms(1000), now, true);
+        feed.note_time(1, date..date + ms(1000), Monotonic(now), true);
         assert_eq!(feed.rough_slot(Duration::ZERO), Some((Slot(5), 0)));
     }
 }
@@ -188,10 +190,10 @@ fn a_prompt_answer_that_took_a_while_does_not_bear_out_a_slow_clock() {
 fn after_a_prompt_answer_slow_ones_count_for_nothing() {
     let spec = Spec::ethereum(1);
     let during = |slot| spec.slot_start(Slot(slot))..spec.slot_start(Slot(slot)) + Duration::from_secs(1);
-    let feed =
-        BeaconFeed::new(&spec, Arc::new(Duration::default)).with_monotonic(Arc::new(Duration::default));
+    let feed = BeaconFeed::new(&spec, Arc::new(Duration::default))
+        .with_monotonic(Monotonic::simulated(Arc::new(Duration::default)));
     for (rank, slot, is_prompt, present) in [(0, 9, false, 9), (1, 7, true, 7), (0, 900, false, 7)] {
-        feed.note_time(rank, during(slot), Duration::ZERO, is_prompt);
+        feed.note_time(rank, during(slot), Monotonic(Duration::ZERO), is_prompt);
         assert_eq!(feed.rough_slot(Duration::ZERO), Some((Slot(present), 0)));
     }
 }
@@ -249,7 +251,7 @@ fn a_date_that_was_kept_for_a_second_does_not_hold_back_the_slot_nor_does_a_fast
             Arc::new(move || ahead + Duration::from_millis(ms.load(Relaxed)))
         };
         let feed = BeaconFeed::new(&spec, clock(genesis + Duration::from_millis(fast_by)))
-            .with_monotonic(clock(Duration::ZERO));
+            .with_monotonic(Monotonic::simulated(clock(Duration::ZERO)));
         for (asked_at, second) in
             [(4_050, 4), (7_600, 7), (8_950, 8), (10_600, 9), (11_020, 10), (11_400, 10)]
         {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
 
 use bls::SecretKey;
-use chain::Feed;
+use chain::{Feed, Monotonic};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -86,11 +86,13 @@ impl World {
     }
 
     fn feed(&self) -> BeaconFeed {
-        BeaconFeed::new(&self.spec, self.clock(&self.errors[0])).with_monotonic(self.clock(&Arc::default()))
+        BeaconFeed::new(&self.spec, self.clock(&self.errors[0]))
+            .with_monotonic(Monotonic::simulated(self.clock(&Arc::default())))
     }
 
     fn signer(&self) -> Signer {
-        let (clock, monotonic) = (self.clock(&self.errors[1]), self.clock(&Arc::default()));
+        let (clock, monotonic) =
+            (self.clock(&self.errors[1]), Monotonic::simulated(self.clock(&Arc::default())));
         let (keys, options) =
             (vec![SecretKey::interop(0).into()], Options { clock, monotonic, ..Options::default() });
         let mut signer = Signer::open(Bls, self.spec.clone(), keys, Forgetful, options).unwrap();
@@ -107,8 +109,8 @@ impl World {
     /// An answer arrives that was asked for, and made, so long ago.
     fn answer(&self, feed: &BeaconFeed, rank: usize, teller: Teller, asked_ago: u64, made_ago: u64) {
         let (range, asked_at) = (self.range(teller, self.now() - made_ago), MS(self.now() - asked_ago));
-        feed.bound_time(rank, range.clone(), asked_at);
-        feed.note_time(rank, range, asked_at, asked_ago <= self.spec.slot_ms / 4);
+        feed.bound_time(rank, range.clone(), Monotonic(asked_at));
+        feed.note_time(rank, range, Monotonic(asked_at), asked_ago <= self.spec.slot_ms / 4);
     }
 
     fn word(&self, feed: &BeaconFeed) -> Option<Word> {
@@ -118,13 +120,13 @@ impl World {
         let now = MS(self.now());
         Some((
             progress.within(&self.spec, Some(&bounds)),
-            Latest { time: bounds.end, asked_at: now, heard_at: now },
+            Latest { time: bounds.end, asked_at: Monotonic(now), heard_at: Monotonic(now) },
         ))
     }
 
     fn tell(&self, signer: &mut Signer, (progress, latest): Word) {
         signer.follow(progress);
-        signer.bound(&[Latest { heard_at: MS(self.now()), ..latest }]);
+        signer.bound(&[Latest { heard_at: Monotonic(MS(self.now())), ..latest }]);
     }
 
     /// Whether it signs a block for `slot`, and whether a vote.
@@ -295,7 +297,7 @@ fn lives(seed: u64) -> usize {
             };
             let asked_at = MS(std::mem::replace(&mut own, ask(random))[0]);
             let Some((progress, latest)) = word else { continue };
-            world.tell(&mut signer, (progress, Latest { asked_at, ..latest }));
+            world.tell(&mut signer, (progress, Latest { asked_at: Monotonic(asked_at), ..latest }));
             for slot in (now / slot_ms - 2..=now / slot_ms + 2).map(Slot).filter(|_| is_informed) {
                 let what = [("a block in slot", slot.0), ("a vote in epoch", world.spec.epoch_of(slot))];
                 for (what, _) in what.into_iter().zip(world.signs(&mut signer, slot)).filter(|it| it.1) {
@@ -325,7 +327,7 @@ fn an_unusable_beacon_node_bars_slots_and_opens_none() {
     let world = World::new(12_000, 1);
     let (feed, now) = (world.feed(), MS(world.now()));
     world.answer(&feed, 0, RIGHT, 0, 0);
-    feed.bound_latest(1, now + MS(5000)..now + MS(6000), now);
+    feed.bound_latest(1, now + MS(5000)..now + MS(6000), Monotonic(now));
     assert_eq!(feed.time_bounds(Duration::ZERO), Some(now..now + MS(6000)));
 }
 
@@ -388,7 +390,7 @@ fn a_slow_clock_that_every_beacon_node_shares_reopens_no_slot_if_the_peers_are_r
     world.set_errors(-7000);
     world.go_to(28_000);
     let (feed, mut signer) = (world.feed(), world.signer());
-    signer.hear_peers(Some(&[signer::Reached { time: MS(world.now()), by: MS(world.now()) }]));
+    signer.hear_peers(Some(&[signer::Reached { time: MS(world.now()), by: Monotonic(MS(world.now())) }]));
     for at in [28_000, 32_000] {
         world.go_to(at);
         (0..2).for_each(|rank| world.answer(&feed, rank, slow, 0, 0));

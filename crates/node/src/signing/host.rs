@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use chain::{Feed, Registry};
+use chain::{Feed, Monotonic, Registry};
 use protocol::{Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
@@ -118,13 +118,13 @@ impl Host for NodeHost {
             .then(|| Progress { slot, unsure_by, source }.within(spec, feed.time_bounds(now).as_ref()))
     }
 
-    fn latest(&mut self, monotonic: &signer::Clock) -> Vec<Latest> {
+    fn latest(&mut self, monotonic: &signer::Clock<Monotonic>) -> Vec<Latest> {
         let asked_at = monotonic();
         let bounds = self.node.chain().feed().time_bounds(self.node.clock().chain_time());
         Vec::from_iter(bounds.map(|bounds| Latest { time: bounds.end, asked_at, heard_at: monotonic() }))
     }
 
-    fn peers_time(&mut self, monotonic: &signer::Clock) -> Option<Vec<Reached>> {
+    fn peers_time(&mut self, monotonic: &signer::Clock<Monotonic>) -> Option<Vec<Reached>> {
         // In this order, a pause in between can only raise the floor.
         let by = monotonic();
         let word = self.node.peers_time().map(|time| Reached { time, by });

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bls::SecretKey;
+use chain::Monotonic;
 use serde_json::json;
 use tempfile::TempDir;
 use types::{AttestationData, PublicKeyBytes, Slot, ValidatorIndex};
@@ -100,7 +101,8 @@ impl Machine {
         );
         let (slot, of) = (self.slot.clone(), spec.clone());
         let clock: Clock = Arc::new(move || of.slot_start(Slot(slot.load(Relaxed))));
-        let options = Options { clock: clock.clone(), monotonic: clock, ..Options::default() };
+        let options =
+            Options { clock: clock.clone(), monotonic: Monotonic::simulated(clock), ..Options::default() };
         let signer = Signer::unread(Bls, spec, ready, store, options).held_to(keys.floors());
         let routine = Routine { batches: false, script: None };
         let service = Service::start(signer, routine, |_| Idle(self.slot.clone()))?;

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use chain::Monotonic;
 use futures::TryStreamExt;
 use futures::future::{OptionFuture, join3};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -54,7 +55,7 @@ pub(super) struct Follower {
     pub spec: Spec,
     pub clock: Clock,
     /// The signer's own.
-    pub monotonic: Clock,
+    pub monotonic: Clock<Monotonic>,
     pub knowledge: Arc<Knowledge>,
     pub signer: Mailbox,
     pub metrics: Arc<Metrics>,

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
+use chain::Monotonic;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc::Sender;
 use tokio::sync::{Notify, oneshot};
@@ -55,7 +56,7 @@ pub(super) struct Knowledge {
 struct Known {
     progress: Option<Progress>,
     /// When the oldest report in it was asked for.
-    asked_at: Option<Duration>,
+    asked_at: Option<Monotonic>,
     /// Each node's last word on how late it can be, by its place in the list.
     latest: BTreeMap<usize, Latest>,
     /// The last word of each node's peers, once any node has done asking them.
@@ -104,7 +105,7 @@ impl Knowledge {
         progress: Progress,
         head: Option<AttestationData>,
         key_changes: u64,
-        asked_at: Duration,
+        asked_at: Monotonic,
     ) {
         let mut known = self.lock();
         if key_changes != known.key_changes {
@@ -139,14 +140,13 @@ impl Knowledge {
 
     /// Takes a word that was given within the monotonic times `given`. A node that has restarted, or has lost its peers,
     /// takes back nothing that they said.
-    pub(super) fn hear_peers(&self, rank: usize, word: PeersTime, given: Range<Duration>) {
+    pub(super) fn hear_peers(&self, rank: usize, word: PeersTime, given: Range<Monotonic>) {
         if !word.holds_up(self.has_keystores) {
             let mut known = self.lock();
             let words = known.peers_time.get_or_insert_default();
             if let Some(time) = word.told() {
                 // It moves the last word no further than it must, so a slow answer neither bars more nor less.
-                let expected =
-                    words.get(&rank).map(|last| last.by.saturating_add(time).saturating_sub(last.time));
+                let expected = words.get(&rank).map(|last| last.by.when(last.time, time));
                 let by = expected.unwrap_or_default().min(given.end).max(given.start);
                 words.insert(rank, Reached { time, by });
             }
@@ -277,15 +277,15 @@ impl Host for RemoteHost {
         self.knowledge.lock().progress
     }
 
-    fn progress_asked_at(&mut self) -> Option<Duration> {
+    fn progress_asked_at(&mut self) -> Option<Monotonic> {
         self.knowledge.lock().asked_at
     }
 
-    fn latest(&mut self, _: &Clock) -> Vec<Latest> {
+    fn latest(&mut self, _: &Clock<Monotonic>) -> Vec<Latest> {
         self.knowledge.latest()
     }
 
-    fn peers_time(&mut self, _: &Clock) -> Option<Vec<Reached>> {
+    fn peers_time(&mut self, _: &Clock<Monotonic>) -> Option<Vec<Reached>> {
         self.knowledge.peers_time()
     }
 
@@ -364,7 +364,11 @@ mod tests {
         let knowledge = Knowledge::new(&[]);
         let answers = [[100, 2, 3], [50, 1, 4], [60, 6, 7], [90, 5, 8]].map(|seconds| {
             let [time, asked_at, heard_at] = seconds.map(Duration::from_secs);
-            knowledge.bound(0, Latest { time, asked_at, heard_at }, 0);
+            knowledge.bound(
+                0,
+                Latest { time, asked_at: Monotonic(asked_at), heard_at: Monotonic(heard_at) },
+                0,
+            );
             knowledge.latest()[0].time.as_secs()
         });
         assert_eq!(answers, [100, 100, 60, 90]);
@@ -374,8 +378,12 @@ mod tests {
     fn the_peers_word_is_awaited_and_then_outlasts_slow_answers_and_a_restart_of_the_node() {
         let (knowledge, second) = (Knowledge::new(&[]), Duration::from_secs);
         let ahead_after = |word: PeersTime<u64>, asked_at, heard_at| {
-            knowledge.hear_peers(0, word.map(second), second(asked_at)..second(heard_at));
-            knowledge.peers_time().map(|words| (words[0].time - words[0].by).as_secs())
+            knowledge.hear_peers(
+                0,
+                word.map(second),
+                Monotonic(second(asked_at))..Monotonic(second(heard_at)),
+            );
+            knowledge.peers_time().map(|words| (words[0].time - words[0].by.0).as_secs())
         };
         assert_eq!(ahead_after(PeersTime::Asking, 0, 0), None);
         assert_eq!(ahead_after(PeersTime::Told(103), 1, 5), Some(102));
@@ -394,13 +402,13 @@ mod tests {
             at(5),
             Some(AttestationData { slot: Slot(5), ..AttestationData::default() }),
             0,
-            Duration::ZERO,
+            Monotonic::default(),
         );
         knowledge.set_keys(Vec::new());
-        knowledge.hear(at(6), None, 0, Duration::ZERO);
+        knowledge.hear(at(6), None, 0, Monotonic::default());
         assert_eq!(knowledge.lock().progress, None);
         assert!(!knowledge.has_head(Slot(5)), "the nodes must be asked again");
-        knowledge.hear(at(7), None, 1, Duration::ZERO);
+        knowledge.hear(at(7), None, 1, Monotonic::default());
         assert_eq!(knowledge.lock().progress, Some(at(7)));
     }
 
@@ -414,7 +422,7 @@ mod tests {
                 Progress { slot: Some(slot), unsure_by: 0, source: None },
                 Some(head),
                 0,
-                Duration::ZERO,
+                Monotonic::default(),
             );
             knowledge.learn_duties(
                 slot.0,
@@ -433,7 +441,12 @@ mod tests {
     fn a_report_that_the_signer_has_not_read_is_not_lost_to_the_next() {
         let knowledge = Knowledge::new(&[]);
         for (slot, unsure_by, source) in [(5, 3, Some(2)), (6, 0, None), (4, 1, Some(1))] {
-            knowledge.hear(Progress { slot: Some(Slot(slot)), unsure_by, source }, None, 0, Duration::ZERO);
+            knowledge.hear(
+                Progress { slot: Some(Slot(slot)), unsure_by, source },
+                None,
+                0,
+                Monotonic::default(),
+            );
         }
         let all = Progress { slot: Some(Slot(6)), unsure_by: 2, source: Some(2) };
         assert_eq!(knowledge.lock().progress, Some(all));
@@ -441,7 +454,7 @@ mod tests {
 
     #[test]
     fn reports_are_as_old_as_the_first_question_since_the_keys_changed() {
-        let (knowledge, second) = (Knowledge::new(&[]), Duration::from_secs);
+        let (knowledge, second) = (Knowledge::new(&[]), |at| Monotonic(Duration::from_secs(at)));
         [5, 3, 7].into_iter().for_each(|at| knowledge.hear(Progress::default(), None, 0, second(at)));
         assert_eq!(knowledge.lock().asked_at, Some(second(3)));
         knowledge.set_keys(Vec::new());

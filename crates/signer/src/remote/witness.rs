@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use chain::Monotonic;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -24,7 +25,7 @@ pub(super) const TIME_KEEPS: Duration = Duration::from_millis(100);
 pub(super) struct Witnesses {
     pub nodes: Vec<Client>,
     pub knowledge: Arc<Knowledge>,
-    pub monotonic: Clock,
+    pub monotonic: Clock<Monotonic>,
     /// How long to wait for the first answer.
     pub patience: Duration,
     /// When they had last been asked, and whether any answered.
@@ -60,7 +61,7 @@ pub(super) struct Witness<'a> {
     pub node: &'a Client,
     pub rank: usize,
     pub knowledge: &'a Knowledge,
-    pub monotonic: &'a Clock,
+    pub monotonic: &'a Clock<Monotonic>,
 }
 
 impl Witness<'_> {
@@ -86,7 +87,7 @@ impl Witness<'_> {
     }
 
     /// Takes an answer that has just come. `key_changes` and `asked_at` are as of its question.
-    pub(super) fn note(&self, status: &Status, key_changes: u64, asked_at: Duration) {
+    pub(super) fn note(&self, status: &Status, key_changes: u64, asked_at: Monotonic) {
         let heard_at = (self.monotonic)();
         self.knowledge.hear_peers(self.rank, status.peers, asked_at..heard_at);
         if let Some(bounds) = &status.bounds {
@@ -124,7 +125,8 @@ mod tests {
         let answer = async move || reply(bound.load(Relaxed));
         tokio::spawn(axum::serve(port, Router::new().fallback(answer)).into_future());
         let node = &Client::new(&url, None, None, Duration::from_secs(600)).unwrap();
-        let (knowledge, monotonic): (_, &Clock) = (&Knowledge::new(&[]), &(Arc::new(Duration::default) as _));
+        let (knowledge, monotonic) =
+            (&Knowledge::new(&[]), &Monotonic::simulated(Arc::new(Duration::default)));
         let heard = async {
             for ms in latest_ms {
                 told.store(ms, Relaxed);
@@ -157,7 +159,7 @@ mod tests {
         let witnesses = Witnesses {
             nodes: vec![Client::new(&url, None, None, Duration::from_secs(600)).unwrap()],
             knowledge: Arc::new(Knowledge::new(&[])),
-            monotonic: Arc::new(move || began.elapsed()),
+            monotonic: Arc::new(move || Monotonic(began.elapsed())),
             patience: PATIENCE,
             asked: Mutex::default(),
         };

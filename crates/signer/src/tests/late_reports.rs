@@ -29,8 +29,8 @@ impl Host for Late {
         self.forgets = self.forgets.map(|_| true);
     }
 
-    fn progress_asked_at(&mut self) -> Option<Duration> {
-        self.asked_at
+    fn progress_asked_at(&mut self) -> Option<Monotonic> {
+        self.asked_at.map(Monotonic)
     }
 
     fn duties(&mut self, _: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
@@ -107,7 +107,7 @@ fn restored() -> (Rig, Signer, Reached) {
     rig.tell(&mut signer, LAST - 2);
     rig.set_clock(LAST + 2, 1400);
     rig.tell(&mut signer, LAST);
-    (rig, signer, Reached { time: now, by: now })
+    (rig, signer, Reached { time: now, by: Monotonic(now) })
 }
 
 #[test]

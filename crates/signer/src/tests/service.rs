@@ -197,7 +197,7 @@ impl Host for Asking {
         Some(Progress { slot: Some(Slot(5)), unsure_by: 0, source: Some(self.0.source.epoch) })
     }
 
-    fn peers_time(&mut self, _: &Clock) -> Option<Vec<Reached>> {
+    fn peers_time(&mut self, _: &Clock<Monotonic>) -> Option<Vec<Reached>> {
         None
     }
 
@@ -270,7 +270,8 @@ fn a_record_that_takes_into_the_next_slot_to_open_bars_no_more() {
     rig.set_clock(Slot(5), 2000);
     let now_ms = rig.now_ms.clone();
     let clock: Clock = Arc::new(move || Duration::from_millis(now_ms.load(Relaxed)));
-    let options = Options { clock: clock.clone(), monotonic: clock, ..Options::default() };
+    let options =
+        Options { clock: clock.clone(), monotonic: Monotonic::simulated(clock), ..Options::default() };
     let monotonic = options.monotonic.clone();
     let store = Stalled(FileStore::lock(rig.dir.path()).unwrap(), told);
     let mut signer = Signer::unread(Bls, rig.spec.clone(), Vec::new(), store, options);

@@ -108,7 +108,7 @@ impl Desk {
             min_batch: world.settings.min_batch,
             announce_up_to: world.settings.announce_up_to,
             clock: clock(|moment| moment.now.saturating_add_signed(moment.skew)),
-            monotonic: clock(|moment| moment.now),
+            monotonic: signer::Monotonic::simulated(clock(|moment| moment.now)),
             observer: Some(Arc::new(move |what, validators, step| {
                 observed
                     .lock()

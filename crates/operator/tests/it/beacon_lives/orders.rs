@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use beacon::{BeaconFeed, BeaconNode, Pool};
 use bls::SecretKey;
-use chain::Feed;
+use chain::{Feed, Monotonic};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use signer::{Bls, Changes, Clock, Duty, Options, Progress, RecordError, Row, Signer, Store};
@@ -120,7 +120,8 @@ impl World {
         self.now_ms.store(self.unix_time(at).as_millis() as u64, Relaxed);
         self.error_ms.store(error_ms, Relaxed);
         self.beacon_nodes.iter().for_each(FakeBeaconNode::tell_of_head);
-        let (clock, monotonic) = (clock(&self.now_ms, &self.error_ms), clock(&self.now_ms, &Arc::default()));
+        let (clock, monotonic) =
+            (clock(&self.now_ms, &self.error_ms), Monotonic::simulated(clock(&self.now_ms, &Arc::default())));
         let feed = Arc::new(BeaconFeed::new(&self.spec, clock.clone()).with_monotonic(monotonic.clone()));
         let up = self.beacon_nodes.iter().filter(|node| node.behaviour.lock().is_up);
         let nodes =
