@@ -240,7 +240,7 @@ impl Keystore {
         if value["version"] != VERSION {
             return Err(malformed("its version is not 4"));
         }
-        serde_json::from_value(value).map_err(|error| KeystoreError::Malformed(error.to_string()))
+        serde_path_to_error::deserialize(value).map_err(|error| KeystoreError::Malformed(error.to_string()))
     }
 
     /// Encrypts a key, with a fresh salt.
