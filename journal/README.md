@@ -61,6 +61,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
 | [history-with-the-keys](history-with-the-keys.md) | Where must imported history and word of an export live, so that losing a data folder loses neither? |
 | [users-files](users-files.md) | How are keystores found and text read, as other clients and Windows leave them? |
+| [plumbing](plumbing.md) | Which repeated or hand-made plumbing was merged, and which libraries were turned down? |
 | [blocks](blocks.md) | How does an operator send sealed batches and still propose blocks? |
 | [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
 | [across-a-restart](across-a-restart.md) | How does what a node confirmed or served outlive it, whose seats does a sum go by, and what can still be lost? |
