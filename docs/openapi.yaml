@@ -1173,6 +1173,15 @@ components:
           type: array
           items: {type: object, required: [validator, stake], properties: {validator: *uint, stake: *uint}}
         exits: *uints
+        upgrade:
+          description: The version of the wire from this epoch or a later one on. It replaces an upgrade that has not begun.
+          type: object
+          required: [epoch, wire]
+          properties: {epoch: *uint, wire: *uint}
+        extensions:
+          description: What a later release reads. A node keeps it, and passes over the names that it does not know.
+          type: object
+          additionalProperties: {type: string}
     Outcome:
       description: docs/guides/watching.md explains each, with its reasons.
       enum: [in_block, delivered, counted, late, pending, unconfirmed, left_out, refused, not_signed, missed, not_seen, no_duty, unknown]
@@ -1275,8 +1284,9 @@ components:
           items:
             type: object
             required: [reason, message, nodes]
-            properties: {reason: {enum: [no_room, bad_signature, not_active, untimely, key_in_use, busy, banned]}, message: {type: string}, nodes: *number}
+            properties: {reason: {enum: [no_room, bad_signature, not_active, untimely, key_in_use, busy, banned, other]}, message: {type: string}, nodes: *number}
         trouble: &trouble {type: [string, "null"], description: "Why no validator can vote here, with the fix."}
+        upgrade_due: {type: [string, "null"], description: "A coming upgrade that this release cannot follow, with the fix."}
         beacon_nodes:
           description: In order of preference. Only those who may write are told their addresses and problems.
           type: array

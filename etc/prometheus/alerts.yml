@@ -113,6 +113,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds less than two thirds of the votes that it expects"
           description: If other nodes hold more, this one is cut off. If not, many validators are offline.
+      - alert: SealcastUpgradeDue
+        expr: sealcast_upgrade_deadline_timestamp_seconds > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} counts no vote from {{ $value | humanizeTimestamp }} on, unless it is upgraded"
+          description: "`sealcast doctor` names the version of the wire that the new release must speak."
       - alert: SealcastOverloaded
         expr: increase(sealcast_dropped_requests_total[5m]) > 0
         labels: { severity: warning }

@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{AttestationData, Checkpoint, Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
-use crate::{Committees, Registry, Roster};
+use crate::{Committees, Registry, Roster, Upgrade};
 
 /// Who takes part in an epoch. Once a feed has given it, it changes only if a beacon chain reorganises to
 /// other committees; slots that are prepared by then keep theirs.
@@ -47,6 +47,11 @@ pub trait Feed: Send + Sync + 'static {
 
     /// Every operator that the chain has moved the validator from or to, in any epoch, even one that is still to come.
     fn moved_among(&self, _: ValidatorIndex) -> Vec<Option<NodeId>> {
+        Vec::new()
+    }
+
+    /// The upgrades that the chain has named, past ones too, in order of epoch. Each must be here before its epoch is given.
+    fn upgrades(&self) -> Vec<Upgrade> {
         Vec::new()
     }
 

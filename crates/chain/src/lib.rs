@@ -23,6 +23,7 @@ mod shuffle;
 mod stakes;
 mod time;
 mod toml_file;
+mod upgrade;
 mod validators;
 
 pub use chain::Chain;
@@ -42,4 +43,5 @@ pub use shuffle::shuffle;
 pub use stakes::{StakeRun, Stakes};
 pub use time::{Clock, Monotonic};
 pub use toml_file::from_toml;
+pub use upgrade::{Extensions, FIRST_WIRE, Upgrade};
 pub use validators::{OperatorRun, Validators};

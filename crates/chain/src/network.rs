@@ -9,9 +9,10 @@ use tree_hash::Hash256;
 use types::{Bitlist, Epoch, FeedKind, Homes, MAX_COMMITTEE_SIZE, MAX_VALIDATORS, Spec};
 
 use crate::disk::write_atomically;
+use crate::upgrade::check_wire;
 use crate::{
     DevChain, KeyTable, KeyTableError, OperatorRun, PeerId, Registry, Roster, RosterChange, RosterNode,
-    StakeRun, Stakes, Validators, from_toml,
+    StakeRun, Stakes, Upgrade, Validators, from_toml,
 };
 
 /// Why a network file could not be used.
@@ -140,6 +141,11 @@ impl Network {
         roster
     }
 
+    /// The upgrades that this file names, in order of epoch.
+    pub fn upgrades(&self) -> Vec<Upgrade> {
+        self.changes.iter().filter_map(|it| Some(Upgrade { epoch: it.epoch, wire: it.wire? })).collect()
+    }
+
     /// A node's entry in `epoch`, or else the one with which it will join.
     pub fn entry_of(&self, peer: &PeerId, epoch: Epoch) -> Option<RosterNode> {
         let last_in = |changes: &[RosterChange]| {
@@ -240,7 +246,7 @@ impl Network {
         if self.spec.feed == FeedKind::External && !self.changes.is_empty() {
             return Err(
                 "this network's feed is external, so its chain changes the roster; remove [[change]], \
-                        and send `nodes` with the epoch"
+                        and send `nodes` or `upgrade` with the epoch"
                     .into(),
             );
         }
@@ -250,6 +256,7 @@ impl Network {
             if previous.replace(change.epoch) > Some(change.epoch) {
                 return Err(problem("list changes in order of epoch".into()));
             }
+            change.wire.map_or(Ok(()), check_wire).map_err(problem)?;
             change.check_and_apply_to(&mut roster).map_err(problem)?;
             self.check_operators(&change.operators, self.validators_in_changes(), &roster)
                 .map_err(problem)?;

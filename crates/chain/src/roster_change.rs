@@ -1,9 +1,9 @@
-//! A `[[change]]` of a network file: what happens to the roster, and to who runs which validator, at one epoch.
+//! A `[[change]]` of a network file: what happens to the roster, to who runs which validator, and to the wire, at one epoch.
 
 use serde::{Deserialize, Serialize};
 use types::Epoch;
 
-use crate::{NumberedNode, OperatorRun, Roster};
+use crate::{Extensions, NumberedNode, OperatorRun, Roster};
 
 /// Takes effect at its epoch's first slot, and stays in the file for good.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -11,12 +11,18 @@ use crate::{NumberedNode, OperatorRun, Roster};
 pub struct RosterChange {
     /// The first epoch with this change.
     pub epoch: Epoch,
+    /// The version of the wire from then on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wire: Option<u8>,
     /// Validators that get another operator, as `[first validator, count, node]`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operators: Vec<OperatorRun>,
     /// Nodes that join, move or leave. Each replaces the entry with its id, or has the next free id.
     #[serde(rename = "node", default, skip_serializing_if = "Vec::is_empty")]
     pub nodes: Vec<NumberedNode>,
+    /// What a later release adds.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
 
 impl RosterChange {

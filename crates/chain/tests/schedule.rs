@@ -64,6 +64,16 @@ fn only_changes_that_are_still_to_come_may_be_edited() {
 }
 
 #[test]
+fn an_upgrade_and_what_a_later_release_adds_are_taken_and_handed_on() {
+    let schedule = RosterSchedule::new(parse("").unwrap());
+    let later = parse("[[change]]\nepoch = 10\nwire = 9\nextensions = { hint = 'later' }").unwrap();
+    assert_eq!(schedule.update(later, 5), Ok(vec![10]));
+    assert_eq!(schedule.network().upgrades(), [sealcast_chain::Upgrade { epoch: 10, wire: 9 }]);
+    assert!(schedule.network().canonical_text().contains(r#"hint = "later""#));
+    assert!(parse("[[change]]\nepoch = 10\nwire = 4").unwrap_err().contains("wire is 4"));
+}
+
+#[test]
 fn a_change_is_taken_wherever_its_file_says_that_the_key_table_lies() {
     let (schedule, mut new) = (RosterSchedule::new(parse("").unwrap()), parse(&join(10)).unwrap());
     new.registry.keys = "/shared/network.keys".into();

@@ -32,7 +32,7 @@ pub(crate) type Hint = [u8; 4];
 /// The start of a digest of the sender's [`Constants`](crate::Constants).
 pub(crate) type Fingerprint = [u8; 3];
 
-/// A packet's first byte. Its upper half is the version.
+/// A packet's first byte. A later release may add kinds, which this one drops in silence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
 pub(crate) enum Kind {
@@ -93,6 +93,11 @@ impl Header {
     }
 }
 
+/// The sender that a datagram names, whatever its kind.
+pub(crate) fn sender(datagram: &[u8]) -> Option<Hint> {
+    (OVERHEAD..=MAX_DATAGRAM).contains(&datagram.len()).then(|| nonce(datagram))?.first_chunk().copied()
+}
+
 /// The sender and the stamp, from bytes that start with a header.
 pub(crate) fn nonce(clear: &[u8]) -> [u8; 12] {
     std::array::from_fn(|index| clear[4 + index])
@@ -117,9 +122,9 @@ impl<'a> Packet<'a> {
                 (OVERHEAD..=MAX_DATAGRAM, HEADER)
             }
             Kind::Question | Kind::Answer | Kind::Relay => (OVERHEAD..=MAX_DATAGRAM, HEADER),
-            Kind::Welcome => (WELCOME_BYTES..=WELCOME_BYTES, HEADER),
+            Kind::Welcome => (WELCOME_BYTES..=MAX_DATAGRAM, HEADER),
             Kind::Hello if datagram.len() == HELLO_BYTES => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
-            Kind::Hello => (MEMBERS_HELLO_BYTES..=MEMBERS_HELLO_BYTES, HELLO_BYTES - size_of::<Tag>()),
+            Kind::Hello => (MEMBERS_HELLO_BYTES..=MAX_DATAGRAM, HELLO_BYTES - size_of::<Tag>()),
             Kind::Refusal => (REFUSAL_BYTES..=REFUSAL_BYTES, rest.len()),
             Kind::Challenge => (CHALLENGE_BYTES..=CHALLENGE_BYTES, rest.len()),
             Kind::TimeQuestion => (TIME_QUESTION_BYTES..=TIME_QUESTION_BYTES, rest.len()),
@@ -162,9 +167,9 @@ mod tests {
                 (32, 1232),
                 (32, 1232),
                 (32, 1232),
-                (80, 192),
+                (80, 1232),
                 (48, 48),
-                (40, 40),
+                (40, 1232),
                 (32, 1232),
                 (32, 1232),
                 (80, 80),

@@ -47,4 +47,6 @@ pub enum Refusal {
          so if it comes back, check that all follow the same chain"
     )]
     Banned = 6,
+    #[error("this release does not know the reason that it was given; upgrade it")]
+    Other = 255,
 }

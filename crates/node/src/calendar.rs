@@ -20,6 +20,7 @@ use crate::clock::LONGEST_SLEEP;
 use crate::handle::{Prepared, Request};
 use crate::own_validators::OwnValidators;
 use crate::stack::Stack;
+use crate::upgrade::can_follow;
 use crate::verify::Verifier;
 
 /// The share of a slot after which the next is prepared: past the deadline, until which repair may need all the CPU,
@@ -85,7 +86,8 @@ impl Calendar {
             } else if self.prepare(slot) {
                 has_begun = true;
             } else {
-                if slot == current && warned.replace(slot) != Some(slot) {
+                let can_follow = can_follow(&self.handle, self.handle.chain().spec().epoch_of(slot));
+                if can_follow && slot == current && warned.replace(slot) != Some(slot) {
                     warn!(
                         slot = slot.0,
                         "the chain feed has not told this slot's committees; no vote can be counted"
@@ -119,7 +121,7 @@ impl Calendar {
         }
     }
 
-    /// False if the feed does not know the slot yet.
+    /// False if the feed does not know the slot yet, or this release does not speak its wire.
     fn prepare(&mut self, slot: Slot) -> bool {
         let began = Instant::now();
         let Some((prepared, committees)) = self.draw(slot) else { return false };
@@ -138,7 +140,7 @@ impl Calendar {
     fn draw(&mut self, slot: Slot) -> Option<(Prepared, Arc<Committees>)> {
         let chain = self.handle.chain().clone();
         let epoch = chain.spec().epoch_of(slot);
-        let info = chain.feed().epoch(epoch)?;
+        let info = chain.feed().epoch(epoch).filter(|_| can_follow(&self.handle, epoch))?;
         chain.forget_before(epoch.saturating_sub(1));
         let committees = chain.committees_of(epoch, &info);
         // Our own feeds refuse such an epoch, but that of a program around this node may not.

@@ -106,6 +106,7 @@ pub(crate) struct Basics {
     pub(crate) clock: Clock,
     pub(crate) identity: PeerId,
     pub(crate) strategy: &'static str,
+    pub(crate) newest_wire: u8,
     pub(crate) recent: Recent,
     pub(crate) stopped_nodes: Vec<NodeId>,
     pub(crate) started: Instant,
@@ -234,6 +235,10 @@ impl Handle {
 
     pub(crate) fn recent(&self) -> &Recent {
         &self.0.basics.recent
+    }
+
+    pub(crate) fn newest_wire(&self) -> u8 {
+        self.0.basics.newest_wire
     }
 
     pub(crate) fn stopped_nodes(&self) -> &[NodeId] {

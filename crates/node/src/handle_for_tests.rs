@@ -42,6 +42,7 @@ impl Handle {
             clock: Clock::default(),
             identity: identity::peer_id(&Identity::generate()),
             strategy: GRID,
+            newest_wire: protocol::wire::VERSION,
             started: Instant::now(),
         };
         (folder, Self::new(basics).0)

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use crate::Handle;
 use crate::report::TOLERATED_SKEW;
+use crate::upgrade::outdated;
 
 /// A chain that has given no value for this many slots has stopped, as far as this node can tell.
 const SILENT_SLOTS: u32 = 3;
@@ -54,7 +55,11 @@ pub(crate) fn out_of_step(node: &Handle) -> Option<f64> {
 
 /// None while the node has a chain to vote on, or is only catching up with its peers.
 pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
-    stoppage(node, is_trusted).or_else(|| unread_committees(node))
+    stoppage(node, is_trusted).or_else(|| counts_nothing(node))
+}
+
+fn counts_nothing(node: &Handle) -> Option<Trouble> {
+    outdated(node).filter(|it| it.has_begun).map(|it| it.message).or_else(|| unread_committees(node))
 }
 
 /// After an ordinary reorg they are read well within a slot.
@@ -83,8 +88,8 @@ pub(crate) fn stoppage(node: &Handle, is_trusted: bool) -> Option<Trouble> {
             names.join(", ")
         ));
     }
-    if let Some(unread) = unread_committees(node).filter(|_| !hands_over(node)) {
-        return Some(unread);
+    if let Some(trouble) = counts_nothing(node).filter(|_| !hands_over(node)) {
+        return Some(trouble);
     }
     let (spec, feed, slot) = (node.chain().spec(), node.chain().feed(), node.current_slot()?);
     let mut recent = slot.checked_sub(SILENT_SLOTS.into())?.through(slot);

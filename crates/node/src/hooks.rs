@@ -15,6 +15,8 @@ pub(crate) type BeforeReading = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + 
 pub struct Hooks {
     /// Another core and transport, in place of the grid.
     pub stack: Option<Arc<dyn Stack>>,
+    /// Has it play a release that speaks the wire up to this version.
+    pub newest_wire: Option<u8>,
     /// Shapes sealed datagrams.
     pub shaper: Option<Box<dyn net::Shaper>>,
     /// A skewed clock.

@@ -81,6 +81,7 @@ pub struct Metrics {
     pub(crate) check_time: Histogram,
     pub(crate) preparation_time: Real,
     pub(crate) disk_sync_time: Histogram,
+    pub(crate) upgrade_deadline: Real,
     pub(crate) requests_queued: Gauge,
     pub(crate) requests_dropped: Counter,
     cpu: Counter<f64, AtomicU64>,
@@ -214,6 +215,11 @@ impl Metrics {
                 "disk_sync_seconds",
                 "Time to make the signing record durable",
                 0.001,
+            ),
+            upgrade_deadline: add(
+                r,
+                "upgrade_deadline_timestamp_seconds",
+                "The Unix time of an upgrade that this release cannot follow, or 0",
             ),
             requests_queued: add(
                 r,

@@ -110,6 +110,7 @@ async fn serve(
         clock: hooks.clock.clone(),
         identity: identity::peer_id(&identity),
         strategy: stack.name(),
+        newest_wire: hooks.newest_wire.unwrap_or(protocol::wire::VERSION),
         started: born,
         stopped_nodes: config.stopped_nodes.clone(),
         recent,
@@ -175,6 +176,7 @@ async fn serve(
         OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news, on_reshuffle))));
     handle.spawn("report", report::run(handle.clone(), summarised));
     handle.spawn("reload", reload::run(handle.clone(), config.network.clone(), config.listen));
+    handle.spawn("upgrade", crate::upgrade::warn_operator(handle.clone()));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
 
     let signer_failed = async {

@@ -10,7 +10,8 @@ use types::{Epoch, Homes, NodeId, Spec, ValidatorIndex};
 use super::error::{FeedError, invalid};
 use super::listing;
 use super::update::{EpochUpdate, Joiner, Move, StakeChange};
-use crate::{Deposit, EpochInfo, PeerId, Registry, RegistryError, Roster, RosterNode};
+use crate::upgrade::check_wire;
+use crate::{Deposit, EpochInfo, Extensions, PeerId, Registry, RegistryError, Roster, RosterNode, Upgrade};
 
 /// A part of an epoch that was left out. The rest took effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -43,6 +44,10 @@ pub(super) struct Change {
     stakes: Vec<StakeChange>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     exits: Vec<ValidatorIndex>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) upgrade: Option<Upgrade>,
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    extensions: Extensions,
 }
 
 /// Consecutive deposits that differ only in their keys.
@@ -75,6 +80,7 @@ impl Change {
         spec: &Spec,
         before: &EpochInfo,
     ) -> Result<Checked, FeedError> {
+        update.upgrade.map_or(Ok(()), |upgrade| check_upgrade(upgrade, update.epoch))?;
         let (nodes, bad_nodes) = listing::sift(&before.roster, &update.nodes);
         let refusal = |(at, message)| Refused { field: format!("nodes[{at}]"), message };
         let mut refused = Vec::from_iter(bad_nodes.into_iter().map(refusal));
@@ -109,6 +115,8 @@ impl Change {
             moves: moves.map(|(_, it)| it.clone()).collect(),
             stakes: update.stakes.clone(),
             exits: update.exits.iter().map(|it| it.value).collect(),
+            upgrade: update.upgrade,
+            extensions: update.extensions.clone(),
         };
         let mut after = before.clone();
         let moved = change.apply(spec, &mut after, Registry::check_new)?;
@@ -181,6 +189,13 @@ fn proven_keys(joiners: &[Joiner]) -> Result<Vec<PublicKey>, FeedError> {
     let keys = Deposit::check_all(&Vec::from_iter(joiners.iter().map(deposit)));
     let keys = keys.map_err(|(at, error)| invalid(&format!("deposits[{at}]"), error))?;
     Ok(keys.iter().map(|it| *it.key()).collect())
+}
+
+fn check_upgrade(upgrade: Upgrade, named_in: Epoch) -> Result<(), FeedError> {
+    if upgrade.epoch < named_in {
+        return Err(invalid("upgrade.epoch", format!("it must be {named_in} or later")));
+    }
+    check_wire(upgrade.wire).map_err(|problem| invalid("upgrade", problem))
 }
 
 fn check_committees(spec: &Spec, epoch: Epoch, registry: &Registry) -> Result<(), FeedError> {

@@ -9,7 +9,7 @@ use super::change::{Change, Moved, Refused};
 use super::error::FeedError;
 use super::log::Position;
 use super::update::EpochUpdate;
-use crate::{EpochInfo, LogPrefix, Manifest};
+use crate::{EpochInfo, LogPrefix, Manifest, Upgrade};
 
 pub(super) struct Epochs {
     network_digest: Hash256,
@@ -22,6 +22,8 @@ pub(super) struct Epochs {
     pub(super) before_change: BTreeMap<Epoch, EpochInfo>,
     /// The operators on both sides of every move.
     moved_among: BTreeSet<(ValidatorIndex, Option<NodeId>)>,
+    /// In order of epoch.
+    pub(super) upgrades: Vec<Upgrade>,
     pub(super) held: BTreeMap<Epoch, Held>,
 }
 
@@ -44,8 +46,8 @@ pub(super) struct Held {
 
 impl Epochs {
     pub(super) fn new(network_digest: Hash256, genesis: EpochInfo) -> Self {
-        let (changes, end, before_change, moved_among, held) = Default::default();
-        Self { network_digest, latest: genesis, changes, end, before_change, moved_among, held }
+        let (changes, end, before_change, moved_among, upgrades, held) = Default::default();
+        Self { network_digest, latest: genesis, changes, end, before_change, moved_among, upgrades, held }
     }
 
     pub(super) fn change_count(&self) -> usize {
@@ -58,6 +60,10 @@ impl Epochs {
         let boot_hash = Manifest { network: self.network_digest, changes: Some(log) }.hash();
         self.changes.push(Mark { epoch: change.epoch, digest: change.digest, log, boot_hash });
         self.end = end;
+        if let Some(upgrade) = change.upgrade {
+            self.upgrades.retain(|begun| begun.epoch < change.epoch);
+            self.upgrades.push(upgrade);
+        }
         self.moved_among
             .extend(moved.into_iter().flat_map(|(validator, sides)| sides.map(|it| (validator, it))));
     }

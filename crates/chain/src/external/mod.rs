@@ -35,7 +35,7 @@ pub use self::listing::NodeRecord;
 use self::log::{Log, Position, Record};
 use self::present::Present;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
-use crate::{EpochInfo, Feed, Manifest, Network, NetworkError};
+use crate::{EpochInfo, Feed, Manifest, Network, NetworkError, Upgrade};
 
 /// How far epochs are held at least, on either side of the current one. Each may have a registry of its own.
 const EPOCHS_AHEAD: Epoch = 8;
@@ -378,6 +378,10 @@ impl Feed for ExternalFeed {
 
     fn moved_among(&self, validator: ValidatorIndex) -> Vec<Option<NodeId>> {
         self.read().epochs.moved_among(validator)
+    }
+
+    fn upgrades(&self) -> Vec<Upgrade> {
+        self.read().epochs.upgrades.clone()
     }
 
     fn values(&self, slot: Slot) -> Vec<AttestationData> {

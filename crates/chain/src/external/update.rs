@@ -8,7 +8,7 @@ use tree_hash::Hash256;
 use types::{AttestationData, Epoch, PublicKeyBytes, SignatureBytes, Slot, ValidatorIndex};
 
 use super::listing::NodeRecord;
-use crate::PeerId;
+use crate::{Extensions, PeerId, Upgrade};
 
 /// One epoch, as the chain has decided it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,12 @@ pub struct EpochUpdate {
     /// Validators that vote no more.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub exits: Vec<quoted_u32::Quoted<ValidatorIndex>>,
+    /// An upgrade at this epoch or any later one. It replaces one that has not begun before this epoch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade: Option<Upgrade>,
+    /// What a later release adds.
+    #[serde(default, skip_serializing_if = "Extensions::is_empty")]
+    pub extensions: Extensions,
 }
 
 /// A new validator.
@@ -97,7 +103,9 @@ impl EpochUpdate {
             && self.deposits.is_empty()
             && self.moves.is_empty()
             && self.stakes.is_empty()
-            && self.exits.is_empty())
+            && self.exits.is_empty()
+            && self.upgrade.is_none()
+            && self.extensions.is_empty())
     }
 
     /// The same however its JSON was laid out.

@@ -75,7 +75,7 @@ impl Endpoint {
         if self.peers.get(peer)?.credential.as_ref().is_some_and(|it| !it.is_current(now.unix())) {
             peer = self.dismiss(now, peer);
         }
-        if let Ok(credential) = Credential::from_ssz_bytes(&self.plain)
+        if let Some(Ok(credential)) = self.plain.get(..Credential::BYTES).map(Credential::from_ssz_bytes)
             && let Err(why) = self.apply(now, peer, caller, credential, has_paid)
         {
             self.tell_refusal(now, caller, why);

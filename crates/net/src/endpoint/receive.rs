@@ -165,7 +165,7 @@ impl Endpoint {
 
     /// Anyone who sees our hellos can forge one, so it changes nothing but what the operator is told.
     fn on_refusal(&mut self, refusal: &Packet<'_>) -> Result<(), Dropped> {
-        let why = refusal.clear.last().copied().and_then(Refusal::from_repr).ok_or(Dropped::Malformed)?;
+        let why = refusal.clear.last().copied().and_then(Refusal::from_repr).unwrap_or(Refusal::Other);
         let called = |peer| match peer {
             Peer::Node(node) if self.calls.has_said(node, refusal.tag) => Some(node),
             _ => None,

@@ -9,7 +9,7 @@ use types::NodeId;
 
 use super::outgoing::Outgoing;
 use super::state::Endpoint;
-use crate::packet::{Kind, Packet};
+use crate::packet::{self, Kind};
 use crate::{Dropped, Now, Peer, Priority};
 
 impl Endpoint {
@@ -36,9 +36,10 @@ impl Endpoint {
 
     pub(super) fn on_relay(&mut self, now: Now, from: Peer, body: &[u8]) -> Result<(), Dropped> {
         let (&to, datagram) = body.split_first_chunk().ok_or(Dropped::Malformed)?;
-        let inner = Packet::parse(datagram).ok_or(Dropped::Malformed)?.header;
+        // Both ends may know kinds that the relay does not.
+        let named = packet::sender(datagram).ok_or(Dropped::Malformed)?;
         let to = self.return_path(NodeId(u32::from_be_bytes(to))).ok_or(Dropped::NoRoute)?;
-        let sender = self.peers.get_mut(from).filter(|it| it.path.is_some() && it.key.hint() == inner.sender);
+        let sender = self.peers.get_mut(from).filter(|it| it.path.is_some() && it.key.hint() == named);
         let sender = sender.filter(|_| matches!(from, Peer::Node(_))).ok_or(Dropped::Unasked)?;
         let outgoing = Outgoing::Raw { to, bytes: datagram.to_vec() };
         if !self.relayed.spend(&mut sender.sent, true, outgoing.size().on_the_wire() as u64, now.steady) {

@@ -41,6 +41,8 @@ struct Identity {
     is_member: bool,
     refusals: Vec<Refused>,
     trouble: Option<Trouble>,
+    /// Once that upgrade has begun, it is `trouble`.
+    upgrade_due: Option<String>,
     beacon_nodes: Vec<BeaconNodeHealth>,
     cannot_read_blocks: bool,
     opening_keystores: bool,
@@ -101,6 +103,7 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             is_member: node.node_id().is_none() && node.0.admission.credential().is_some(),
             refusals: node.0.admission.refusals(),
             trouble: health::trouble(node, trust.is_granted()),
+            upgrade_due: crate::upgrade::outdated(node).filter(|it| !it.has_begun).map(|it| it.message),
             beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
             cannot_read_blocks: api.node.beacon_chain().is_some_and(|it| it.cannot_read_blocks.load(Relaxed)),
             opening_keystores: node.0.has_keys.load(Relaxed) && node.0.signer.get().is_none(),

@@ -113,6 +113,8 @@ pub(super) async fn version() -> Response {
 
 pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
     api.node.metrics().ready.set(api.node.is_ready().into());
+    let deadline = crate::upgrade::outdated(&api.node).map(|it| it.deadline).unwrap_or_default();
+    api.node.metrics().upgrade_deadline.set(deadline.as_secs_f64());
     if let Some(states) = api.node.beacon_nodes().map(|pool| pool.states()) {
         let usable = states.iter().filter(|(_, usable)| *usable).count();
         api.node.metrics().beacon_nodes_usable.set(usable as i64);

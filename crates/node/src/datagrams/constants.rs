@@ -1,7 +1,7 @@
 //! What two nodes' network files must agree on, under the names that the file has for it.
 //!
-//! Left out is what may differ with no harm: the network's name, the key table's path, the nodes' addresses, and forks
-//! and changes of the roster that are still to come.
+//! Left out is what may differ with no harm: the network's name, the key table's path, the nodes' addresses, and forks,
+//! upgrades and changes of the roster that are still to come.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,10 +13,10 @@ use serde::Serialize;
 use sha2::{Digest, Sha256};
 use types::{Epoch, FeedKind, ForkVersion, Slot, Spec};
 
-use crate::Handle;
+use crate::{Handle, upgrade};
 
 /// The constants in `epoch`. `spec` is the network's, with the forks that the chain has told of since.
-pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch) -> anyhow::Result<Constants> {
+pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch, wire: u8) -> anyhow::Result<Constants> {
     let (registry, roster) = (&network.registry, network.roster_at(epoch));
     let reassigned =
         RosterChange::in_force(&network.changes, epoch).iter().flat_map(|change| &change.operators);
@@ -26,7 +26,7 @@ pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch) -> anyhow:
         all.extend(entries("development", &network.development)?);
     }
     let others = [
-        ("version", protocol::wire::VERSION.to_string()),
+        ("version", wire.to_string()),
         // In place of the whole list.
         ("chain.fork", spec.version_at(epoch).to_string()),
         ("protocol.row_size", shape.row_size.to_string()),
@@ -47,7 +47,7 @@ pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch) -> anyhow:
 pub(super) struct Follower {
     node: Handle,
     /// What the last constants were made from. Making them takes milliseconds for a large roster.
-    last: Option<(ForkVersion, Vec<RosterChange>)>,
+    last: Option<(ForkVersion, u8, Vec<RosterChange>)>,
 }
 
 impl Follower {
@@ -59,12 +59,14 @@ impl Follower {
     pub(super) fn change_at(&mut self, slot: Slot) -> anyhow::Result<Option<(Duration, Constants)>> {
         let (network, spec) = (self.node.schedule().network(), self.node.chain().spec());
         let epoch = spec.epoch_of(slot);
-        let from = Some((spec.version_at(epoch), RosterChange::in_force(&network.changes, epoch).to_vec()));
+        let wire = upgrade::spoken_in(&self.node, epoch);
+        let from =
+            Some((spec.version_at(epoch), wire, RosterChange::in_force(&network.changes, epoch).to_vec()));
         if from == self.last {
             return Ok(None);
         }
         self.last = from;
-        Ok(Some((spec.slot_start(slot), constants(&network, spec, epoch)?)))
+        Ok(Some((spec.slot_start(slot), constants(&network, spec, epoch, wire)?)))
     }
 }
 
@@ -117,7 +119,7 @@ mod tests {
     fn bears(text: &str, edit: &str) -> bool {
         let of = |text: &str| {
             let network = Network::parse(text).unwrap();
-            constants(&network, &network.spec, 5).unwrap()
+            constants(&network, &network.spec, 5, chain::FIRST_WIRE).unwrap()
         };
         assert!(FILE.contains(text));
         of(FILE) == of(&FILE.replace(text, edit))
@@ -154,6 +156,7 @@ mod tests {
             ("192.0.2.7/udp", "192.0.2.8/udp"),
             ("[protocol]", "[protocol]\nrow_size = 64"),
             ("# change", &change(5, "")),
+            ("# change", "[[change]]\nepoch = 5\nextensions = { hint = 'later' }"),
             ("# change", &change(6, "region = 'eu'")),
         ] {
             assert!(bears(text, edit), "{edit}");

@@ -289,3 +289,15 @@ fn an_answer_has_the_documented_bytes_and_no_others_cause_a_panic() {
         }
     }
 }
+
+#[test]
+fn what_a_later_release_adds_to_a_question_or_an_answer_is_passed_over() {
+    let question = Question { slot: Slot(10), from: 0 };
+    assert_eq!(Question::decode(&[question.encode(), vec![7; 20]].concat()), Some(question));
+    for is_whole in [false, true] {
+        let answer = Answer { question, is_whole, estranged: None, validators: vec![4..=6, 9..=9] };
+        let mut bytes = answer.encode();
+        bytes[question.encode().len()] |= 0xfe;
+        assert_eq!(Answer::decode(&bytes), Some(answer));
+    }
+}

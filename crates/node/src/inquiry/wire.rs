@@ -53,8 +53,9 @@ impl Question {
         [&self.slot.0.to_be_bytes()[..], &self.from.to_be_bytes()].concat()
     }
 
+    /// What follows it is a later release's.
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        Self::split(bytes).filter(|(_, rest)| rest.is_empty()).map(|(question, _)| question)
+        Self::split(bytes).map(|(question, _)| question)
     }
 
     fn split(bytes: &[u8]) -> Option<(Self, &[u8])> {
@@ -97,7 +98,8 @@ impl Answer {
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (question, bytes) = Question::split(bytes)?;
-        let (&is_whole, bytes) = bytes.split_first().filter(|(flag, _)| **flag <= 1)?;
+        // All but the lowest are a later release's.
+        let (&flags, bytes) = bytes.split_first()?;
         let (estranged, mut bytes) = bytes.split_first_chunk()?;
         let (mut validators, mut next) = (Vec::new(), Some(question.from));
         while !bytes.is_empty() && validators.len() < RUNS_PER_PAGE {
@@ -109,6 +111,6 @@ impl Answer {
             (next, bytes) = (last.checked_add(1), rest);
         }
         let estranged = Some(NodeId(u32::from_be_bytes(*estranged))).filter(|node| node.0 != NO_NODE);
-        bytes.is_empty().then_some(Self { question, is_whole: is_whole == 1, estranged, validators })
+        bytes.is_empty().then_some(Self { question, is_whole: flags & 1 == 1, estranged, validators })
     }
 }

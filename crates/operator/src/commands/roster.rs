@@ -286,6 +286,7 @@ impl<'a> Edit<'a> {
             epoch,
             operators: Validators::new(ValidatorIndex::all(validators.count()).map(moved)).runs(),
             nodes: changed.map(|(id, node)| NumberedNode::new(id, node.clone())).collect(),
+            ..RosterChange::default()
         };
         let is_empty = change.operators.is_empty() && change.nodes.is_empty();
         ensure!(

@@ -35,6 +35,7 @@ mod stake;
 mod strangers;
 mod support;
 mod testnet;
+mod upgrade;
 mod users_files;
 mod wrong_clock;
 

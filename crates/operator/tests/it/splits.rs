@@ -127,6 +127,7 @@ fn an_operator_that_has_left_the_roster_and_kept_its_validators_must_answer_for_
         epoch: 1,
         operators: Vec::new(),
         nodes: vec![chain::NumberedNode::new(NodeId(2), left)],
+        ..Default::default()
     });
     net.network.spec.genesis_time -= 10;
     net.network.save(&net.configs[0].network).unwrap();
@@ -183,7 +184,7 @@ fn the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved_to_a_row_t
         node: NodeId(node),
     };
     let operators = [(0, 3), (1, 1), (9, 0)].map(moved).into();
-    net.network.changes.push(chain::RosterChange { epoch: 1, operators, nodes: Vec::new() });
+    net.network.changes.push(chain::RosterChange { epoch: 1, operators, ..Default::default() });
     start_apart(&mut net, &[0, 7]);
     let slot = wait_for("a plain answer", || {
         Some(net.slot().max(1)).filter(|slot| has_voted(&net, *slot, 3) == [Some(false); 3])

@@ -121,9 +121,13 @@ impl Testnet {
     }
 
     pub(crate) fn start(&mut self, node: usize) {
+        self.start_as(node, self.command(node));
+    }
+
+    pub(crate) fn start_as(&mut self, node: usize, mut command: Command) {
         assert!(self.processes[node].is_none(), "node {node} is running");
         let log = File::options().create(true).append(true).open(self.path(&format!("{node}.log"))).unwrap();
-        self.processes[node] = Some(self.command(node).stderr(log).spawn().unwrap());
+        self.processes[node] = Some(command.stderr(log).spawn().unwrap());
     }
 
     pub(crate) fn pid(&self, node: usize) -> Pid {

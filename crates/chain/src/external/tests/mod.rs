@@ -102,6 +102,33 @@ fn changes_take_effect_at_their_epoch_and_outlive_a_restart() {
 }
 
 #[test]
+fn an_upgrade_can_be_put_off_until_it_begins_and_outlives_a_restart() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let upgrade = |epoch, wire| json!({"upgrade": Upgrade { epoch, wire }});
+    for (bad, field) in [(upgrade(4, 6), "upgrade.epoch"), (upgrade(900, 4), "wire is 4")] {
+        assert!(rig.give(&feed, 5, 0, bad).unwrap_err().to_string().contains(field));
+    }
+    rig.give(&feed, 5, 0, upgrade(6, 6)).unwrap();
+    rig.give(&feed, 6, 1, upgrade(7, 6)).unwrap();
+    rig.give(&feed, 8, 2, upgrade(900, 7)).unwrap();
+    assert!(rig.give(&feed, 9, 2, json!({})).is_err(), "an upgrade counts as a change, so none is missed");
+    for feed in [feed, rig.open()] {
+        assert_eq!(feed.upgrades(), [Upgrade { epoch: 7, wire: 6 }, Upgrade { epoch: 900, wire: 7 }]);
+    }
+}
+
+#[test]
+fn what_a_later_release_adds_to_a_change_is_passed_over_and_stays_in_the_log_for_newcomers() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    rig.give(&feed, 5, 0, json!({"exits": ["0"], "extensions": {"hint": "later"}})).unwrap();
+    assert!(String::from_utf8_lossy(&std::fs::read(feed.log_file()).unwrap()).contains(r#""hint":"later""#));
+    let restarted = rig.open();
+    assert_eq!((active(&restarted, 5), restarted.status()), (Some(vec![1, 2, 3]), feed.status()));
+}
+
+#[test]
 fn a_saved_value_that_the_chain_could_not_have_given_is_not_taken_up() {
     let rig = Rig::new();
     let of_another_slot = DevChain::default().value(&rig.network.spec, Slot(4), 0);

@@ -247,3 +247,15 @@ fn a_member_is_named_to_no_guest_that_asks_for_fellows() {
     let senders = network.log.iter().filter(|it| it.bytes[0] == Kind::Fellows as u8).map(|it| it.from);
     assert_eq!(Vec::from_iter(senders), [address(2); 3]);
 }
+
+#[test]
+fn a_reason_of_a_later_release_is_still_told_as_a_refusal() {
+    let mut network = with_places(0);
+    let stranger = network.start_guest();
+    network.run(4 * DELAY);
+    assert_eq!(network.refusals(stranger), [Refusal::NoRoom]);
+    let mut refusal = network.last(Kind::Refusal);
+    refusal.bytes[16] = 200;
+    network.deliver(&refusal);
+    assert_eq!(network.refusals(stranger), [Refusal::Other]);
+}

@@ -4,6 +4,7 @@ mod clocks;
 mod fellows;
 mod guests;
 mod hostile;
+mod later;
 mod members;
 mod relays;
 mod roster;

@@ -57,6 +57,16 @@ fn nothing_is_relayed_for_a_guest_in_another_s_name_or_to_a_node_that_does_not_c
     }
 }
 
+#[test]
+fn a_relay_passes_on_a_kind_that_it_does_not_know() {
+    let mut network = behind_nats();
+    let mut inner = [0xff; OVERHEAD];
+    inner[4..8].copy_from_slice(&identity(0).public().hint());
+    let now = network.now(4);
+    network.hosts[4].endpoint.on_relay(now, node(0), &[&1u32.to_be_bytes()[..], &inner].concat()).unwrap();
+    assert!(network.intercept(4).iter().any(|it| it.to == address(71) && it.bytes == inner));
+}
+
 impl Network {
     /// Whether a payload of the largest size arrives, as its sender's, after two delays.
     fn is_relayed(&mut self, from: usize, to: usize) -> bool {

@@ -79,6 +79,7 @@ pub(super) struct About {
     #[serde(default)]
     pub(super) refusals: Vec<Refusal>,
     pub(super) trouble: Option<String>,
+    pub(super) upgrade_due: Option<String>,
     pub(super) beacon_nodes: Vec<BeaconNode>,
     #[serde(default)]
     pub(super) cannot_read_blocks: bool,

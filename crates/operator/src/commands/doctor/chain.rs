@@ -8,6 +8,8 @@ pub(super) fn check(own: &Survey) -> Vec<Finding> {
         let (what, fix) = cause_and_fix(trouble);
         Finding::fail(what, fix)
     });
+    let upgrade =
+        own.about.upgrade_due.as_deref().map(cause_and_fix).map(|(what, fix)| Finding::warn(what, fix));
     let beacon_nodes = own.about.beacon_nodes.iter().map(|it| match &it.problem {
         None => Finding::ok(format!("beacon node {} is usable", it.name)),
         Some(problem) => Finding::warn(
@@ -29,6 +31,7 @@ pub(super) fn check(own: &Survey) -> Vec<Finding> {
     });
     trouble
         .into_iter()
+        .chain(upgrade)
         .chain(beacon_nodes)
         .chain(blocks)
         .chain(opening)
