@@ -27,7 +27,7 @@ const BAD_INPUT: u8 = 2;
 
 /// Gathers, batches and spreads signed validator votes.
 #[derive(Parser)]
-#[command(name = "sealcast", version)]
+#[command(name = "sealcast", version = &*node::release::describe().leak())]
 struct Cli<C: Subcommand> {
     #[command(subcommand)]
     command: C,
@@ -36,8 +36,15 @@ struct Cli<C: Subcommand> {
 }
 
 /// Reads the command line, starts logging, and gives the subcommand to `run`. The log filters in `muted` go before the
-/// user's own.
-pub fn main<C: Subcommand>(muted: &[&str], run: impl FnOnce(C) -> anyhow::Result<ExitCode>) -> ExitCode {
+/// user's own. `commit` is the one that the program was built from.
+pub fn main<C: Subcommand>(
+    commit: Option<&'static str>,
+    muted: &[&str],
+    run: impl FnOnce(C) -> anyhow::Result<ExitCode>,
+) -> ExitCode {
+    if let Some(commit) = commit {
+        node::release::COMMIT.get_or_init(|| commit);
+    }
     let cli = Cli::<C>::try_parse().unwrap_or_else(|error| without_secrets(error).exit());
     if stderr::start().is_err() {
         let _ = writeln!(std::io::stderr(), "error: cannot start a thread; raise the limit on processes");

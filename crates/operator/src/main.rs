@@ -1,7 +1,7 @@
-//! The binary for operators. It has nothing of the laboratory in it.
+//! The operator's commands alone, for this crate's tests. Only its name and `--version` differ from what operators install.
 
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    sealcast_operator::main(&[], sealcast_operator::Command::run)
+    sealcast_operator::main(None, &[], sealcast_operator::Command::run)
 }

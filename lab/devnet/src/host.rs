@@ -21,7 +21,7 @@ use super::placement::{self, Ports};
 use super::setup::{Manifest, Setup};
 use super::{Options, clock, disks};
 
-const DEFAULT_SCENARIO: &str = include_str!("../../../scenarios/devnet.toml");
+const DEFAULT_SCENARIO: &str = include_str!("../devnet.toml");
 const NODES_LINKED_A_SECOND: u64 = 100;
 
 /// This host's part in a run.

@@ -39,7 +39,7 @@ impl FaultyCopy {
     /// Writes only what differs, so that the next build is short.
     fn update(&self, root: &Path, changed: &BTreeMap<PathBuf, String>) -> Result<()> {
         let mut copies = BTreeSet::new();
-        for entry in SOURCES.iter().flat_map(|name| WalkDir::new(root.join(name))) {
+        for entry in SOURCES.iter().flat_map(|name| WalkDir::new(root.join(name)).follow_links(true)) {
             let entry = entry?;
             let name = entry.path().strip_prefix(root)?;
             let copy = self.source.join(name);

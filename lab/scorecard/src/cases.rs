@@ -20,10 +20,10 @@ pub(crate) struct Case {
 
 macro_rules! case {
     ($name:literal) => {
-        case!($name, concat!("lab/scorecard/cases/", $name, ".toml"))
+        case!($name, concat!("lab/scorecard/cases/", $name, ".toml"), concat!("../cases/", $name, ".toml"))
     };
-    ($name:literal, $path:expr) => {
-        Case { name: $name, path: $path, text: include_str!(concat!("../../../", $path)) }
+    ($name:literal, $path:expr, $in_package:expr) => {
+        Case { name: $name, path: $path, text: include_str!($in_package) }
     };
 }
 
@@ -39,7 +39,7 @@ pub(crate) static CASES: [Case; 11] = [
     case!("heal"),
     case!("overlap"),
     case!("censor"),
-    case!("day-attacks", "scenarios/box-128-day-attacks.toml"),
+    case!("day-attacks", "scenarios/box-128-day-attacks.toml", "../box-128-day-attacks.toml"),
 ];
 
 impl Case {

@@ -8,7 +8,7 @@ use crate::support::sealcast;
 
 /// The exit code and all output of a command line, run from the root of the repository.
 fn run(line: &str) -> (Option<i32>, String) {
-    let root = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+    let root = env!("CARGO_MANIFEST_DIR");
     let output = sealcast().current_dir(root).args(line.split_whitespace()).output().unwrap();
     (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }

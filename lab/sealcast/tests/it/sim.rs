@@ -15,7 +15,7 @@ fn a_range_that_holds_no_seed_is_refused() {
 
 #[test]
 fn a_run_or_a_range_that_owes_no_vote_fails() {
-    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/devnet.toml");
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios/devnet.toml");
     assert_eq!(exit_code(&[scenario]), Some(0));
     assert_eq!(exit_code(&[scenario, "--set", "operators.cores=0.19"]), Some(1));
     assert_eq!(exit_code(&["--random", "273", "--size", "small"]), Some(1));

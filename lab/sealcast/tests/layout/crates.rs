@@ -5,10 +5,11 @@ use std::process::Command;
 
 use crate::repository;
 
-/// The package and all beneath it, each as `name version (folder) features`.
+/// The package and all beneath it, each as `name version (folder) features`. Cargo's options may follow its name.
 fn beneath(package: &str, edges: &str) -> BTreeSet<String> {
     let output = Command::new(env!("CARGO"))
-        .args(["tree", "--frozen", "--prefix=none", "--format={p} {f}", "--edges", edges, "-p", package])
+        .args(["tree", "--frozen", "--prefix=none", "--format={p} {f}", "--edges", edges, "-p"])
+        .args(package.split(' '))
         .current_dir(repository())
         .output()
         .unwrap();
@@ -29,6 +30,7 @@ fn named(starts: &[&str], packages: &BTreeSet<String>) -> Vec<String> {
 
 const LABORATORY_ONLY: &[&str] =
     &["ark-bls12-381", "libp2p ", "libp2p-core", "libp2p-gossipsub", "snap ", "yamux "];
+const OPERATORS: &str = "sealcast --no-default-features";
 const NONE: [&str; 0] = [];
 
 #[test]
@@ -42,7 +44,8 @@ fn no_crate_of_the_product_needs_the_laboratory_even_for_its_tests() {
 
 #[test]
 fn the_operators_binary_has_none_of_the_laboratorys_libraries() {
-    let (operator, whole) = (beneath("sealcast-operator", "normal"), beneath("sealcast", "normal"));
+    let (operator, whole) = (beneath(OPERATORS, "normal"), beneath("sealcast", "normal"));
+    assert_eq!(within("lab", &operator), NONE);
     for library in LABORATORY_ONLY {
         assert_eq!(named(&[library], &operator), NONE);
         assert_ne!(named(&[library], &whole), NONE, "{library} is gone; take it off this list");
@@ -52,7 +55,7 @@ fn the_operators_binary_has_none_of_the_laboratorys_libraries() {
 #[test]
 fn the_operators_binary_has_no_faulty_disk() {
     let has_it = |package| beneath(package, "normal").iter().any(|line| line.contains("faulty-disk"));
-    assert!(!has_it("sealcast-operator") && has_it("sealcast"));
+    assert!(!has_it(OPERATORS) && has_it("sealcast"));
 }
 
 #[test]

@@ -6,8 +6,8 @@ mod files;
 mod folders;
 mod modules;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 fn repository() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap().to_owned()
+    env!("CARGO_MANIFEST_DIR").into()
 }

@@ -94,7 +94,7 @@ impl Drop for Devnet {
 }
 
 fn scenario(name: &str) -> String {
-    let folder = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let folder = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("scenarios");
     format!("{}/{name}.toml", folder.display())
 }
 
