@@ -6,7 +6,6 @@ that needs more than that is fenced as ```bash. The operator's run with stand-in
 """
 
 import contextlib
-import json
 import os
 import re
 import shutil
@@ -94,12 +93,10 @@ def test_the_commands_work(guide, tmp_path):
 
 def test_the_operators_commands_work_with_only_what_the_operators_build_makes(tmp_path):
     guide = OPERATORS.read_text()
-    [built] = re.findall(r"`cargo build --release -p (\S+)`", guide)
-    packages = json.loads(subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"], cwd=REPO))["packages"]
-    (tmp_path / "target" / "release").mkdir(parents=True)
-    for target in next(it for it in packages if it["name"] == built)["targets"]:
-        if target["kind"] == ["bin"]:
-            (tmp_path / "target" / "release" / target["name"]).symlink_to(Path(SEALCAST).with_name(target["name"]))
+    [built] = re.findall(r"`cargo build --release --no-default-features` makes `(\S+)`", guide)
+    assert built == "target/release/sealcast"
+    (tmp_path / built).parent.mkdir(parents=True)
+    (tmp_path / built).symlink_to(Path(SEALCAST).with_name("sealcast-operator"))  # It has the same commands as that build.
     script = commands(guide, "(?:ba)?sh").replace("sealcast keys import ", OTHER_CLIENT + "sealcast keys import ")
     assert run(MACHINE + script, tmp_path) == 0
 

@@ -62,6 +62,7 @@ pub fn network(p2p: SocketAddr) -> Network {
         development: DevChain::default(),
         protocol: Default::default(),
         changes: Vec::new(),
+        upgrades: Vec::new(),
         registry: RegistrySection::new(scratch().join("keys"), &table, Vec::new()),
         roster: Roster::try_from(vec![entry]).unwrap(),
     }

@@ -54,6 +54,9 @@ pub struct Network {
     /// Later changes to the roster, in order of epoch. Those of one epoch apply in the order listed.
     #[serde(rename = "change", default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<RosterChange>,
+    /// Later versions of the wire, in order of epoch.
+    #[serde(rename = "upgrade", default, skip_serializing_if = "Vec::is_empty")]
+    pub upgrades: Vec<Upgrade>,
 }
 
 /// The `[registry]` table of a network file.
@@ -141,11 +144,6 @@ impl Network {
         roster
     }
 
-    /// The upgrades that this file names, in order of epoch.
-    pub fn upgrades(&self) -> Vec<Upgrade> {
-        self.changes.iter().filter_map(|it| Some(Upgrade { epoch: it.epoch, wire: it.wire? })).collect()
-    }
-
     /// A node's entry in `epoch`, or else the one with which it will join.
     pub fn entry_of(&self, peer: &PeerId, epoch: Epoch) -> Option<RosterNode> {
         let last_in = |changes: &[RosterChange]| {
@@ -214,7 +212,21 @@ impl Network {
         self.check_operators(&self.registry.operators, self.registry.validators, &self.roster)
             .map_err(|it| format!("registry.{it}"))?;
         self.check_stake()?;
+        self.check_upgrades()?;
         self.check_changes()
+    }
+
+    fn check_upgrades(&self) -> Result<(), String> {
+        if self.spec.feed == FeedKind::External && !self.upgrades.is_empty() {
+            return Err(
+                "this network's feed is external; remove [[upgrade]], and send `upgrade` with an epoch"
+                    .into(),
+            );
+        }
+        if !self.upgrades.is_sorted_by(|one, next| one.epoch < next.epoch) {
+            return Err("list each [[upgrade]] in order of epoch, and one for an epoch at most".into());
+        }
+        self.upgrades.iter().try_for_each(|it| check_wire(it.wire)).map_err(|it| format!("[[upgrade]]: {it}"))
     }
 
     fn check_stake(&self) -> Result<(), String> {
@@ -246,7 +258,7 @@ impl Network {
         if self.spec.feed == FeedKind::External && !self.changes.is_empty() {
             return Err(
                 "this network's feed is external, so its chain changes the roster; remove [[change]], \
-                        and send `nodes` or `upgrade` with the epoch"
+                        and send `nodes` with the epoch"
                     .into(),
             );
         }
@@ -256,7 +268,6 @@ impl Network {
             if previous.replace(change.epoch) > Some(change.epoch) {
                 return Err(problem("list changes in order of epoch".into()));
             }
-            change.wire.map_or(Ok(()), check_wire).map_err(problem)?;
             change.check_and_apply_to(&mut roster).map_err(problem)?;
             self.check_operators(&change.operators, self.validators_in_changes(), &roster)
                 .map_err(problem)?;

@@ -1,4 +1,4 @@
-//! A `[[change]]` of a network file: what happens to the roster, to who runs which validator, and to the wire, at one epoch.
+//! A `[[change]]` of a network file: what happens to the roster, and to who runs which validator, at one epoch.
 
 use serde::{Deserialize, Serialize};
 use types::Epoch;
@@ -11,9 +11,6 @@ use crate::{Extensions, NumberedNode, OperatorRun, Roster};
 pub struct RosterChange {
     /// The first epoch with this change.
     pub epoch: Epoch,
-    /// The version of the wire from then on.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub wire: Option<u8>,
     /// Validators that get another operator, as `[first validator, count, node]`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operators: Vec<OperatorRun>,

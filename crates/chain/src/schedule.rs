@@ -33,13 +33,15 @@ impl RosterSchedule {
         lock(&self.network).clone()
     }
 
-    /// Takes a new version of the file, unless it differs in more than added changes and those that are still to come.
+    /// Takes a new version of the file, unless it differs in more than upgrades, added changes and those that are still to come.
     /// `begun` is the latest epoch that the node may have prepared. Returns the epochs of the changes that are new.
     pub fn update(&self, mut new: Network, begun: Epoch) -> Result<Vec<Epoch>, String> {
         let mut held = lock(&self.network);
         // Where the key table lies is each operator's own affair. Its digest is compared.
         new.registry.keys = held.registry.keys.clone();
-        if (Network { changes: held.changes.clone(), ..new.clone() }) != **held {
+        if (Network { changes: held.changes.clone(), upgrades: held.upgrades.clone(), ..new.clone() })
+            != **held
+        {
             return Err(
                 "it differs from the running one in more than its [[change]] entries; put it back and \
                         give `sealcast network` --from-epoch, or restart every node on the new file"

@@ -1,9 +1,11 @@
 //! How a chain moves its nodes to another version of the wire: it names the version's first epoch, well ahead.
 
 use std::collections::BTreeMap;
+use std::num::ParseIntError;
+use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
-use serde_utils::{quoted_u8, quoted_u64};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use types::Epoch;
 
 /// The version of a network that has had no upgrade. A release that adds a version leaves this as it is.
@@ -18,10 +20,10 @@ pub type Extensions = BTreeMap<String, String>;
 #[serde(deny_unknown_fields)]
 pub struct Upgrade {
     /// Its first epoch.
-    #[serde(with = "quoted_u64")]
+    #[serde(deserialize_with = "maybe_quoted")]
     pub epoch: Epoch,
     /// The version of the wire.
-    #[serde(with = "quoted_u8")]
+    #[serde(deserialize_with = "maybe_quoted")]
     pub wire: u8,
 }
 
@@ -40,4 +42,10 @@ pub(crate) fn check_wire(wire: u8) -> Result<(), String> {
         ));
     }
     Ok(())
+}
+
+/// A chain quotes its numbers, and a network file does not.
+fn maybe_quoted<'de, D: Deserializer<'de>, T: FromStr<Err = ParseIntError>>(from: D) -> Result<T, D::Error> {
+    let value = serde_json::Value::deserialize(from)?;
+    value.as_str().map_or_else(|| value.to_string().parse(), str::parse).map_err(D::Error::custom)
 }

@@ -66,11 +66,13 @@ fn only_changes_that_are_still_to_come_may_be_edited() {
 #[test]
 fn an_upgrade_and_what_a_later_release_adds_are_taken_and_handed_on() {
     let schedule = RosterSchedule::new(parse("").unwrap());
-    let later = parse("[[change]]\nepoch = 10\nwire = 9\nextensions = { hint = 'later' }").unwrap();
+    let later =
+        parse("[[upgrade]]\nepoch = 90\nwire = 9\n[[change]]\nepoch = 10\nextensions = { hint = 'later' }")
+            .unwrap();
     assert_eq!(schedule.update(later, 5), Ok(vec![10]));
-    assert_eq!(schedule.network().upgrades(), [sealcast_chain::Upgrade { epoch: 10, wire: 9 }]);
+    assert_eq!(schedule.network().upgrades, [sealcast_chain::Upgrade { epoch: 90, wire: 9 }]);
     assert!(schedule.network().canonical_text().contains(r#"hint = "later""#));
-    assert!(parse("[[change]]\nepoch = 10\nwire = 4").unwrap_err().contains("wire is 4"));
+    assert!(parse("[[upgrade]]\nepoch = 10\nwire = 4").unwrap_err().contains("wire is 4"));
 }
 
 #[test]

@@ -28,6 +28,7 @@ impl Handle {
             development: DevChain::default(),
             protocol: Default::default(),
             changes: Vec::new(),
+            upgrades: Vec::new(),
             registry: RegistrySection::new(keys, &table, Vec::new()),
             roster: Roster::default(),
         };

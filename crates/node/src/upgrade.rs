@@ -14,11 +14,9 @@ use crate::Handle;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const REPEAT_AFTER: Duration = Duration::from_secs(600);
 
-/// Those of its network file and of its feed, in order of epoch.
+/// Those of its network file or of its feed, in order of epoch. Only one of the two can have any.
 fn upgrades(node: &Handle) -> Vec<Upgrade> {
-    let mut upgrades = [node.schedule().network().upgrades(), node.chain().feed().upgrades()].concat();
-    upgrades.sort_by_key(|it| it.epoch);
-    upgrades
+    [node.schedule().network().upgrades.clone(), node.chain().feed().upgrades()].concat()
 }
 
 /// Whether the node can take part in `epoch`.
@@ -85,7 +83,7 @@ pub(crate) async fn warn_operator(node: Handle) {
 
 #[cfg(test)]
 mod tests {
-    use chain::{FIRST_WIRE, RosterChange};
+    use chain::FIRST_WIRE;
     use protocol::wire::VERSION;
 
     use super::*;
@@ -94,8 +92,8 @@ mod tests {
     const FAR_AHEAD: Epoch = Epoch::MAX / 2;
 
     fn with_upgrades(upgrades: &[(Epoch, u8)]) -> (tempfile::TempDir, Handle) {
-        let change = |&(epoch, wire)| RosterChange { epoch, wire: Some(wire), ..RosterChange::default() };
-        Handle::idle_with(|network| network.changes = upgrades.iter().map(change).collect())
+        let upgrade = |&(epoch, wire)| Upgrade { epoch, wire };
+        Handle::idle_with(|network| network.upgrades = upgrades.iter().map(upgrade).collect())
     }
 
     #[test]

@@ -155,6 +155,7 @@ impl Setup {
             spec: self.spec.clone(),
             development: self.plan.dev_chain(),
             changes: Vec::new(),
+            upgrades: Vec::new(),
             registry: RegistrySection {
                 stake: self.plan.stake(),
                 ..RegistrySection::new(keys, table, self.plan.validators().runs())

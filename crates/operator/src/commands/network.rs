@@ -142,6 +142,7 @@ fn new(args: New) -> Result<()> {
         development: DevChain::default(),
         protocol: Default::default(),
         changes: Vec::new(),
+        upgrades: Vec::new(),
         registry: RegistrySection {
             stake: stakes.runs(),
             ..RegistrySection::new(&table_path, &table, Vec::new())

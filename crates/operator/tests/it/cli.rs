@@ -81,3 +81,12 @@ fn the_doctor_shows_no_token_that_is_in_an_address() {
     let said = String::from_utf8(doctor.unwrap().stdout).unwrap();
     assert!(said.contains("answers at http://127.0.0.1:1") && !said.contains("hunter"), "{said}");
 }
+
+#[test]
+fn the_version_names_the_wire() {
+    let said = String::from_utf8(sealcast().arg("--version").output().unwrap().stdout).unwrap();
+    assert!(
+        said.starts_with("sealcast ") && said.ends_with(&format!("wire {})\n", protocol::wire::VERSION)),
+        "{said}"
+    );
+}

@@ -86,6 +86,7 @@ impl Testnet {
             development: DevChain::default(),
             protocol: Default::default(),
             changes: Vec::new(),
+            upgrades: Vec::new(),
             registry: RegistrySection::new(keys, &table, runs),
             roster,
         };

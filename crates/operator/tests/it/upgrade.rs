@@ -150,7 +150,7 @@ fn a_node_that_is_not_upgraded_says_so_beforehand_and_then_answers_nothing_of_th
     assert_eq!(net.metric(0, DEADLINE), Some(0.0));
 
     let epoch = net.slot() + 8;
-    net.network.changes.push(chain::RosterChange { epoch, wire: Some(NEXT), ..Default::default() });
+    net.network.upgrades.push(chain::Upgrade { epoch, wire: NEXT });
     net.network.save(&net.configs[0].network).unwrap();
     wait_for("a warning", || net.logged(0, "an upgrade is due").pop());
     let warned = net.slot();

@@ -29,6 +29,7 @@ impl Rig {
             development: DevChain::default(),
             protocol: toml::Table::new(),
             changes: Vec::new(),
+            upgrades: Vec::new(),
             registry: RegistrySection::new(keys, &table, Vec::new()),
             roster: Roster::default(),
         };
