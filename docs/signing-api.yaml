@@ -4,8 +4,8 @@ info:
   version: 0.1.0
   license: {name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0}
   description: |
-    What `--signing-api` serves, in a node or in a signer apart: the part of Ethereum's Remote Signing API that Electra and
-    Fulu need. It has a port of its own, on loopback only, and no token. The node's API is in `openapi.yaml`, and
+    What `--signing-api` serves, in a node or in a signer apart: the part of Ethereum's Remote Signing API that validators need under
+    Electra, Fulu and Gloas. It has a port of its own, on loopback only, and no token. The node's API is in `openapi.yaml`, and
     `guides/blocks.md` is the manual.
 servers:
   - url: http://127.0.0.1:9001
@@ -22,7 +22,7 @@ paths:
         - {name: identifier, in: path, required: true, schema: {$ref: "#/components/schemas/PublicKey"}}
       requestBody:
         required: true
-        description: At most 64 KiB.
+        description: At most 64 KiB, or 24 MiB for a payload's envelope.
         content: {application/json: {schema: {$ref: "#/components/schemas/Request"}}}
       responses:
         "200":
@@ -84,7 +84,7 @@ components:
       properties:
         fork_info:
           type: object
-          description: Needed for all but a registration, and only compared with the signer's.
+          description: Needed for all but `VALIDATOR_REGISTRATION` and `BUILDER_REQUEST_AUTH`, and only compared with the signer's.
           required: [fork, genesis_validators_root]
           properties:
             fork: {type: object, required: [previous_version, current_version, epoch]}
@@ -127,5 +127,33 @@ components:
           properties:
             type: {const: VALIDATOR_REGISTRATION}
             validator_registration: {type: object, required: [fee_recipient, gas_limit, timestamp, pubkey]}
+        - required: [execution_payload_envelope]
+          properties:
+            type: {const: EXECUTION_PAYLOAD_ENVELOPE}
+            execution_payload_envelope:
+              type: object
+              required: [data]
+              properties: {data: {type: object, required: [payload, execution_requests, builder_index, beacon_block_root, parent_beacon_block_root]}}
+        - required: [payload_attestation_message]
+          properties:
+            type: {const: PAYLOAD_ATTESTATION_MESSAGE}
+            payload_attestation_message:
+              type: object
+              required: [data]
+              properties: {data: {type: object, required: [beacon_block_root, slot, payload_present, blob_data_available]}}
+        - required: [proposer_preferences]
+          properties:
+            type: {const: PROPOSER_PREFERENCES}
+            proposer_preferences:
+              type: object
+              required: [data]
+              properties: {data: {type: object, required: [dependent_root, proposal_slot, validator_index, fee_recipient, target_gas_limit]}}
+        - required: [builder_request_auth]
+          properties:
+            type: {const: BUILDER_REQUEST_AUTH}
+            builder_request_auth:
+              type: object
+              required: [data]
+              properties: {data: {type: object, required: [data, slot]}}
         - required: [voluntary_exit]
           properties: {type: {const: VOLUNTARY_EXIT}, voluntary_exit: {type: object, required: [epoch, validator_index]}}

@@ -10,8 +10,9 @@ mod credential;
 mod deadlines;
 mod forks;
 mod ids;
+pub mod json;
 pub mod meter;
-mod progressive;
+pub mod progressive;
 mod seats;
 mod spec;
 

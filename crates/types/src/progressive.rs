@@ -1,4 +1,4 @@
-//! SSZ's progressive trees (EIP-7916 and EIP-7495), by which Gloas hashes an aggregate. `tree_hash` has none yet.
+//! SSZ's progressive trees (EIP-7916 and EIP-7495), by which Gloas hashes aggregates and payloads. No stable release of `tree_hash` has them.
 
 use sha2::{Digest, Sha256};
 use tree_hash::{BYTES_PER_CHUNK, Hash256, merkle_root};
@@ -8,13 +8,13 @@ pub(crate) fn hash_pair(left: &Hash256, right: &Hash256) -> Hash256 {
 }
 
 /// `merkleize_progressive`: a chain of subtrees of 1, 4, 16 and more chunks, each beside the root of all the later ones.
-pub(crate) fn root(bytes: &[u8]) -> Hash256 {
+pub fn root(bytes: &[u8]) -> Hash256 {
     from_subtree(bytes, 1)
 }
 
-/// The root of a progressive container that has all its fields, seven at most, from their roots.
-pub(crate) fn container_root(fields: &[[u8; BYTES_PER_CHUNK]]) -> Hash256 {
-    let active_fields = Hash256::right_padding_from(&[(1 << fields.len()) - 1]);
+/// The root of a progressive container that has all its fields, 63 at most, from their roots.
+pub fn container_root(fields: &[[u8; BYTES_PER_CHUNK]]) -> Hash256 {
+    let active_fields = Hash256::right_padding_from(&((1_u64 << fields.len()) - 1).to_le_bytes());
     hash_pair(&root(fields.as_flattened()), &active_fields)
 }
 

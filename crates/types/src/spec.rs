@@ -68,7 +68,7 @@ pub enum Homes {
     Index,
 }
 
-/// What a signature is for. One made for one purpose never verifies for another.
+/// What a signature is for. One made under one domain never verifies under another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u32)]
 pub enum Domain {
@@ -80,6 +80,8 @@ pub enum Domain {
     BeaconAttester = 0x0100_0000,
     /// A proposer's share of the chain's randomness.
     Randao = 0x0200_0000,
+    /// A deposit, which Sealcast never signs.
+    Deposit = 0x0300_0000,
     /// A validator's exit.
     VoluntaryExit = 0x0400_0000,
     /// The proof that a validator is chosen to aggregate.
@@ -92,12 +94,26 @@ pub enum Domain {
     SyncCommitteeSelectionProof = 0x0800_0000,
     /// A sync committee's aggregate.
     ContributionAndProof = 0x0900_0000,
-    /// A seal.
+    /// A seal. See also [`Self::BEACON_BUILDER`].
     BatchSeal = 0x0B00_0000,
+    /// A proposer's request to a block builder.
+    BuilderRequestAuth = 0x0B00_0001,
     /// A batch's membership.
     Batcher = 0x0B00_00FF,
+    /// A vote on whether a block's payload came in time.
+    PtcAttester = 0x0C00_0000,
+    /// A proposer's fee recipient and gas limit.
+    ProposerPreferences = 0x0D00_0000,
     /// A node's credential. The last bit marks an application's domain, which no consensus message may have.
     Credential = 0x5343_0001,
+}
+
+impl Domain {
+    /// A payload's envelope, or a builder's bid. Gloas gives them the number that EIP-8243's draft gives to seals.
+    ///
+    /// Still, neither can pass for a seal. The right child of their tree is a mask of a few bits, and that of a seal's is a
+    /// hash, so equal roots would break SHA-256. That holds only while no root is signed on a client's word.
+    pub const BEACON_BUILDER: Self = Self::BatchSeal;
 }
 
 impl Spec {
@@ -245,12 +261,9 @@ impl Spec {
         hash_pair(&exit, &compute_domain(Domain::VoluntaryExit, version, &self.genesis_validators_root))
     }
 
-    /// What a registration with block builders signs. Its domain has genesis's version and no chain's root.
-    pub fn registration_root(&self, registration: Hash256) -> Hash256 {
-        hash_pair(
-            &registration,
-            &compute_domain(Domain::ApplicationBuilder, self.fork_version, &Hash256::ZERO),
-        )
+    /// What a message to block builders signs. Its domain has genesis's version and no chain's root.
+    pub fn builder_api_root(&self, message: Hash256, domain: Domain) -> Hash256 {
+        hash_pair(&message, &compute_domain(domain, self.fork_version, &Hash256::ZERO))
     }
 
     /// What a credential for the node with this Ed25519 key signs. Its domain has genesis's version, so it outlasts forks.

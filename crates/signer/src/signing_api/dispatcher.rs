@@ -62,8 +62,11 @@ impl Dispatcher {
 
     pub(super) async fn sign(&self, key: PublicKeyBytes, request: Request) -> Result<Answer, Busy> {
         let lane = match request.kind {
-            Kind::BlockV2 | Kind::RandaoReveal => &self.proposals,
-            Kind::Attestation => &self.votes,
+            Kind::BlockV2
+            | Kind::RandaoReveal
+            | Kind::ExecutionPayloadEnvelope
+            | Kind::BuilderRequestAuth => &self.proposals,
+            Kind::Attestation | Kind::PayloadAttestationMessage => &self.votes,
             Kind::AggregateAndProofV2 => &self.aggregates,
             _ => &self.others,
         };

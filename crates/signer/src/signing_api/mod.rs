@@ -4,7 +4,9 @@
 //! The standard has no authentication and Lodestar's client can send none, so it listens on loopback only.
 
 mod attendance;
+mod containers;
 mod dispatcher;
+mod message;
 mod request;
 mod routes;
 #[cfg(test)]
@@ -17,6 +19,7 @@ use anyhow::{Result, ensure};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 use tracing::{info, warn};
 use types::{FeedKind, Spec};
 
@@ -29,6 +32,8 @@ use crate::{Clock, Settings};
 
 /// A client may open one for each key that it wants a signature of.
 const CONNECTIONS: usize = 4096;
+/// How many of them may hold a payload at once. A slot has one, and a client may ask twice.
+const LONG_BODIES: usize = 2;
 
 /// See the [module](self). Without an address it only warns of the blocks that nobody proposes.
 pub struct SigningApi {
@@ -106,6 +111,7 @@ impl SigningApi {
             signs_exits: self.signs_exits,
             requests: self.requests,
             attendance: attendance.clone(),
+            long_bodies: Arc::new(Semaphore::new(LONG_BODIES)),
         };
         let serve = async {
             if let Some(listener) = self.listener {

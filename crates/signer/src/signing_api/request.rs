@@ -5,15 +5,22 @@
 
 use std::sync::Arc;
 
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use serde_json::Value;
-use serde_utils::quoted_u64;
-use tree_hash::{TreeHash, merkle_root};
+use tree_hash::TreeHash;
 use types::{
-    AggregateAndProof, Attestation, AttestationData, Domain, Epoch, ForkVersion, Hash256, PublicKeyBytes,
-    SignatureBytes, Slot, Spec,
+    AggregateAndProof, Attestation, AttestationData, Domain, Epoch, ForkVersion, Hash256, KNOWN_FORKS, Slot,
+    Spec,
 };
+
+use super::containers::{
+    BLOCK_HEADER, BUILDER_REQUEST_AUTH, CONTRIBUTION_AND_PROOF, ENVELOPE, EXIT, PAYLOAD_ATTESTATION,
+    PROPOSER_PREFERENCES, REGISTRATION, SYNC_SELECTION,
+};
+use super::message::Part;
+
+/// The longest request without a payload is an aggregate, with two hex digits for eight members of a committee.
+pub(super) const BODY_LIMIT: usize = 64 << 10;
+/// The chain's gossip takes a payload of 10 MiB, which is twice that in hex.
+pub(super) const ENVELOPE_LIMIT: usize = 24 << 20;
 
 /// The `type`s that are signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::IntoStaticStr, strum::VariantNames)]
@@ -25,6 +32,10 @@ pub(crate) enum Kind {
     AggregationSlot,
     Attestation,
     BlockV2,
+    BuilderRequestAuth,
+    ExecutionPayloadEnvelope,
+    PayloadAttestationMessage,
+    ProposerPreferences,
     RandaoReveal,
     SyncCommitteeContributionAndProof,
     SyncCommitteeMessage,
@@ -51,112 +62,28 @@ pub(crate) struct Request {
     pub signing_root: Hash256,
 }
 
-#[derive(Clone, Copy, Deserialize)]
-struct Number(#[serde(with = "quoted_u64")] u64);
-
-#[derive(Deserialize)]
-struct Bytes(#[serde(with = "serde_utils::hex_vec")] Vec<u8>);
-
-/// A part of the body, with its path for messages.
-struct Part<'a>(&'a Value, String);
-
-impl<'a> Part<'a> {
-    fn at(&self, name: &str) -> Part<'a> {
-        Part(&self.0[name], if self.1.is_empty() { name.into() } else { format!("{}.{name}", self.1) })
-    }
-
-    fn read<T: DeserializeOwned>(&self) -> Result<T, String> {
-        if self.0.is_null() {
-            return Err(format!("`{}` is missing; send it as the Remote Signing API describes", self.1));
-        }
-        serde_path_to_error::deserialize(self.0).map_err(|error| format!("`{}` is wrong: {error}", self.1))
-    }
-
-    fn number(&self, name: &str) -> Result<u64, String> {
-        self.at(name).read().map(|Number(number)| number)
-    }
-
-    /// The tree hash of the container that has these fields, in this order.
-    fn root(&self, fields: &[(&str, Field)]) -> Result<Hash256, String> {
-        let mut roots = Vec::new();
-        for (name, field) in fields {
-            let part = self.at(name);
-            let root = match field {
-                Field::Number => self.number(name)?.tree_hash_root(),
-                Field::Root => part.read()?,
-                Field::Address => match part.read()? {
-                    Bytes(address) if address.len() == 20 => merkle_root(&address, 0),
-                    _ => return Err(format!("`{}` is wrong: expected 0x and 40 hex digits", part.1)),
-                },
-                Field::Bitvector => merkle_root(&part.read::<Bytes>()?.0, 0),
-                Field::Key => merkle_root(&part.read::<PublicKeyBytes>()?.0, 0),
-                Field::Signature => merkle_root(&part.read::<SignatureBytes>()?.0, 0),
-                Field::Container(fields) => part.root(fields)?,
-            };
-            roots.extend(root.0);
-        }
-        Ok(merkle_root(&roots, 0))
-    }
-}
-
-enum Field {
-    Number,
-    Root,
-    Address,
-    /// As long as it is given, since its length is a preset that the network file lacks.
-    Bitvector,
-    Key,
-    Signature,
-    Container(Container),
-}
-
-type Container = &'static [(&'static str, Field)];
-
-const BLOCK_HEADER: Container = &[
-    ("slot", Field::Number),
-    ("proposer_index", Field::Number),
-    ("parent_root", Field::Root),
-    ("state_root", Field::Root),
-    ("body_root", Field::Root),
-];
-const SYNC_SELECTION: Container = &[("slot", Field::Number), ("subcommittee_index", Field::Number)];
-const CONTRIBUTION: Container = &[
-    ("slot", Field::Number),
-    ("beacon_block_root", Field::Root),
-    ("subcommittee_index", Field::Number),
-    ("aggregation_bits", Field::Bitvector),
-    ("signature", Field::Signature),
-];
-const CONTRIBUTION_AND_PROOF: Container = &[
-    ("aggregator_index", Field::Number),
-    ("contribution", Field::Container(CONTRIBUTION)),
-    ("selection_proof", Field::Signature),
-];
-const REGISTRATION: Container = &[
-    ("fee_recipient", Field::Address),
-    ("gas_limit", Field::Number),
-    ("timestamp", Field::Number),
-    ("pubkey", Field::Key),
-];
-const EXIT: Container = &[("epoch", Field::Number), ("validator_index", Field::Number)];
-
 impl Request {
     /// An error names the field that is wrong.
     pub(crate) fn read(spec: &Spec, body: &[u8]) -> Result<Self, String> {
+        let length = body.len();
         let body = serde_json::from_slice(body).map_err(|error| format!("the body must be JSON: {error}"))?;
-        let body = Part(&body, String::new());
+        let body = Part::whole(&body);
         let name: String = body.at("type").read()?;
         let kind = name.parse().map_err(|_| {
             let known = <Kind as strum::VariantNames>::VARIANTS.join(", ");
             format!("`type` {name:?} is not signed here; these are: {known}")
         })?;
+        if length > BODY_LIMIT && kind != Kind::ExecutionPayloadEnvelope {
+            return Err(format!(
+                "the body is over {BODY_LIMIT} bytes, which only a payload's envelope may be"
+            ));
+        }
         let request = Self::of(kind, spec, &body)?;
-        // Web3Signer has the first spelling, and the standard the second.
-        for theirs in ["signingRoot", "signing_root"].map(|name| body.at(name)) {
-            if !theirs.0.is_null() && theirs.read::<Hash256>()? != request.signing_root {
+        for theirs in clients_roots(&body) {
+            if theirs.read::<Hash256>()? != request.signing_root {
                 return Err(format!(
                     "`{}` is not the message's, which is {}; check that client and network file are of one chain",
-                    theirs.1, request.signing_root
+                    theirs.path, request.signing_root
                 ));
             }
         }
@@ -179,7 +106,7 @@ impl Request {
             Kind::BlockV2 => {
                 let header = body.at("beacon_block").at("block_header");
                 subject = Subject::Block(Slot(header.number("slot")?));
-                in_slot_of(&header, header.root(BLOCK_HEADER)?, Domain::BeaconProposer)?
+                in_slot_of(&header, header.root(&BLOCK_HEADER)?, Domain::BeaconProposer)?
             }
             Kind::RandaoReveal => {
                 let epoch = body.at("randao_reveal").number("epoch")?;
@@ -192,7 +119,7 @@ impl Request {
             Kind::AggregateAndProofV2 => {
                 // Vero 1.3 leaves out the wrapper of `version` and `data`.
                 let outer = body.at("aggregate_and_proof");
-                let part = if outer.0["aggregate"].is_null() { outer.at("data") } else { outer };
+                let part = if outer.at("aggregate").is_given() { outer } else { outer.at("data") };
                 let message: AggregateAndProof = part.read()?;
                 check_fork(spec, body, spec.epoch_of(message.aggregate.data.slot))?;
                 let root = message.signing_root(spec);
@@ -205,23 +132,60 @@ impl Request {
             }
             Kind::SyncCommitteeSelectionProof => {
                 let part = body.at("sync_aggregator_selection_data");
-                in_slot_of(&part, part.root(SYNC_SELECTION)?, Domain::SyncCommitteeSelectionProof)?
+                in_slot_of(&part, part.root(&SYNC_SELECTION)?, Domain::SyncCommitteeSelectionProof)?
             }
             Kind::SyncCommitteeContributionAndProof => {
                 let part = body.at("contribution_and_proof");
-                let root = part.root(CONTRIBUTION_AND_PROOF)?;
+                let root = part.root(&CONTRIBUTION_AND_PROOF)?;
                 in_slot_of(&part.at("contribution"), root, Domain::ContributionAndProof)?
             }
             Kind::ValidatorRegistration => {
-                spec.registration_root(body.at("validator_registration").root(REGISTRATION)?)
+                let root = body.at("validator_registration").root(&REGISTRATION)?;
+                spec.builder_api_root(root, Domain::ApplicationBuilder)
             }
             Kind::VoluntaryExit => {
                 check_chain(spec, body)?;
-                spec.exit_root(body.at("voluntary_exit").root(EXIT)?)
+                spec.exit_root(body.at("voluntary_exit").root(&EXIT)?)
+            }
+            Kind::ExecutionPayloadEnvelope => {
+                let part = body.at("execution_payload_envelope").at("data");
+                let slot = Slot(part.at("payload").number("slot_number")?);
+                check_payload_is_known(spec, body, slot)?;
+                in_epoch(part.root(&ENVELOPE)?, Domain::BEACON_BUILDER, spec.epoch_of(slot))?
+            }
+            Kind::PayloadAttestationMessage => {
+                let part = body.at("payload_attestation_message").at("data");
+                in_slot_of(&part, part.root(&PAYLOAD_ATTESTATION)?, Domain::PtcAttester)?
+            }
+            Kind::ProposerPreferences => {
+                // By the proposal's fork, so those for Gloas's first epoch are signed before it begins.
+                let part = body.at("proposer_preferences").at("data");
+                let epoch = spec.epoch_of(Slot(part.number("proposal_slot")?));
+                in_epoch(part.root(&PROPOSER_PREFERENCES)?, Domain::ProposerPreferences, epoch)?
+            }
+            Kind::BuilderRequestAuth => {
+                let root = body.at("builder_request_auth").at("data").root(&BUILDER_REQUEST_AUTH)?;
+                spec.builder_api_root(root, Domain::BuilderRequestAuth)
             }
         };
         Ok(Request { kind, subject, signing_root })
     }
+}
+
+/// Web3Signer has the first spelling, and the standard the second.
+fn clients_roots<'a>(body: &Part<'a>) -> impl Iterator<Item = Part<'a>> {
+    ["signingRoot", "signing_root"].map(|name| body.at(name)).into_iter().filter(Part::is_given)
+}
+
+/// Nearly every fork adds to the payload. Under an unknown one, only the client's root shows that no field was left out.
+fn check_payload_is_known(spec: &Spec, body: &Part<'_>, slot: Slot) -> Result<(), String> {
+    let fork = spec.fork_name(slot);
+    if KNOWN_FORKS.contains(&&*fork) || clients_roots(body).next().is_some() {
+        return Ok(());
+    }
+    Err(format!(
+        "this version knows the payload of Gloas, and not of `{fork}`; upgrade it, or send `signingRoot`"
+    ))
 }
 
 fn check_chain(spec: &Spec, body: &Part<'_>) -> Result<(), String> {
@@ -229,7 +193,7 @@ fn check_chain(spec: &Spec, body: &Part<'_>) -> Result<(), String> {
     if theirs.read::<Hash256>()? == ours {
         return Ok(());
     }
-    Err(format!("`{}` is not {ours}; give client and signer the settings of one chain", theirs.1))
+    Err(format!("`{}` is not {ours}; give client and signer the settings of one chain", theirs.path))
 }
 
 /// A signature under another fork than the client's would be of no use to it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes, to_bytes};
+use axum::body::{Body, BodyDataStream};
 use axum::extract::{Path, State};
 use axum::http::header::ACCEPT;
 use axum::http::{HeaderMap, StatusCode};
@@ -11,22 +11,23 @@ use axum::middleware::{Next, from_fn};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures::TryStreamExt;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use serde_json::json;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{info, warn};
 use types::{PublicKeyBytes, SignatureBytes, Spec};
 
 use super::attendance::Attendance;
 use super::dispatcher::Dispatcher;
-use super::request::{Kind, Request, Subject};
+use super::request::{BODY_LIMIT, ENVELOPE_LIMIT, Kind, Request, Subject};
 use crate::Refusal;
 use crate::manager::{Error, bad_request};
 use crate::service::Busy;
 
-/// The longest request is an aggregate, with two hex digits for eight members of a committee.
-const BODY_LIMIT: usize = 64 << 10;
 /// A stalled upload must give its connection back.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -39,6 +40,8 @@ pub(super) struct Api {
     pub signs_exits: bool,
     pub requests: Requests,
     pub attendance: Arc<Attendance>,
+    /// Places for bodies over [`BODY_LIMIT`].
+    pub long_bodies: Arc<Semaphore>,
 }
 
 type Reply = Result<Response, Error>;
@@ -59,8 +62,7 @@ pub(super) fn router(api: Api) -> Router {
 /// Else any web page that the operator opens could post to the loopback address, or read the keys.
 async fn programs_only(request: axum::extract::Request, next: Next) -> Reply {
     if https::is_from_a_page(request.headers()) {
-        // A client that is cut off while it sends never sees the reason.
-        _ = whole(request.into_body()).await;
+        discard(request.into_body().into_data_stream()).await;
         return Err(Error(
             StatusCode::FORBIDDEN,
             "a web page may not sign or ask; send no Origin header".into(),
@@ -69,9 +71,43 @@ async fn programs_only(request: axum::extract::Request, next: Next) -> Reply {
     Ok(next.run(request).await)
 }
 
-async fn whole(body: Body) -> Result<Bytes, Error> {
-    let bytes = timeout(BODY_TIMEOUT, to_bytes(body, BODY_LIMIT)).await.ok().and_then(Result::ok);
-    bytes.ok_or_else(|| bad_request(format!("the body broke off, or is over {BODY_LIMIT} bytes")))
+/// A client that is cut off while it sends never sees the reason.
+async fn discard(chunks: BodyDataStream) {
+    _ = timeout(BODY_TIMEOUT, chunks.try_for_each(|_| async { Ok(()) })).await;
+}
+
+/// A body, and if it is long, its place among those. None if it breaks off or is too long for any request.
+async fn whole(api: &Api, body: Body) -> Option<(Vec<u8>, Option<OwnedSemaphorePermit>)> {
+    let (mut chunks, mut bytes, mut place) = (body.into_data_stream(), Vec::new(), None);
+    while let Some(chunk) = chunks.try_next().await.ok()? {
+        let length = bytes.len() + chunk.len();
+        if length > ENVELOPE_LIMIT {
+            drop((bytes, place));
+            discard(chunks).await;
+            return None;
+        }
+        if length > BODY_LIMIT && place.is_none() {
+            place = api.long_bodies.clone().acquire_owned().await.ok();
+        }
+        bytes.extend_from_slice(&chunk);
+    }
+    Some((bytes, place))
+}
+
+async fn read(api: &Arc<Api>, body: Body) -> Result<Request, String> {
+    let body = timeout(BODY_TIMEOUT, whole(api, body)).await.ok().flatten();
+    match body.ok_or_else(|| format!("the body broke off, or is over {ENVELOPE_LIMIT} bytes"))? {
+        (bytes, None) => Request::read(&api.spec, &bytes),
+        // Hashing a payload takes long enough to hold up votes.
+        (bytes, Some(place)) => {
+            let api = api.clone();
+            let reading = spawn_blocking(move || {
+                let _held_while_it_is_read = place;
+                Request::read(&api.spec, &bytes)
+            });
+            reading.await.map_err(|error| error.to_string())?
+        }
+    }
 }
 
 impl From<Busy> for Error {
@@ -115,10 +151,10 @@ async fn public_keys(State(api): State<Arc<Api>>) -> Reply {
 }
 
 async fn sign(State(api): State<Arc<Api>>, Path(key): Path<String>, headers: HeaderMap, body: Body) -> Reply {
-    let body = whole(body).await?;
+    let request = read(&api, body).await;
     let count = |kind, outcome| api.requests.get_or_create(&[("type", kind), ("outcome", outcome)]).inc();
     let key = key.parse::<PublicKeyBytes>().map_err(|why| format!("the key in the path is wrong: {why}"));
-    let read = key.and_then(|key| Ok((key, Request::read(&api.spec, &body)?)));
+    let read = key.and_then(|key| Ok((key, request?)));
     let (key, request) = read.inspect_err(|_| _ = count("unread", "bad_request")).map_err(bad_request)?;
     let (kind, subject) = (request.kind, request.subject.clone());
     if kind == Kind::VoluntaryExit && !api.signs_exits {
@@ -135,6 +171,7 @@ async fn sign(State(api): State<Arc<Api>>, Path(key): Path<String>, headers: Hea
     match (subject, &answer) {
         (Subject::Block(slot), Ok(_)) => info!(slot = slot.0, %key, "signed a block"),
         (Subject::Block(slot), Err(why)) => warn!(slot = slot.0, %key, %why, "did not sign a block"),
+        (_, Ok(_)) if kind == Kind::ExecutionPayloadEnvelope => info!(%key, "signed a payload"),
         (_, Ok(_)) if kind == Kind::VoluntaryExit => warn!(%key, "signed an exit"),
         _ => {}
     }
