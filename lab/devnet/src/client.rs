@@ -53,6 +53,8 @@ pub(super) struct Signed {
 struct Reply {
     status: Option<u16>,
     error: String,
+    /// The node would not read the request at all.
+    is_unread: bool,
 }
 
 #[derive(Deserialize)]
@@ -122,6 +124,9 @@ impl Client {
     }
 
     /// Posts a batch's membership ahead of its votes. The reply says nothing of its signatures.
+    ///
+    /// # Panics
+    /// If the node cannot read the request. No fault causes that, and the run would pass without having tried it.
     pub(super) async fn announce(&self, batch: &BatchAttestation) {
         // The endpoint refuses any other field.
         let membership = json!({
@@ -132,7 +137,12 @@ impl Client {
             "batch_seal": batch.batch_seal,
             "batcher_signature": batch.batcher_signature,
         });
-        self.post("sealcast/v1/memberships", &[membership]).await;
+        for Reply { status, error, is_unread } in self.post("sealcast/v1/memberships", &[membership]).await {
+            assert!(!is_unread, "{} cannot read the launcher's membership: {error}", self.url);
+            if status != Some(200) {
+                tracing::debug!(node = self.url, status, error, "a membership was not taken");
+            }
+        }
     }
 
     /// Posts singles and batches, each to their endpoint, and returns the record of each with its reply.
@@ -152,7 +162,7 @@ impl Client {
         let (mut singles, mut batches) = (singles.into_iter(), batches.into_iter());
         let replied = clock::now();
         let record = |message: &WireAttestation| {
-            let Reply { status, error } = match message {
+            let Reply { status, error, .. } = match message {
                 WireAttestation::Single(_) => singles.next()?,
                 WireAttestation::Batch(_) => batches.next()?,
             };
@@ -173,12 +183,13 @@ impl Client {
         let status = Some(reply.status().as_u16());
         let error = reply.text().await.unwrap_or_default();
         let Ok(Failures { failures }) = serde_json::from_str(&error) else {
-            return vec![Reply { status, error }; list.len()];
+            let is_unread = matches!(status, Some(404 | 405 | 415)) || error.contains("the body must be");
+            return vec![Reply { status, error, is_unread }; list.len()];
         };
-        let mut replies = vec![Reply { status: Some(200), error: String::new() }; list.len()];
+        let mut replies = vec![Reply { status: Some(200), ..Reply::default() }; list.len()];
         for Failure { index, message } in failures {
             if let Some(reply) = replies.get_mut(index) {
-                *reply = Reply { status, error: message };
+                *reply = Reply { status, error: message, is_unread: false };
             }
         }
         replies
