@@ -60,7 +60,8 @@ paths:
       description: |
         Beside a beacon chain the list goes to the beacon nodes too, whatever this node makes of it. If none takes it whole,
         every item that this node has not refused fails with `not_handed_over`, although it is counted here. That is not so
-        if a beacon node has found fault only with items that this node refuses too.
+        if a beacon node has found fault only with items that this node refuses too. If a beacon node took an item that this
+        node refuses, such as a vote after its slot, the item's message says so.
       security: &write [{bearer: []}, {basic: []}]
       requestBody:
         required: true
@@ -160,7 +161,7 @@ paths:
                 type: object
                 required: [version, data]
                 properties:
-                  version: &fork {enum: [electra, fulu, gloas]}
+                  version: &fork {type: string, description: "`electra`, `fulu`, `gloas`, or a later fork of the chain."}
                   data: {type: array, items: {$ref: "#/components/schemas/Attestation"}}
             application/octet-stream: {}
         default: *error
@@ -576,6 +577,31 @@ paths:
         default: *error
   /eth/v1/node/version:
     get: {tags: [Stock clients], summary: The software's version, responses: *strings}
+  /eth/v2/node/version:
+    get:
+      tags: [Stock clients]
+      summary: The same, in parts
+      responses:
+        "200":
+          description: It is Sealcast's own beside a beacon chain too.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [beacon_node]
+                    properties:
+                      beacon_node: {type: object, required: [code, name, version, commit], additionalProperties: {type: string}}
+        default: *error
+  /eth/v1/node/peer_count:
+    get:
+      tags: [Stock clients]
+      summary: How many roster nodes this one has heard from lately, as `connected`
+      description: Beside a beacon chain it is the beacon node's answer, and needs the right to write.
+      responses: *strings
   /eth/v1/beacon/states/head/validators:
     get:
       tags: [Stock clients]
@@ -689,18 +715,24 @@ paths:
   /eth/v1/events:
     get:
       tags: [Stock clients]
-      summary: One `head` event a slot, from a twentieth of the slot on
+      summary: One `head` or `head_v2` event a slot, from a twentieth of the slot on
       description: The other topics are taken, and never have an event.
       parameters:
         - name: topics
           in: query
           required: true
-          schema: {type: array, items: {enum: [head, block, chain_reorg, finalized_checkpoint, attester_slashing, proposer_slashing]}}
+          schema:
+            type: array
+            items:
+              enum: [head, head_v2, block, block_gossip, chain_reorg, finalized_checkpoint, attester_slashing, proposer_slashing,
+                     execution_payload, execution_payload_available, execution_payload_gossip]
       responses:
         "200":
           description: The stream.
           content: {text/event-stream: {}}
-          x-events: {head: {$ref: "#/components/schemas/Head"}}
+          x-events:
+            head: {$ref: "#/components/schemas/Head"}
+            head_v2: {$ref: "#/components/schemas/HeadV2"}
         default: *error
   /eth/v1/node/syncing:
     get:
@@ -768,6 +800,10 @@ paths:
                 required: [execution_optimistic, data]
                 properties: {dependent_root: *root, execution_optimistic: {const: false}, data: {const: []}}
         default: *error
+  /eth/v2/validator/duties/proposer/{epoch}:
+    get: {tags: [Stock clients], summary: The same, parameters: [*epoch], responses: *none}
+  /eth/v1/validator/duties/ptc/{epoch}:
+    post: {tags: [Stock clients], summary: Nobody votes on a payload here, parameters: [*epoch], responses: *none}
   /eth/v1/validator/duties/sync/{epoch}:
     post: {tags: [Stock clients], summary: There are no sync committees here, parameters: [*epoch], responses: *none}
 
@@ -779,8 +815,8 @@ paths:
       parameters: [{name: syncing_status, in: query, description: A status to give in place of 206., schema: *uint}]
       responses:
         "200":
-          description: Ready.
-          content: {application/json: {schema: {const: {state: ready}}}}
+          description: Ready. Or, as `handing over`, it has not caught up with its peers, but gives every vote to a usable beacon node.
+          content: {application/json: {schema: {enum: [{state: ready}, {state: handing over}]}}}
         "206":
           description: Catching up with its peers, after a start or after standing still; or no roster peer has answered it for a second, or been heard while a slot's votes spread.
           content: {application/json: {schema: {const: {state: catching up}}}}
@@ -1110,6 +1146,23 @@ components:
         previous_duty_dependent_root: *root
         current_duty_dependent_root: *root
         execution_optimistic: {const: false}
+    HeadV2:
+      type: object
+      required: [version, data]
+      properties:
+        version: *fork
+        data:
+          type: object
+          required: [slot, block, state, payload_status, epoch_transition, current_epoch_dependent_root, next_epoch_dependent_root]
+          properties:
+            slot: *uint
+            block: *root
+            state: *root
+            payload_status: {enum: [full, empty], description: From Gloas on it follows the `index` of the slot's value.}
+            epoch_transition: {type: boolean}
+            current_epoch_dependent_root: *root
+            next_epoch_dependent_root: *root
+            execution_optimistic: {const: false}
     Progress:
       description: "`votes` of the committee's `size` members are counted, the last `at_ms` into the slot."
       type: object

@@ -166,14 +166,17 @@ class BeaconNode(tap.Server):
 
     def send_heads(self, request):
         self.streams += 1
+        topic = "head_v2" if "head_v2" in request.path else "head"
         is_silent, told = self.streams <= self.silent_streams, self.block(self.head())
         request.reply(200, {"Content-Type": tap.EVENT_STREAM})
         while not self.rig.has_ended:
             time.sleep(0.015)
             if (block := self.block(slot := self.head())) != told and not is_silent:
-                roots = {f"{name}_duty_dependent_root": self.dependent_root(slot // EPOCH + at) for at, name in enumerate(["previous", "current"])}
-                told, data = block, json.dumps({"slot": str(slot), "block": block} | roots)
-                request.wfile.write(f"event: head\ndata: {data}\n\n".encode())
+                names = ["current_epoch", "next_epoch"] if topic == "head_v2" else ["previous_duty", "current_duty"]
+                roots = {f"{name}_dependent_root": self.dependent_root(slot // EPOCH + at) for at, name in enumerate(names)}
+                told, head = block, {"slot": str(slot), "block": block} | roots
+                data = json.dumps({"version": "electra", "data": head} if topic == "head_v2" else head)
+                request.wfile.write(f"event: {topic}\ndata: {data}\n\n".encode())
 
 
 block_root = functools.cache(root)

@@ -1736,3 +1736,108 @@ def test_166_a_node_that_has_just_started_counts_votes_for_a_block_from_before_i
     rig.until(9)
     counted = [(it["data"], it["aggregation_bits"]) for it in node.data("/sealcast/v1/aggregates/8")]
     assert counted == [(lagging.value(8), "0xff01")]
+
+
+def note_posts(beacon_node, wanted):
+    posted = []
+    beacon_node.fault = lambda path, _, body: path == wanted and posted.append(body)
+    return posted
+
+
+@story
+def test_every_beacon_node_gets_a_proposers_preferences_and_gets_them_again_after_a_restart(rig):
+    path, (first, spare) = "/eth/v1/validator/proposer_preferences", rig.beacon_nodes("main", "main")
+    of_first, of_spare = note_posts(first, path), note_posts(spare, path)
+    node = rig.node(first, spare, keys=None)
+    wait_for("both", lambda: all(usable(node)))
+    assert node.post(path, ["preferences"]).ok
+    wait_for("the posts", lambda: of_first and of_spare)
+    spare.is_syncing = True
+    wait_for("the outage", lambda: usable(node) == [True, False])
+    spare.is_syncing = False
+    wait_for("the second post", lambda: len(of_spare) == 2)
+    rig.until(rig.now() + 1.5)
+    assert (of_first, of_spare) == ([["preferences"]], [["preferences"]] * 2)
+
+
+@story
+def test_a_payload_is_fetched_from_and_published_at_the_beacon_node_that_built_it(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.fault = lambda path, _, body: "execution_payload_envelopes" in path and refuse(400 if body else 404)
+    published = note_posts(spare, path := "/eth/v1/beacon/execution_payload_envelopes")
+    node = rig.node(first, spare, keys=None)
+    wait_for("both", lambda: all(usable(node)))
+    assert node.get(f"/eth/v1/validator/execution_payload_envelopes/1/{root()}").ok
+    assert node.post(path, {"blobs": []}).ok and {"blobs": []} in published
+
+
+@story
+def test_a_refusal_of_some_aggregates_lists_them(rig):
+    [only] = rig.beacon_nodes("main")
+    node, answer = rig.node(only, keys=None), only.answer
+    refusal = b'{"code": 400, "message": "some failed", "failures": [{"index": "2", "message": "late"}, {"index": 0, "message": "known"}]}'
+    only.answer = lambda it: it.reply(400, {"Content-Type": "application/json"}, refusal) if it.path == AGGREGATES else answer(it)
+    wait_for("the beacon node", lambda: all(usable(node)))
+    reply = node.post(AGGREGATES, [{}] * 3)
+    assert (reply.status_code, [(it["index"], it["message"]) for it in reply.json()["failures"]]) == (400, [(0, "known"), (2, "late")])
+
+
+@story
+def test_a_node_without_peers_is_healthy_only_if_it_hands_votes_over(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.network(only, "ab")
+    for flags, status in [([], 200), (["--no-hand-over"], 206)]:
+        node = rig.node(only, more=flags)
+        rig.until(max(0, rig.now()) + 2)
+        assert (node.get("/eth/v1/node/health").status_code, node.data("/sealcast/v1/status")["ready"]) == (status, False)
+        rig.started["a"].kill()
+        rig.started["a"].wait()
+
+
+@story
+def test_a_late_vote_under_any_fork_of_the_chain_is_told_whether_a_beacon_node_took_it(rig):
+    [only] = rig.beacon_nodes("main")
+    only.forks = {"HEZE_FORK_EPOCH": 0, "HEZE_FORK_VERSION": "0x08000009", "DENEB_FORK_EPOCH": 0, "DENEB_FORK_VERSION": "0x04000009"}
+    node = rig.node(only, keys=None)
+    rig.until(2)
+    post = lambda fork: node.post(SINGLES, [unsigned_vote(only, 1)], headers={"Eth-Consensus-Version": fork}).json()
+    assert all("send `electra` or `fulu` or `gloas` or `heze`" in post(fork)["message"] for fork in ["deneb", "other"])
+    [failure] = wait_for("the beacon node's word", lambda: [it for it in post("HEZE")["failures"] if "a beacon node took it" in it["message"]])
+    assert failure["reason"] == "slot_over" and only.votes(1)
+    only.fault = lambda path, *_: path == SINGLES and refuse(400)
+    assert "took it" not in post("heze")["message"]
+
+
+@story
+def test_each_validator_is_subscribed_at_a_hosted_beacon_node_that_has_only_the_new_event(rig):
+    [only], subscribed = rig.beacon_nodes("main"), []
+
+    def fault(path, query, body):
+        if query.get("key") != "secret" or query.get("topics") == "head":
+            refuse(400)
+        subscribed.extend(body if path.endswith("subscriptions") else [])
+
+    only.fault, only.url = fault, only.url + "/?key=secret"
+    rig.node(only)
+    rig.assert_all_voted(only)
+    assert min(it["at"] % 1 for it in only.singles if it["at"] > 4) < 0.3, "every vote waited for the deadline"
+    of_slot = [it for it in subscribed if it["slot"] == "7"]
+    assert sorted({int(it["validator_index"]) for it in of_slot}) == only.members(7)
+    assert any(it["is_aggregator"] for it in of_slot) and "secret" not in rig.log("a")
+
+
+@story
+def test_a_block_that_cannot_be_read_hides_no_other_and_no_vote_that_it_may_hold_is_called_missing(rig):
+    """Block 6 holds the votes of slot 5, and block 9 those of slot 8. The others' lists are `null`."""
+    [only], reads = rig.beacon_nodes("main"), []
+    whole = {"aggregation_bits": "0xff01", "committee_bits": "0x01" + "00" * 7, "signature": "0xc0" + "00" * 95}
+    only.held_by = lambda slot: [whole | {"data": only.value(slot - 1)}] if slot in (6, 9) else None
+    of_block = lambda slot: f"/eth/v2/beacon/blocks/{only.block(slot)}/attestations"
+    only.fault = lambda path, *_: reads.append(path) or path == of_block(6) and refuse(500)
+    node = rig.node(only)
+    fates = lambda: [node.data(f"/sealcast/v1/votes/{slot}", id=only.members(slot)[0])[0]["block"]["state"] for slot in (4, 5, 6, 8)]
+    rig.until(11.5)
+    assert fates() == ["waiting", "waiting", "missing", "included"]
+    assert reads.count(of_block(7)) == 1
+    only.fault = lambda *_: None
+    wait_for("the block", lambda: fates() == ["missing", "included", "missing", "included"])

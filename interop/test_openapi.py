@@ -155,6 +155,10 @@ def test_every_operation_is_as_described(network):
         assert reply["data"]
     assert get("/sealcast/v1/validators", limit=8)["data"]["validators"]
     get("/eth/v1/validator/duties/proposer/{epoch}", epoch=slot)
+    get("/eth/v2/validator/duties/proposer/{epoch}", epoch=slot)
+    get("/eth/v2/node/version")
+    get("/eth/v1/node/peer_count")
+    post("/eth/v1/validator/duties/ptc/{epoch}", ["1"], epoch=slot)
     post("/eth/v1/validator/duties/sync/{epoch}", ["1"], epoch=slot)
     for path in ["v2/validator/aggregate_and_proofs", "v1/validator/beacon_committee_subscriptions", "v1/validator/prepare_beacon_proposer"]:
         post(f"/eth/{path}", [])

@@ -2,11 +2,14 @@
 //!
 //! A node must end up with a validator's latest [settings](SETTINGS). So when such a post has been sent, all later ones to
 //! its path that may have got there before it count as missed again.
+//!
+//! [Preferences](PREFERENCES) are sent up to two epochs ahead and never again. So they are kept twice as long, even once they
+//! have arrived, for a node that loses them in a restart.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::client::{Post, SETTINGS};
+use crate::client::{PREFERENCES, Post, SETTINGS};
 
 /// An epoch's aggregates for all of Ethereum's committees take 2.5 MB. Beyond either bound, the oldest are dropped. Each
 /// path has the bounds to itself, and its newest post always stays.
@@ -95,8 +98,14 @@ impl Backlog {
             if *state != State::Arrived && SETTINGS.contains(&post.path) && !open.contains(&post.path) {
                 open.push(post.path);
             }
-            *state != State::Arrived || open.contains(&post.path)
+            *state != State::Arrived || open.contains(&post.path) || post.path == PREFERENCES
         });
+    }
+
+    /// The node is out of use, and may come back without what it was told.
+    pub(crate) fn note_outage(&mut self) {
+        let is_lost = |it: &&mut Entry| it.state == State::Arrived && it.post.path == PREFERENCES;
+        self.entries.values_mut().filter(is_lost).for_each(|entry| entry.state = State::Missed);
     }
 
     /// A missed post that is recent enough, unless the last is not [settled](Self::settle) yet. Settings come first and in
@@ -107,7 +116,9 @@ impl Backlog {
 
     /// The same, passing over those that have just `failed`.
     pub(crate) fn replay_next_but(&mut self, failed: &[u64]) -> Option<(u64, Post)> {
-        self.entries.retain(|_, entry| entry.at.elapsed() < self.keep_for);
+        let keep_for =
+            |path| if path == PREFERENCES { self.keep_for.saturating_mul(2) } else { self.keep_for };
+        self.entries.retain(|_, entry| entry.at.elapsed() < keep_for(entry.post.path));
         if self.entries.values().any(|entry| entry.state == State::Replayed) {
             return None;
         }
@@ -164,7 +175,21 @@ mod tests {
         assert_eq!(backlog.entries[&newest].rest.unwrap().1, Duration::from_secs(7200));
     }
 
-    /// Bug 309.
+    #[test]
+    fn only_preferences_are_sent_again_after_an_outage_and_for_twice_as_long() {
+        let mut backlog = Backlog::new(Duration::from_secs(20));
+        for (path, size) in [(SETTINGS[0], 1), (PREFERENCES, 2), (PREFERENCES, 3)] {
+            let number = backlog.push(post(path, size), true);
+            backlog.settle(number, false);
+        }
+        for (seconds_later, again) in [(0, vec![2, 3]), (20, vec![2, 3]), (20, vec![])] {
+            assert_eq!(replayed(&mut backlog), [0; 0]);
+            backlog.entries.values_mut().for_each(|entry| entry.at -= Duration::from_secs(seconds_later));
+            backlog.note_outage();
+            assert_eq!(replayed(&mut backlog), again);
+        }
+    }
+
     #[test]
     fn posts_of_one_kind_push_out_none_of_another() {
         let mut backlog = Backlog::new(Duration::MAX);

@@ -7,18 +7,14 @@ use chain::Committees;
 use parking_lot::Mutex;
 use types::{Attestation, Hash256, Slot, ValidatorIndex};
 
-use crate::BeaconNode;
+use crate::{BeaconNode, Pool};
 
-/// The blocks of the chain that have been read.
+/// The chain's recent blocks, and which of them have been read.
 #[derive(Default)]
-pub struct Blocks(BTreeMap<Slot, Hash256>);
-
-/// How a beacon node's chain differs from those.
-pub struct NewBlocks {
-    /// The last block that both have, or the slot that the reading stopped at. Any that were read after it are orphans.
-    pub common: Slot,
-    /// Those that follow it, the latest first.
-    pub blocks: Vec<Block>,
+pub struct Blocks {
+    roots: BTreeMap<Slot, Hash256>,
+    /// Those whose votes are still to be read, with how often that has been tried.
+    unread: BTreeMap<Slot, u32>,
 }
 
 /// A block's votes.
@@ -28,33 +24,58 @@ pub struct Block {
     pub slot: Slot,
     /// What it holds.
     pub attestations: Vec<Attestation>,
-    root: Hash256,
     parent: Hash256,
 }
 
 impl Blocks {
-    /// Goes back from the node's head, to a block that has been read or to the slot `after`.
-    pub async fn read(&self, node: &BeaconNode, after: Slot) -> Result<NewBlocks> {
-        let (mut header, mut blocks) = (node.header("head").await?, Vec::<Block>::new());
-        while header.slot > after && self.0.get(&header.slot) != Some(&header.root) {
-            let is_earlier = blocks.last().is_none_or(|child| header.slot < child.slot);
-            anyhow::ensure!(is_earlier, "it has a block that is not later than its parent");
-            let attestations = node.attestations(header.root).await?;
-            blocks.push(Block { slot: header.slot, attestations, root: header.root, parent: header.parent });
-            header = node.header(&header.parent.to_string()).await?;
-        }
-        Ok(NewBlocks { common: header.slot, blocks })
+    /// Learns of the blocks after the slot `after`. Returns the last slot up to which the chain is as it was. Any later
+    /// blocks that were known are orphans.
+    pub async fn follow(&mut self, pool: &Pool, after: Slot) -> Result<Slot> {
+        let (common, new) = pool.ask(|node| self.walk_back(node, after)).await?;
+        self.roots.retain(|slot, _| after < *slot && *slot <= common);
+        self.unread.retain(|slot, _| self.roots.contains_key(slot));
+        self.unread.extend(new.iter().map(|(slot, _)| (*slot, 0)));
+        self.roots.extend(new);
+        Ok(common)
     }
 
-    /// Takes what [`Self::read`] gave for the same `after`.
-    pub fn take(&mut self, new: &NewBlocks, after: Slot) {
-        self.0.retain(|slot, _| after < *slot && *slot <= new.common);
-        self.0.extend(new.blocks.iter().map(|block| (block.slot, block.root)));
+    /// Goes from the node's head to a block that is known or not after `after`. Gives that one's slot, and those on the way.
+    async fn walk_back(&self, node: &BeaconNode, after: Slot) -> Result<(Slot, Vec<(Slot, Hash256)>)> {
+        let (mut header, mut new) = (node.header("head").await?, Vec::new());
+        while header.slot > after && self.roots.get(&header.slot) != Some(&header.root) {
+            let is_earlier = new.last().is_none_or(|(child, _)| header.slot < *child);
+            anyhow::ensure!(is_earlier, "it has a block that is not later than its parent");
+            new.push((header.slot, header.root));
+            header = node.header(&header.parent.to_string()).await?;
+        }
+        Ok((header.slot, new))
+    }
+
+    /// Those whose votes are still to be read. The least tried come first, so one that cannot be read holds up no other.
+    pub fn unread(&self) -> Vec<(Slot, Hash256)> {
+        let mut unread = Vec::from_iter(self.unread.keys().map(|slot| (*slot, self.roots[slot])));
+        unread.sort_by_key(|(slot, _)| self.unread[slot]);
+        unread
+    }
+
+    /// The votes in the block of `slot` have been read.
+    pub fn note_read(&mut self, slot: Slot) {
+        self.unread.remove(&slot);
+    }
+
+    /// They could not be read.
+    pub fn note_failure(&mut self, slot: Slot) {
+        self.unread.entry(slot).and_modify(|tries| *tries += 1);
+    }
+
+    /// The first after `slot` that has not been read.
+    pub fn first_unread_after(&self, slot: Slot) -> Option<Slot> {
+        self.unread.range(slot + 1..).next().map(|(slot, _)| *slot)
     }
 
     /// How many come after `slot`.
     pub fn count_after(&self, slot: Slot) -> usize {
-        self.0.range(slot + 1..).count()
+        self.roots.range(slot + 1..).count()
     }
 }
 
@@ -85,7 +106,7 @@ impl KeptBlocks {
             return Ok(None);
         }
         let attestations = node.attestations(root).await?;
-        let block = Block { slot: header.slot, attestations, root, parent: header.parent };
+        let block = Block { slot: header.slot, attestations, parent: header.parent };
         self.0.lock().insert(root, block.clone());
         Ok(Some(block))
     }

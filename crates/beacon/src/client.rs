@@ -1,5 +1,6 @@
 //! The calls to one beacon node. Every reply is bounded in size and time.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
+use types::json::{List, default_if_null};
 use types::{Attestation, AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::constants::{Constants, Genesis};
@@ -24,12 +26,20 @@ use crate::constants::{Constants, Genesis};
 pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 /// Where it is told which committees' subnets its validators need.
 pub(crate) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
+/// Where it is told a proposer's fee recipient from Gloas on. Unlike the other settings, a client sends each only once.
+pub(crate) const PREFERENCES: &str = "/eth/v1/validator/proposer_preferences";
 /// What a validator client posts to every beacon node that it has, so that each is ready to take over.
-pub const FOR_ALL: [&str; 5] =
-    [AGGREGATES, SUBSCRIPTIONS, SETTINGS[0], SETTINGS[1], "/eth/v1/validator/sync_committee_subscriptions"];
-/// Those of them where a later post replaces an earlier one's word.
-pub(crate) const SETTINGS: [&str; 2] =
-    ["/eth/v1/validator/prepare_beacon_proposer", "/eth/v1/validator/register_validator"];
+pub const FOR_ALL: [&str; 6] = [
+    AGGREGATES,
+    SUBSCRIPTIONS,
+    SETTINGS[0],
+    SETTINGS[1],
+    PREFERENCES,
+    "/eth/v1/validator/sync_committee_subscriptions",
+];
+/// Those of them whose order decides what holds.
+pub(crate) const SETTINGS: [&str; 3] =
+    ["/eth/v1/validator/prepare_beacon_proposer", "/eth/v1/validator/register_validator", PREFERENCES];
 pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 
 /// For answers that a beacon node may have to load a state for.
@@ -69,8 +79,23 @@ pub(crate) struct Post {
 pub(crate) struct Refused {
     pub status: StatusCode,
     message: String,
-    /// The items of a posted list that it names. It has taken the others.
-    pub items: Vec<usize>,
+    /// The items of a posted list that it names, each with its reason. It has taken the others.
+    pub items: BTreeMap<usize, String>,
+}
+
+impl Refused {
+    fn read(status: StatusCode, body: &[u8]) -> Self {
+        let shown = |text: &str| {
+            String::from_iter(text.chars().take(MAX_MESSAGE_CHARS)).replace(char::is_control, " ")
+        };
+        let item = |it: &serde_json::Value| {
+            let index = it["index"].as_u64().or_else(|| it["index"].as_str()?.parse().ok())?;
+            Some((index as usize, shown(it["message"].as_str().unwrap_or_default())))
+        };
+        let listed = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
+        let items = listed["failures"].as_array().into_iter().flatten().filter_map(item).collect();
+        Self { status, message: shown(&String::from_utf8_lossy(body)), items }
+    }
 }
 
 /// How far a beacon node has come.
@@ -82,15 +107,11 @@ pub(crate) struct Syncing {
     pub sync_distance: u64,
     pub is_syncing: bool,
     pub is_optimistic: bool,
-    #[serde(default, deserialize_with = "false_if_null")]
+    #[serde(default, deserialize_with = "default_if_null")]
     pub el_offline: bool,
     /// The reply's `Date`, as time since the Unix epoch.
     #[serde(skip)]
     pub date: Option<Duration>,
-}
-
-fn false_if_null<'de, D: serde::Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
-    Option::deserialize(from).map(Option::unwrap_or_default)
 }
 
 /// A block that has become a beacon node's head.
@@ -100,7 +121,9 @@ pub(crate) struct Head {
     pub slot: Slot,
     pub block: Hash256,
     /// The blocks that decide the committees of its epoch, and of the next.
+    #[serde(alias = "current_epoch_dependent_root")]
     pub previous_duty_dependent_root: Option<Hash256>,
+    #[serde(alias = "next_epoch_dependent_root")]
     pub current_duty_dependent_root: Option<Hash256>,
 }
 
@@ -205,7 +228,7 @@ impl BeaconNode {
         let request = self.request(Method::POST, &format!("/eth/v1/validator/liveness/{epoch}"));
         // No vote waits for this, but a signer apart waits only a slot.
         let request = request.json(&asked).timeout(3 * self.timeout);
-        let listed = parse::<Data<Vec<Liveness>>>(&send(request).await?)?.data;
+        let listed = parse::<Data<List<Liveness>>>(&send(request).await?)?.data.0;
         ensure!(listed.len() == asked.len(), "its liveness lists other validators than were asked for");
         Ok(listed.iter().filter(|it| it.is_live).map(|it| it.index.value).collect())
     }
@@ -255,7 +278,7 @@ impl BeaconNode {
         let asked = json!({ "ids": Vec::from_iter(ids.iter().map(u32::to_string)) });
         let body = send(request.json(&asked).timeout(SLOW)).await?;
         let decode = move || {
-            let mut listed = parse::<Data<Vec<ListedValidator<V>>>>(&body)?.data;
+            let mut listed = parse::<Data<List<ListedValidator<V>>>>(&body)?.data.0;
             listed.sort_unstable_by_key(|it| it.index);
             let is_whole = listed.iter().map(|it| it.index).eq(ids.into_iter().take(listed.len()));
             ensure!(is_whole, "it lists other validators than were asked for");
@@ -304,20 +327,34 @@ impl BeaconNode {
     pub(crate) async fn committees(&self, state: &str, epoch: Epoch) -> Result<Vec<Committee>> {
         let path = format!("/eth/v1/beacon/states/{state}/committees?epoch={epoch}");
         let body = send(self.request(Method::GET, &path).timeout(SLOW)).await?;
-        tokio::task::spawn_blocking(move || Ok(parse::<Data<_>>(&body)?.data)).await?
+        tokio::task::spawn_blocking(move || Ok(parse::<Data<List<_>>>(&body)?.data.0)).await?
     }
 
     /// Its new heads. The stream ends when the beacon node does.
     pub(crate) fn heads(&self) -> impl Stream<Item = Result<Head>> + use<> {
-        let request =
-            self.http.get(self.at("/eth/v1/events?topics=head")).header(ACCEPT, "text/event-stream");
+        let [first, second] = ["head", "head_v2"].map(|topic| {
+            let request = self.http.get(self.at(&format!("/eth/v1/events?topics={topic}")));
+            async move { request.header(ACCEPT, "text/event-stream").send().await?.error_for_status() }
+        });
         // Some beacon nodes send their headers only with the first event, so this must not wait for them.
         let events = futures::stream::once(async move {
-            let response = request.send().await.and_then(Response::error_for_status).map_err(unnamed)?;
-            anyhow::Ok(https::events(response.bytes_stream().map_err(unnamed), MAX_EVENT_BYTES))
+            let response = match first.await {
+                // The standard has deprecated that topic, but older beacon nodes have no other.
+                Err(error) if error.status() == Some(StatusCode::BAD_REQUEST) => second.await,
+                response => response,
+            };
+            anyhow::Ok(https::events(
+                response.map_err(unnamed)?.bytes_stream().map_err(unnamed),
+                MAX_EVENT_BYTES,
+            ))
         });
-        let heads = events.try_flatten().try_filter(|event| future::ready(event.event == "head"));
-        heads.and_then(|event| future::ready(parse(event.data.as_bytes())))
+        events.try_flatten().try_filter_map(|event| {
+            future::ready(match &*event.event {
+                "head" => parse(event.data.as_bytes()).map(Some),
+                "head_v2" => parse(event.data.as_bytes()).map(|Data { data }| Some(data)),
+                _ => Ok(None),
+            })
+        })
     }
 
     /// `block` is a root, or `head`.
@@ -341,8 +378,9 @@ impl BeaconNode {
         Ok(Header { slot: header.message.slot, root, parent: header.message.parent_root })
     }
 
-    pub(crate) async fn attestations(&self, block: Hash256) -> Result<Vec<Attestation>> {
-        self.get(&format!("/eth/v2/beacon/blocks/{block}/attestations"), SLOW).await
+    /// The votes in a block.
+    pub async fn attestations(&self, block: Hash256) -> Result<Vec<Attestation>> {
+        self.get(&format!("/eth/v2/beacon/blocks/{block}/attestations"), SLOW).await.map(|List(all)| all)
     }
 
     /// What it would give an aggregator.
@@ -375,8 +413,8 @@ impl BeaconNode {
         self.http.request(method, self.at(path)).headers(headers).body(body).send().await.map_err(unnamed)
     }
 
-    fn at(&self, path: &str) -> String {
-        format!("{}{path}", self.url.as_str().trim_end_matches('/'))
+    fn at(&self, path: &str) -> Url {
+        https::endpoint(&self.url, path)
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -407,12 +445,7 @@ async fn body_of(mut response: Response) -> Result<Vec<u8>> {
         body.extend_from_slice(&chunk);
     }
     if !response.status().is_success() {
-        let message: String = String::from_utf8_lossy(&body).chars().take(MAX_MESSAGE_CHARS).collect();
-        let listed = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
-        let index = |it: &serde_json::Value| it.as_u64().or_else(|| it.as_str()?.parse().ok());
-        let items = listed["failures"].as_array().into_iter().flatten().filter_map(|it| index(&it["index"]));
-        let (status, message) = (response.status(), message.replace(char::is_control, " "));
-        bail!(Refused { status, message, items: items.map(|it| it as usize).collect() });
+        bail!(Refused::read(response.status(), &body));
     }
     Ok(body)
 }
@@ -431,7 +464,11 @@ pub async fn contained<T>(reading: impl Future<Output = Result<T>>) -> Result<T>
 
 /// An error without the address, which may hold a secret.
 fn unnamed(error: reqwest::Error) -> anyhow::Error {
-    error.without_url().into()
+    let error = error.without_url().into();
+    match https::tls_advice(&error, "SSL_CERT_FILE") {
+        Some(advice) => error.context(advice),
+        None => error,
+    }
 }
 
 pub(crate) fn is_timeout(error: &anyhow::Error) -> bool {
@@ -440,6 +477,17 @@ pub(crate) fn is_timeout(error: &anyhow::Error) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use super::{Data, List, parse};
+
+    #[test]
+    fn a_list_may_be_null_but_not_missing() {
+        let read = |body: &str| parse::<Data<List<u8>>>(body.as_bytes()).ok().map(|it| it.data.0);
+        assert_eq!(
+            [r#"{"data": [7]}"#, r#"{"data": null}"#, "{}"].map(read),
+            [Some(vec![7]), Some(vec![]), None]
+        );
+    }
+
     #[test]
     fn a_panic_over_a_reply_is_an_error_of_that_reading() {
         let reading = super::contained::<()>(async { panic!("as a parser might") });

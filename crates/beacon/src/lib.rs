@@ -31,7 +31,7 @@ mod time_bounds;
 
 pub use asked::latest_head;
 pub use balances::Balances;
-pub use blocks::{Block, Blocks, KeptBlocks, NewBlocks, attesters};
+pub use blocks::{Block, Blocks, KeptBlocks, attesters};
 pub use chain::Clock;
 pub use client::{AGGREGATES, BeaconNode, FOR_ALL, contained};
 pub use feed::BeaconFeed;

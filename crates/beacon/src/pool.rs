@@ -195,6 +195,8 @@ impl Pool {
         self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
         if standing == Usable {
             self.replay(rank);
+        } else if standing < Slow {
+            self.backlogs[rank].lock().note_outage();
         }
         if let Some(followed) = self.followed().filter(|now| Some(*now) != before) {
             info!(beacon_node = %self.nodes[followed], "following");
@@ -588,7 +590,6 @@ mod tests {
         *offered.borrow()
     }
 
-    /// Bug 318.
     #[tokio::test]
     async fn a_missed_post_is_offered_again_until_it_is_taken_or_refused_for_good() {
         assert_eq!(offers(AGGREGATES, &[503, 429, 400]).await, 4);

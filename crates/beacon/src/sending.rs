@@ -3,6 +3,7 @@
 //! A refusal of the list itself is final. Only aggregates are then offered again, with each new block of two slots, since
 //! a beacon node refuses those for a block that it lacks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reqwest::StatusCode;
@@ -34,20 +35,20 @@ pub struct NotTaken {
     message: String,
     /// If one has found fault with the list itself, its status.
     pub status: Option<StatusCode>,
-    items: Vec<usize>,
+    /// The items that it named, by their places, each with its reason. Empty if none was taken.
+    pub items: BTreeMap<usize, String>,
 }
 
 impl NotTaken {
     /// Whether the item at this place in the list is among those that were not taken.
     pub fn includes(&self, item: usize) -> bool {
-        self.items.is_empty() || self.items.binary_search(&item).is_ok()
+        self.items.is_empty() || self.items.contains_key(&item)
     }
 
     pub(crate) fn of(node: &BeaconNode, error: &anyhow::Error) -> Self {
         let refused = error.downcast_ref::<Refused>();
         let status = refused.map(|it| it.status).filter(|it| it.is_client_error() && !is_busy(*it));
-        let mut items = refused.map(|it| it.items.clone()).unwrap_or_default();
-        items.sort_unstable();
+        let items = refused.map(|it| it.items.clone()).unwrap_or_default();
         Self { message: format!("{node}: {error:#}"), status, items }
     }
 }
@@ -76,7 +77,7 @@ impl Sending {
     }
 
     pub(crate) fn failed(message: String) -> Self {
-        let failure = (Stage::GivenUp, NotTaken { message, status: None, items: Vec::new() });
+        let failure = (Stage::GivenUp, NotTaken { message, status: None, items: BTreeMap::new() });
         Self(watch::channel(Tally { is_taken: false, failures: vec![Some(failure)] }).1)
     }
 
@@ -108,7 +109,8 @@ impl Sending {
         }
         // The word of one that has read the list says most.
         let failure = tally.failures.iter().flatten().map(|(_, it)| it).min_by_key(|it| it.status.is_none());
-        let stopped = || NotTaken { message: "the node is stopping".into(), status: None, items: Vec::new() };
+        let stopped =
+            || NotTaken { message: "the node is stopping".into(), status: None, items: BTreeMap::new() };
         Err(failure.cloned().unwrap_or_else(stopped))
     }
 }

@@ -3,6 +3,8 @@
 //! Its cryptography is `ring`'s, which the product builds anyway. `reqwest` must be told so before it makes any
 //! client, and Clippy therefore sends every caller here. No client uses a proxy.
 
+mod addresses;
+mod advice;
 mod connections;
 mod events;
 mod names;
@@ -20,6 +22,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 pub use tokio_rustls::TlsAcceptor;
 
+pub use self::addresses::endpoint;
+pub use self::advice::tls_advice;
 pub use self::connections::Connection;
 pub use self::events::events;
 pub use self::pages::is_from_a_page;
@@ -79,7 +83,8 @@ fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
 #[expect(clippy::disallowed_methods, reason = "this is the one place")]
 fn builder() -> ClientBuilder {
     provider();
-    reqwest::Client::builder().no_proxy().dns_resolver(names::Names::of_the_system())
+    // After a redirect, a `Referer` would give away a key that is in the address.
+    reqwest::Client::builder().no_proxy().referer(false).dns_resolver(names::Names::of_the_system())
 }
 
 /// A program that embeds a node may have chosen already, and its choice stands.

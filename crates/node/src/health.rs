@@ -35,7 +35,7 @@ pub(crate) fn beacon_nodes(node: &Handle, is_trusted: bool) -> Vec<BeaconNodeHea
     pool.states().into_iter().enumerate().map(describe).collect()
 }
 
-fn hands_over(node: &Handle) -> bool {
+pub(crate) fn hands_over(node: &Handle) -> bool {
     node.beacon_chain().is_some_and(|chain| chain.hands_over)
 }
 

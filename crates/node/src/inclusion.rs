@@ -1,14 +1,15 @@
 //! Beside a beacon chain, finds out which of our own votes have reached its blocks, and enters that in the ledger.
 //!
-//! It reads each block once, and none while the node has no votes of its own.
+//! It reads each block once, and none while the node has no votes of its own. One that cannot be read is tried again, and
+//! meanwhile no vote that it may hold is called missing.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
-use beacon::{Blocks, NewBlocks, attesters};
+use beacon::{Blocks, attesters};
 use tracing::warn;
-use types::Slot;
+use types::{Attestation, Slot};
 
 use crate::Handle;
 use crate::beacon_chain::BeaconChain;
@@ -18,6 +19,8 @@ use crate::ledger::Fate;
 const READ_AT: f64 = 0.9;
 /// A vote that this many later blocks have left out is called missing, although a block may yet take it.
 pub(crate) const BLOCKS_TO_WAIT: usize = 3;
+/// Once this many blocks could not be read, the rest wait for the next slot.
+const FAILURES_PER_SLOT: usize = 2;
 
 /// Never returns.
 pub(crate) async fn run(node: Handle, chain: BeaconChain) {
@@ -41,17 +44,39 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
     let (ledger, spec) = (&node.0.ledger, node.chain().spec());
     let Some(oldest) = ledger.oldest_with_votes() else { return Ok(()) };
     let epoch = spec.epoch_of(node.current_slot().unwrap_or_default());
-    let new = chain.pool.ask(|beacon_node| blocks.read(beacon_node, oldest)).await?;
+    ledger.forget_blocks_after(blocks.follow(&chain.pool, oldest).await?);
     // A block's bits mean nothing by the committees of another fork.
-    if (epoch.saturating_sub(1)..=epoch).any(|epoch| chain.feed.awaits_committees(spec.first_slot(epoch))) {
+    let is_in_doubt = || {
+        (epoch.saturating_sub(1)..=epoch).any(|epoch| chain.feed.awaits_committees(spec.first_slot(epoch)))
+    };
+    let mut failures = Vec::new();
+    for (slot, root) in blocks.unread() {
+        match chain.pool.ask(|beacon_node| beacon_node.attestations(root)).await {
+            Ok(_) if is_in_doubt() => return Ok(()),
+            Ok(attestations) => {
+                enter(node, chain, slot, &attestations);
+                blocks.note_read(slot);
+            }
+            Err(error) => {
+                blocks.note_failure(slot);
+                failures.push(error);
+            }
+        }
+        if failures.len() == FAILURES_PER_SLOT {
+            break;
+        }
+    }
+    if is_in_doubt() {
         return Ok(());
     }
-    blocks.take(&new, oldest);
-    enter(node, chain, &new);
 
     // No block may hold a vote from before the previous epoch.
     let is_overdue = |slot| blocks.count_after(slot) >= BLOCKS_TO_WAIT || spec.epoch_of(slot) + 1 < epoch;
-    let is_known = |slot| !chain.feed.is_outdated(spec.epoch_of(slot));
+    let is_known = |slot| {
+        let is_too_late = |block| spec.epoch_of(slot) + 1 < spec.epoch_of(block);
+        !chain.feed.is_outdated(spec.epoch_of(slot))
+            && blocks.first_unread_after(slot).is_none_or(is_too_late)
+    };
     for (slot, record) in ledger.blocks_read(|slot| is_overdue(slot) && is_known(slot)) {
         let delays = record.votes.values().filter_map(|vote| vote.block?.since(slot));
         delays.for_each(|delay| node.metrics().inclusion_delay.observe(delay as f64));
@@ -61,23 +86,20 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
         let missing = record.votes.values().filter(|vote| vote.is_counted() && vote.block.is_none());
         node.metrics().own_votes_not_in_blocks.inc_by(missing.count() as u64);
     }
-    Ok(())
+    failures.into_iter().next().map_or(Ok(()), Err)
 }
 
-fn enter(node: &Handle, chain: &BeaconChain, new: &NewBlocks) {
-    node.0.ledger.forget_blocks_after(new.common);
-    for block in new.blocks.iter().rev() {
-        let mut voters = BTreeMap::<Slot, Vec<_>>::new();
-        for attestation in &block.attestations {
-            let slot = attestation.data.slot;
-            let epoch = node.chain().spec().epoch_of(slot);
-            let prepared = || chain.prepared_with(slot).filter(|_| !chain.feed.is_outdated(epoch));
-            let committees = node.chain().committees(epoch).or_else(prepared);
-            voters
-                .entry(slot)
-                .or_default()
-                .extend(committees.and_then(|it| attesters(attestation, &it)).into_iter().flatten());
-        }
-        voters.into_iter().for_each(|(slot, voters)| node.0.ledger.included(slot, &voters, block.slot));
+fn enter(node: &Handle, chain: &BeaconChain, block: Slot, attestations: &[Attestation]) {
+    let mut voters = BTreeMap::<Slot, Vec<_>>::new();
+    for attestation in attestations {
+        let slot = attestation.data.slot;
+        let epoch = node.chain().spec().epoch_of(slot);
+        let prepared = || chain.prepared_with(slot).filter(|_| !chain.feed.is_outdated(epoch));
+        let committees = node.chain().committees(epoch).or_else(prepared);
+        voters
+            .entry(slot)
+            .or_default()
+            .extend(committees.and_then(|it| attesters(attestation, &it)).into_iter().flatten());
     }
+    voters.into_iter().for_each(|(slot, voters)| node.0.ledger.included(slot, &voters, block));
 }

@@ -120,26 +120,29 @@ impl Seating {
 }
 
 impl Signer {
-    /// One subscription for each of a slot's committees in which we have a member.
+    /// One subscription for each of our validators in a slot, since a beacon node counts its validators by them.
+    ///
+    /// Only a committee's first aggregator is marked. That has its votes collected, and each proof costs a signature.
     pub(crate) fn subscriptions(
         &mut self,
         slot: Slot,
         committees: &[Vec<ValidatorIndex>],
     ) -> Vec<Subscription> {
         let (spec, keyring) = (&self.spec, &self.keyring);
-        let subscription = |(members, committee_index): (&Vec<ValidatorIndex>, u32)| {
-            let member = *members.iter().find(|validator| keyring.id(**validator).is_some())?;
-            let sized = members.iter().map(|validator| (*validator, members.len() as u32));
+        let mut all = Vec::new();
+        for (members, committee_index) in committees.iter().zip(0..) {
+            let ours = members.iter().copied().filter(|validator| keyring.id(*validator).is_some());
+            let sized = ours.clone().map(|validator| (validator, members.len() as u32));
             let aggregator = self.selection_proofs.chosen((spec, keyring), slot, sized).next();
-            Some(Subscription {
-                validator_index: aggregator.map_or(member, |(validator, _)| validator),
+            all.extend(ours.map(|validator_index| Subscription {
+                validator_index,
                 committee_index,
                 committees_at_slot: committees.len() as u32,
                 slot,
-                is_aggregator: aggregator.is_some(),
-            })
-        };
-        committees.iter().zip(0..).filter_map(subscription).collect()
+                is_aggregator: aggregator.is_some_and(|(chosen, _)| chosen == validator_index),
+            }));
+        }
+        all
     }
 
     fn seating(&self, slot: Slot, now: Option<&[Duty]>) -> Option<Seating> {

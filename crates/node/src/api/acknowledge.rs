@@ -18,7 +18,9 @@ use crate::Best;
 
 #[derive(Deserialize)]
 struct Subscription {
-    committee_index: Quoted,
+    #[expect(dead_code, reason = "only its form is checked")]
+    validator_index: Quoted,
+    committee_index: Option<Quoted>,
 }
 
 #[derive(Deserialize)]
@@ -33,7 +35,8 @@ pub(super) async fn subscriptions(State(api): State<Api>, body: Body) -> ApiResu
     api.for_body(&body)
         .slow_read(move |api| {
             let all: Vec<Subscription> = body.json("a JSON list of subscriptions")?;
-            all.iter().try_for_each(|it| super::duties::committee_index(api, it.committee_index.0).map(drop))
+            let mut named = all.iter().filter_map(|it| it.committee_index);
+            named.try_for_each(|index| super::duties::committee_index(api, index.0).map(drop))
         })
         .await
 }

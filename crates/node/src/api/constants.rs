@@ -7,17 +7,31 @@ use types::{Deadlines, Domain, Epoch, ForkVersion, Spec};
 
 use super::beacon::from_state;
 use super::error::{ApiError, ApiResult};
-use super::format::data;
+use super::format::{FORKS_BEFORE_ELECTRA, data};
 use super::quoted::quoted;
 use super::state::Api;
 
-/// The forks that a client expects an epoch for. Up to Electra they are active from genesis, and change nothing.
-const EARLIER_FORKS: [&str; 5] = ["ALTAIR", "BELLATRIX", "CAPELLA", "DENEB", "ELECTRA"];
-const LATER_FORKS: [&str; 1] = ["FULU"];
-
-/// Limits on blocks and sync committees, of which this node has none. Some clients do not start without them, so
-/// they are given as in Ethereum's `mainnet` preset.
-const UNUSED: [(&str, u64); 20] = [
+/// Constants of blocks, states, deposits and sync committees, of which this node has none. Some clients do not use a node
+/// without them, so they are given as on Ethereum's mainnet.
+const UNUSED: &[(&str, u64)] = &[
+    ("MIN_GENESIS_ACTIVE_VALIDATOR_COUNT", 16_384),
+    ("MIN_GENESIS_TIME", 1_606_824_000),
+    ("GENESIS_DELAY", 604_800),
+    ("SECONDS_PER_ETH1_BLOCK", 14),
+    ("ETH1_FOLLOW_DISTANCE", 2048),
+    ("EPOCHS_PER_ETH1_VOTING_PERIOD", 64),
+    ("MIN_VALIDATOR_WITHDRAWABILITY_DELAY", 256),
+    ("SHARD_COMMITTEE_PERIOD", 256),
+    ("INACTIVITY_SCORE_BIAS", 4),
+    ("INACTIVITY_SCORE_RECOVERY_RATE", 16),
+    ("EJECTION_BALANCE", 16_000_000_000),
+    ("MIN_PER_EPOCH_CHURN_LIMIT", 4),
+    ("CHURN_LIMIT_QUOTIENT", 1 << 16),
+    ("SLOTS_PER_HISTORICAL_ROOT", 8192),
+    ("EPOCHS_PER_HISTORICAL_VECTOR", 1 << 16),
+    ("EPOCHS_PER_SLASHINGS_VECTOR", 8192),
+    ("HISTORICAL_ROOTS_LIMIT", 1 << 24),
+    ("VALIDATOR_REGISTRY_LIMIT", 1 << 40),
     ("MAX_PROPOSER_SLASHINGS", 16),
     ("MAX_ATTESTER_SLASHINGS", 2),
     ("MAX_ATTESTATIONS", 128),
@@ -40,6 +54,10 @@ const UNUSED: [(&str, u64); 20] = [
     ("MAX_ATTESTER_SLASHINGS_ELECTRA", 1),
 ];
 
+/// Validators join by a network file or a feed, so there is no deposit contract, and no chain that it is on.
+const NO_CONTRACT: &str = "0x0000000000000000000000000000000000000000";
+const NO_CHAIN: &str = "0";
+
 pub(super) async fn spec(State(api): State<Api>) -> Response {
     let spec = api.spec();
     let acted_on = [
@@ -49,20 +67,39 @@ pub(super) async fn spec(State(api): State<Api>) -> Response {
         ("MAX_VALIDATORS_PER_COMMITTEE", spec.max_validators_per_committee.into()),
     ];
     let seconds = spec.slot_ms.is_multiple_of(1000).then_some(("SECONDS_PER_SLOT", spec.slot_ms / 1000));
-    let numbers = acted_on.into_iter().chain(seconds).chain(UNUSED);
+    let numbers = acted_on.into_iter().chain(seconds).chain(UNUSED.iter().copied());
     let mut constants: Map<_, _> = numbers.map(|(name, value)| (name.into(), json!(quoted(value)))).collect();
 
     let domains = [
         ("DOMAIN_BEACON_ATTESTER", Domain::BeaconAttester),
+        ("DOMAIN_BEACON_PROPOSER", Domain::BeaconProposer),
+        ("DOMAIN_RANDAO", Domain::Randao),
+        ("DOMAIN_DEPOSIT", Domain::Deposit),
+        ("DOMAIN_VOLUNTARY_EXIT", Domain::VoluntaryExit),
+        ("DOMAIN_SELECTION_PROOF", Domain::SelectionProof),
+        ("DOMAIN_AGGREGATE_AND_PROOF", Domain::AggregateAndProof),
         ("DOMAIN_BATCH_SEAL", Domain::BatchSeal),
         ("DOMAIN_BATCHER", Domain::Batcher),
     ];
     constants.extend(domains.map(|(name, domain)| (name.into(), json!(format!("{:#010x}", domain as u32)))));
 
+    let texts = [
+        ("PRESET_BASE", "mainnet"),
+        ("DEPOSIT_CONTRACT_ADDRESS", NO_CONTRACT),
+        ("DEPOSIT_CHAIN_ID", NO_CHAIN),
+        ("DEPOSIT_NETWORK_ID", NO_CHAIN),
+    ];
+    constants.extend(texts.map(|(name, text)| (name.into(), json!(text))));
+
+    // A client expects an epoch for each fork. Up to Electra they are active from genesis, and change nothing.
     constants.insert("GENESIS_FORK_VERSION".into(), json!(spec.fork_version));
     let implied = |epoch| move |name: &str| (name.to_owned(), epoch, spec.fork_version);
     let listed = spec.forks.to_vec().into_iter().map(|fork| (fork.name, fork.epoch, fork.version));
-    let implied = EARLIER_FORKS.map(implied(0)).into_iter().chain(LATER_FORKS.map(implied(Epoch::MAX)));
+    let implied = FORKS_BEFORE_ELECTRA
+        .into_iter()
+        .chain(["electra"])
+        .map(implied(0))
+        .chain(["fulu"].map(implied(Epoch::MAX)));
     for (name, epoch, version) in implied.chain(listed) {
         constants.insert(format!("{}_FORK_VERSION", name.to_uppercase()), json!(version));
         constants.insert(format!("{}_FORK_EPOCH", name.to_uppercase()), json!(quoted(epoch)));
@@ -92,9 +129,8 @@ pub(super) async fn fork(State(api): State<Api>) -> Response {
     from_state(current.map(|(_, fork)| fork))
 }
 
-/// Validators join by a network file or a feed, so there is no contract.
 pub(super) async fn deposit_contract() -> Response {
-    data(json!({ "chain_id": quoted(0_u64), "address": format!("{:#042x}", 0) }))
+    data(json!({ "chain_id": NO_CHAIN, "address": NO_CONTRACT }))
 }
 
 /// Genesis and each fork, with its epoch.

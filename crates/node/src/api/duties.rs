@@ -114,8 +114,8 @@ pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body
     .await
 }
 
-/// Blocks are not ours, so nobody proposes. Saying so keeps a stock client's log free of errors.
-pub(super) async fn proposer(Number(_): Number) -> Response {
+/// Blocks are not ours, so nobody proposes or votes on a payload. Saying so keeps a stock client's log free of errors.
+pub(super) async fn of_blocks(Number(_): Number) -> Response {
     Json(Duties { dependent_root: Hash256::ZERO, execution_optimistic: false, data: vec![] }).into_response()
 }
 

@@ -72,6 +72,15 @@ impl From<crate::Busy> for ApiError {
     }
 }
 
+impl From<beacon::NotTaken> for ApiError {
+    fn from(error: beacon::NotTaken) -> Self {
+        let whole = Self::new(error.status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE), &error);
+        let failure =
+            |(index, message)| Failure { index, reason: "not_handed_over", message, resend: Vec::new() };
+        Self { failures: error.items.into_iter().map(failure).collect(), ..whole }
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.code).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);

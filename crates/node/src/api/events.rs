@@ -42,8 +42,24 @@ const KEEP_ALIVE: Duration = Duration::from_secs(10);
 pub(super) const UNBUFFERED: [(&str, &str); 1] = [("x-accel-buffering", "no")];
 
 /// Topics that validator clients ask for beside `head`. They are about blocks, of which this node sees none.
-const SILENT_TOPICS: [&str; 5] =
-    ["attester_slashing", "block", "chain_reorg", "finalized_checkpoint", "proposer_slashing"];
+const SILENT_TOPICS: [&str; 9] = [
+    "attester_slashing",
+    "block",
+    "block_gossip",
+    "chain_reorg",
+    "execution_payload",
+    "execution_payload_available",
+    "execution_payload_gossip",
+    "finalized_checkpoint",
+    "proposer_slashing",
+];
+
+/// The standard's two forms of the event for a new head.
+#[derive(Clone, Copy)]
+enum HeadForm {
+    V1,
+    V2,
+}
 
 type Events = BoxStream<'static, Event>;
 
@@ -54,7 +70,8 @@ pub(super) async fn beacon(
 ) -> ApiResult {
     let topics: BTreeSet<String> = query.list("topics")?.into_iter().collect();
     let subscribe = |topic: &String| match topic.as_str() {
-        "head" => Ok(heads(api.clone())),
+        "head" => Ok(heads(api.clone(), HeadForm::V1)),
+        "head_v2" => Ok(heads(api.clone(), HeadForm::V2)),
         topic if SILENT_TOPICS.contains(&topic) => Ok(stream::pending().boxed()),
         _ => Err(ApiError::bad_request(format!(
             "there is no topic `{topic}` here; use `topics=head`, and see also /sealcast/v1/events"
@@ -82,7 +99,7 @@ pub(super) async fn sealcast(
         "split" => api.may_name_own_validators().map(|()| splits(&api)),
         "shared_keys" => api.may_name_own_validators().map(|()| shared_keys(&api)),
         "quorum" => Ok(quorums(api.node.clone(), first_untold(&api, &headers)?)),
-        "head" => Ok(heads(api.clone())),
+        "head" => Ok(heads(api.clone(), HeadForm::V1)),
         _ => Err(ApiError::bad_request(format!(
             "there is no topic `{topic}`; use aggregate, quorum, progress, split, shared_keys or head"
         ))),
@@ -198,14 +215,14 @@ fn notices<T: Clone + Send + 'static>(receiver: Receiver<T>, describe: fn(T) -> 
 }
 
 /// One event a slot, for the chain's preferred head, once it has one.
-fn heads(api: Api) -> Events {
-    let events = stream::unfold((api, None), |(api, told): (Api, Option<Slot>)| async move {
+fn heads(api: Api, form: HeadForm) -> Events {
+    let events = stream::unfold((api, None), move |(api, told): (Api, Option<Slot>)| async move {
         loop {
             let slot = if told == Some(api.slot()) { api.slot() + 1 } else { api.slot() };
             let due = api.spec().slot_start(slot) + api.spec().slot_duration() / HEAD_DELAY_DIVISOR;
             let wait = due.saturating_sub(api.now());
             if let Some(value) = api.node.chain().feed().head(slot).filter(|_| wait.is_zero()) {
-                return Some((head_event(&api, &value), (api, Some(slot))));
+                return Some((head_event(&api, &value, form), (api, Some(slot))));
             }
             sleep(wait.clamp(REST, LONGEST_SLEEP)).await;
         }
@@ -213,18 +230,30 @@ fn heads(api: Api) -> Events {
     events.boxed()
 }
 
-fn head_event(api: &Api, value: &AttestationData) -> Event {
+fn head_event(api: &Api, value: &AttestationData, form: HeadForm) -> Event {
     let epoch = api.spec().epoch_of(value.slot);
-    let dependent_root = |epoch| api.epoch_info(epoch).map_or(Hash256::ZERO, |info| info.seed);
-    let body = json!({
+    let [of_epoch, of_next] =
+        [epoch, epoch + 1].map(|epoch| json!(api.epoch_info(epoch).map_or(Hash256::ZERO, |info| info.seed)));
+    let mut body = json!({
         "slot": quoted(value.slot),
         "block": value.beacon_block_root,
         "state": Hash256::ZERO,
         "epoch_transition": api.spec().first_slot(epoch) == value.slot,
-        // The standard names them for proposers: "previous" decides this epoch's attesters.
-        "previous_duty_dependent_root": dependent_root(epoch),
-        "current_duty_dependent_root": dependent_root(epoch + 1),
         "execution_optimistic": false,
     });
-    event("head", body)
+    match form {
+        HeadForm::V1 => {
+            // It names them for proposers: "previous" decides this epoch's attesters.
+            body["previous_duty_dependent_root"] = of_epoch;
+            body["current_duty_dependent_root"] = of_next;
+            event("head", body)
+        }
+        HeadForm::V2 => {
+            body["current_epoch_dependent_root"] = of_epoch;
+            body["next_epoch_dependent_root"] = of_next;
+            let has_payload = !api.spec().has_gloas(value.slot) || value.index == 1;
+            body["payload_status"] = json!(if has_payload { "full" } else { "empty" });
+            event("head_v2", json!({ "version": api.spec().fork_name(value.slot), "data": body }))
+        }
+    }
 }

@@ -11,13 +11,15 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use types::KNOWN_FORKS;
+use types::{Forks, KNOWN_FORKS};
 
 use super::error::{ApiError, ApiResult};
 
 const JSON: &str = "application/json";
 const SSZ: &str = "application/octet-stream";
 pub(super) const VERSION_HEADER: &str = "eth-consensus-version";
+/// Their votes have another form.
+pub(super) const FORKS_BEFORE_ELECTRA: [&str; 4] = ["altair", "bellatrix", "capella", "deneb"];
 
 /// The usual envelope of a reply.
 #[derive(Serialize)]
@@ -77,14 +79,10 @@ impl<S: Sync + Send> FromRequest<S> for Body {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> ApiResult<Self> {
-        let (Parts { headers, uri, .. }, body) = request.into_parts();
+        let (Parts { headers, uri, extensions, .. }, body) = request.into_parts();
         let header = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        if let Some(fork) =
-            header(VERSION_HEADER).filter(|fork| !KNOWN_FORKS.contains(&&*fork.to_lowercase()))
-        {
-            return Err(ApiError::bad_request(format!(
-                "Eth-Consensus-Version is `{fork}`; send `electra`, `fulu` or `gloas`"
-            )));
+        if let Some(fork) = header(VERSION_HEADER) {
+            check_fork(fork, extensions.get())?;
         }
         let kind = header("content-type").and_then(|kind| kind.split(';').next()).unwrap_or(JSON).trim();
         let is_ssz = kind.eq_ignore_ascii_case(SSZ);
@@ -99,6 +97,17 @@ impl<S: Sync + Send> FromRequest<S> for Body {
             is_strict: uri.path().starts_with("/sealcast/"),
         })
     }
+}
+
+/// A later fork of the chain's own is taken too. The node votes under it, so a client must be able to.
+fn check_fork(fork: &str, scheduled: Option<&Forks>) -> ApiResult<()> {
+    let is_later = |name: &String| !KNOWN_FORKS.iter().chain(&FORKS_BEFORE_ELECTRA).any(|it| it == name);
+    let later = scheduled.into_iter().flat_map(Forks::to_vec).map(|it| it.name).filter(is_later);
+    let taken = Vec::from_iter(KNOWN_FORKS.map(String::from).into_iter().chain(later));
+    if taken.iter().any(|name| name.eq_ignore_ascii_case(fork)) {
+        return Ok(());
+    }
+    Err(ApiError::bad_request(format!("Eth-Consensus-Version is `{fork}`; send `{}`", taken.join("` or `"))))
 }
 
 impl Body {

@@ -46,7 +46,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state, map_request};
 use axum::response::{IntoResponse, Response};
@@ -191,6 +191,7 @@ fn voters_routes(writers: Writers) -> Router<Api> {
             get(beacon::validators).post(beacon::validators_by_post),
         )
         .route("/eth/v1/validator/duties/attester/{epoch}", post(duties::attester))
+        .route("/eth/v1/validator/duties/ptc/{epoch}", post(duties::of_blocks))
         .route("/eth/v1/validator/duties/sync/{epoch}", post(duties::sync))
         .route("/eth/v1/validator/liveness/{epoch}", post(liveness::of_epoch))
         .route("/eth/v1/validator/beacon_committee_subscriptions", post(acknowledge::subscriptions))
@@ -209,10 +210,13 @@ fn voters_routes(writers: Writers) -> Router<Api> {
         .route("/eth/v1/config/spec", get(constants::spec))
         .route("/eth/v1/events", get(events::beacon))
         .route("/eth/v1/node/health", get(status::health))
+        .route("/eth/v1/node/peer_count", get(node_peers::count))
         .route("/eth/v1/node/syncing", get(status::syncing))
         .route("/eth/v1/node/version", get(status::version))
         .route("/eth/v1/validator/attestation_data", get(duties::attestation_data))
-        .route("/eth/v1/validator/duties/proposer/{epoch}", get(duties::proposer))
+        .route("/eth/v1/validator/duties/proposer/{epoch}", get(duties::of_blocks))
+        .route("/eth/v2/node/version", get(status::version_v2))
+        .route("/eth/v2/validator/duties/proposer/{epoch}", get(duties::of_blocks))
         .route("/eth/v2/validator/aggregate_attestation", get(aggregates::of_duty))
 }
 
@@ -242,6 +246,7 @@ fn routes(api: &Api, writers: Writers, feed: Router<Api>) -> Router {
         .merge(feed)
         .with_state(api.clone())
         .merge(readers.route_layer(map_request(readers::give_way)).with_state(api.clone().for_readers()))
+        .layer(Extension(api.spec().forks.clone()))
         .fallback(async |uri: Uri| {
             ApiError::not_found(format!("there is no {}; docs/openapi.yaml lists the endpoints", uri.path()))
         })

@@ -7,8 +7,19 @@ use protocol::Peer;
 use serde_json::json;
 
 use super::error::ApiResult;
-use super::format::Query;
+use super::format::{Query, data};
+use super::quoted::quoted;
 use super::state::Api;
+
+pub(super) async fn count(State(api): State<Api>) -> ApiResult {
+    let heard = api.node.peers().await?.iter().filter(|link| matches!(link.peer, Peer::Node(_))).count();
+    Ok(data(json!({
+        "connected": quoted(heard as u64),
+        "connecting": "0",
+        "disconnected": "0",
+        "disconnecting": "0",
+    })))
+}
 
 /// There are no connections, and all peers are listed as `outbound`.
 pub(super) async fn list(State(api): State<Api>, query: Query) -> ApiResult {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{Extension, FromRequest, Request, State};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE, USER_AGENT};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
@@ -25,7 +25,7 @@ use super::error::{ApiError, ApiResult};
 use super::events::UNBUFFERED;
 use super::format::{self, Number, data};
 use super::guard::{self, Intake, Writers};
-use super::state::{Api, WRITE_LIMIT};
+use super::state::Api;
 use super::{duties, liveness};
 
 const RELAYED_GROUPS: [&str; 5] = ["beacon", "builder", "config", "events", "validator"];
@@ -39,8 +39,16 @@ const OWN: [&str; 6] = [
     "/eth/v2/validator/aggregate_attestation",
 ];
 
+/// Clients rank a node by it, and it is the beacon node's peers that their votes and blocks go to.
+const PEER_COUNT: &str = "/eth/v1/node/peer_count";
+/// Holds the largest payload with over a hundred blobs, as JSON.
+const BODY_LIMIT: usize = 64 << 20;
+
 /// Where a client publishes a block.
 const BLOCKS: [&str; 2] = ["/eth/v2/beacon/blocks", "/eth/v2/beacon/blinded_blocks"];
+/// Where a proposer fetches its own payload, and publishes it. Only the beacon node that built the block may have it.
+const PAYLOAD: &str = "/eth/v1/validator/execution_payload_envelopes/";
+const SIGNED_PAYLOAD: &str = "/eth/v1/beacon/execution_payload_envelopes";
 /// Where it asks whether its validators run elsewhere.
 const LIVENESS: &str = "/eth/v1/validator/liveness/";
 /// Where it asks for an epoch's duties.
@@ -58,7 +66,8 @@ const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 /// The handler of all relayed requests.
 pub(super) fn handler(api: Api, pool: Arc<Pool>, writers: Writers) -> MethodRouter {
     any(pass_on)
-        .layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
+        .layer(Extension(api.spec().forks.clone()))
+        .layer(from_fn_with_state(Intake::new(BODY_LIMIT), guard::read_body))
         .layer(from_fn_with_state(writers, guard::writers_only))
         .with_state((api, pool))
 }
@@ -85,7 +94,8 @@ fn is_relayed(path: &str) -> bool {
     let group = path.strip_prefix("/eth/v").and_then(|rest| rest.split('/').nth(1));
     // Dots could lead out of the group, to the beacon node's other APIs.
     let is_plain = path.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/_-".contains(&byte));
-    is_plain && group.is_some_and(|group| RELAYED_GROUPS.contains(&group)) && !OWN.contains(&path)
+    let is_of_group = is_plain && group.is_some_and(|group| RELAYED_GROUPS.contains(&group));
+    is_of_group && !OWN.contains(&path) || path == PEER_COUNT
 }
 
 async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) -> ApiResult {
@@ -111,9 +121,8 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
             })?,
             None => taking.await,
         };
-        return taken
-            .map(|()| StatusCode::OK.into_response())
-            .map_err(|error| ApiError::new(error.status.unwrap_or(StatusCode::SERVICE_UNAVAILABLE), error));
+        taken?;
+        return Ok(StatusCode::OK.into_response());
     }
     let is_stream = parts.uri.path() == "/eth/v1/events";
     if is_stream {
@@ -124,7 +133,7 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     let posted_to = Some(parts.uri.path()).filter(|_| parts.method == Method::POST);
     let is_block = posted_to.is_some_and(|path| BLOCKS.contains(&path));
     let epoch_after = |prefix| posted_to.and_then(|path| path.strip_prefix(prefix)?.parse::<Epoch>().ok());
-    let relayed = if is_block {
+    let relayed = if is_block || posted_to == Some(SIGNED_PAYLOAD) || path.starts_with(PAYLOAD) {
         pool.relay_block(errand).await
     } else if let Some(epoch) = epoch_after(DUTIES) {
         // The beacon node comes first, since a client may have heard of a reorg a moment before the feed.

@@ -17,7 +17,7 @@ use super::format::{Query, data};
 use super::quoted::quoted;
 use super::state::Api;
 use crate::Best;
-use crate::health::{Trouble, stoppage, takes_votes, trouble};
+use crate::health::{Trouble, hands_over, stoppage, takes_votes, trouble};
 use crate::meaning::meaning;
 
 #[derive(Serialize)]
@@ -68,7 +68,14 @@ pub(super) async fn health(
     if let Some(trouble) = stoppage(&api.node, trust.is_granted()) {
         return Err(ApiError::unavailable(trouble));
     }
-    let (code, state) = if is_well(&api) { (StatusCode::OK, "ready") } else { (syncing, "catching up") };
+    let (code, state) = if is_well(&api) {
+        (StatusCode::OK, "ready")
+    } else if hands_over(&api.node) && takes_votes(&api.node) && trouble(&api.node, false).is_none() {
+        // Its votes need no peer, and Prysm's client does no duty through a node that gives another status.
+        (StatusCode::OK, "handing over")
+    } else {
+        (syncing, "catching up")
+    };
     Ok((code, Json(json!({ "state": state }))).into_response())
 }
 
@@ -109,6 +116,15 @@ pub(super) async fn syncing(State(api): State<Api>) -> Response {
 
 pub(super) async fn version() -> Response {
     data(json!({ "version": concat!("Sealcast/v", env!("CARGO_PKG_VERSION")) }))
+}
+
+pub(super) async fn version_v2() -> Response {
+    let version = concat!("v", env!("CARGO_PKG_VERSION"));
+    // The standard has no way to say that the build does not know its commit.
+    let commit = crate::release::COMMIT.get().and_then(|it| it.get(..8)).unwrap_or("00000000");
+    let own =
+        json!({ "code": "SC", "name": "Sealcast", "version": version, "commit": format!("0x{commit}") });
+    data(json!({ "beacon_node": own }))
 }
 
 pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {

@@ -215,7 +215,7 @@ impl Ledger {
         let Some(record) = slots.get_mut(&slot).map(Arc::make_mut) else { return };
         for validator in voters {
             let Some(vote) = record.votes.get_mut(validator) else { continue };
-            vote.block.get_or_insert(block);
+            vote.block = Some(vote.block.map_or(block, |first| first.min(block)));
             if matches!(vote.stage, Stage::Due) {
                 // Its client has moved to another node.
                 self.clients.lock().remove(validator);

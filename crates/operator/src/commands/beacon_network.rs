@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use beacon::BeaconNode;
 use chain::{KeyTable, KeyTableBuilder};
 use types::Spec;
@@ -24,9 +24,10 @@ pub(super) fn key_table(url: &str) -> Result<KeyTable> {
 fn ask<T>(url: &str, question: impl AsyncFnOnce(&BeaconNode) -> Result<T>) -> Result<T> {
     let node = BeaconNode::new(url, TIMEOUT)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(question(&node)).with_context(|| {
-        format!(
-            "cannot read the chain from --beacon-node {node}; check that its Beacon API is on, at that port"
-        )
+    runtime.block_on(question(&node)).map_err(|error| {
+        // An error of TLS comes with advice of its own.
+        let is_of_tls = https::tls_advice(&error, "").is_some();
+        let advice = if is_of_tls { "" } else { "; check that its Beacon API is on, at that port" };
+        error.context(format!("cannot read the chain from --beacon-node {node}{advice}"))
     })
 }

@@ -57,6 +57,37 @@ fn a_signer_votes_over_https_and_only_through_the_node_that_it_trusts() {
 }
 
 #[test]
+fn each_fault_of_a_beacon_nodes_tls_is_told_with_its_fix() {
+    let mut net = without_keys(Shape { nodes: 3, ..Shape::default() });
+    let (plain, plain_key) = certify(&net, "plain");
+    let (authority, authority_key) = (net.path("authority.crt"), net.path("authority.key"));
+    let (mut params, key) =
+        (rcgen::CertificateParams::new(["localhost".into()]).unwrap(), rcgen::KeyPair::generate().unwrap());
+    params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    fs::write(&authority, params.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(&authority_key, key.serialize_pem()).unwrap();
+    for (config, (certificate, key)) in
+        net.configs.iter_mut().zip([(&plain, plain_key), (&authority, authority_key)])
+    {
+        (config.api.certificate_file, config.api.key_file) = (Some(certificate.clone()), Some(key));
+    }
+    (0..3).for_each(|node| net.start(node));
+    // The handshake fails first, so any server will do for a beacon node.
+    for (node, scheme_and_host, trusted, fix) in [
+        (0, "https://localhost", &authority, "not trusted; give it, or its authority's, with SSL_CERT_FILE"),
+        (0, "https://127.0.0.1", &plain, "for another host"),
+        (1, "https://localhost", &authority, "CA:FALSE"),
+        (2, "https://localhost", &plain, "try http://"),
+    ] {
+        let address = net.configs[node].api.listen;
+        wait_for("the port", || std::net::TcpStream::connect(address).ok());
+        let mut command = sealcast();
+        command.args(["network", "new"]).arg(net.path("new.toml")).env("SSL_CERT_FILE", trusted);
+        refuses(command.args(["--beacon-node", &format!("{scheme_and_host}:{}", address.port())]), &[fix]);
+    }
+}
+
+#[test]
 fn the_doctor_finds_a_certificate_that_was_renewed_under_the_node() {
     let mut net = without_keys(Shape { nodes: 1, ..Shape::default() });
     let ((certificate, key), (renewed, its_key)) = (certify(&net, "node"), certify(&net, "renewed"));

@@ -13,6 +13,7 @@ use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
 use tree_hash::TreeHash;
+use types::json::{List, default_if_null};
 use types::{
     Attestation, AttestationData, Bitlist, Credential, Epoch, Fork, Hash256, PublicKeyBytes, SignatureBytes,
     Slot, Spec, ValidatorIndex,
@@ -153,8 +154,8 @@ impl Client {
         Ok(Client { url, http, token, timeout })
     }
 
-    fn at(&self, path: &str) -> String {
-        format!("{}{path}", self.url.as_str().trim_end_matches('/'))
+    fn at(&self, path: &str) -> Url {
+        https::endpoint(&self.url, path)
     }
 
     /// Reads carry the token too, since a node keeps room for those who have it.
@@ -206,7 +207,7 @@ impl Client {
         let mut all = Vec::new();
         for some in items.chunks(ASKED_AT_ONCE) {
             let request = self.http.post(self.at(path)).json(&body(some));
-            let Some(answers) = self.read::<Vec<T>>(request).await? else { return Ok(None) };
+            let Some(List::<T>(answers)) = self.read(request).await? else { return Ok(None) };
             all.extend(answers);
         }
         Ok(Some(all))
@@ -356,6 +357,7 @@ impl Client {
         #[derive(Deserialize)]
         struct Reply {
             dependent_root: Option<Hash256>,
+            #[serde(deserialize_with = "default_if_null")]
             data: Vec<Listed>,
         }
         #[derive(Deserialize)]

@@ -94,10 +94,8 @@ impl Follower {
                 let _ = self.signer.resend();
             }
             self.metrics.connected(self.node.url.as_str()).set(0);
-            let mut error = error.root_cause().to_string();
-            if error.contains("certificate") {
-                error += "; check the node's certificate, the name in its address, and --ca-file";
-            }
+            let advice = https::tls_advice(&error, "--ca-file").map(|advice| format!(": {advice}"));
+            let error = format!("{}{}", error.root_cause(), advice.unwrap_or_default());
             if error != reported {
                 warn!(node = %self.node.url, error, "cannot use this node; will keep trying");
                 reported = error;

@@ -19,7 +19,7 @@ const RECENT_SLOTS: usize = 4;
 pub(super) struct Node {
     /// As it is shown, with no token in it.
     pub(super) url: String,
-    whole_url: String,
+    whole_url: Url,
     client: reqwest::Client,
     /// With it, the node names its beacon nodes.
     pub(super) token: Option<String>,
@@ -146,12 +146,8 @@ impl Survey {
 impl Node {
     pub(super) fn new(url: &Url, ca_file: Option<&Path>) -> Result<Self> {
         let client = https::client_for(url, ca_file)?.timeout(TIMEOUT).tls_info(true).build()?;
-        let whole_url = url.as_str().trim_end_matches('/').to_owned();
-        let url = match whole_url.rsplit_once('@') {
-            Some((_, rest)) => format!("{}://{rest}", url.scheme()),
-            None => whole_url.clone(),
-        };
-        Ok(Self { url, whole_url, client, token: None })
+        let shown = url.origin().ascii_serialization() + url.path().trim_end_matches('/');
+        Ok(Self { url: shown, whole_url: url.clone(), client, token: None })
     }
 
     pub(super) async fn survey(self) -> Result<Survey> {
@@ -231,7 +227,7 @@ impl Node {
         let request = self
             .token
             .iter()
-            .fold(self.client.get(format!("{}{path}", self.whole_url)), RequestBuilder::bearer_auth);
+            .fold(self.client.get(https::endpoint(&self.whole_url, path)), RequestBuilder::bearer_auth);
         let reply = async { body(request.send().await?.error_for_status()?).await }.await;
         let cause = |error| anyhow::anyhow!("{}", anyhow::Error::new(error).root_cause());
         reply.map_err(cause).with_context(|| format!("no Sealcast node answers at {}", self.url))
