@@ -23,7 +23,7 @@ impl Ceiling {
     /// have given it so many of them.
     pub fn new(topology: &Topology, node: Option<NodeId>, votes: u64, own_votes: u64) -> Self {
         let nodes = topology.rows().iter().map(Vec::len).sum::<usize>() as u64;
-        let row = node.and_then(|node| topology.row_of(node)).map(|row| topology.members(row).len());
+        let row = node.and_then(|node| topology.row_of(node)).map(|row| topology.placed(row).len());
         // It may have to check each vote of the committees that it merges as a single.
         let merged = row.map_or(0, |row| votes * topology.mergers_per_row().min(row) as u64 / row as u64);
         Ceiling {

@@ -12,11 +12,13 @@ pub struct Settings {
     pub row_size: usize,
     /// How many nodes of each row merge each committee.
     pub mergers: usize,
+    /// A roster with more nodes than fill so many rows gets longer rows, and each epoch draws who merges in them.
+    pub max_rows: usize,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Settings { row_size: 64, mergers: 2 }
+        Settings { row_size: 64, mergers: 2, max_rows: 40 }
     }
 }
 

@@ -9,14 +9,14 @@ use types::{Deadlines, NodeId, Seat, Seats, Slot, ValidatorIndex};
 use crate::{CommitteeIndex, Row, Time, Topology};
 
 /// Every validator's home row. Changes only with the registry or the roster.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Homes {
     topology: Arc<Topology>,
-    rows: Vec<Row>,
-    operators: Vec<Option<NodeId>>,
+    rows: Arc<[Row]>,
+    operators: Arc<Vec<Option<NodeId>>>,
     are_operators: bool,
     /// Each validator's place when all are sorted by home, operator and index.
-    order: Vec<u32>,
+    order: Arc<[u32]>,
 }
 
 impl Homes {
@@ -29,13 +29,19 @@ impl Homes {
         let home = |(index, operator): (usize, &Option<NodeId>)| {
             operator.and_then(|node| topology.row_of(node)).or_else(|| by_index(index)).unwrap_or(0)
         };
-        let rows: Vec<Row> = operators.iter().enumerate().map(home).collect();
+        let rows: Arc<[Row]> = operators.iter().enumerate().map(home).collect();
         let mut sorted: Vec<usize> = (0..rows.len()).collect();
         sorted.sort_by_key(|index| (rows[*index], operators[*index]));
         let mut order = vec![0; rows.len()];
         sorted.into_iter().zip(0..).for_each(|(index, place)| order[index] = place);
         let are_operators = 2 * operators.iter().flatten().count() > operators.len();
-        Homes { topology, rows, operators, are_operators, order }
+        Homes { topology, rows, operators: operators.into(), are_operators, order: order.into() }
+    }
+
+    /// The same homes, in the grid [after a draw](Topology::after).
+    #[must_use]
+    pub fn after(&self, draw: impl Fn(Row, &mut [NodeId], usize)) -> Self {
+        Homes { topology: Arc::new(self.topology.after(draw)), ..self.clone() }
     }
 
     /// The grid that these homes belong to.
