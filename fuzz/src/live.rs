@@ -53,7 +53,7 @@ pub fn network(p2p: SocketAddr) -> Network {
     let own = identity::from_secret([1; 32]);
     identity::save(&own, &scratch().join("identity")).unwrap();
     let address = format!("/ip4/127.0.0.1/udp/{}", p2p.port()).parse().unwrap();
-    let entry = RosterNode { peer_id: identity::peer_id(&own), address, region: None, active: true };
+    let entry = RosterNode::new(identity::peer_id(&own), address);
     let table = KeyTable::interop_at(&scratch().join("keys"), 32).unwrap();
     let genesis_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() - SLOT * 3600;
     Network {

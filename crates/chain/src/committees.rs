@@ -70,6 +70,11 @@ impl Committees {
         self.per_slot
     }
 
+    /// The members of all committees, one after another.
+    pub(crate) fn members(&self) -> &[ValidatorIndex] {
+        &self.shuffled
+    }
+
     /// A duty's members, in bitlist order. Empty if this epoch has no such duty.
     pub fn committee(&self, slot: Slot, committee: u32) -> &[ValidatorIndex] {
         match slot.since(self.first_slot) {

@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use libp2p_identity::PeerId;
 use multiaddr::{Multiaddr, Protocol};
 use serde::{Deserialize, Serialize};
+use serde_utils::quoted_u64;
 use types::NodeId;
 
 /// One node of the roster.
@@ -22,9 +23,23 @@ pub struct RosterNode {
     /// False once it has left. It keeps its place, so that no other node's number changes.
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub active: bool,
+    /// False if it has no inbound port. It then merges nothing.
+    #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
+    pub reachable: bool,
+    /// Its weight in the draw of mergers, beside the stake of the validators that name it as their operator.
+    #[serde(default, skip_serializing_if = "is_zero", deserialize_with = "quoted_u64::deserialize")]
+    pub stake: u64,
+    /// The sequence number of its last signed record. Only a record with a higher one replaces the entry.
+    #[serde(default, skip_serializing_if = "is_zero", deserialize_with = "quoted_u64::deserialize")]
+    pub seq: u64,
 }
 
 impl RosterNode {
+    /// An active node that can be reached at `address`, and states nothing else.
+    pub fn new(peer_id: PeerId, address: Multiaddr) -> Self {
+        Self { peer_id, address, region: None, active: true, reachable: true, stake: 0, seq: 0 }
+    }
+
     /// Its address as `host:port`, if it is a host and a port.
     pub fn host_and_port(&self) -> Option<String> {
         use Protocol::{Dns, Dns4, Dns6, Ip4, Ip6, Udp};
@@ -72,6 +87,10 @@ fn yes() -> bool {
     true
 }
 
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
 /// One `[[node]]` of a network file. Its id is written out, so that no edit can hand it to another node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -85,18 +104,26 @@ pub struct NumberedNode {
     pub region: Option<String>,
     #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
     pub active: bool,
+    #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
+    pub reachable: bool,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stake: u64,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub seq: u64,
 }
 
 impl NumberedNode {
     /// The entry of node `id`.
-    pub fn new(id: NodeId, RosterNode { peer_id, address, region, active }: RosterNode) -> Self {
-        Self { id, peer_id, address, region, active }
+    pub fn new(id: NodeId, node: RosterNode) -> Self {
+        let RosterNode { peer_id, address, region, active, reachable, stake, seq } = node;
+        Self { id, peer_id, address, region, active, reachable, stake, seq }
     }
 }
 
 impl From<NumberedNode> for RosterNode {
-    fn from(NumberedNode { id: _, peer_id, address, region, active }: NumberedNode) -> Self {
-        Self { peer_id, address, region, active }
+    fn from(node: NumberedNode) -> Self {
+        let NumberedNode { id: _, peer_id, address, region, active, reachable, stake, seq } = node;
+        Self { peer_id, address, region, active, reachable, stake, seq }
     }
 }
 

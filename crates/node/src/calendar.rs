@@ -5,14 +5,14 @@
 //! drawn. Their keys, which are most of the work, are not needed before the first totals.
 //! After a reorg that changes committees, this slot and the next are prepared again at once.
 
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use chain::{Committees, EpochInfo};
+use chain::{Committees, EpochInfo, Lottery};
 use protocol::{Homes, SlotView, Time, Value};
 use tokio::sync::oneshot;
-use tracing::warn;
+use tracing::{info, warn};
 use types::{Epoch, MAX_COMMITTEE_SIZE, Slot, ValidatorIndex};
 
 use crate::Handle;
@@ -34,6 +34,8 @@ pub(crate) struct Calendar {
     verifier: Arc<Verifier>,
     /// Homes, and what they were made from.
     homes: Option<(EpochInfo, Arc<Homes>)>,
+    /// The same after the last draw of mergers, and the committees that it was made from.
+    drawn: Option<(Weak<Committees>, Arc<Homes>)>,
     own_validators: OwnValidators,
     /// The last epoch whose committees could not be used.
     unfit: Option<Epoch>,
@@ -50,6 +52,7 @@ impl Calendar {
             stack,
             verifier,
             homes: None,
+            drawn: None,
             own_validators: OwnValidators::default(),
             unfit: None,
             reshuffles: channel(),
@@ -159,10 +162,31 @@ impl Calendar {
         }
         let info = self.handle.schedule().apply(epoch, info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
-        let view = SlotView::new(slot, start, length, self.homes(&info), committees.of_slot(slot));
+        let homes = self.with_mergers(&info, &committees);
+        let view = SlotView::new(slot, start, length, homes, committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
         self.verifier.use_registry(&view, info.registry);
         Some((Prepared { view, roster: info.roster }, committees))
+    }
+
+    /// The epoch's homes, in a grid whose mergers are drawn if it has more nodes than places.
+    fn with_mergers(&mut self, info: &EpochInfo, committees: &Arc<Committees>) -> Arc<Homes> {
+        let homes = self.homes(info);
+        if !homes.topology().is_drawn() {
+            return homes;
+        }
+        self.drawn.take_if(|(from, _)| from.as_ptr() != Arc::as_ptr(committees));
+        let draw = || {
+            let stated = info.roster.nodes().iter().map(|node| node.stake);
+            let lottery = Lottery::new(committees, info.registry.validators(), stated);
+            let homes = homes.after(|row, nodes, places| lottery.draw(row, nodes, places));
+            let (grid, us) = (homes.topology(), info.roster.id_of(&self.handle.peer_id()));
+            if us.is_some_and(|us| grid.row_of(us).is_some_and(|row| grid.placed(row).contains(&us))) {
+                info!(epoch = committees.epoch(), "drawn to merge");
+            }
+            (Arc::downgrade(committees), Arc::new(homes))
+        };
+        self.drawn.get_or_insert_with(draw).1.clone()
     }
 
     fn homes(&mut self, info: &EpochInfo) -> Arc<Homes> {
@@ -171,6 +195,7 @@ impl Calendar {
         let homes = match same_roster {
             Some((from, homes)) if Arc::ptr_eq(&from.registry, &info.registry) => homes,
             other => {
+                self.drawn = None;
                 let topology = other.map_or_else(
                     || Arc::new(self.stack.topology(&info.roster)),
                     |(_, homes)| homes.topology().clone(),

@@ -2,21 +2,21 @@
 
 use chain::Roster;
 use protocol::column::Column;
-use protocol::{Role, Shape, Topology};
+use protocol::{Role, Settings, Topology};
 use types::NodeId;
 
 use crate::datagrams::{Datagrams, Setup};
 use crate::{Config, Core, Endpoint, GRID, Stack, Transport};
 
 pub(crate) struct GridStack {
-    shape: Shape,
+    settings: Settings,
     region: Option<String>,
     uplink_mbit_s: f64,
 }
 
 impl GridStack {
-    pub(crate) fn new(config: &Config, shape: Shape) -> Self {
-        Self { shape, region: config.region.clone(), uplink_mbit_s: config.uplink_mbit_s }
+    pub(crate) fn new(config: &Config, settings: Settings) -> Self {
+        Self { settings, region: config.region.clone(), uplink_mbit_s: config.uplink_mbit_s }
     }
 }
 
@@ -26,7 +26,8 @@ impl Stack for GridStack {
     }
 
     fn topology(&self, roster: &Roster) -> Topology {
-        Topology::new(roster.active().map(|(id, node)| (id, node.region.as_deref())), self.shape)
+        let nodes = roster.active().map(|(id, node)| (id, node.region.as_deref()));
+        Topology::of_roster(nodes, |id| roster.nodes()[id.index()].reachable, &self.settings)
     }
 
     fn core(&self, node: Option<NodeId>) -> Core {

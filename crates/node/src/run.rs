@@ -232,19 +232,18 @@ fn serve_newcomers(
 
 /// The grid, in the proportions of the network file's `[protocol]` table.
 fn own_stack(config: &Config, network: &Network) -> anyhow::Result<Arc<dyn Stack>> {
-    Ok(Arc::new(GridStack::new(config, shape(network, &config.network)?)))
+    Ok(Arc::new(GridStack::new(config, grid_settings(network, &config.network)?)))
 }
 
 /// Reads a network file, and checks all of it that a node does, which includes its `[protocol]` table.
 pub fn load_network(path: &Path) -> anyhow::Result<Network> {
     let network = Network::load(path)?;
-    shape(&network, path).map(|_| network)
+    grid_settings(&network, path).map(|_| network)
 }
 
-fn shape(network: &Network, path: &Path) -> anyhow::Result<protocol::Shape> {
+fn grid_settings(network: &Network, path: &Path) -> anyhow::Result<protocol::Settings> {
     let what = || format!("network file {}: [protocol]", path.display());
-    let settings: protocol::Settings = network.protocol.clone().try_into().with_context(what)?;
-    Ok(settings.shape())
+    network.protocol.clone().try_into().with_context(what)
 }
 
 fn open_chain(

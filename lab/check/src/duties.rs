@@ -138,7 +138,8 @@ impl Duties {
 
     /// Whether it is this roster node's turn to merge a committee in its row.
     pub(crate) fn is_merger(&self, grid: &Grid, node: NodeId, committee: u32) -> bool {
-        let row = self.row_of(node).and_then(|row| grid.rows.get(row as usize));
+        let rows = self.plan.placed.as_ref().unwrap_or(&grid.rows);
+        let row = self.row_of(node).and_then(|row| rows.get(row as usize));
         let first = grid.mergers * (committee % grid.columns.max(1));
         row.is_some_and(|row| {
             !row.is_empty()

@@ -43,6 +43,7 @@ impl Duties {
             let epoch = spec.epoch_of(slot);
             let seed = setup.plan.dev_chain().shuffling_seed(epoch);
             let committees = Committees::draw(spec, epoch, &seed, &validators);
+            let homes = setup.plan.with_mergers(&homes, &committees);
             let start = Time(spec.slot_start(slot).as_micros() as u64);
             Arc::new(SlotView::new(slot, start, spec.slot_duration(), homes, committees.of_slot(slot)))
         };

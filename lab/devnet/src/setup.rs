@@ -140,13 +140,13 @@ impl Setup {
     /// The network, with the keys of `table`, which is kept at `keys`.
     pub(super) fn network(&self, keys: &Path, table: &KeyTable) -> anyhow::Result<Network> {
         let scenario = &self.plan.scenario;
-        let entry = |node| RosterNode {
-            peer_id: identity::peer_id(&self.identity(node)),
-            address: self.p2p_address(node),
+        let entry = |(node, stake)| RosterNode {
             region: self.plan.region_of(node).map(String::from),
-            active: true,
+            reachable: !self.plan.nodes[node as usize].unreachable,
+            stake,
+            ..RosterNode::new(identity::peer_id(&self.identity(node)), self.p2p_address(node))
         };
-        let nodes: Vec<_> = (0..scenario.operators.listed()).map(entry).collect();
+        let nodes: Vec<_> = (0..).zip(self.plan.stated_stakes()).map(entry).collect();
         // The signer's settings are no part of the network file.
         let mut protocol = scenario.protocol.clone();
         protocol.retain(|key, _| !["announce_up_to", "min_batch", "gossip"].contains(&key));

@@ -132,7 +132,14 @@ pub fn slot_plan(plan: &Plan, spec: &Spec, slot: Slot) -> SlotPlan {
             .map(|value| record::Value { name: Bytes(value.name()), data: vote_data(&value.data) })
             .collect(),
         ballots: ballots.collect(),
+        placed: placed(&plan.grid_in(slot)),
     }
+}
+
+fn placed(grid: &Topology) -> Option<Vec<Vec<u32>>> {
+    let rows = (0..).take(grid.rows().len()).map(|row| grid.placed(row));
+    (grid.is_drawn() || rows.clone().ne(grid.rows()))
+        .then(|| rows.map(|row| row.iter().map(|node| node.0).collect()).collect())
 }
 
 /// A node's own votes are those of its keys, and of the operators that send it theirs too.

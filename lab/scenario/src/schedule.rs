@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use types::Slot;
+
 use super::draw::{pick, stream};
 use super::{AttackWindow, Condition, FaultKind, FaultWindow, NodeSet, Plan};
 
@@ -59,11 +61,11 @@ impl Plan {
                     kind: it.kind,
                     from,
                     to,
-                    nodes: self.choose(&it.nodes, &format!("fault {index}"), repeat),
+                    nodes: self.choose(&it.nodes, &format!("fault {index}"), repeat, from),
                     others: it
                         .others
                         .as_ref()
-                        .map(|set| self.choose(set, &format!("others {index}"), repeat)),
+                        .map(|set| self.choose(set, &format!("others {index}"), repeat, from)),
                     one_way: it.one_way.unwrap_or(false),
                     ms: it.ms.unwrap_or(0.0),
                     age: self.slots(it.age.unwrap_or(DEFAULT_DISK_AGE)),
@@ -78,11 +80,11 @@ impl Plan {
                     variant: it.variant,
                     from,
                     to,
-                    nodes: self.choose(&it.nodes, &format!("attack {index}"), repeat),
+                    nodes: self.choose(&it.nodes, &format!("attack {index}"), repeat, from),
                     targets: it
                         .target
                         .as_ref()
-                        .map(|set| self.choose(set, &format!("target {index}"), repeat)),
+                        .map(|set| self.choose(set, &format!("target {index}"), repeat, from)),
                     per_second: it.per_second,
                     k: it.k,
                 }
@@ -104,7 +106,7 @@ impl Plan {
     /// Leaves out the operators whose other ways do not go with these.
     pub(super) fn draw_signers(&mut self) {
         let chosen = |set: &Option<NodeSet>, purpose| {
-            let nodes = set.iter().flat_map(|set| self.choose(set, purpose, 0));
+            let nodes = set.iter().flat_map(|set| self.choose(set, purpose, 0, Duration::ZERO));
             Vec::from_iter(nodes.map(|node| node as usize).filter(|node| *node < self.operators.len()))
         };
         let apart = chosen(&self.scenario.signers.apart, "apart");
@@ -141,7 +143,7 @@ impl Plan {
         windows.take_while(|(_, from, _)| *from < self.end())
     }
 
-    fn choose(&self, set: &NodeSet, purpose: &str, repeat: u64) -> Vec<u32> {
+    fn choose(&self, set: &NodeSet, purpose: &str, repeat: u64, from: Duration) -> Vec<u32> {
         let all = || (0..).zip(&self.nodes);
         let mut nodes: Vec<u32> = match set {
             NodeSet::Share(share) => {
@@ -154,9 +156,10 @@ impl Plan {
                 all().filter(|(_, it)| *wanted && it.builder).map(|(id, _)| id).collect()
             }
             NodeSet::Ids(ids) => ids.clone(),
-            NodeSet::Set(name) => self.choose(&self.scenario.sets[name], &format!("set {name}"), 0),
+            NodeSet::Set(name) => self.choose(&self.scenario.sets[name], &format!("set {name}"), 0, from),
             NodeSet::Committee { index, first } => {
-                self.needed_by(*index).into_iter().take(*first as usize).map(|node| node.0).collect()
+                let slot = Slot(from.as_millis() as u64 / self.scenario.chain.slot_ms);
+                self.needed_by(*index, slot).into_iter().take(*first as usize).map(|node| node.0).collect()
             }
             NodeSet::Largest(count) => {
                 let mut ids: Vec<u32> = (0..self.scenario.operators.nodes).collect();

@@ -142,7 +142,7 @@ fn run_until(
 
 fn trace(world: &World, nodes: &[Node]) -> String {
     let Some((slot, committee)) = world.options.trace else { return String::new() };
-    let topology = world.timetable.homes.topology();
+    let topology = world.plan.grid_in(slot);
     let mut lines: Vec<_> = nodes
         .iter()
         .flat_map(|node| node.observer.trace.iter().map(|(at, text)| (*at, node.address, text)))

@@ -95,9 +95,10 @@ impl Timetable {
         let (chain, epoch) = (plan.dev_chain(), spec.epoch_of(slot));
         self.committees.take_if(|committees| committees.epoch() != epoch);
         let draw = || Committees::draw(spec, epoch, &chain.shuffling_seed(epoch), &self.validators);
-        let members = self.committees.get_or_insert_with(draw).of_slot(slot);
+        let committees = self.committees.get_or_insert_with(draw);
+        let (homes, members) = (plan.with_mergers(&self.homes, committees), committees.of_slot(slot));
         let start = Time(spec.slot_start(slot).as_micros() as u64);
-        let view = SlotView::new(slot, start, spec.slot_duration(), self.homes.clone(), members);
+        let view = SlotView::new(slot, start, spec.slot_duration(), homes, members);
 
         let mut asks = vec![None; plan.signers.len()];
         if slot < plan.scored_slots().end {

@@ -121,11 +121,10 @@ mod tests {
 
     /// Port 0 leaves.
     fn node((identity, port): (u8, u16)) -> RosterNode {
+        let address = format!("/ip4/192.0.2.1/udp/{}", port.max(1)).parse().unwrap();
         RosterNode {
-            peer_id: PeerId::from_bytes(&[0, 1, identity]).unwrap(),
-            address: format!("/ip4/192.0.2.1/udp/{}", port.max(1)).parse().unwrap(),
-            region: None,
             active: port > 0,
+            ..RosterNode::new(PeerId::from_bytes(&[0, 1, identity]).unwrap(), address)
         }
     }
 

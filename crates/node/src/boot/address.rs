@@ -57,7 +57,7 @@ impl FromStr for BootAddress {
         let Some(Protocol::P2p(peer_id)) = address.pop() else {
             return Err(bad("it does not end in /p2p/ID".into()));
         };
-        let node = RosterNode { peer_id, address, region: None, active: true };
+        let node = RosterNode::new(peer_id, address);
         node.check().map_err(bad)?;
         let origin = Url::parse(&format!("http://{}", node.host_and_port().unwrap_or_default()));
         Ok(Self { written, peer_id, origin: origin.map_err(|error| bad(error.to_string()))? })

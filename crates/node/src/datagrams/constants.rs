@@ -20,7 +20,7 @@ pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch, wire: u8) 
     let (registry, roster) = (&network.registry, network.roster_at(epoch));
     let reassigned =
         RosterChange::in_force(&network.changes, epoch).iter().flat_map(|change| &change.operators);
-    let shape = network.protocol.clone().try_into::<protocol::Settings>()?.shape();
+    let grid = network.protocol.clone().try_into::<protocol::Settings>()?;
     let mut all = entries("chain", spec)?;
     if spec.feed == FeedKind::Development {
         all.extend(entries("development", &network.development)?);
@@ -29,15 +29,19 @@ pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch, wire: u8) 
         ("version", wire.to_string()),
         // In place of the whole list.
         ("chain.fork", spec.version_at(epoch).to_string()),
-        ("protocol.row_size", shape.row_size.to_string()),
-        ("protocol.mergers", shape.mergers.to_string()),
+        ("protocol.row_size", grid.row_size.to_string()),
+        ("protocol.mergers", grid.mergers.to_string()),
+        ("protocol.max_rows", grid.max_rows.to_string()),
         ("registry.validators", registry.validators.to_string()),
         ("registry.keys_digest", registry.keys_digest.to_string()),
         ("registry.operators", digest(registry.operators.iter())?),
+        ("registry.stake", digest(registry.stake.iter())?),
         ("change.operators", digest(reassigned)?),
         ("node.peer_id", digest(roster.nodes().iter().map(|node| node.peer_id))?),
         ("node.region", digest(roster.nodes().iter().map(|node| &node.region))?),
         ("node.active", digest(roster.nodes().iter().map(|node| node.active))?),
+        ("node.reachable", digest(roster.nodes().iter().map(|node| node.reachable))?),
+        ("node.stake", digest(roster.nodes().iter().map(|node| node.stake))?),
     ];
     all.extend(others.map(|(name, value)| (name.to_owned(), value)));
     Ok(Constants::new(all)?)
@@ -138,6 +142,10 @@ mod tests {
             ("seed = 1", "seed = 2"),
             ("[protocol]", "[protocol]\nrow_size = 8"),
             ("[protocol]", "[protocol]\nmergers = 3"),
+            ("[protocol]", "[protocol]\nmax_rows = 3"),
+            ("validators = 8", "validators = 8\nstake = [[0, 1, 2]]"),
+            ("id = 0", "id = 0\nstake = 1"),
+            ("id = 0", "id = 0\nreachable = false"),
             ("validators = 8", "validators = 9"),
             ("0x1000", "0x2000"),
             ("[0, 8, 0]", "[0, 7, 0]"),

@@ -35,6 +35,12 @@ pub(super) struct AddNode {
     /// Nodes of one region are put in rows together; "" for none [default: as it was]
     #[arg(long)]
     region: Option<String>,
+    /// Whether it has an inbound port; one that has none merges nothing [default: as it was, or true]
+    #[arg(long, value_name = "BOOL")]
+    reachable: Option<bool>,
+    /// Its weight in the draw of mergers, beside the stake of its --validators [default: as it was, or 0]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(..1 << 63))]
+    stake: Option<u64>,
     /// The validators that it runs, by index, such as 0-99,250
     #[arg(long, value_delimiter = ',', value_parser = index_range)]
     validators: Vec<RangeInclusive<u32>>,
@@ -88,7 +94,9 @@ pub(super) fn add_node(args: AddNode) -> Result<()> {
     let address =
         address.with_context(|| format!("{} is new to the roster; give its --address", args.peer_id))?;
     let region = args.region.clone().or(known.and_then(|it| it.region.clone())).filter(|it| !it.is_empty());
-    let node = edit.roster.upsert(RosterNode { peer_id: args.peer_id, address, region, active: true });
+    let known = known.cloned().unwrap_or_else(|| RosterNode::new(args.peer_id, address.clone()));
+    let (reachable, stake) = (args.reachable.unwrap_or(known.reachable), args.stake.unwrap_or(known.stake));
+    let node = edit.roster.upsert(RosterNode { address, region, active: true, reachable, stake, ..known });
     for validator in args.named_validators(&edit.network)? {
         let is_active = |other: &NodeId| edit.roster.get(*other).is_some_and(|entry| entry.active);
         match edit.validators.operator(validator).filter(is_active) {

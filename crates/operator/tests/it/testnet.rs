@@ -63,9 +63,7 @@ impl Testnet {
                 identity::save(&key, config.identity.insert(dir.path().join(format!("{node}.key")))).unwrap();
                 let port = config.listen.insert(free_address()).port();
                 let address = format!("/dns4/localhost/udp/{port}").parse().unwrap();
-                roster
-                    .add(RosterNode { peer_id: identity::peer_id(&key), address, region: None, active: true })
-                    .unwrap();
+                roster.add(RosterNode::new(identity::peer_id(&key), address)).unwrap();
                 runs.push(OperatorRun {
                     first: ValidatorIndex(first(node)),
                     count: first(node + 1) - first(node),

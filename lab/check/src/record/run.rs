@@ -253,6 +253,9 @@ pub struct SlotPlan {
     pub values: Vec<Value>,
     /// Every planned request to vote, also for nodes that will be down or hostile.
     pub ballots: Vec<Ballot>,
+    /// The nodes that merge in each row, in order, if those are not the [`Grid::rows`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub placed: Option<Vec<Vec<NodeId>>>,
 }
 
 /// A value that the chain knows.

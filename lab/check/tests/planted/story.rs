@@ -462,6 +462,7 @@ fn plan() -> SlotPlan {
     SlotPlan {
         slot: SLOT,
         seed: Bytes([3; 32]),
+        placed: None,
         values: [1, 2].map(|head| Value { name: Bytes([head; 32]), data: data(head) }).into(),
         ballots: (0..BUILDER)
             .map(|node| Ballot { node, at: at(800), value: 0, absent: Runs::one(23) })

@@ -17,7 +17,7 @@ const NAMED: usize = 5;
 pub(super) async fn check(config: &Config, own: &Survey, others: &[Survey]) -> Vec<Finding> {
     let mut findings = peers(own);
     if let Some(address) = own.about.address.clone().filter(|_| config.inbound_port) {
-        let entry = RosterNode { peer_id: own.about.peer_id, address, region: None, active: true };
+        let entry = RosterNode::new(own.about.peer_id, address);
         findings.extend(own_address(config, &entry).await);
     }
     for other in others {
