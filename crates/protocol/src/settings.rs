@@ -2,7 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Shape;
+/// The grid's proportions. Every node of a network must use the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Rows have this many nodes, or up to twice as many where a region does not divide evenly.
+    pub row_size: usize,
+    /// How many nodes of each row merge each committee.
+    pub mergers: usize,
+}
 
 /// What can be set. It must be the same on every node of a network.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,22 +8,13 @@ use std::collections::BTreeMap;
 
 use types::NodeId;
 
-use crate::Settings;
+use crate::{Settings, Shape};
 
 /// A committee's index in its slot.
 pub type CommitteeIndex = u16;
 
 /// A row's number. A validator's home is a row.
 pub type Row = u16;
-
-/// The grid's proportions. Every node of a network must use the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shape {
-    /// Rows have this many nodes, or up to twice as many where a region does not divide evenly.
-    pub row_size: usize,
-    /// How many nodes of each row merge each committee.
-    pub mergers: usize,
-}
 
 /// A node, and its region if it states one.
 type Located<'a> = (NodeId, Option<&'a str>);

@@ -1,5 +1,6 @@
 //! One slot's committees, with their members in seat order.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -236,6 +237,15 @@ impl SlotView {
     /// One committee, if the slot has it.
     pub fn committee(&self, index: CommitteeIndex) -> Option<&Committee> {
         self.committees.get(usize::from(index))
+    }
+
+    /// The nodes that these validators' votes go to first, each in its committee.
+    pub fn mergers_of(&self, duties: impl Iterator<Item = (ValidatorIndex, u32)>) -> BTreeSet<NodeId> {
+        let homes =
+            duties.filter_map(|(validator, committee)| Some((self.homes.home(validator)?, committee)));
+        homes
+            .flat_map(|(home, committee)| self.topology().mergers(home, committee as CommitteeIndex))
+            .collect()
     }
 
     /// The moment at which this share of the slot has passed.

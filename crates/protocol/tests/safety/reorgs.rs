@@ -1,9 +1,9 @@
 //! Reorgs and wrong clocks. Most tests run a control first, which shows that the same network is whole without one.
 
-use sealcast_protocol::{Refusal, Verdict};
+use sealcast_protocol::{Refusal, Shape, Verdict};
 use types::{Seat, Seats};
 
-use crate::world::{MS, Plan, World};
+use crate::world::{MS, OTHER_DRAW, Plan, World};
 
 /// Of eight of the usual plan's nine nodes.
 const OTHERS_VOTES: usize = 800;
@@ -191,4 +191,22 @@ fn known_issue_30_a_node_that_voted_just_before_a_reorg_gets_that_slots_votes() 
     world.run_until(world.at(1, 2666));
     assert_eq!(world.count(0, world.slot(1)), OTHERS_VOTES);
     assert!(world.count(8, world.slot(1)) >= OTHERS_VOTES, "it keeps to the old committees");
+}
+
+#[test]
+fn nodes_that_disagree_on_the_draw_lose_no_vote_and_ban_nobody() {
+    for (seed, one_in) in (1..).zip([32, 5, 3]) {
+        let shape = Shape { row_size: 8, mergers: 2 };
+        let mut world = World::new(Plan { seed, nodes: 32, shape, ..Plan::default() });
+        world.run_until(world.at(0, 3900));
+        (0..32).step_by(one_in).for_each(|at| assert!(world.reshuffle(at, world.slot(1), OTHER_DRAW)));
+        for nth in 1..=2 {
+            world.run_until(world.at(nth, 1200));
+            (0..32).for_each(|at| world.vote(at));
+            world.run_until(world.at(nth, 2666));
+            let counts = Vec::from_iter((0..32).map(|at| world.count(at, world.slot(nth))));
+            assert_eq!(counts, [900; 32], "one in {one_in}, slot {nth}");
+        }
+        assert!(world.nodes.iter().all(|node| node.bans.is_empty()));
+    }
 }
