@@ -1,5 +1,5 @@
 //! The caller's side of return paths: which nodes we say hello to, and when. Only a guest, or a roster node with no
-//! inbound port, has any.
+//! inbound port or a new address, has any.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -80,7 +80,11 @@ impl Calls {
 
     pub(crate) fn sent_to(&mut self, now: Duration, node: NodeId) {
         self.keep_open(now, node, AFTER_SENDING);
-        // If nothing comes back, our address may have changed or the node restarted. A hello mends both.
+        self.expect_reply(now, node);
+    }
+
+    /// If nothing comes back from a node that we call, our address may have changed or it restarted. A hello mends both.
+    pub(crate) fn expect_reply(&mut self, now: Duration, node: NodeId) {
         if let Some(call) = self.by_node.get_mut(&node) {
             call.due = call.due.min(now + RETRY);
             self.next_due = self.next_due.min(Some(call.due));
@@ -186,14 +190,20 @@ impl Calls {
 
     /// Takes the cookie if the challenge echoes a recent hello, which only someone on the path can do.
     pub(crate) fn challenged(&mut self, now: Duration, node: NodeId, echo: Tag, cookie: Cookie) -> bool {
-        let Some(call) = self.by_node.get_mut(&node).filter(|call| call.hellos.contains(&Some(echo))) else {
-            return false;
-        };
+        let is_echo = self.has_said(node, echo);
+        if is_echo {
+            self.take_cookie(now, node, cookie);
+        }
+        is_echo
+    }
+
+    /// Says hello with this cookie, if we are calling the node.
+    pub(crate) fn take_cookie(&mut self, now: Duration, node: NodeId, cookie: Cookie) {
+        let Some(call) = self.by_node.get_mut(&node) else { return };
         (call.cookie, call.hellos, call.challenged) = (cookie, Default::default(), true);
         if !std::mem::replace(&mut call.hurried, true) {
             (call.due, self.next_due) = (now, Some(now));
         }
-        true
     }
 
     /// Whether the node holds a path that it did not hold before. `None` if we are not calling it.

@@ -30,6 +30,7 @@ mod refusal;
 mod replay;
 mod share;
 mod socket;
+mod strays;
 mod time;
 
 pub use admission::Application;

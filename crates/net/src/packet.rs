@@ -20,7 +20,7 @@ pub(crate) const WELCOME_BYTES: usize = OVERHEAD + size_of::<u64>();
 const HEADER: usize = 16;
 const KEY: usize = 32;
 
-// A challenge and the time are all that an unproved address is ever sent.
+// A challenge and the time are all that a stranger can have sent to an unproved address.
 const _: () = assert!(CHALLENGE_BYTES < HELLO_BYTES && TIME_ANSWER_BYTES < TIME_QUESTION_BYTES);
 
 pub(crate) type Tag = [u8; 16];
@@ -64,6 +64,8 @@ pub(crate) enum Kind {
     Refusal = 0x1c,
     /// One part of "pass this packet on to that node".
     Relay = 0x1d,
+    /// "Your payload did not come from your roster address. Call me, with this cookie."
+    Moved = 0x1e,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +125,7 @@ impl<'a> Packet<'a> {
             }
             Kind::Question | Kind::Answer | Kind::Relay => (OVERHEAD..=MAX_DATAGRAM, HEADER),
             Kind::Welcome => (WELCOME_BYTES..=MAX_DATAGRAM, HEADER),
+            Kind::Moved => (CHALLENGE_BYTES..=CHALLENGE_BYTES, HEADER),
             Kind::Hello if datagram.len() == HELLO_BYTES => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
             Kind::Hello => (MEMBERS_HELLO_BYTES..=MAX_DATAGRAM, HELLO_BYTES - size_of::<Tag>()),
             Kind::Refusal => (REFUSAL_BYTES..=REFUSAL_BYTES, rest.len()),
@@ -177,7 +180,8 @@ mod tests {
                 (32, 1232),
                 (32, 1232),
                 (33, 33),
-                (32, 1232)
+                (32, 1232),
+                (48, 48)
             ]
         );
     }

@@ -13,6 +13,8 @@ const AFTER_SENDING: Micros = 4_000_000;
 const SLOTS_PER_DIAL: Micros = 2;
 /// A NAT remembers for longer.
 const LEASE: Micros = 8_000_000;
+/// How long a listed node calls a peer that has told it of its new address.
+const AFTER_NOTICE: Micros = 60_000_000;
 
 /// One process's calls.
 #[derive(Debug, Default)]
@@ -22,7 +24,7 @@ pub(super) struct Calls(FxHashMap<Address, Call>);
 struct Call {
     began: Micros,
     wanted_until: Micros,
-    /// The first hello since the path last lapsed.
+    /// The first hello since the path last lapsed. For a listed node that has moved, its welcome.
     opened: Micros,
     /// The first hello out of turn since the last new address.
     hurried: Micros,
@@ -31,6 +33,16 @@ struct Call {
 impl Calls {
     /// A frame is written at `now`. Returns how long it is held, for the cookie that makes a guest known.
     pub(super) fn send(&mut self, world: &World, [own, to]: [Address; 2], now: Micros) -> Micros {
+        if let Some(moved) =
+            last_move(world, own, now).filter(|_| !must_call(world, own) && !must_call(world, to))
+        {
+            let call = self.0.entry(to).or_default();
+            if call.wanted_until <= now || call.began < moved {
+                let is_calling = call.opened <= now && now < call.wanted_until;
+                call.opened = if is_calling { now + RETRY + 4 * world.latency(own, to) } else { Micros::MAX };
+                (call.began, call.wanted_until) = (now, now + AFTER_NOTICE);
+            }
+        }
         let Some(call) = self.call(world, [own, to], now, AFTER_SENDING) else { return 0 };
         if Some(call.hurried) < last_move(world, own, now) {
             call.hurried = now + RETRY;
@@ -43,12 +55,29 @@ impl Calls {
         self.call(world, ends, now, SLOTS_PER_DIAL * world.slot_length());
     }
 
-    /// Whether what arrives at `now` was sent to where the node is.
-    pub(super) fn hears(&self, world: &World, [own, from]: [Address; 2], now: Micros) -> bool {
-        let moved = last_move(world, own, now);
-        if !must_call(world, own) {
-            return moved.is_none();
+    /// When the node gets what would arrive at `now` if it were sent to the right address, if ever.
+    pub(super) fn arrival(
+        &mut self,
+        world: &World,
+        [own, from]: [Address; 2],
+        now: Micros,
+    ) -> Option<Micros> {
+        if must_call(world, own) {
+            return self.hears(world, [own, from], now).then_some(now);
         }
+        let Some(moved) = last_move(world, own, now) else { return Some(now) };
+        // A peer keeps copies from the node's first frame on, and sends them after its notice and the node's hello.
+        let (call, trip) =
+            (self.0.get_mut(&from).filter(|it| it.began >= moved)?, 2 * world.latency(own, from));
+        (call.began + trip..call.wanted_until).contains(&now).then(|| {
+            call.opened = call.opened.min(now + trip);
+            now.max(call.opened)
+        })
+    }
+
+    /// Whether what arrives at `now` was sent to where a node that must call is.
+    fn hears(&self, world: &World, [own, from]: [Address; 2], now: Micros) -> bool {
+        let moved = last_move(world, own, now);
         if !world.plan.is_listed(from) {
             // Builders that have met call each other.
             return !is_unreachable(world, own);

@@ -6,13 +6,17 @@ use super::Options;
 use super::suites::Trial;
 
 fn run(operators: &str, faults: &str) -> Trial {
+    Trial::run(scenario(operators, faults), &Options::default())
+}
+
+fn scenario(operators: &str, faults: &str) -> Scenario {
     let text = format!(
         "name = 'open'\nslots = 3\nwarmup_slots = 1\nchain = {{ validators = 1200, committees = 4, homes = 'index' }}\n\
          operators = {{ nodes = 72, builders = 8, sizes = {{ zipf = 1.0 }}, {operators} }}\nprotocol.row_size = 12\n\
          network = {{ regions = {{ eu = 0.5, asia = 0.5 }}, rtt_ms = {{ eu-eu = 20, asia-asia = 50, eu-asia = 220 }} }}\n\
          fault = [{faults}]"
     );
-    Trial::run(Scenario::parse(&text).unwrap(), &Options::default())
+    Scenario::parse(&text).unwrap()
 }
 
 fn misses(trial: &Trial) -> f64 {
@@ -37,4 +41,35 @@ fn what_is_sent_to_an_old_address_is_lost() {
     assert!(
         slowest("{ kind = 'new-address', at = 0.39, nodes = { builders = true } }") > slowest("") + 100.0
     );
+}
+
+#[test]
+fn listed_nodes_miss_nothing_while_their_addresses_change() {
+    let moves = "{ kind = 'new-address', at = 0.1, every = 0.75, nodes = { ids = [3, 20] } }";
+    assert_eq!(misses(&run("unlisted = 0.3", moves)), 0.0);
+}
+
+#[test]
+fn no_vote_is_lost_as_the_draw_changes_and_each_slot_s_mergers_are_paused() {
+    let pause = "{ kind = 'pause', at = 0.2, for = 0.7, every = 1, nodes = { committee = 1, first = 6 } }";
+    let mut scenario = scenario("unlisted = 0.1", pause);
+    scenario.protocol.insert("max_rows".into(), 3.into());
+    let faults = scenario::Plan::new(scenario.clone()).faults;
+    assert!(faults.windows(2).all(|pair| pair[0].nodes != pair[1].nodes));
+    let trial = Trial::run(scenario, &Options::default());
+    assert_eq!((misses(&trial), trial.figure("promises.counting.broken")), (0.0, Some(0.0)));
+}
+
+#[test]
+fn a_node_sends_at_most_a_quarter_more_among_four_times_as_many() {
+    let sent = |nodes| {
+        let mut scenario = Scenario { slots: 1, ..scenario("unlisted = 0.0", "") };
+        scenario.operators.nodes = nodes;
+        scenario.protocol = "row_size = 4\nmax_rows = 16".parse().unwrap();
+        let trial = Trial::run(scenario, &Options::default());
+        assert_eq!(misses(&trial), 0.0);
+        ["frames", "bytes"].map(|it| trial.figure(&format!("per_node_slot.{it}_sent.mean")).unwrap())
+    };
+    let (few, many) = (sent(64), sent(256));
+    assert!(few.iter().zip(many).all(|(few, many)| many <= 1.25 * few), "{few:?}, {many:?}");
 }

@@ -32,6 +32,9 @@ impl Endpoint {
                 Some(peer) => {
                     self.open_hello(now, peer, hello)?;
                     self.pay_for(now, peer, hello)?;
+                    if let Peer::Node(node) = peer {
+                        self.strays.called(now.steady, node);
+                    }
                     priority_of(peer)
                 }
                 None => self.pay_for_reply(now, &caller).map(|()| Priority::Low)?,
@@ -110,6 +113,9 @@ impl Endpoint {
         let arrived = path.name.is_none();
         let body = path.name.get_or_insert(header.stamp).to_be_bytes().to_vec();
         self.queue_own(now, Outgoing::Sealed { to: peer, kind: Kind::Welcome, body }, priority_of(peer));
+        if let Peer::Node(node) = peer {
+            self.send_copies(now, node, address);
+        }
         if self.config.meets_fellows && !self.is_on_roster() && matches!(peer, Peer::Guest(_)) {
             self.fellows.call_back(now.steady, (key, address), !peer.is_stranger());
         }

@@ -6,6 +6,7 @@
 mod clocks;
 mod hellos;
 mod members;
+mod moves;
 mod outgoing;
 mod receive;
 mod relays;

@@ -63,11 +63,14 @@ impl Endpoint {
         let differs = network != self.network.fingerprint(stamp);
         if differs {
             self.tell_constants(now, peer);
+        } else if let (Peer::Node(node), Kind::Payload | Kind::Part | Kind::Question) = (peer, kind) {
+            self.mind_source(now, node, from);
         }
         let reassembly = &mut self.reassembly[usize::from(peer.is_stranger())];
         match (kind, differs) {
             (Kind::Payload, false) => payloads.push(Origin { peer, stamp }, &self.plain),
             (Kind::Welcome, false) => self.on_welcome(now, peer, &key)?,
+            (Kind::Moved, false) => self.on_moved(now, peer)?,
             (Kind::Fellows, false) => self.on_fellows(now, peer, key)?,
             (Kind::Part, false) | (Kind::Constants, true) => {
                 match reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {

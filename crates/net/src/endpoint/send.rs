@@ -80,6 +80,8 @@ impl Endpoint {
                     self.refuse(Dropped::QueueFull)
                 };
             }
+        } else if let Peer::Node(node) = to {
+            self.calls.expect_reply(now.steady, node);
         }
         self.queue_held(now, to, held)
     }
@@ -111,13 +113,17 @@ impl Endpoint {
         }
         let before = datagrams.len();
         while let Some(outgoing) = self.pacer.pop(now.steady) {
-            let (first, node) =
-                (datagrams.len(), outgoing.sealed_for().filter(|it| self.calls.is_silent(*it)));
+            let (first, node) = (datagrams.len(), outgoing.sealed_for());
             if self.write(now, outgoing, datagrams).is_none() {
                 self.counters.count(Dropped::NoRoute, 1);
             }
             if let Some(node) = node {
-                datagrams.iter().skip(first).for_each(|(_, datagram)| self.relay(now, node, datagram));
+                for (_, datagram) in datagrams.iter().skip(first) {
+                    self.mind_destination(now, node, datagram);
+                    if self.calls.is_silent(node) {
+                        self.relay(now, node, datagram);
+                    }
+                }
             }
         }
         self.counters.count(Dropped::Expired, self.pacer.take_dropped() + self.calls.take_given_up());
@@ -225,6 +231,10 @@ impl Endpoint {
             }
             Outgoing::Challenge { to, cookie, echo } => {
                 datagrams.push(to, [header(Kind::Challenge), cookie, echo].as_flattened());
+            }
+            Outgoing::Moved { to, address, cookie } => {
+                let (keys, header) = (self.peers.get(Peer::Node(to))?.keys(own)?, header(Kind::Moved));
+                datagrams.push_with(address, |out| _ = keys.seal(&header, &[&cookie], out));
             }
             Outgoing::Refusal { to, why, echo } => {
                 datagrams.push(to, &[&header(Kind::Refusal)[..], &[why as u8], &echo].concat());

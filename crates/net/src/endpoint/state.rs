@@ -18,6 +18,7 @@ use crate::peers::Peers;
 use crate::quota::Quota;
 use crate::replay::Stamper;
 use crate::share::{Share, Shares};
+use crate::strays::Strays;
 use crate::time::micros;
 use crate::{
     Config, Constants, Counters, Difference, Dropped, Listed, Now, Pacer, Peer, Priority, PublicKey, Refusal,
@@ -107,6 +108,7 @@ pub struct Endpoint {
     pub(super) started: Duration,
     pub(super) peers: Peers,
     pub(super) calls: Calls,
+    pub(super) strays: Strays,
     pub(super) fellows: Fellows,
     /// Named guests, and strangers. Neither are told of the others.
     pub(super) askers: [Askers; 2],
@@ -141,6 +143,7 @@ impl Endpoint {
             started: now.steady,
             peers: Peers::new(config.named_guests.clone()),
             calls: Calls::default(),
+            strays: Strays::default(),
             fellows: Fellows::default(),
             askers: Default::default(),
             questions: VecDeque::new(),
@@ -297,6 +300,7 @@ impl Endpoint {
             return;
         }
         self.next_sweep = now.steady + SWEEP_EVERY;
+        self.strays.sweep(now.steady);
         self.counters
             .count(Dropped::Incomplete, self.reassembly.iter_mut().map(|it| it.sweep(now.steady)).sum());
         for peer in self.peers.sweep(now.steady) {

@@ -6,6 +6,7 @@ mod guests;
 mod hostile;
 mod later;
 mod members;
+mod moves;
 mod relays;
 mod roster;
 mod shares;

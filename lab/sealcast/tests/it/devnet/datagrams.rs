@@ -75,3 +75,21 @@ fn members_keep_the_promises_behind_a_nat_and_while_their_addresses_change() {
     let log = std::fs::read_to_string(devnet.out.path().join("node-3/log")).unwrap();
     assert!(log.contains("not on the roster") && log.contains("slot=2 votes=64 of=64"), "{log}");
 }
+
+/// Two of the four nodes are drawn to merge in each slot, and one leaves its roster address.
+const DRAWN: &str = r#"
+[protocol]
+row_size = 2
+max_rows = 1
+[[fault]]
+kind = "new-address"
+at = 0.2
+nodes = { ids = [1] }
+"#;
+
+#[test]
+fn drawn_mergers_keep_the_promises_while_a_listed_node_s_address_changes() {
+    let _turn = exclusive();
+    let mut devnet = Devnet::tiny(DRAWN, &["--slots", "2", "--set", "chain.slot_ms=4000"]);
+    assert_held(&devnet.passes(), &["counting", "forwarding", "delivery", "signing"]);
+}
