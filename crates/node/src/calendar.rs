@@ -19,7 +19,7 @@ use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
 use crate::handle::{Prepared, Request};
 use crate::own_validators::OwnValidators;
-use crate::stack::Stack;
+use crate::stack::{GRID, Stack};
 use crate::upgrade::can_follow;
 use crate::verify::Verifier;
 
@@ -135,6 +135,9 @@ impl Calendar {
         let values = self.handle.chain().feed().values(slot);
         values.into_iter().for_each(|data| self.verifier.prepare_value(&Value::new(data)));
         self.own_validators.expect(&self.handle, &view, &committees);
+        if self.stack.name() == GRID {
+            self.handle.call_mergers(&view);
+        }
         self.verifier.prepare(&view);
         self.handle.metrics().preparation_time.set(began.elapsed().as_secs_f64());
         true

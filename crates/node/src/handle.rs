@@ -1,6 +1,6 @@
 //! How the HTTP API and the signer reach the core. Nothing here can hold up the network thread.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -78,6 +78,8 @@ pub(crate) enum Request {
     /// The same, for a slot that was prepared before a reorg gave its epoch these committees.
     Reshuffled(Prepared, Arc<Committees>, oneshot::Sender<()>),
     Inquire(Subject, oneshot::Sender<Arc<Replies>>),
+    /// Votes will soon leave for these nodes.
+    Call(BTreeSet<NodeId>),
     FeedChanged,
     /// The sender is dropped once the core has been told.
     Leaving(oneshot::Sender<()>),
@@ -356,6 +358,15 @@ impl Handle {
     /// Passes on batches' memberships ahead of their votes.
     pub fn announce(&self, slot: Slot, memberships: Vec<Membership>, source: Source) -> Result<(), Busy> {
         self.tell(Request::Announce(slot, memberships, source))
+    }
+
+    /// Calls the mergers of this node's validators, if it is off the roster. Else a vote would wait a round trip for
+    /// their cookies, and might then count as late.
+    pub(crate) fn call_mergers(&self, view: &SlotView) {
+        if let Some(own) = self.0.ledger.slot(view.slot).filter(|_| self.node_id().is_none()) {
+            let duties = own.votes.iter().map(|(validator, vote)| (*validator, vote.place.committee));
+            let _ = self.tell(Request::Call(view.mergers_of(duties)));
+        }
     }
 
     /// Has the core hand on at once what it has gathered.

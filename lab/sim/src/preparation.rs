@@ -28,6 +28,7 @@ impl Node {
         self.set_timer(world.slot_start(table.view.slot), Timer::Slot(table.view.slot));
         self.give(Input::Slot(table.view.clone()));
         self.show_signers(world, &table);
+        self.call_mergers(world, &table);
         if world.options.costs.summing_share > 0.0 {
             self.start_preparer(world, &table, world.options.costs.summing_share, 0);
             self.process.preparation = Preparation::Summing(table.view.slot);
