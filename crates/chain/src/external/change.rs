@@ -8,10 +8,11 @@ use tree_hash::Hash256;
 use types::{Epoch, Homes, NodeId, Spec, ValidatorIndex};
 
 use super::error::{FeedError, invalid};
-use super::listing;
 use super::update::{EpochUpdate, Joiner, Move, StakeChange};
 use crate::upgrade::check_wire;
-use crate::{Deposit, EpochInfo, Extensions, PeerId, Registry, RegistryError, Roster, RosterNode, Upgrade};
+use crate::{
+    Deposit, EpochInfo, Extensions, NodeRecord, PeerId, Registry, RegistryError, Roster, RosterNode, Upgrade,
+};
 
 /// A part of an epoch that was left out. The rest took effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -81,7 +82,7 @@ impl Change {
         before: &EpochInfo,
     ) -> Result<Checked, FeedError> {
         update.upgrade.map_or(Ok(()), |upgrade| check_upgrade(upgrade, update.epoch))?;
-        let (nodes, bad_nodes) = listing::sift(&before.roster, &update.nodes);
+        let (nodes, bad_nodes) = NodeRecord::sift(&update.nodes, &before.roster, spec);
         let refusal = |(at, message)| Refused { field: format!("nodes[{at}]"), message };
         let mut refused = Vec::from_iter(bad_nodes.into_iter().map(refusal));
         let mut roster = before.roster.clone();

@@ -8,7 +8,6 @@ mod change;
 mod epochs;
 mod error;
 mod files;
-mod listing;
 mod log;
 mod present;
 #[cfg(test)]
@@ -31,10 +30,10 @@ use self::epochs::{Epochs, Held};
 pub use self::error::FeedError;
 use self::error::invalid;
 use self::files::{Files, Recent};
-pub use self::listing::NodeRecord;
 use self::log::{Log, Position, Record};
 use self::present::Present;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
+pub use crate::NodeRecord;
 use crate::{EpochInfo, Feed, Manifest, Network, NetworkError, Upgrade};
 
 /// How far epochs are held at least, on either side of the current one. Each may have a registry of its own.

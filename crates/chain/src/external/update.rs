@@ -7,8 +7,7 @@ use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{AttestationData, Epoch, PublicKeyBytes, SignatureBytes, Slot, ValidatorIndex};
 
-use super::listing::NodeRecord;
-use crate::{Extensions, PeerId, Upgrade};
+use crate::{Extensions, NodeRecord, PeerId, Upgrade};
 
 /// One epoch, as the chain has decided it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

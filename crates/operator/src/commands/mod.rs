@@ -8,6 +8,7 @@ mod identity;
 mod keys;
 mod network;
 pub(crate) mod node;
+mod records;
 mod roster;
 mod signer;
 mod toml_text;

@@ -11,6 +11,7 @@ use types::{FeedKind, Hash256, Homes, Spec, ValidatorIndex};
 
 use super::beacon_network;
 use super::files::refuse_to_replace;
+use super::records;
 use super::roster::{self, AddNode, RemoveNode, read_deposits};
 
 const DEFAULT_NAME: &str = "sealcast";
@@ -29,6 +30,10 @@ enum Action {
     AddNode(AddNode),
     /// Take a node off the roster. No other node's id changes
     RemoveNode(RemoveNode),
+    /// Print a node's own signed roster entry (an ENR), for the file's keeper or the chain
+    Record(records::Record),
+    /// Put signed records on the roster. A bad one refuses only itself
+    Admit(records::Admit),
     /// Check a network file and its key table, and describe them
     Show {
         /// The network file
@@ -113,6 +118,8 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         Action::New(args) => new(args)?,
         Action::AddNode(args) => roster::add_node(args)?,
         Action::RemoveNode(args) => roster::remove_node(args)?,
+        Action::Record(args) => records::record(args)?,
+        Action::Admit(args) => records::admit(args)?,
         Action::Show { file } => roster::show(&file)?,
         Action::Table { file, keys } => {
             refuse_to_replace(&file)?;

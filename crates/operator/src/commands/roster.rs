@@ -73,7 +73,7 @@ pub(super) struct RemoveNode {
 }
 
 #[derive(clap::Args)]
-struct Target {
+pub(super) struct Target {
     /// The network file
     file: PathBuf,
     /// For a network that is running: the first epoch with this change, or +N for N epochs from now
@@ -164,14 +164,14 @@ pub(super) fn remove_node(args: RemoveNode) -> Result<()> {
 }
 
 /// A network file that is being changed, and its roster and operators after all its changes.
-struct Edit<'a> {
+pub(super) struct Edit<'a> {
     file: &'a Path,
-    network: Network,
+    pub(super) network: Network,
     /// None for an edit of genesis.
     epoch: Option<Epoch>,
     /// Whether nodes could be running on the file as it was.
     may_be_running: bool,
-    roster: Roster,
+    pub(super) roster: Roster,
     validators: Validators,
     moves: BTreeMap<ValidatorIndex, NodeId>,
     /// Of two commands at once, one would undo the other's edit.
@@ -190,7 +190,7 @@ fn lock(path: &Path) -> std::io::Result<File> {
 }
 
 impl<'a> Edit<'a> {
-    fn open(target: &'a Target) -> Result<Self> {
+    pub(super) fn open(target: &'a Target) -> Result<Self> {
         let _lock = lock(&target.file).ok();
         let network = node::load_network(&target.file)?;
         let epoch = target.from_epoch.as_deref().map(|text| first_epoch(text, &network)).transpose()?;
@@ -229,7 +229,7 @@ impl<'a> Edit<'a> {
         })
     }
 
-    fn save(self, done: String) -> Result<()> {
+    pub(super) fn save(self, done: String) -> Result<()> {
         let operator = |it| self.moves.get(&it).copied().or(self.validators.operator(it));
         let count = self.moves.keys().map(|it| it.0 + 1).fold(self.validators.count(), u32::max);
         let validators = Validators::new(ValidatorIndex::all(count).map(operator));
@@ -383,7 +383,10 @@ fn describe_nodes(network: &Network, epoch: Epoch) -> BTreeMap<NodeId, String> {
     }
     let line = |(id, node): (NodeId, &RosterNode)| {
         let (region, count) = (node.region.as_deref().unwrap_or("-"), counts.get(&id).unwrap_or(&0));
-        (id, format!("node {id}: {} at {}, region {region}, {count} validators", node.peer_id, node.address))
+        let stake = if node.stake > 0 { format!(", stake {}", node.stake) } else { String::new() };
+        let port = if node.reachable { "" } else { ", no inbound port" };
+        let runs = format!("{count} validators{stake}{port}");
+        (id, format!("node {id}: {} at {}, region {region}, {runs}", node.peer_id, node.address))
     };
     network.roster_at(epoch).active().map(line).collect()
 }
@@ -400,7 +403,7 @@ fn peer_id(text: &str) -> Result<PeerId, &'static str> {
     with_key.ok_or("write the peer id that `sealcast identity show FILE` prints, which begins 12D3KooW")
 }
 
-fn address(text: &str) -> Result<Multiaddr, &'static str> {
+pub(super) fn address(text: &str) -> Result<Multiaddr, &'static str> {
     let host_and_port = text.parse().ok().filter(|address: &Multiaddr| address.iter().count() == 2);
     host_and_port.ok_or("write a host and a port, as in /ip4/192.0.2.7/udp/9000 or /dns4/node7/udp/9000")
 }

@@ -1,10 +1,13 @@
-//! Which of an epoch's roster records are taken. Operators write them, so a bad one must cost nobody else.
+//! Which records the roster takes. Operators write them, so a bad one must cost nobody else.
 //!
 //! The outcome depends only on the roster and the records, and so is the same at every node.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
+use serde_utils::quoted_u64::MaybeQuoted;
+use types::Spec;
 
 use crate::roster::endpoint;
 use crate::{PeerId, Roster, RosterNode};
@@ -18,22 +21,71 @@ const LONGEST: usize = 1 << 10;
 pub enum NodeRecord {
     /// It has the form of a roster's entry.
     Entry(RosterNode),
-    /// It has not, and is refused.
+    /// Its node has signed it.
+    Signed(Signed),
+    /// It has neither form, and is refused.
     Malformed(serde_json::Value),
 }
 
+/// A node's own record, and what its admitter says of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signed {
+    /// As [`RosterNode::to_record`] writes it.
+    pub enr: String,
+    /// Its [stake](RosterNode::stake), which otherwise stays as it was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stake: Option<MaybeQuoted<u64>>,
+}
+
 impl NodeRecord {
-    fn checked(&self) -> Result<&RosterNode, String> {
-        match self {
-            Self::Entry(node) if !can_be_saved(node) => {
-                Err(format!("it is over {LONGEST} bytes, or its address has no plain spelling"))
-            }
-            Self::Entry(node) => node.check().map(|()| node),
-            Self::Malformed(json) => {
-                let cause = RosterNode::deserialize(json).err().map(|it| it.to_string()).unwrap_or_default();
-                Err(format!("it must be {{peer_id, address, region?, active?}}: {cause}"))
+    /// Gives the entries that make a valid roster of `roster`, in order, and why each other record is refused, by its place.
+    pub fn sift(
+        records: &[Self],
+        roster: &Roster,
+        spec: &Spec,
+    ) -> (Vec<RosterNode>, BTreeMap<usize, String>) {
+        let (mut entries, mut refused, mut latest) = (Vec::new(), BTreeMap::new(), Cow::Borrowed(roster));
+        for (at, record) in records.iter().enumerate() {
+            match record.checked(&latest, spec) {
+                Ok(node) => {
+                    latest.to_mut().upsert(node.clone());
+                    entries.push((at, node));
+                }
+                Err(problem) => _ = refused.insert(at, problem),
             }
         }
+        let refused = refuse_clashes(roster, &entries, refused);
+        (entries.into_iter().filter(|(at, _)| !refused.contains_key(at)).map(|it| it.1).collect(), refused)
+    }
+
+    fn checked(&self, roster: &Roster, spec: &Spec) -> Result<RosterNode, String> {
+        let held = |node: &RosterNode| roster.get(roster.id_of(&node.peer_id)?);
+        let node = match self {
+            // Else the records that it has outdated would count again.
+            Self::Entry(node) => {
+                RosterNode { seq: held(node).map_or(0, |it| it.seq).max(node.seq), ..node.clone() }
+            }
+            Self::Signed(Signed { enr, stake }) => {
+                let mut node = RosterNode::from_record(enr, spec)?;
+                node.stake = held(&node).map_or(0, |it| it.stake);
+                if held(&node).is_some_and(|held| node.seq <= held.seq && node != *held) {
+                    return Err(format!("it is no newer than the roster's entry of {}", node.peer_id));
+                }
+                RosterNode { stake: stake.map_or(node.stake, |it| it.value), ..node }
+            }
+            Self::Malformed(json) if json.get("enr").is_some() => {
+                return Err("it must be {enr, stake?}: a record's text, and a whole number".into());
+            }
+            Self::Malformed(json) => {
+                let cause = RosterNode::deserialize(json).err().map(|it| it.to_string()).unwrap_or_default();
+                return Err(format!("it must be {{peer_id, address, region?, active?}}: {cause}"));
+            }
+        };
+        if !can_be_saved(&node) {
+            return Err(format!("it is over {LONGEST} bytes, or its address has no plain spelling"));
+        }
+        node.check().map(|()| node)
     }
 }
 
@@ -43,20 +95,17 @@ fn can_be_saved(node: &RosterNode) -> bool {
     json.len() <= LONGEST && serde_json::from_slice::<RosterNode>(&json).is_ok_and(|read| read == *node)
 }
 
-/// Gives the records that make a valid roster of `roster`, in order, and why each other is refused, by its place.
-pub(super) fn sift(roster: &Roster, records: &[NodeRecord]) -> (Vec<RosterNode>, BTreeMap<usize, String>) {
-    let mut sieve = Sieve { roster, standing: HashMap::new(), refused: BTreeMap::new() };
-    let mut entries = Vec::new();
-    for (at, record) in records.iter().enumerate() {
-        match record.checked() {
-            Ok(node) => {
-                entries.push((at, node));
-                sieve.standing.entry(node.peer_id).or_default().push((at, node));
-            }
-            Err(problem) => _ = sieve.refused.insert(at, problem),
-        }
+/// Adds to those `refused` the entries that would take another's address, or leave no node.
+fn refuse_clashes(
+    roster: &Roster,
+    entries: &[(usize, RosterNode)],
+    refused: BTreeMap<usize, String>,
+) -> BTreeMap<usize, String> {
+    let mut sieve = Sieve { roster, standing: HashMap::new(), refused };
+    for (at, node) in entries {
+        sieve.standing.entry(node.peer_id).or_default().push((*at, node));
     }
-    let peers = || roster.nodes().iter().chain(entries.iter().map(|it| it.1)).map(|node| node.peer_id);
+    let peers = || roster.nodes().iter().chain(entries.iter().map(|it| &it.1)).map(|node| node.peer_id);
     if !entries.is_empty() {
         sieve.settle_addresses(peers().rev().collect());
     }
@@ -68,8 +117,7 @@ pub(super) fn sift(roster: &Roster, records: &[NodeRecord]) -> (Vec<RosterNode>,
             sieve.refuse_latest(&node.peer_id, "no node would be left".into());
         }
     }
-    let taken = entries.iter().filter(|(at, _)| !sieve.refused.contains_key(at));
-    (taken.map(|(_, node)| (*node).clone()).collect(), sieve.refused)
+    sieve.refused
 }
 
 struct Sieve<'a> {
@@ -119,6 +167,10 @@ impl Sieve<'_> {
 mod tests {
     use super::*;
 
+    fn sift(roster: &Roster, records: &[NodeRecord]) -> (Vec<RosterNode>, BTreeMap<usize, String>) {
+        NodeRecord::sift(records, roster, &Spec::larchmont())
+    }
+
     /// Port 0 leaves.
     fn node((identity, port): (u8, u16)) -> RosterNode {
         let address = format!("/ip4/192.0.2.1/udp/{}", port.max(1)).parse().unwrap();
@@ -163,6 +215,29 @@ mod tests {
             sift(&Roster::default(), &[long, odd, node((3, 3))].map(NodeRecord::Entry)).0,
             [node((3, 3))]
         );
+    }
+
+    #[test]
+    fn an_old_signed_record_undoes_neither_a_move_nor_a_removal_and_stake_stays_until_it_is_given() {
+        let identity = libp2p_identity::ed25519::Keypair::generate();
+        let signed = |seq: u16, stake: Option<u64>| {
+            let enr =
+                RosterNode { seq: seq.into(), ..node((0, seq)) }.to_record(&identity, &Spec::larchmont());
+            NodeRecord::Signed(Signed { enr: enr.unwrap(), stake: stake.map(|value| MaybeQuoted { value }) })
+        };
+        let peer_id = libp2p_identity::PublicKey::from(identity.public()).to_peer_id();
+        let removal = NodeRecord::Entry(RosterNode { peer_id, ..node((0, 0)) });
+        let records = [
+            signed(2, Some(7)),
+            signed(3, None),
+            signed(2, None),
+            signed(3, Some(8)),
+            removal,
+            signed(3, None),
+        ];
+        let (taken, refused) = sift(&Roster::try_from(vec![node((1, 1))]).unwrap(), &records);
+        assert_eq!(Vec::from_iter(taken.iter().map(|it| it.stake)), [7, 7, 8, 0]);
+        assert_eq!(Vec::from_iter(refused.into_keys()), [2, 5]);
     }
 
     #[test]
