@@ -1200,13 +1200,21 @@ components:
           description: Each replaces the roster's entry with its identity, or is added at the end.
           type: array
           items:
-            type: object
-            required: [peer_id, address]
-            properties:
-              peer_id: {type: string}
-              address: {type: string, examples: [/ip4/192.0.2.7/udp/9000]}
-              region: {type: string}
-              active: {type: boolean, default: true}
+            anyOf:
+              - type: object
+                required: [enr]
+                properties:
+                  enr: {type: string, description: What `sealcast network record` prints.}
+                  stake: {description: "Its weight in the draw of mergers, beside its validators'; as it was if left out.", $ref: "#/components/schemas/Uint"}
+              - type: object
+                required: [peer_id, address]
+                properties:
+                  peer_id: {type: string}
+                  address: {type: string, examples: [/ip4/192.0.2.7/udp/9000]}
+                  region: {type: string}
+                  active: {type: boolean, default: true}
+                  reachable: {type: boolean, default: true, description: A node that is not merges nothing.}
+                  stake: {description: "The same weight; 0 if left out.", $ref: "#/components/schemas/Uint"}
         deposits:
           description: New validators, numbered in this order.
           type: array
