@@ -230,7 +230,7 @@ mod tests {
     #[test]
     fn a_draw_moves_nobody_to_another_row_and_makes_no_merger_of_the_unreachable() {
         let (settings, is_reachable) =
-            (Settings { row_size: 8, mergers: 2, max_rows: 3 }, |node: NodeId| node.0 % 3 > 0);
+            (Settings { row_size: 8, mergers: 2, max_rows: 3 }, |node: NodeId| !node.0.is_multiple_of(3));
         for nodes in [6, 30, 90] {
             let before =
                 Topology::of_roster(NodeId::all(nodes).map(|it| (it, None)), is_reachable, &settings);
