@@ -34,7 +34,7 @@ pub use receipt::{Receipt, ReceiptKind};
 pub use refusal::{Misfit, Refusal};
 pub use role::Role;
 pub use settings::{Settings, Shape};
-pub use strategy::{Aggregate, Input, Origin, Output, Strategy, Ticket, Verdict};
+pub use strategy::{Aggregate, Input, Origin, Output, Strain, Strategy, Ticket, Verdict};
 pub use time::Time;
 pub use topology::{CommitteeIndex, Row, Topology};
 pub use view::{Committee, Homes, SlotView};

@@ -93,6 +93,10 @@ impl Memory {
         self.shunned_until.contains_key(&node)
     }
 
+    pub(crate) fn shunned(&self) -> impl Iterator<Item = NodeId> {
+        self.shunned_until.keys().copied()
+    }
+
     pub(crate) fn shuns_peer(&self, peer: Peer) -> bool {
         matches!(peer, Peer::Node(node) if self.shuns(node))
     }
