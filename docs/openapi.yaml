@@ -1315,7 +1315,7 @@ components:
         failure: *failure
     PeerHealth:
       type: object
-      required: [node, peer_id, address, region, state, round_trip_ms]
+      required: [node, peer_id, address, region, state, round_trip_ms, shunned]
       properties:
         node: {type: [integer, "null"], description: "Null for a guest, as are the next three."}
         peer_id: &text {type: [string, "null"]}
@@ -1323,9 +1323,10 @@ components:
         region: *text
         state: {enum: [answering, silent, banned]}
         round_trip_ms: {type: [number, "null"]}
+        shunned: {type: boolean, description: Whether it is among the `shunned` of `/sealcast/v1/node`.}
     About:
       type: object
-      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, is_member, refusals, trouble, beacon_nodes, cannot_read_blocks, opening_keystores, unix_time_ms]
+      required: [peer_id, node, address, roster_size, network_digest, running_ms, clock_ahead_ms, disagreements, is_member, refusals, trouble, beacon_nodes, cannot_read_blocks, opening_keystores, own_lag_ms, network_lag_ms, shunned, unix_time_ms]
       properties:
         peer_id: {type: string}
         node: *maybe
@@ -1338,6 +1339,9 @@ components:
           description: Roster peers that lately had another network file. Only datagrams can tell.
           type: array
           items: {type: object, required: [node, differences], properties: {node: *number, differences: {type: string}}}
+        own_lag_ms: {type: integer, description: "What this node's slow signature checks add to a hop, as the last slot ended."}
+        network_lag_ms: {type: integer, description: The median of that among the nodes of its row and columns. Its timers allow each hop this much more.}
+        shunned: {type: array, items: *number, description: "Roster nodes that seem to have kept votes from it, and that it asks last for a while. This is no proof of a fault."}
         is_member: {type: boolean, description: Whether it is off the roster and has a validator's credential to show.}
         refusals:
           description: Why roster nodes have refused it, or refused it as a member, in the last two seconds, and how many.

@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: "Many peers of {{ $labels.instance }} do not answer"
           description: The node's page lists them. `sealcast doctor` names the fix.
+      - alert: SealcastShortOfCpu
+        expr: sealcast_own_lag_seconds >= 0.06
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Slow signature checks at {{ $labels.instance }} add {{ $value | humanizeDuration }} to each hop"
+          description: Give the node more CPU, or move other work off its machine.
       - alert: SealcastClockSkewed
         expr: abs(sealcast_clock_skew_seconds) > 0.25
         for: 1m

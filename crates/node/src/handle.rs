@@ -10,7 +10,8 @@ use chain::external::ExternalFeed;
 use chain::{Chain, Committees, Network, PeerId, Roster, RosterNode, RosterSchedule};
 use parking_lot::Mutex;
 use protocol::{
-    Aggregate, CommitteeIndex, Membership, PeerHealth, Refusal, SlotView, Source, Time, Value, Verdict,
+    Aggregate, CommitteeIndex, Membership, PeerHealth, Refusal, SlotView, Source, Strain, Time, Value,
+    Verdict,
 };
 use signer::PeersTime;
 use strum::IntoEnumIterator;
@@ -147,6 +148,8 @@ pub(crate) struct Shared {
     pub(crate) booted_at: Mutex<Option<BootTime>>,
     /// As the last slot ended. A core may begin each slot knowing nothing of its peers.
     pub(crate) last_peers: Mutex<Vec<PeerHealth>>,
+    /// As the last slot ended, with the shunned in order.
+    pub(crate) strain: Mutex<Strain>,
     /// Roster peers that lately had another network file: in which slot, and how it differed.
     pub(crate) disagreements: Mutex<BTreeMap<NodeId, (Slot, String)>>,
     pub(crate) growth: broadcast::Sender<(Slot, CommitteeIndex)>,
@@ -212,6 +215,7 @@ impl Handle {
             peers_time: Mutex::new(Tally(PeersTime::Alone)),
             booted_at: Mutex::default(),
             last_peers: Mutex::default(),
+            strain: Mutex::default(),
             disagreements: Mutex::default(),
             growth: broadcast::Sender::new(GROWTH_BACKLOG),
             grew_at: Mutex::default(),

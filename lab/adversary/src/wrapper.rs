@@ -284,4 +284,8 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
     fn peers(&self, now: Time) -> Vec<PeerHealth> {
         self.honest.peers(now)
     }
+
+    fn strain(&self) -> protocol::Strain {
+        self.honest.strain()
+    }
 }

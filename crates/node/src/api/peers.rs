@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::{Extension, State};
 use chain::{Multiaddr, PeerId, Roster};
-use protocol::{Peer, PeerHealth, PeerState};
+use protocol::{Peer, PeerHealth, PeerState, Strain};
 use serde::Serialize;
 use types::{Hash256, NodeId};
 
@@ -25,6 +25,7 @@ struct ListedPeer {
     region: Option<String>,
     state: &'static str,
     round_trip_ms: Option<f64>,
+    shunned: bool,
 }
 
 #[derive(Serialize)]
@@ -46,6 +47,9 @@ struct Identity {
     beacon_nodes: Vec<BeaconNodeHealth>,
     cannot_read_blocks: bool,
     opening_keystores: bool,
+    own_lag_ms: u128,
+    network_lag_ms: u128,
+    shunned: Vec<NodeId>,
     unix_time_ms: u64,
 }
 
@@ -68,7 +72,7 @@ pub(super) async fn all(State(api): State<Api>) -> ApiResult {
     }
     peers.sort_unstable_by_key(|it| it.peer);
     api.slow_read(move |api| {
-        let roster = roster(api);
+        let (roster, shunned) = (roster(api), api.node.0.strain.lock().shunned.clone());
         let listed = |PeerHealth { peer, round_trip, state }| {
             let node = if let Peer::Node(node) = peer { Some(node) } else { None };
             let entry = node.and_then(|node| roster.get(node));
@@ -79,6 +83,7 @@ pub(super) async fn all(State(api): State<Api>) -> ApiResult {
                 region: entry.and_then(|it| it.region.clone()),
                 state: state.into(),
                 round_trip_ms: round_trip.map(|it| it.as_micros() as f64 / 1000.0),
+                shunned: node.is_some_and(|node| shunned.binary_search(&node).is_ok()),
             }
         };
         Ok(data(peers.into_iter().map(listed).collect::<Vec<_>>()))
@@ -91,6 +96,7 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
         let (node, roster) = (&api.node, roster(api));
         let disagreements = node.0.disagreements.lock().clone().into_iter();
         let disagreements = disagreements.map(|(node, (_, differences))| Disagreement { node, differences });
+        let Strain { own_lag, network_lag, shunned } = node.0.strain.lock().clone();
         Ok(data(Identity {
             peer_id: node.peer_id(),
             node: node.node_id(),
@@ -107,6 +113,9 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
             cannot_read_blocks: api.node.beacon_chain().is_some_and(|it| it.cannot_read_blocks.load(Relaxed)),
             opening_keystores: node.0.has_keys.load(Relaxed) && node.0.signer.get().is_none(),
+            own_lag_ms: own_lag.as_millis(),
+            network_lag_ms: network_lag.as_millis(),
+            shunned,
             unix_time_ms: api.now().as_millis() as u64,
         }))
     })

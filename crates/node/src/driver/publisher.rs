@@ -7,7 +7,8 @@ use bls::Signature;
 use protocol::wire::Frame;
 use protocol::{
     Aggregate, Committee, CommitteeIndex, Event, Evidence, Form, Message, Origin, Peer, PeerHealth,
-    PeerState, Receipt, ReceiptKind, Refusal, SignatureBytes, SlotView, Source, Ticket, Time, Value, Verdict,
+    PeerState, Receipt, ReceiptKind, Refusal, SignatureBytes, SlotView, Source, Strain, Ticket, Time, Value,
+    Verdict,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
@@ -255,6 +256,15 @@ impl Publisher {
             Unchecked::new(view, &addable, counted).are_all_in(&self.handle.earlier(view.slot))
                 && running.shown.is_within(view, &held, &running.sent)
         })
+    }
+
+    pub(super) fn strain(&self, mut strain: Strain) {
+        let (metrics, mut shown) = (self.handle.metrics(), self.handle.0.strain.lock());
+        metrics.own_lag.set(strain.own_lag.as_secs_f64());
+        metrics.network_lag.set(strain.network_lag.as_secs_f64());
+        metrics.shunned_peers.set(strain.shunned.len() as i64);
+        strain.shunned.sort_unstable();
+        *shown = strain;
     }
 
     pub(super) fn fell_behind(&mut self, slot: Slot) {
@@ -533,6 +543,7 @@ fn validators<'a>(
 
 #[cfg(test)]
 mod tests {
+    use protocol::wire::{Item, Mark};
     use protocol::{Homes, Shape, Topology};
     use types::{NodeId, Seat};
 
@@ -540,6 +551,13 @@ mod tests {
 
     fn of_first_committee(seats: std::ops::Range<u16>) -> BTreeMap<CommitteeIndex, Seats> {
         BTreeMap::from([(0, Seats::from(Seat(seats.start)..Seat(seats.end)))])
+    }
+
+    fn one_committee_of(size: u32) -> SlotView {
+        let topology = Topology::new([(NodeId(0), None::<&str>)], Shape { row_size: 4, mergers: 2 });
+        let members = Vec::from_iter(ValidatorIndex::all(size));
+        let homes = Homes::new(topology.into(), vec![None; members.len()]);
+        SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members])
     }
 
     #[test]
@@ -554,11 +572,7 @@ mod tests {
 
     #[test]
     fn a_peers_sum_that_comes_while_our_own_copy_is_being_checked_is_a_receipt() {
-        let topology = Topology::new([(NodeId(0), None::<&str>)], Shape { row_size: 4, mergers: 2 });
-        let (members, homes) =
-            (Vec::from_iter(ValidatorIndex::all(2)), Homes::new(topology.into(), vec![None; 2]));
-        let view =
-            SlotView::new(Slot(0), Time(0), std::time::Duration::from_secs(4), homes.into(), [&members]);
+        let view = one_committee_of(2);
         let (_folder, node) = Handle::idle();
         let mut publisher = Publisher::new(node.clone(), mpsc::channel(1).0, true);
         publisher.slot_prepared(Slot(0), vec![view.into()]);
@@ -569,6 +583,41 @@ mod tests {
         publisher.event(Time(1), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
         publisher.verdict(0, &Verdict::Counted);
         assert!(node.0.ledger.are_confirmed(Slot(0), ValidatorIndex::all(1)));
+    }
+
+    /// Whether a node that has resumed a slot with seats 3 and 4 may serve it, if a peer's digest shows so many votes,
+    /// and it was sent those sums. The core has found that the first `crossing` of them cannot be added.
+    fn has_caught_up(shown: u16, sums: &[(u16, u16)], crossing: usize) -> bool {
+        let view = one_committee_of(8);
+        let (_folder, node) = Handle::idle();
+        *node.0.resumed.lock() = Some(Slot(0));
+        let mut publisher = Publisher::new(node, mpsc::channel(1).0, true);
+        publisher.slot_prepared(Slot(0), Vec::new());
+        let reply = Item::Digest(1 << 15, vec![Mark { count: shown, hash: 0 }]);
+        publisher.read_digests(view.end(), &Frame { slot: Slot(0), items: vec![reply] }.encode());
+        let value = Value::new(Default::default());
+        for (nth, &(first, end)) in sums.iter().enumerate() {
+            let (value, seats) = (value.clone(), Seats::from(Seat(first)..Seat(end)));
+            if nth < crossing {
+                publisher.crossed(Slot(0), 0, &seats);
+            }
+            let message =
+                Arc::new(Message { committee: 0, value, seats, signature: [7; 96], form: Form::Merge });
+            publisher.event(Time(1), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
+        }
+        let point = bls::SecretKey::interop(0).sign(&bls::Message::hash(value.root));
+        let own = Aggregate { committee: 0, value, seats: Seats::from(Seat(3)..Seat(5)), point };
+        publisher.holds_all_shown(&view, &[own])
+    }
+
+    #[test]
+    fn a_resumed_slot_is_excused_a_rival_but_not_for_being_behind() {
+        assert!(has_caught_up(2, &[], 0) && has_caught_up(4, &[(0, 4)], 1));
+        assert!(!has_caught_up(8, &[], 0), "it was sent none of the votes that a digest shows");
+        assert!(!has_caught_up(8, &[(0, 8)], 0), "it has not checked a sum that holds all of its own");
+        assert!(!has_caught_up(4, &[(0, 3), (3, 4)], 0), "only together do these look like a rival");
+        assert!(!has_caught_up(7, &[(0, 4), (5, 8)], 1), "beside the rival, it has not checked a sum");
+        assert!(!has_caught_up(7, &[(0, 4)], 1), "a digest shows more than the rival");
     }
 
     #[test]

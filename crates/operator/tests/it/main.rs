@@ -33,6 +33,7 @@ mod roster;
 mod signer;
 mod splits;
 mod stake;
+mod strain;
 mod strangers;
 mod support;
 mod testnet;

@@ -162,4 +162,8 @@ impl Strategy<Signature> for Traced {
     fn peers(&self, now: Time) -> Vec<PeerHealth> {
         self.core.peers(now)
     }
+
+    fn strain(&self) -> protocol::Strain {
+        self.core.strain()
+    }
 }

@@ -52,12 +52,18 @@ function drawPeers(peers) {
   const answers = ({ state }) => state === "answering";
   const row = (peer) => [
     draw.cell(peer.node ?? "guest"),
-    draw.cell(peer.state, answers(peer) ? "good" : "bad"),
+    draw.cell(peer.shunned ? `shunned, ${peer.state}` : peer.state, answers(peer) ? "good" : "bad"),
     draw.cell(peer.round_trip_ms === null ? "–" : `${peer.round_trip_ms.toFixed(1)} ms`),
     draw.cell([peer.address, peer.region].filter(Boolean).join(" · "), "quiet"),
   ];
   draw.setText({ "peers-note": `${peers.filter(answers).length} of ${peers.length} answer.` });
-  draw.drawRows("peers", peers.toSorted((a, b) => answers(a) - answers(b)), row, "None.");
+  const worstFirst = peers.toSorted((a, b) => answers(a) - answers(b) || b.shunned - a.shunned);
+  draw.drawRows("peers", worstFirst, row, "None.");
+}
+
+function drawStrain({ own_lag_ms, network_lag_ms, shunned }) {
+  const lag = `CPU lag is ${own_lag_ms} ms a hop here, and ${network_lag_ms} ms in the network.`;
+  draw.setText({ "strain-note": `${shunned.length} shunned for keeping votes back. ${lag}` });
 }
 
 function drawBeaconNodes({ beacon_nodes }) {
@@ -116,5 +122,8 @@ new EventSource("sealcast/v1/events?topics=progress").addEventListener("progress
 });
 draw.poll("sealcast/v1/status", 500, takeStatus);
 draw.poll("sealcast/v1/peers", 1000, drawPeers);
-draw.poll("sealcast/v1/node", 2000, drawBeaconNodes);
+draw.poll("sealcast/v1/node", 2000, (about) => {
+  drawStrain(about);
+  drawBeaconNodes(about);
+});
 setInterval(drawSlot, 80);

@@ -85,6 +85,12 @@ pub(super) struct About {
     pub(super) cannot_read_blocks: bool,
     #[serde(default)]
     pub(super) opening_keystores: bool,
+    #[serde(default)]
+    pub(super) own_lag_ms: u64,
+    #[serde(default)]
+    pub(super) network_lag_ms: u64,
+    #[serde(default)]
+    pub(super) shunned: Vec<NodeId>,
     unix_time_ms: i64,
 }
 

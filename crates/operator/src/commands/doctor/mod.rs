@@ -1,4 +1,4 @@
-//! `sealcast doctor`: checks a node's files, disk, chain, clock, reachability and agreement with its peers, and names each fix.
+//! `sealcast doctor`: checks a node's files, disk, chain, clock, reachability, strain and agreement with its peers, and names each fix.
 //!
 //! It changes nothing, and is safe beside a running node. What it cannot check it says so of, and never calls it well.
 
@@ -10,6 +10,7 @@ mod disk;
 mod files;
 mod finding;
 mod reachability;
+mod strain;
 mod tokens;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -89,8 +90,9 @@ async fn examine(
             let fix = "start it with `sealcast node`, or say where it is with --api or --config; over HTTPS, by a name in its certificate";
             checks.push(("node", vec![Finding::fail(format!("{error:#}"), fix)]));
             let skipped = || vec![Finding::skipped("not checked, since the node does not answer")];
-            checks
-                .extend(["chain", "clock", "reachability", "agreement"].map(|subject| (subject, skipped())));
+            checks.extend(
+                ["chain", "clock", "reachability", "strain", "agreement"].map(|subject| (subject, skipped())),
+            );
             return checks;
         }
     };
@@ -109,6 +111,7 @@ async fn examine(
         ("chain", chain::check(&own)),
         ("clock", clock::check(&own, &others)),
         ("reachability", reachability::check(config, &own, &others).await),
+        ("strain", strain::check(&own)),
         ("agreement", agreement::check(&own, &others).await),
     ]);
     checks
