@@ -1,5 +1,6 @@
 //! What an epoch does to registry and roster. It is checked once, and from then on kept without its proofs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bls::PublicKey;
@@ -49,6 +50,9 @@ pub(super) struct Change {
     pub(super) upgrade: Option<Upgrade>,
     #[serde(default, skip_serializing_if = "Extensions::is_empty")]
     extensions: Extensions,
+    /// Operators that were left out for not being on the roster. If a later start finds one there, the network file was wrong.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unlisted: BTreeSet<PeerId>,
 }
 
 /// Consecutive deposits that differ only in their keys.
@@ -87,11 +91,13 @@ impl Change {
         let mut refused = Vec::from_iter(bad_nodes.into_iter().map(refusal));
         let mut roster = before.roster.clone();
         upsert(&mut roster, &nodes);
+        let mut left_out = BTreeSet::new();
         // The chain may believe that a node whose record was refused is listed.
         let mut is_listed = |list: &str, at: usize, identity: Option<PeerId>| {
             let unknown = identity.filter(|it| spec.homes != Homes::Index && roster.id_of(it).is_none());
             let refusal = |it| Refused { field: format!("{list}[{at}].operator"), message: unlisted(it) };
             refused.extend(unknown.map(refusal));
+            left_out.extend(unknown);
             unknown.is_none()
         };
 
@@ -118,6 +124,7 @@ impl Change {
             exits: update.exits.iter().map(|it| it.value).collect(),
             upgrade: update.upgrade,
             extensions: update.extensions.clone(),
+            unlisted: left_out,
         };
         let mut after = before.clone();
         let moved = change.apply(spec, &mut after, Registry::check_new)?;
@@ -134,6 +141,9 @@ impl Change {
                 "deposits",
                 format!("they came after {} validators", self.validators_before),
             ));
+        }
+        if let Some(operator) = self.unlisted.iter().find(|it| info.roster.id_of(it).is_some()) {
+            return Err(invalid("operator", format!("{operator} was left out, but is on the roster")));
         }
         self.apply(spec, info, |_, _| Ok(()))
     }

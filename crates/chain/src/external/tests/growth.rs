@@ -91,6 +91,30 @@ fn a_saved_change_that_an_edited_network_file_does_not_allow_leaves_no_trace() {
 }
 
 #[test]
+fn an_operator_that_a_wrong_network_file_left_out_is_back_under_the_right_one() {
+    for is_from_an_earlier_release in [false, true] {
+        let mut rig = Rig::new();
+        let moves = json!([{"validator": "1", "operator": identity()}]);
+        let change = json!({"epoch": "5", "seed": Hash256::ZERO, "changes_before": "0", "moves": moves});
+        let run = |rig: &Rig| {
+            let feed = rig.open();
+            if !is_from_an_earlier_release {
+                feed.give_epoch(serde_json::from_value(change.clone()).unwrap(), rig.now()).unwrap();
+            }
+            feed.epoch(5).unwrap().registry.validators().operator(ValidatorIndex(1))
+        };
+        if is_from_an_earlier_release {
+            std::fs::write(rig.open().log_file().with_file_name("change-000000.json"), change.to_string())
+                .unwrap();
+        }
+        assert_eq!(run(&rig), None);
+        let node = json!({"peer_id": identity(), "address": "/ip4/192.0.2.1/udp/9000"});
+        rig.network.roster.upsert(serde_json::from_value(node).unwrap());
+        assert_eq!([run(&rig), run(&rig)], [Some(NodeId(0)); 2]);
+    }
+}
+
+#[test]
 fn a_bad_roster_record_refuses_only_itself() {
     let rig = Rig::new();
     let (feed, [good, copycat]) = (rig.open(), [1, 2].map(|nth| PeerId::from_bytes(&[0, 1, nth]).unwrap()));
