@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::info;
-use types::ValidatorIndex;
+use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::recent::{KeptVote, Left};
@@ -34,10 +34,9 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         }
     };
     let Left { mut votes, slots, served } = left.unwrap_or_default();
+    node.0.witness.lock().restore(votes.iter().flat_map(voters));
     let confirmed = votes.iter().filter(|vote| !vote.is_refused());
-    let voters =
-        confirmed.flat_map(|vote| vote.validators().map(|it| (vote.data().slot, ValidatorIndex(it))));
-    let (voters, has_served) = (voters.collect(), !served.is_empty());
+    let (voters, has_served) = (confirmed.flat_map(voters).collect(), !served.is_empty());
     {
         let mut history = node.0.history.lock();
         (history.taken_before, history.served_before) = (voters, served.into_iter().collect());
@@ -67,6 +66,10 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         let are_far_off = Instant::now() >= until && votes.iter().all(|vote| vote.data().slot > now + 1);
         sleep(if are_far_off { length / 4 } else { TRY_EVERY }).await;
     }
+}
+
+fn voters(vote: &KeptVote) -> impl Iterator<Item = (Slot, ValidatorIndex)> {
+    vote.validators().map(|it| (vote.data().slot, ValidatorIndex(it)))
 }
 
 /// Holds up readiness and new votes. It lets all go when it is dropped.

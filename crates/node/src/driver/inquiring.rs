@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use chain::PeerId;
@@ -91,6 +92,10 @@ impl Inquiries {
         let (now, uptime) = (now.since(Time(0)), self.handle.0.started.elapsed());
         let node = self.handle.clone();
         let answer = |question, peers| {
+            // An asker keeps its first answer, which must have the names that are on the disk.
+            if node.0.is_restoring.load(Relaxed) {
+                return None;
+            }
             let times = (now, sure_uptime(now, uptime, peers));
             node.0.witness.lock().answer(question, times, publisher.estranged.first())
         };

@@ -132,6 +132,16 @@ fn under_drawn_faults_no_key_is_denied_that_voted_through_its_operator_or_a_node
 }
 
 #[test]
+fn a_node_that_has_restarted_names_the_votes_on_its_disk_with_those_that_came_since() {
+    let mut net = Network::new(7, 0);
+    net.nodes[4].started = spec().slot_start(SLOT) + Duration::from_secs(2);
+    net.nodes[4].witness.restore([(SLOT, ValidatorIndex(1)), (SLOT + 1, ValidatorIndex(3))]);
+    net.vote(4, [2]);
+    let replies = net.ask();
+    assert_eq!([1, 2, 3].map(|validator| clear(&replies, validator, 0).is_ok()), [false, false, true]);
+}
+
+#[test]
 fn a_whole_roster_is_asked_once_however_many_clients_ask_and_within_a_second() {
     let mut net = Network::new(2500, 0);
     let began = net.now;

@@ -1,6 +1,6 @@
 //! Whose votes have entered the network through this node, by epoch.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use net::CLOCK_TOLERANCE;
@@ -25,12 +25,22 @@ pub(crate) struct Witness {
     room: usize,
     /// In the order in which they were run. Their numbers do not give that once the clock has been wrong.
     epochs: VecDeque<(Epoch, RoaringBitmap)>,
+    /// Whose votes earlier lives wrote down, in their last few slots. These say nothing of which epochs are kept whole.
+    earlier: BTreeMap<Epoch, RoaringBitmap>,
 }
 
 impl Witness {
     pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
         let room = kept_slots.div_ceil(spec.slots_per_epoch as usize) + 2;
-        Self { spec: spec.clone(), room, epochs: VecDeque::new() }
+        Self { spec: spec.clone(), room, epochs: VecDeque::new(), earlier: BTreeMap::new() }
+    }
+
+    /// Takes the votes that earlier lives have left on the disk. Nobody waits for a node that has restarted, unless it
+    /// is the key's operator, so only a name keeps such a vote from being denied.
+    pub(crate) fn restore(&mut self, votes: impl IntoIterator<Item = (Slot, ValidatorIndex)>) {
+        for (slot, validator) in votes {
+            self.earlier.entry(self.spec.epoch_of(slot)).or_default().insert(validator.0);
+        }
     }
 
     /// These have voted in this slot, or may have.
@@ -72,7 +82,10 @@ impl Witness {
         let is_kept = named.is_some()
             || self.epochs.len() < self.room
             || self.epochs.front().is_some_and(|(oldest, _)| *oldest < epoch);
-        let mut named = named.map(|(_, named)| named.range(question.from..));
+        let named = named.map(|(_, named)| named);
+        let with_earlier =
+            self.earlier.get(&epoch).map(|it| named.map_or_else(|| it.clone(), |named| named | it));
+        let mut named = with_earlier.as_ref().or(named).map(|named| named.range(question.from..));
         Some(Answer {
             question,
             is_whole: was_running && is_kept,
