@@ -815,7 +815,12 @@ paths:
       parameters: [{name: syncing_status, in: query, description: A status to give in place of 206., schema: *uint}]
       responses:
         "200":
-          description: Ready. Or, as `handing over`, it has not caught up with its peers, but gives every vote to a usable beacon node.
+          description: >-
+            Ready: it has been in touch with a roster peer since a slot began, or else has asked up to 32 and caught up with what they showed.
+            That says nothing of peers that it cannot reach, or that keep votes back, so a node on either side of a partition is ready.
+            `Sealcast-Witnessed` is false if it has reason to think that votes pass it by, as when it reached no more than two thirds of the roster in the last slot.
+            As `handing over`, it has not caught up with its peers, but gives every vote to a usable beacon node.
+          headers: *witnessed
           content: {application/json: {schema: {enum: [{state: ready}, {state: handing over}]}}}
         "206":
           description: Catching up with its peers, after a start or after standing still; or no roster peer has answered it for a second, or been heard while a slot's votes spread.

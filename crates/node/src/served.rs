@@ -54,10 +54,15 @@ impl Handle {
         held.served().map(|best| Aggregates { best, overlapping, witnessed })
     }
 
+    /// Whether it is ready, and nothing so far says that votes of the running slot pass it by.
+    pub(crate) fn is_witnessing(&self) -> bool {
+        self.pulse().is_some_and(|it| it.is_ready && it.is_witnessing)
+    }
+
     pub(crate) fn is_witnessed(&self, slot: Slot, held: &Held) -> bool {
         let has_seen_it = match held.standing {
             Standing::Running => {
-                self.pulse().is_some_and(|it| it.is_ready && it.is_witnessing)
+                self.is_witnessing()
                     && !self.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(slot))
             }
             standing => standing == Standing::Witnessed,

@@ -102,7 +102,7 @@ struct Sight {
 impl Sight {
     fn of(api: &Api, now: Slot) -> Self {
         let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
-        let is_witnessing = api.node.pulse().is_some_and(|it| it.is_ready && it.is_witnessing) && !is_behind;
+        let is_witnessing = api.node.is_witnessing() && !is_behind;
         Self { now, is_behind, is_witnessing }
     }
 

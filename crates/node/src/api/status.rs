@@ -11,6 +11,7 @@ use serde_json::json;
 use signer::remote::{ROUGH_SLOT, time_headers};
 use types::{NodeId, Slot};
 
+use super::aggregates::marked;
 use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::{Query, data};
@@ -76,7 +77,8 @@ pub(super) async fn health(
     } else {
         (syncing, "catching up")
     };
-    Ok((code, Json(json!({ "state": state }))).into_response())
+    // A node on the small side of a partition has caught up with all that it can reach, and knows that there is more.
+    Ok(marked(api.node.is_witnessing(), (code, Json(json!({ "state": state })))))
 }
 
 /// The status by which the client wants to be told that the node is catching up.

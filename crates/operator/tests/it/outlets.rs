@@ -45,6 +45,22 @@ fn every_outlet_of_a_node_that_is_cut_off_is_marked() {
 }
 
 #[test]
+fn a_node_that_reaches_only_half_of_the_roster_is_ready_and_says_that_it_may_lack_votes() {
+    let mut net = without_keys(Shape { nodes: 4, validators: 8, committees: 1, ..Shape::default() });
+    let is_ready_and = |net: &Testnet, mark: &str| {
+        let reply = http().get(net.url(0, "/eth/v1/node/health")).send().ok()?;
+        (reply.status() == 200 && reply.headers()["sealcast-witnessed"] == mark).then_some(())
+    };
+    (0..4).for_each(|node| net.start(node));
+    wait_for("the whole roster", || is_ready_and(&net, "true"));
+    for node in 2..4 {
+        net.stop(node, rustix::process::Signal::KILL);
+    }
+    net.wait_for_slot(net.slot() + 2);
+    wait_for("its word", || is_ready_and(&net, "false"));
+}
+
+#[test]
 fn a_posted_aggregate_succeeds_only_if_its_votes_are_counted() {
     let mut net = in_a_long_slot(1);
     net.start(0);
