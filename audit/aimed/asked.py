@@ -12,12 +12,14 @@ from .unseen import cut, denials
 
 NODES = 7
 OPERATOR = 6  # it merges nothing
+SHORTEST_VOTE = 140  # bytes; a datagram with a signature, a value's root and its own headers has more
 
 
 @contextlib.contextmanager
-def lossy(net: Machines, node: int, percent: int) -> Iterator[None]:
+def lossy(net: Machines, node: int, percent: int, longer_than: int = 0) -> Iterator[None]:
     """Both ways."""
-    rules = (f"udp {end} {net.port + node} numgen random mod 100 < {percent} drop; " for end in ("sport", "dport"))
+    which = f"udp length > {longer_than} numgen random mod 100 <= {percent - 1}"
+    rules = (f"udp {end} {net.port + node} {which} drop; " for end in ("sport", "dport"))
     hosts.shell(
         f"nft 'table ip loss{net.port} {{ chain in {{ type filter hook input priority 0; {''.join(rules)}}}; }}'"
     )
@@ -159,6 +161,60 @@ def confirmed_votes_outlive_a_restart_beside_a_rival(make: Callable) -> Verdicts
     yield f"it answers {net.reading(0, slot)[0]}, without {len(lost)} votes that it had confirmed" if lost else None
 
 
+def a_restarted_node_that_is_merely_behind_serves_no_part(make: Callable) -> Verdicts:
+    """It restarts late with a confirmed batch, and its peers hold others. It hears their digests, but no packet with votes."""
+    net = make(3, kind=Machines)
+    for node in range(3):
+        net.boot(node)
+    for victim in 0, 2:
+        slot = net.slot() + 2
+        net.until(slot + 0.05)
+        with lossy(net, victim, 100, longer_than=SHORTEST_VOTE):
+            for node, members in (victim, range(50)), (1, range(50, 100)):
+                net.call(net.api(node), BATCHES, [net.chain.batch(0, list(members), net.chain.value(slot, 0))])
+            net.until(slot + 0.3)
+            net.kill(f"node-{victim}")
+            net.boot(victim)
+            net.until(slot + 1.02)
+            yield None if net.metric(victim, "received_frames_total") else "not tried: it heard nothing"
+        status, held = net.reading(victim, slot)
+        yield None if status == 503 else f"node {victim} answers {status}, with {len(held)} of 100 votes"
+
+
+def a_rival_excuses_a_restarted_node_no_other_vote(make: Callable) -> Verdicts:
+    """Its peers have summed the rival with other batches. If it serves the slot, it must have fetched those."""
+    net = make(3, kind=Machines)
+    for node in range(3):
+        net.boot(node)
+    for victim, moment in (0, 0.3), (2, 0.3), (0, 0.55), (2, 0.55):
+        slot = net.slot() + 2
+        net.until(slot + 0.05)
+        with cut(net, [victim], [1, 2 - victim]):
+            for node, members in (victim, range(50)), (1, range(49, 60)), (1, range(60, 80)), (1, range(110, 200)):
+                net.call(net.api(node), BATCHES, [net.chain.batch(0, list(members), net.chain.value(slot, 0))])
+            net.until(slot + moment)
+            net.kill(f"node-{victim}")
+            net.boot(victim)
+        net.until(slot + 1.2)
+        status, held = net.reading(victim, slot)
+        lacking = {*range(50), *range(60, 80), *range(110, 200)} - held
+        yield f"node {victim}, back at {moment}, answers {status} without {len(lacking)} votes" if lacking else None
+
+
+def a_spare_that_restarts_denies_no_confirmed_vote(make: Callable) -> Verdicts:
+    """A node other than the key's operator takes a vote on its fork while it is cut off, and restarts after the slot."""
+    net, slot, keys = network(make, forked=4)
+    net.until(slot - 0.1)
+    with cut(net, [4], [node for node in range(NODES) if node != 4]):
+        yield vote(net, 4, slot, key := next(keys))
+        net.kill("node-4")
+        net.until(slot + 1.02)
+    net.boot(4)
+    net.until(slot + 1.4)
+    yield from denials(net, [0, 2, OPERATOR], slot, [key])
+    yield is_idle(net, 2, slot, next(keys))
+
+
 def a_vote_that_was_refused_or_late_is_not_denied(make: Callable) -> Verdicts:
     """Each goes to its operator, to another roster node, and to an operator that is then paused, cut off or restarted."""
     net, slot, keys = network(make)
@@ -193,4 +249,7 @@ CLAUSES = [
     a_paused_operator_denies_no_vote,
     served_votes_outlive_restarts,
     confirmed_votes_outlive_a_restart_beside_a_rival,
+    a_restarted_node_that_is_merely_behind_serves_no_part,
+    a_rival_excuses_a_restarted_node_no_other_vote,
+    a_spare_that_restarts_denies_no_confirmed_vote,
 ]

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -163,6 +164,30 @@ def a_restart_calls_no_vote_left_out(make: Callable) -> Verdicts:
         yield f"on its {disk} disk it raises the alert" if net.metric(0, "own_votes_left_out_total") else None
 
 
+def a_vote_that_is_lost_after_a_restart_is_still_counted(make: Callable) -> Verdicts:
+    """It is paused through the first slot that it may sign."""
+    net = make(3, kind=Machines)
+    net.store(0)
+    net.boot(1)
+    net.boot(0, STORED)
+
+    def lost() -> float:
+        return sum(net.metric(0, it) for it in ("own_votes_left_out_total", "missed_duties_total", "votes_not_signed"))
+
+    for disk in "own", "empty":
+        net.until(net.slot() + 1.3)
+        net.kill("node-0", disk)
+        net.boot(0, STORED)
+        slot, child = net.slot(), net.children["node-0"]
+        net.until(slot + 0.95)
+        before = lost()
+        child.send_signal(signal.SIGSTOP)
+        net.until(slot + 2.05)
+        child.send_signal(signal.SIGCONT)
+        net.until(slot + 3.2)
+        yield None if lost() > before else f"on its {disk} disk, no metric counts the vote that a pause has cost"
+
+
 def keystores_vote_beside_a_beacon_chain(make: Callable) -> Verdicts:
     """One of the node's two peers is up."""
     net = beside(make, [f"0-{made_up.VALIDATORS - 1}", "", ""])
@@ -183,5 +208,6 @@ CLAUSES = [
     a_node_that_was_once_the_whole_roster_votes_once,
     the_whole_roster_waits_for_nobody,
     a_restart_calls_no_vote_left_out,
+    a_vote_that_is_lost_after_a_restart_is_still_counted,
     keystores_vote_beside_a_beacon_chain,
 ]

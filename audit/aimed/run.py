@@ -15,7 +15,7 @@ from judge import conduct, counting, delivery, forwarding, signing
 from judge.facts import Facts, Undecided
 from world import NODES
 
-from . import answers, changes, cuts
+from . import answers, changes, cuts, starved
 from . import judge as aimed
 from .play import BUILDERS
 
@@ -50,6 +50,7 @@ RUNS = {
     "skew": (cuts.Skew, ALWAYS),  # a slot ends by the node's clock, which the other clauses take to be true
     "restarts": (answers.Restarts, USUAL + RESTARTS + ANSWERS + WITNESSED),
     "pauses": (answers.Pauses, USUAL + ANSWERS),
+    "starved": (starved.Starved, [*USUAL, *ANSWERS, aimed.no_answer_before_catching_up, aimed.ready_means_caught_up]),
     "alone": (answers.Alone, [*USUAL, aimed.liveness_does_not_guess, aimed.voted_does_not_guess, *WITNESSED]),
     "confirmed": (answers.Confirmed, [*USUAL, aimed.a_confirmed_vote_outlives_its_node]),
     "changes": (changes.Changes, ALWAYS + ON_TIME + CHANGES),  # a signer whose chain is silent does not vote
