@@ -175,10 +175,11 @@ def a_restarted_node_that_is_merely_behind_serves_no_part(make: Callable) -> Ver
             net.until(slot + 0.3)
             net.kill(f"node-{victim}")
             net.boot(victim)
-            net.until(slot + 1.02)
+            for moment in 0.95, 1.1:
+                net.until(slot + moment)
+                status, held = net.reading(victim, slot)
+                yield None if status == 503 else f"node {victim} at {moment}: {status}, with {len(held)} of 100 votes"
             yield None if net.metric(victim, "received_frames_total") else "not tried: it heard nothing"
-        status, held = net.reading(victim, slot)
-        yield None if status == 503 else f"node {victim} answers {status}, with {len(held)} of 100 votes"
 
 
 def a_rival_excuses_a_restarted_node_no_other_vote(make: Callable) -> Verdicts:
@@ -186,18 +187,19 @@ def a_rival_excuses_a_restarted_node_no_other_vote(make: Callable) -> Verdicts:
     net = make(3, kind=Machines)
     for node in range(3):
         net.boot(node)
+    addable = [range(50), range(80, 90), range(60, 80), range(110, 200)]
     for victim, moment in (0, 0.3), (2, 0.3), (0, 0.55), (2, 0.55):
         slot = net.slot() + 2
         net.until(slot + 0.05)
         with cut(net, [victim], [1, 2 - victim]):
-            for node, members in (victim, range(50)), (1, range(49, 60)), (1, range(60, 80)), (1, range(110, 200)):
+            for node, members in (1, range(49, 60)), *zip([victim, victim, 1, 1], addable):
                 net.call(net.api(node), BATCHES, [net.chain.batch(0, list(members), net.chain.value(slot, 0))])
             net.until(slot + moment)
             net.kill(f"node-{victim}")
             net.boot(victim)
         net.until(slot + 1.2)
         status, held = net.reading(victim, slot)
-        lacking = {*range(50), *range(60, 80), *range(110, 200)} - held
+        lacking = set().union(*addable) - held
         yield f"node {victim}, back at {moment}, answers {status} without {len(lacking)} votes" if lacking else None
 
 

@@ -41,6 +41,8 @@ struct Running {
     sent: BTreeMap<CommitteeIndex, Seats>,
     /// Those that came in such a sum.
     crossed: BTreeMap<CommitteeIndex, Seats>,
+    /// Own votes that a peer has shown that it counts.
+    spread: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
     shown: Shown,
@@ -60,6 +62,14 @@ impl Running {
         self.unseated.extend(validators(old, &std::mem::take(&mut self.unchecked)));
         self.sent.clear();
         self.crossed.clear();
+        self.spread.clear();
+    }
+
+    /// Whether a digest has shown votes that are neither `counted` nor were sent.
+    fn was_shown_more(&self, view: &SlotView, counted: &[Aggregate<Signature>]) -> bool {
+        let mut shared = self.sent.clone();
+        self.spread.iter().for_each(|(committee, seats)| shared.entry(*committee).or_default().add(seats));
+        !self.shown.is_within(view, &shared, &seats_in(counted))
     }
 
     /// Those who are in doubt at the slot's end.
@@ -184,6 +194,9 @@ impl Publisher {
     }
 
     pub(super) fn receipt(&mut self, now: Time, receipt: &Receipt) {
+        if let (ReceiptKind::Shown, Some(running)) = (receipt.kind, self.running.get_mut(&receipt.slot)) {
+            running.spread.entry(receipt.committee).or_default().add(&receipt.seats);
+        }
         self.confirmed(receipt.slot, (receipt.committee, &receipt.seats), (receipt.by, receipt.kind, now));
     }
 
@@ -250,12 +263,22 @@ impl Publisher {
     /// earlier life has served. It is enough to have been sent those that overlap its own in part, since no wait adds them.
     pub(super) fn holds_all_shown(&self, view: &SlotView, counted: &[Aggregate<Signature>]) -> bool {
         self.running.get(&view.slot).filter(|_| self.has_resumed(view)).is_some_and(|running| {
-            let mut held = seats_in(counted);
             let addable = only_unchecked(&running.sent, &running.crossed);
-            running.sent.iter().for_each(|(committee, seats)| held.entry(*committee).or_default().add(seats));
             Unchecked::new(view, &addable, counted).are_all_in(&self.handle.earlier(view.slot))
-                && running.shown.is_within(view, &held, &running.sent)
+                && running.shown.is_fresh(view)
+                && !running.was_shown_more(view, counted)
         })
+    }
+
+    /// Whether a resumed slot lacks votes that peers have shown. The core goes by their number, so confirmed votes that
+    /// only this node has can make it ready without as many of theirs.
+    pub(super) fn lacks_some_shown(
+        &self,
+        view: &SlotView,
+        counted: impl FnOnce() -> Vec<Aggregate<Signature>>,
+    ) -> bool {
+        let running = self.running.get(&view.slot).filter(|_| self.has_resumed(view));
+        running.is_some_and(|running| running.was_shown_more(view, &counted()))
     }
 
     pub(super) fn strain(&self, mut strain: Strain) {
@@ -439,7 +462,9 @@ impl Publisher {
         let had_the_head = head.is_some() && !for_other_values.are_many(votes);
         let is_starved = expects_receipts
             && self.is_builder_in(view)
-            && (running.has_votes_of_fellows || !running.shown.is_within(view, &voted, &running.sent));
+            && (running.has_votes_of_fellows
+                || !running.shown.is_fresh(view)
+                || !running.shown.is_within(view, &voted, &running.sent));
         let was_served = was_answered && has_quorum && !running.is_behind && !is_starved;
         let lacked_committees = running.began_anew_late
             || self.handle.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(view.slot));
@@ -612,7 +637,8 @@ mod tests {
 
     #[test]
     fn a_resumed_slot_is_excused_a_rival_but_not_for_being_behind() {
-        assert!(has_caught_up(2, &[], 0) && has_caught_up(4, &[(0, 4)], 1));
+        assert!(has_caught_up(2, &[(3, 5)], 0) && has_caught_up(4, &[(0, 4)], 1));
+        assert!(!has_caught_up(2, &[], 0), "its own votes, which no peer has, hide as many of theirs");
         assert!(!has_caught_up(8, &[], 0), "it was sent none of the votes that a digest shows");
         assert!(!has_caught_up(8, &[(0, 8)], 0), "it has not checked a sum that holds all of its own");
         assert!(!has_caught_up(4, &[(0, 3), (3, 4)], 0), "only together do these look like a rival");

@@ -37,22 +37,25 @@ impl Shown {
         }
     }
 
-    /// Whether a peer replied shortly before the end, and none showed more than is `counted`. Votes that were only `sent`
-    /// would hide as many that are missing, so they are added only if the hash shows that the peer has counted just them.
+    /// Whether a peer replied shortly before the end.
+    pub(super) fn is_fresh(&self, view: &SlotView) -> bool {
+        self.last_reply.is_some_and(|at| view.end().since(at) <= SHORTEST_WINDOW.max(view.length / 8))
+    }
+
+    /// Whether no peer showed more than the votes that we have `shared` with peers. Our `others` would hide as many that are
+    /// missing, so they are added only if the hash shows that the peer has counted just them.
     pub(super) fn is_within(
         &self,
         view: &SlotView,
-        counted: &BTreeMap<CommitteeIndex, Seats>,
-        sent: &BTreeMap<CommitteeIndex, Seats>,
+        shared: &BTreeMap<CommitteeIndex, Seats>,
+        others: &BTreeMap<CommitteeIndex, Seats>,
     ) -> bool {
-        let is_fresh = |at| view.end().since(at) <= SHORTEST_WINDOW.max(view.length / 8);
         let is_known = |(&(salt, mark), index): (&(u16, Mark), CommitteeIndex)| {
-            let counted = counted.get(&index).cloned().unwrap_or_default();
-            usize::from(mark.count) <= counted.len()
-                || sent.get(&index).is_some_and(|sent| is_mark_of(&sent.union(&counted), salt, mark))
+            let shared = shared.get(&index).cloned().unwrap_or_default();
+            usize::from(mark.count) <= shared.len()
+                || others.get(&index).is_some_and(|others| is_mark_of(&others.union(&shared), salt, mark))
         };
-        self.last_reply.is_some_and(is_fresh)
-            && self.marks.iter().zip(0..view.committees.len() as CommitteeIndex).all(is_known)
+        self.marks.iter().zip(0..view.committees.len() as CommitteeIndex).all(is_known)
     }
 }
 

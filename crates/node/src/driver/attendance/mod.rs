@@ -265,6 +265,12 @@ impl Attendance {
         self.slots.values().map(|it| &it.view).find(|it| (it.start..it.end()).contains(&self.now.time))
     }
 
+    /// The running slot, if the node has yet to catch up in it.
+    pub(super) fn catching_up(&self) -> Option<&SlotView> {
+        let sight = self.slots.get(&self.running()?.slot)?;
+        sight.behind.map(|_| &*sight.view)
+    }
+
     /// Whether nothing so far says that votes of the running slot pass the node by.
     pub(super) fn is_witnessing(&self, is_alone: bool) -> bool {
         let now = self.now.time;
