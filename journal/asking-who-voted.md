@@ -26,7 +26,7 @@ A builder must first call each node, and holds a stranger's place at each for 12
 > A watch cannot see a key that votes only through an unreachable or lying node other than its registered operator's.
 
 *Nothing else is missed.* Let a key vote in an ended epoch through an honest node N, as a signer's, a client's or a guest's vote. N notes the validator's index when it gives its verdict, whatever the value or the committees.
-It answers only once its own clock has ended the epoch, and from then on it counts no vote of that epoch. So if N's answer arrives, it names the key, unless N has restarted since the epoch began, and then it says so and counts as silent.
+It answers only once its own clock has ended the epoch, and from then on it counts no vote of that epoch. So if N's answer arrives, it names the key, unless N has restarted since the epoch began, and then it says so, names only what is on its disk, and counts as silent.
 If N is or was the key's operator, there is no "no" without N's answer. So a wrong "no" needs an N that lies, or one that is silent and is not the operator. Even then the vote must be in none of the asker's aggregates, and no merger that was sent it may answer.
 
 *That much must be missed.* Take two runs. In one, N has crashed. In the other it signs with the key, and all its packets are lost. Every other node is sent the same bytes in both. To refuse in both is to let one dead node of 2,500 stop every watch.

@@ -51,3 +51,20 @@ These verdicts are model-labelled, and by reading alone.
 | A power cut | **Stood,** since nothing was confirmed as saved. But peers need not hold it: the node may be alone or cut off. A sync once a slot, for which no reader waits, would bound the loss and was not weighed |
 
 The rows that stood above stand. The first limit's "whole roster" is the roster that the node knows: one that is restored to a time when it was alone asks nobody.
+
+## The nine that are left
+
+The page had grown to 1,100 words, most of them behaviour, which is now in the guides. A third model, which wrote none of the arguments, tried to break each that is left. The verdicts are model-labelled.
+
+| limit and argument | the attempt | verdict |
+| --- | --- | --- |
+| 1. [A second vote](peers-time.md#what-cannot-be-mended) | Ask peers for the key's last vote, and not the time. But peers that are behind alike have refused those votes as too early. Have a roster of one wait for `confirm-time` too: that stops it after every reboot, and still rests on the operator | **Stood** |
+| 2. [Skipped votes](bugs/no-fix.md#votes-that-the-signing-promise-costs) | Let a majority of clocks overrule one that is ahead. Then the one right clock among restored machines no longer prevents limit 1 | **Stood** |
+| 3. [Copies and lost history](history-with-the-keys.md#what-is-left) | Keep the history inside each keystore. A rollback of that folder takes it just the same. A lease from peers would stop a copy, and also the only signer whenever it is cut off, where its votes are owed | **Stood** |
+| 4. [What a watch misses](asking-who-voted.md#the-argument-for-the-limit) | It also excused a node that "has restarted since". But such a node has its confirmed votes on its disk, and answers | **Fell in part, and is mended.** Three of three nodes denied such a vote (measured). A node now names what `recent` holds, which is the last three slots in which clients voted through it. Older votes, and as a rule its own signer's, are still forgotten. That is a price: to keep them all takes a write in each slot |
+| 4. A hostile node holds up a watch, or `liveness` | Heed no bare name under hand-over. But a node that batches, or hands nothing over, may be the only one to have seen a key's votes on a fork, and the answer would be a false "not live" | **A price, and no impossibility.** Names could be proved if the first hop carried each vote's value, which was not built. Until then two promises conflict, and we keep the one whose breach is slashable. A stock client can ask its beacon node directly |
+| 5. [No proof that there are no others](bugs/no-fix.md#where-no-node-can-know) | A node on the small side of a partition does know that it lacks most of the roster, and `health` said only `ready`. Asking all peers and not 32 would find one honest peer among 98 liars, for 2,500 digests each way at each start (calculated) | **Fell in part, and is mended:** `health` has the `witnessed` mark. The rest **stood,** since even all peers can lie or be cut off |
+| 6. [A lone stuck beacon node](across-a-restart.md#the-limits) | Vote for the value that most peers' votes name. A node knows only its root, and would sign for a chain that nobody of its own has checked | **Stood** |
+| 7. [A leap, or a reorg](across-a-restart.md#the-limits) | End slots by the monotonic clock. That stands still in a suspended machine, which would then take votes after the end. For the reorg, see above | The leap **stood.** The reorg is **a price** |
+| 8. [A power cut, or a full or hung disk](across-a-restart.md#the-limits) | Sync once a slot, with no reader waiting. Linux writes back after 30 s by default, so that saves about six slots of eight (calculated), all older than a reboot takes, and never the running one. It adds a sync to the disk for which votes wait | **Stood.** The node then refuses those slots, and gives no wrong answer. A disk that takes over a second to be read at a start can also let a rival take a confirmed batch's place there |
+| 9. [The strangers' allowance](bugs/no-fix.md#more-singles-than-the-strangers-share-holds) | Give each stranger a share of its own. Identities and addresses cost nothing, so that has no bound | **Stood.** That it also delays valid votes is a known issue |

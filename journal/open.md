@@ -18,7 +18,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees. That is a [limit](across-a-restart.md#the-limits).
 - **[A lone beacon node that is very slow with duties](bugs/155-signer-apart-waits-for-duties.md)** (155) stops all votes, and [a stuck one's value](bugs/365-a-last-resort-as-the-chain-justifies.md) keeps out a client's right vote that is asked for after 0.6 of the slot (365).
-- **Wrong answers:** [`ready`](bugs/10-readiness.md) among liars or as a split heals (10). What a watch cannot see, and what a cut-off node serves, are [limits](../docs/limits.md).
+- **[`ready`](bugs/10-readiness.md) among liars or as a split heals** (10), what a watch cannot see, and what a cut-off node serves, are [limits](../docs/limits.md).
 - **[A clock and a chain that are behind alike](peers-time.md#what-cannot-be-mended)** can make a signer with no record **vote twice**, if its peers or its operator bear them out, or it is the whole roster.
 - **Signers that are barred** by [a wrong clock](bugs/32-spare-whose-clock-is-ahead.md) (32, 45), for which [no fix is safe](bugs/no-fix.md#a-time-that-was-ahead).
 - **[A spare's slow answer](bugs/282-a-spares-slow-answer.md)** (282) can cost a signer that has just restarted the rest of its epoch. [No fix is safe](bugs/no-fix.md#a-spares-slow-answer).

@@ -1,6 +1,7 @@
 # 10. Readiness was wrong both ways
 
-**Partly open,** with [no fix](no-fix.md#where-no-node-can-know): see what is left. That page names the three tests that are expected to fail.
+**Mended as far as it can be.** What is left is [a limit](../../docs/limits.md#aggregates), with [no fix](no-fix.md#where-no-node-can-know). That page names the three tests that show it, which still fail as expected.
+The reference now says just what `ready` means: caught up with the peers that were asked. And `health` carries the `witnessed` mark, so a node on the small side of a partition says that it may lack votes.
 
 **How it showed.** A node that no peer heard said `ready` for ever. One that restarted and was then paused said so while it held nothing. And a node that
 restarted early in a slot said `is_syncing` until the votes were past (2,840 ms of a 4 s slot, measured), or for ever beside a good beacon node if its peers were down.
