@@ -45,3 +45,18 @@ Each rule needs a positive sign, so a damaged keystore still fails the import. L
 | a history of 170 MB in a request | A limit of 256 MiB, and an error that names the command | No limit: the body is held three times over, in the signer's process |
 
 Adding a key by the Keymanager API compressed the public key of every key that was held. The folder now keeps a set of their names. Five lots of 1,500 trivial keystores took 1.7, 3.2, 5.8, 7.1 and 10.0 s of CPU before, and 0.6 to 0.7 s each after (measured once each, on a busy machine).
+
+## Time
+
+Nearly all of a key command's time is scrypt. With keystores that are trivial to open, 1,000 keys took 1.4 s to import, 0.05 s to list, 1.0 s for deposits, and 2.8, 0.01 and 1.5 s for `POST`, `GET` and `DELETE` (measured once, on two cores of a busy machine).
+But new keystores were encrypted one at a time, and the Keymanager API opened them so too. Both now do up to four at once, and the API takes at most half of the cores.
+
+| seconds, measured in turn on 32 idle cores | before | after |
+| --- | --- | --- |
+| `keys new`, 1 key | 0.73, 0.56, 0.52 | 0.54, 0.53, 0.54 |
+| `keys new`, 12 keys | 6.4, 6.2, 6.4 | 1.9, 1.7, 1.7 |
+| `keys import`, 12 with another password | 9.5, 8.1, 8.3 | 3.5, 3.3, 3.3 |
+| `POST` of the same | 18.3, 18.8, 18.5 | 6.2, 5.8, 5.6 |
+
+CPU time is the same. The cost is memory: 256 MiB for each, so up to 1 GiB (calculated), as at a first start. That is why it stops at four. With under four cores the API gains nothing.
+Still slow: each change by the API spends one scrypt on the key cache, and a request that is sent again opens all its keystores before it finds that they are duplicates.
