@@ -32,7 +32,10 @@ impl Admission {
     }
 
     pub(crate) fn set_credential(&self, credential: Credential) {
-        *self.credential.lock() = Some(credential);
+        // A node may call before its signer has given it one. What it was told as a stranger no longer holds.
+        if self.credential.lock().replace(credential).is_none() {
+            self.refusals.lock().retain(|(why, _), _| *why != Refusal::NoRoom);
+        }
     }
 
     pub(crate) fn refused(&self, by: NodeId, why: Refusal) {
@@ -49,5 +52,23 @@ impl Admission {
             nodes: same.len(),
         };
         reasons.chunk_by(Refusal::eq).map(count).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_member_forgets_that_there_was_no_room_for_it_as_a_stranger() {
+        let signature = bls::SecretKey::interop(0).sign(&bls::Message::hash([0; 32])).into();
+        let (admission, credential) =
+            (Admission::default(), Credential { validator_index: 0, issued_ms: 0, signature });
+        admission.refused(NodeId(1), Refusal::Banned);
+        for expected in [&["banned"][..], &["no_room", "banned"]] {
+            admission.refused(NodeId(0), Refusal::NoRoom);
+            admission.set_credential(credential);
+            assert_eq!(Vec::from_iter(admission.refusals().iter().map(|it| it.reason)), expected);
+        }
     }
 }
