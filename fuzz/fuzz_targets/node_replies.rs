@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bls::SecretKey;
 use futures::StreamExt;
-use signer::{CommitteeAggregate, Duty, Key, Membership, Options, Progress, Signer, manager, Monotonic};
+use signer::{CommitteeAggregate, Duty, Key, Membership, Monotonic, Options, Progress, Signer, manager};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -53,7 +53,8 @@ async fn play_signer(url: String) -> Option<()> {
     let (folder, now) = (tempfile::tempdir().unwrap(), Arc::new(std::sync::Mutex::new(Duration::ZERO)));
     let clock = now.clone();
     let clock: signer::Clock = Arc::new(move || *clock.lock().unwrap());
-    let options = Options { clock: clock.clone(), monotonic: Monotonic::simulated(clock), ..Options::default() };
+    let options =
+        Options { clock: clock.clone(), monotonic: Monotonic::simulated(clock), ..Options::default() };
     let store = signer::FileStore::lock(folder.path()).unwrap();
     let mut signer = Signer::open(signer::Bls, spec.clone(), KEYS.to_vec(), store, options).unwrap();
     signer.follow(Progress::default());
