@@ -35,6 +35,22 @@ def header(chain, slot):
     return number(slot)
 
 
+def unpack_seats(packed: bytes) -> list[int]:
+    bits, seats, end = int.from_bytes(packed[1:], "little"), list[int](), -1
+
+    def exp_golomb(order: int) -> int:
+        nonlocal bits
+        zeros = (bits & -bits).bit_length() - 1
+        bits, low = divmod(bits >> zeros + 1, 1 << zeros + order)
+        return low + (1 << zeros + order) - (1 << order)
+
+    while bits:
+        start = end + 1 + exp_golomb(packed[0] & 0x0F)
+        end = start + 1 + exp_golomb(packed[0] >> 4)
+        seats += range(start, end)
+    return seats
+
+
 class Reader(io.BytesIO):
     def number(self):
         [byte] = self.read(1)
@@ -50,6 +66,8 @@ class Reader(io.BytesIO):
 
     def seats(self):
         header, seats, end = self.number(), [], 0
+        if header == 1:
+            return unpack_seats(self.read(self.number()))
         if header % 2:
             first, bits = self.number(), int.from_bytes(self.read(header // 2), "little")
             return [first + bit for bit in range(bits.bit_length()) if bits >> bit & 1]
