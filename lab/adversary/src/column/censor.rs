@@ -157,7 +157,13 @@ impl<P: Point> Duty<P> {
                 }
             }
         }
-        for (to, total) in self.sums.totals(hand, &hand.followers(committee)) {
+        // A total that comes before any is due would give it away.
+        let followers = if !self.sums.is_subtle || hand.now >= hand.view().third() {
+            hand.followers(committee)
+        } else {
+            Vec::new()
+        };
+        for (to, total) in self.sums.totals(hand, &followers) {
             frames.entry(to).or_default().push(votes(&total, Delivery::Answer));
             hand.count("padded totals");
         }

@@ -29,7 +29,7 @@ pub(super) type Pads<P> = fn(&mut Hand<'_, P>, CommitteeIndex) -> Seats;
 
 pub(super) struct Sums<P> {
     committee: CommitteeIndex,
-    is_subtle: bool,
+    pub(super) is_subtle: bool,
     colluders: Seats,
     /// Those that it pads with, and whether each total and answer has them all.
     pads: Seats,
