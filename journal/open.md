@@ -13,7 +13,6 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault, and often on thin links with skewed clocks. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
 - **[128 nodes under faults and attacks or on thin links, and some small random networks](bugs/59-slow-repair.md)** (59).
-- **[An orderly restart of all of a row's mergers](bugs/400-orderly-stops-of-both-mergers.md)** (400) can make their followers late, mostly in a young network with long round trips.
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees. That is a [limit](across-a-restart.md#the-limits).

@@ -28,6 +28,8 @@ pub(crate) struct Scene {
     pub(crate) is_after_gap: bool,
     /// Rule 9: whether a censor has lately been at work.
     pub(crate) is_alarmed: bool,
+    /// Whether committees are also so small that mergers then fetch all their pieces ahead.
+    pub(crate) is_forearmed: bool,
 
     /// Whether late votes are repaired too, because the owed ones are all in or the deadline has passed.
     pub(crate) minds_late: bool,
@@ -48,6 +50,7 @@ impl Scene {
             is_joined_late,
             is_after_gap: is_joined_late,
             is_alarmed: false,
+            is_forearmed: false,
             minds_late: false,
         };
         scene.measure(io);
@@ -64,12 +67,18 @@ impl Scene {
         let has_fault = io.peers.is_troubled() && !io.peers.are_busy() && !io.peers.lag.is_worst();
         let lag = if has_fault { Duration::ZERO } else { io.peers.lag.agreed() };
         self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead(), lag);
+        if io.has_timed_sources {
+            self.times.wait_for_timed_sources();
+        }
         // In trouble a guest uses its wait to ask more suppliers, since little time is left once they may answer.
         if self.place.me.is_none() && !io.peers.has_been_troubled() {
             self.times.wait_as_guest();
         }
         if !io.has_late_waves {
             self.times.drop_late_waves();
+        } else if !(self.effort.is_small || io.peers.has_been_troubled() || io.memory.is_alarmed(self.slot()))
+        {
+            self.times.spare_last_wave();
         }
 
         if io.peers.has_been_troubled() {
@@ -87,6 +96,11 @@ impl Scene {
     /// Rule 9: whether the network lags and we are busy too. Repair would then only delay what is on its way.
     pub(crate) fn is_congested<P>(&self, io: &Io<P>) -> bool {
         self.times.is_lagging() && io.peers.lag.is_busy(io.now)
+    }
+
+    /// Rule 4: whether a stand-in pushes a lost row's votes as one sum. A long column could not check them all apart.
+    pub(crate) fn sums_orphans(&self) -> bool {
+        self.times.is_mending && !self.effort.has_few_rows
     }
 
     /// Rule 11. A builder can pass on only originals, and could not check those of a large network.

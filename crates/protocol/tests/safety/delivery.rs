@@ -480,8 +480,7 @@ fn late_after_a_restart_of_both_mergers(is_orderly: bool) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "its followers were late")]
-fn known_issue_400_the_early_total_of_a_merger_that_stops_makes_no_follower_late() {
+fn the_early_total_of_a_merger_that_stops_makes_no_follower_late() {
     assert_eq!(late_after_a_restart_of_both_mergers(false), 0);
     assert_eq!(late_after_a_restart_of_both_mergers(true), 0, "its followers were late");
 }

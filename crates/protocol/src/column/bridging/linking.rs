@@ -383,7 +383,9 @@ impl<P: Point> SlotState<P> {
     fn answer_links(&mut self, io: &mut Io<P>) -> Time {
         let (scene, mut due) = (&self.scene, NEVER);
         let first = scene.times.third + 2 * TICK;
-        let wave_at = first.max(self.bridge.answered_at + SLACK + TICK);
+        // A vote may have several links to cross, and in a small network a wave costs little.
+        let rest = if scene.effort.is_small { TICK } else { SLACK + TICK };
+        let wave_at = first.max(self.bridge.answered_at + rest);
         let is_wave = wave_at <= io.now && io.outbox.backlog() <= TICK;
         for duty in &mut self.duties {
             let carried = duty.links.carried.as_ref().map_or(0, |(_, originals)| originals.len());

@@ -7,6 +7,8 @@ use types::Seats;
 
 use super::evidence::Witness;
 use crate::column::duty::Duty;
+use crate::column::outbox::Turn;
+use crate::wire::{Item, Subject};
 
 use super::pool::Fit;
 use super::queue::{Entry, Haste, Lane, Route, SEAL_COST, Taken, Waiting};
@@ -440,6 +442,19 @@ impl<P: Point> SlotState<P> {
         }
         if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(committee)) {
             self.totals.grew(is_late, io.now);
+            // What comes by any other way is repair, and may have been cast in time.
+            let is_on_usual_way = match (route, from) {
+                (Route::Column, Source::Peer(peer)) => place.row_of(peer) == home,
+                _ => route != Route::Answer && home == Some(place.row),
+            };
+            let is_straggler = is_late && is_on_usual_way && io.now >= times.stragglers;
+            self.has_only_stragglers &= is_straggler;
+            // No total will show it to its source, so this is its receipt.
+            if let (true, Route::Carried(_), Source::Peer(source)) = (is_straggler, route, from) {
+                let subject =
+                    Subject { committee, value: message.value.name(), seats: message.seats.clone() };
+                io.outbox.put(source, scene.slot(), &Item::Offer(subject), Turn::Repair);
+            }
         }
         match (route, home) {
             (Route::Own(asked_at), Some(home)) => {

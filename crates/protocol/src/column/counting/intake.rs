@@ -330,6 +330,9 @@ impl<P: Point> SlotState<P> {
         let (committee, had_total) = (duty.committee, duty.walk.has_total());
         let mut admitted = duty.walk.admit(sum, expected, io.now);
         duty.wake(duty.walk.next_due(&self.scene.times));
+        if duty.walk.holds_back() && io.now < self.scene.times.third {
+            duty.wake(io.now + TICK);
+        }
         if !had_total && duty.walk.has_total() && self.timers.supplied_at.is_none() {
             let followed = || self.duties.iter().filter(|duty| !duty.i_merge);
             let is_most =

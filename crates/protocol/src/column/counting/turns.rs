@@ -3,7 +3,7 @@
 use super::queue::{Route, Waiting};
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
-use crate::column::place::{STAND_INS, WITNESSES};
+use crate::column::place::WITNESSES;
 use crate::column::scene::Scene;
 use crate::column::state::SlotState;
 use crate::column::times::{SLACK, TICK};
@@ -12,7 +12,7 @@ use crate::{CommitteeIndex, Form, Message, Point, Row, Source, Time};
 /// Whether a source may have had reason to turn to us with an original of this home.
 pub(crate) fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene, io: &Io<P>) -> bool {
     let mergers = scene.place.topology.mergers_per_row();
-    let count = if io.now < scene.times.third { WITNESSES } else { mergers + STAND_INS };
+    let count = if io.now < scene.times.third { WITNESSES } else { mergers + 2 * WITNESSES };
     let mut gatherers =
         scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(count);
     io.peers.is_troubled() || scene.times.is_mending || gatherers.any(|node| scene.place.is_me(node))
@@ -43,7 +43,7 @@ impl<P: Point> SlotState<P> {
     pub(crate) fn is_first_gatherer(&self, original: &Message, io: &Io<P>) -> bool {
         let (place, committee) = (&self.scene.place, original.committee);
         let home = self.scene.committee(committee).common_home(&original.seats);
-        // Sources differ on the order of stand-ins, so only the home's mergers surely come before us.
+        // A source turns to the first stand-in that answers it, so only the home's mergers surely come before us.
         let is_shared_out = self.scene.times.is_mending && !self.queue.is_behind();
         let ahead = if is_shared_out { place.topology.mergers_per_row() } else { usize::MAX };
         io.peers.is_troubled()
@@ -67,6 +67,17 @@ impl<P: Point> SlotState<P> {
         if waiting.is_late && is_followed && is_repairing {
             return (io.now + scene.times.round()).min(scene.times.deadline);
         }
+        // Counted first, a stray batch or another's sum could keep out the total that waits for its check.
+        let is_stray = match waiting.route {
+            Route::Carried(_) => message.membership().is_some() && !duty.shelf.needs_proof_of(message),
+            _ => is_followed && message.form == Form::Merge && !duty.walk.is_supplier(waiting.from),
+        };
+        if is_stray
+            && io.now + 3 * SLACK < scene.times.deadline
+            && !message.seats.intersection(duty.holding.coming()).is_subset(duty.pool.seen())
+        {
+            return io.now + SLACK / 2;
+        }
         let (Source::Peer(peer), Some(home)) = (waiting.from, members.common_home(&message.seats)) else {
             return Time(0);
         };
@@ -74,13 +85,7 @@ impl<P: Point> SlotState<P> {
         if duty.shelf.needs_proof_of(message) && !self.is_out_of_turn(waiting, io.now) {
             return Time(0);
         }
-        // Counted first, a stray batch could keep out the total that waits for its check.
-        if matches!((waiting.route, &message.form), (Route::Carried(_), Form::Batch(_)))
-            && io.now + 3 * SLACK < scene.times.deadline
-            && !message.seats.intersection(duty.holding.coming()).is_subset(duty.pool.seen())
-        {
-            return io.now + SLACK / 2;
-        }
+
         let is_home = duty.i_merge && home == place.row;
         let earliest = match waiting.route {
             Route::Column

@@ -13,7 +13,7 @@ use super::forwards::Forwards;
 use crate::column::io::Io;
 use crate::column::network::peers::Peers;
 use crate::column::outbox::Turn;
-use crate::column::place::{ENOUGH_MERGERS, STAND_INS, WITNESSES};
+use crate::column::place::{ENOUGH_MERGERS, WITNESSES};
 use crate::column::scene::Scene;
 use crate::column::times::{NEVER, SLACK, TICK};
 use crate::wire::Delivery;
@@ -50,6 +50,8 @@ struct Parcel {
     is_late: bool,
     /// Whether a late one leaves only with a wave.
     is_for_wave: bool,
+    /// Whether it has left so late that no total will show it.
+    is_straggler: bool,
 
     /// Nothing is done for it until its late wave, or while its gatherers may be busy with it.
     waits_until: Time,
@@ -104,6 +106,7 @@ impl Carrier {
             home,
             is_late: wave.is_some(),
             is_for_wave: true,
+            is_straggler: false,
             waits_until: wave.unwrap_or_default(),
             has_waited: false,
             is_own,
@@ -297,15 +300,17 @@ impl Carrier {
                     .into_iter()
                     .for_each(|it| it.add(seats));
             }
-            if scene.is_alarmed
+            if scene.is_forearmed
                 && parcel.is_own
                 && (scene.minds_late || !parcel.is_late)
                 && (nth < MOST_COPIED || now + patience < scene.times.third)
                 && (now < scene.times.deadline || parcel.is_late)
             {
-                parcel.copies = parcel.copies.max(WITNESSES);
+                parcel.copies = parcel.copies.max(scene.place.witnesses());
             }
-            let is_shown = seats.is_disjoint(&self.unshown);
+            parcel.is_straggler |= is_new && parcel.is_late && now >= scene.times.stragglers;
+            let is_shown = seats.is_disjoint(&self.unshown)
+                || (parcel.is_straggler && seats.is_disjoint(&self.unconfirmed));
             let is_stale = is_stale || std::mem::take(&mut parcel.has_waited);
             if is_new && !patience.is_zero() {
                 (parcel.waits_until, parcel.has_waited) = (now + patience, true);
@@ -403,8 +408,7 @@ impl Parcel {
             }
         }
         let is_mending = scene.times.is_mending && io.peers.is_troubled();
-        let width = if is_mending && self.copies == 1 { STAND_INS } else { 0 };
-        let ranking = place.stand_ins(self.home, committee, width);
+        let ranking = place.gatherers(self.home, committee);
         let mut picked = io.pick(ranking.clone(), committee, (self.copies, WITNESSES / 2), scene);
         // To wait for the probes would cost a round trip.
         if picked.is_empty() && place.mergers(self.home, committee).all(|node| io.peers.is_silent(node)) {
@@ -426,7 +430,7 @@ impl Parcel {
             && place.region(self.home) != place.region(place.row);
         // Our own mergers may be lost too, and to find a far one that is not takes too long.
         if is_stranded && is_mending {
-            picked.extend(io.pick(place.stand_ins(place.row, committee, width), committee, (1, 2), scene));
+            picked.extend(io.pick(place.gatherers(place.row, committee), committee, (1, 2), scene));
         }
         picked.extend(helper.filter(|_| self.copies > 1));
         let near = place.mergers(place.row, committee).filter(|_| is_stranded);

@@ -1,7 +1,8 @@
 //! Rule 4: what a merger pushes to its column.
 //!
 //! Its own subtree goes as one sum for each value, a cell. Any other vote that it got from outside the column goes as a
-//! piece of its own, since several mergers may push that, and sums of such votes would cut across each other.
+//! piece of its own, since several mergers may push that, and sums of such votes would cut across each other. Only
+//! the first stand-in for a lost row of a large network sums those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -161,6 +162,7 @@ impl Cells {
         }
         let is_due = |gained: &Seats| io.now >= scene.times.third || gained.is_subset(&subtree);
         let pieces: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_due(gained)).collect();
+        let pieces = self.push_fostered(pieces, wave, forwards, scene, io);
         let pieces = self.push_bulk(pieces, wave, forwards, scene, io);
         for (message, gained) in pieces {
             let Some(tally) = wave.pool.tally(&message.value) else { continue };
@@ -180,6 +182,44 @@ impl Cells {
                 .iter()
                 .for_each(|node| io.outbox.put(Peer::Node(*node), scene.slot(), &offer, Turn::Repair));
         }
+    }
+
+    /// Where we stand in for a row's mergers, pushes its new orphans as one sum. Returns the other pieces.
+    fn push_fostered<P: Point>(
+        &mut self,
+        mut pieces: Vec<(Arc<Message>, Seats)>,
+        wave: &Wave<'_, P>,
+        forwards: &mut Forwards,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<(Arc<Message>, Seats)> {
+        if !scene.sums_orphans() {
+            return pieces;
+        }
+        let (place, members) = (&scene.place, scene.committee(wave.committee));
+        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let is_fostered = |(it, gained): &mut (Arc<Message>, Seats)| {
+            it.form != Form::Merge
+                && *gained == it.seats
+                && gained.is_disjoint(&self.contested)
+                && members.common_home(gained).is_some_and(|home| {
+                    let mut ahead =
+                        place.gatherers(home, wave.committee).take_while(|node| !place.is_me(*node));
+                    home != place.row && ahead.all(|node| !io.peers.is_live(node))
+                })
+        };
+        for (it, gained) in pieces.extract_if(.., is_fostered) {
+            groups
+                .entry((members.common_home(&gained), it.value.name(), gained.is_disjoint(wave.owed)))
+                .or_default()
+                .push(it);
+        }
+        for news in groups.values() {
+            let seats = news.iter().fold(Seats::new(), |all, it| all.union(&it.seats));
+            let sum = wave.pool.tally(&news[0].value).and_then(|tally| tally.merge(tally.sum_inside(&seats)));
+            self.push(sum, &Vec::from_iter(news), MERGES_PER_DUTY * 2 / 3, wave, forwards, io);
+        }
+        pieces
     }
 
     /// Where one source has given us many singles of another home, pushes the sum of all those in place of the new ones.

@@ -60,7 +60,8 @@ impl<P: Point> SlotState<P> {
             return NEVER;
         }
         let (scene, place) = (&self.scene, &self.scene.place);
-        let mut progress = Progress { turnout: io.turnout, ..Progress::default() };
+        let mut progress =
+            Progress { turnout: io.turnout, has_timed_sources: io.has_timed_sources, ..Progress::default() };
         for duty in self.merged() {
             let subtree = Seats::from(scene.committee(duty.committee).subtree(place.row));
             progress.add(&subtree, duty.cells.arrived());
@@ -96,6 +97,11 @@ impl<P: Point> SlotState<P> {
             let mut to: Vec<_> = place.column(duty.committee).filter(is_told).collect();
             // Pushes to the lost would fill the uplink. A probe goes with each to a silent one, which shows whether it is.
             to.retain(|node| !io.peers.is_gone(*node));
+            for node in Vec::from_iter(to.extract_if(.., |node| duty.seems_cut_off(*node, scene, io))) {
+                if io.peers.is_unknown(node) {
+                    io.probe(node, scene.slot(), Turn::Bulk);
+                }
+            }
             for node in &to {
                 if io.peers.is_silent(*node) {
                     io.probe(*node, scene.slot(), Turn::Wave);
@@ -143,8 +149,9 @@ impl<P: Point> SlotState<P> {
             return later;
         }
         self.totals.sent(io.now);
-        self.duties.iter_mut().filter(|duty| duty.i_merge).for_each(Duty::note_holding);
-        self.server.wave();
+        let is_for_all = !std::mem::replace(&mut self.has_only_stragglers, true);
+        self.duties.iter_mut().filter(|duty| duty.i_merge && is_for_all).for_each(Duty::note_holding);
+        self.server.wave(is_for_all);
         self.timers.serve_rested = io.now;
         NEVER
     }

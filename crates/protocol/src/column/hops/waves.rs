@@ -76,7 +76,11 @@ impl Waves {
 
     /// When the totals are due, once the first have left.
     pub(crate) fn totals_due(&self, times: &Times) -> Time {
-        let due = self.due(|at| at + TICK, |at| times.late_total(at), times);
+        let due = self.due(
+            |at| if times.linger(at).is_zero() { at } else { at + TICK },
+            |at| times.late_total(at),
+            times,
+        );
         due.max(self.sent_at.map_or(Time(0), |at| times.next_totals(at)))
     }
 }
@@ -90,6 +94,7 @@ pub(crate) struct Progress {
     pub(crate) gaps: usize,
     /// The share that came in the last slot.
     pub(crate) turnout: f64,
+    pub(crate) has_timed_sources: bool,
 }
 
 impl Progress {
@@ -105,8 +110,9 @@ impl Progress {
     }
 
     pub(crate) fn is_short(&self, arrivals: &Arrivals) -> bool {
-        5 * self.gaps > arrivals.originals
-            && 10.0 * (self.present as f64) < 9.0 * self.turnout * self.seats as f64
+        (self.has_timed_sources && self.gaps > 0)
+            || (5 * self.gaps > arrivals.originals
+                && 10.0 * (self.present as f64) < 9.0 * self.turnout * self.seats as f64)
     }
 }
 

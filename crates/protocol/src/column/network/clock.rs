@@ -31,6 +31,11 @@ impl Clock {
         self.median = *sorted.select_nth_unstable(self.leads.len() / 2).1;
     }
 
+    /// A clock can be set at any time, so the new slot's samples must soon outnumber the old.
+    pub(crate) fn begin_slot(&mut self) {
+        self.leads = vec![self.median; self.leads.len().min(FEWEST)].into();
+    }
+
     /// In microseconds. Less than a tick is taken for noise.
     pub(crate) fn lead(&self) -> i64 {
         let (lead, most) = (i64::from(self.median) * 1000, SKEW.as_micros() as i64);

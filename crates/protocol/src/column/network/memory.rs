@@ -110,6 +110,13 @@ impl Memory {
         }
     }
 
+    /// In so many of these duties, an answer has cut across what we held.
+    pub(crate) fn count_crossings(&mut self, crossed: usize, duties: usize, slot: Slot) {
+        if crossed >= (2 * duties / MANY).max(FEW) {
+            self.alarmed_until = Some(slot + ALARMED);
+        }
+    }
+
     pub(crate) fn is_alarmed(&self, slot: Slot) -> bool {
         self.alarmed_until.is_some_and(|until| slot <= until)
     }

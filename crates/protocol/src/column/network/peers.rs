@@ -35,6 +35,8 @@ struct Contact {
     /// When the oldest unanswered probe left.
     probed_at: Option<Time>,
     is_silent: bool,
+    /// Whether that probe has been given more time.
+    is_excused: bool,
     /// How many probes in a row it has left unanswered, while nothing came from it.
     unanswered: u8,
     /// When the first probe left of those that it has not answered.
@@ -84,6 +86,8 @@ pub(crate) struct Peers {
     /// By how much the last acks were slower than their distance explains.
     delays: Distance,
     pub(crate) lag: Lag,
+    /// Whether we are off the roster, so that our first frame to a peer waits a round trip for its cookie.
+    pub(crate) is_guest: bool,
     has_news: bool,
     /// When the network was last seen to heal.
     pub(crate) healed_at: Option<Time>,
@@ -128,12 +132,15 @@ impl Peers {
     }
 
     pub(crate) fn probed(&mut self, node: NodeId, region: Row, now: Time) {
-        let patience = self.patience(region);
+        // Far regions are measured by such first frames, so their distance includes the wait.
+        let is_first = self.is_guest && !self.has_answered_since(node, Time(0));
+        let cookie = if is_first { self.distance(region).min(SLACK) } else { Duration::ZERO };
+        let patience = self.patience(region) + cookie;
         let contact = self.contacts.entry(node).or_default();
         contact.region = region;
         let patience = patience.max(contact.slowest * 3 / 2);
         if contact.probed_at.is_none() {
-            contact.probed_at = Some(now);
+            (contact.probed_at, contact.is_excused) = (Some(now), false);
             self.timeouts.insert((now + patience, node, now));
         }
     }
@@ -179,12 +186,19 @@ impl Peers {
 
     /// Lets patience run out.
     pub(crate) fn advance(&mut self, now: Time) {
-        while let Some((_, node, left)) = self.timeouts.first().copied().filter(|it| it.0 <= now) {
+        while let Some((due, node, left)) = self.timeouts.first().copied().filter(|it| it.0 <= now) {
             self.timeouts.pop_first();
             let was_live = self.is_live(node);
             let Some(contact) = self.contacts.get_mut(&node).filter(|it| it.probed_at == Some(left)) else {
                 continue;
             };
+            // We have been held up ourselves, and our machine may have held the probe or its ack as long.
+            if now.since(due) > SLACK && !contact.is_excused {
+                contact.is_excused = true;
+                let region = contact.region;
+                self.timeouts.insert((now + self.least_patience(region), node, left));
+                continue;
+            }
             (contact.probed_at, contact.unanswered) = (None, contact.unanswered.saturating_add(1));
             if std::mem::replace(&mut contact.is_silent, true) {
                 self.returns = 0;
@@ -311,13 +325,18 @@ impl Peers {
         self.surprises.len() >= least || (self.silent >= least && self.is_much_silent())
     }
 
-    fn is_loaded(&self) -> bool {
+    pub(crate) fn is_loaded(&self) -> bool {
         self.lag.agreed() >= 3 * TICK
     }
 
     fn is_much_silent(&self) -> bool {
-        self.silent * if self.is_loaded() { LOADED_TROUBLE_ONE_IN } else { TROUBLE_ONE_IN }
-            >= self.silent + self.live
+        // By chance, one node in thirty finds under a third of a lost half among its suppliers.
+        let one_in = if self.is_loaded() {
+            LOADED_TROUBLE_ONE_IN + usize::from(self.is_alert)
+        } else {
+            TROUBLE_ONE_IN
+        };
+        self.silent * one_in >= self.silent + self.live
     }
 
     /// Whether that has been so at any time in this slot.

@@ -4,6 +4,8 @@
 //! each node probes only a few of its row. One that misses many of them, or many cells, is *alert*: it calls its whole
 //! row and says why, and a few such calls alert the others.
 
+use std::ops::Range;
+
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rustc_hash::FxHashSet;
@@ -29,9 +31,13 @@ const MANY: usize = 3;
 #[derive(Debug, Default)]
 pub(crate) struct RollCall {
     pulse_at: Time,
-    /// When those of the last pulse should have answered, and who they are.
-    pulse: Option<(Time, Vec<NodeId>)>,
+    /// From when to when those of the last pulse should answer, and who they are.
+    pulse: Option<(Range<Time>, Vec<NodeId>)>,
     alerted_by: FxHashSet<NodeId>,
+    /// Whether most totals have come, which shows as much as a pulse would.
+    pub(crate) is_supplied: bool,
+    /// Whether all but one at most answered the last pulse in time.
+    pub(crate) was_all_well: bool,
     was_uneasy: bool,
     has_sampled: bool,
     /// The change of the network after which everyone was last called. An answer from before one says nothing.
@@ -63,7 +69,9 @@ impl RollCall {
             return if io.peers.has_been_troubled() { NEVER } else { self.beat(scene, io) };
         }
         if !std::mem::replace(&mut self.has_sampled, true) {
-            call(SAMPLE.saturating_sub(io.peers.probes_under_way()), scene, io);
+            // With many rows the search for suppliers tries many too, and a network that lags can afford no more.
+            let count = if io.peers.is_loaded() && !scene.effort.has_few_rows { SAMPLE / 4 } else { SAMPLE };
+            call(count.saturating_sub(io.peers.probes_under_way()), scene, io);
         }
         let change = io.peers.changed_at();
         if io.peers.is_scarce() && self.called_for.replace(change) != Some(change) {
@@ -82,21 +90,26 @@ impl RollCall {
 
     /// The pulses, from one-third slot until the digests do their work. Returns when the next step is due.
     fn beat<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
-        let is_missed = |node: &&NodeId| io.peers.is_probed(**node) || io.peers.is_silent(**node);
-        if let Some((_, called)) = self.pulse.take_if(|(due, _)| *due <= io.now)
-            && called.iter().filter(is_missed).count() >= MANY
-        {
-            alert(scene, io);
+        if let Some((time, called)) = self.pulse.take_if(|(time, _)| time.end <= io.now) {
+            let missed =
+                called.iter().filter(|node| !io.peers.has_answered_since(**node, time.start)).count();
+            self.was_all_well = called.len() - missed >= PULSE - 1;
+            if missed >= MANY {
+                alert(scene, io);
+            }
         }
         let (times, far) = (&scene.times, scene.effort.far_probes);
+        if self.is_supplied && self.was_all_well {
+            self.pulse_at = NEVER;
+        }
         if (self.pulse_at.max(times.third + TICK)..times.first_round).contains(&io.now) {
             self.pulse_at = times.next_pulse(io.now);
             let due = io.now + io.peers.least_patience(scene.place.region(scene.place.row));
-            self.pulse.get_or_insert((due, call_row(PULSE - far, scene, io)));
+            self.pulse.get_or_insert((io.now..due, call_row(PULSE - far, scene, io)));
             sample(far, scene, io);
         }
         let next = if io.now < times.first_round { self.pulse_at.max(times.third + TICK) } else { NEVER };
-        self.pulse.as_ref().map_or(next, |(due, _)| next.min(*due))
+        self.pulse.as_ref().map_or(next, |(time, _)| next.min(time.end))
     }
 }
 

@@ -108,11 +108,11 @@ impl Cuts {
         for (row, seats) in by_row(&wanted) {
             // A probe takes as long as the request, so it asks whoever is not known to be silent.
             // A few stuck votes are as a rule those of a batch that crosses another, which nobody can cut.
-            let count = if seats.len() < FEW_STUCK
-                && seats.is_disjoint(&again)
-                && !io.peers.is_troubled()
-                && !place.has_short_columns()
-            {
+            let is_one_batch =
+                seats.len() < FEW_STUCK && seats.is_disjoint(&again) && !place.has_short_columns();
+            // What is fetched ahead and kept back by the home's mergers, its source gives us.
+            let is_ahead = seats.is_disjoint(stuck) && now < scene.times.third;
+            let count = if (is_one_batch || is_ahead) && !io.peers.is_troubled() {
                 place.topology.mergers_per_row()
             } else {
                 WITNESSES

@@ -69,7 +69,7 @@ impl<P: Point> Duty<P> {
                 io.now + scene.patience(peer, &io.peers) + SLACK,
             );
             self.wake(io.now);
-        } else if scene.place.row_of(peer) == home
+        } else if (scene.place.row_of(peer) == home || scene.sums_orphans())
             && !(io.memory.shuns_peer(peer) && home.is_some_and(|row| self.cells.has_heard_from(row)))
         {
             // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
@@ -175,7 +175,7 @@ impl<P: Point> Duty<P> {
         let stuck = if is_owing { stuck } else { Seats::new() };
         self.shelf.review_repeats(&self.pool, members.size());
         // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
-        let needed = if self.i_merge && scene.is_alarmed && io.now + 4 * SLACK < scene.times.third {
+        let needed = if self.i_merge && scene.is_forearmed && io.now + 4 * SLACK < scene.times.third {
             members.all()
         } else if is_owing {
             stuck.union(&self.shelf.finer_seats().intersection(&pieces))
@@ -184,6 +184,12 @@ impl<P: Point> Duty<P> {
         };
         self.cuts.ask_gatherers(self.committee, &needed, &stuck, &mut self.requests, scene, io);
 
+        if io.now < scene.times.third
+            && let Some(node) = self.walk.drop_hasty(io.turnout * members.size() as f64)
+        {
+            io.memory.shun(node, scene.slot());
+            self.follow_more(1, scene, io);
+        }
         let mut useful = self.walk.end_turn(io.now, &scene.times);
         useful.extend(self.shelf.take_useful(&self.pool, &self.worth_a_check(&stuck, &pieces, scene, io)));
         self.repair_at = self.cuts.next_due().min(self.walk.next_due(&scene.times));

@@ -36,7 +36,7 @@ impl<P: Point> SlotState<P> {
         // than a column that is merely slow is given to send one.
         let has_proof =
             |duty: &Duty<P>| !duty.i_merge && !duty.walk.has_any_sum() && !duty.carrier.unshown().is_empty();
-        let is_overdue = io.now >= scene.times.first_round + 2 * scene.times.round();
+        let is_overdue = io.now >= scene.times.first_round + scene.times.round() * 3 / 2;
         let usual = match shares[..] {
             [_] if is_overdue && self.duties.iter().any(has_proof) => io.turnout,
             [] | [_] => 0.0,

@@ -91,16 +91,10 @@ impl Requests {
             return false;
         }
         if is_for_pieces { &mut asked.pieces } else { &mut asked.rest }.add(&want.wanted);
-        let (slot, committee, is_link) = (scene.slot(), want.committee, want.kind.is_link());
+        let (slot, committee) = (scene.slot(), want.committee);
         asked.credit += answers_for(want.wanted.len(), scene.place.i_merge_first(committee));
         io.trace(Event::Asked { to, slot, committee, value: None, want: want.wanted.clone() });
         io.outbox.put(to, slot, &Item::Want(want), Turn::Request);
-        if let Peer::Node(node) = to
-            && !is_link
-            && (!is_for_pieces || io.peers.is_unknown(node))
-        {
-            io.probe(node, slot, Turn::Request);
-        }
         true
     }
 

@@ -1,8 +1,6 @@
 //! Rules 6 and 7: the rounds of repair. One round serves all committees, so that its requests share frames and its
 //! answers share checks.
 
-use types::Seats;
-
 use super::digests::Reply;
 use super::doubt::Finding;
 use crate::column::counting::queue::{Entry, Lane};
@@ -18,8 +16,6 @@ use crate::{Point, Time};
 const CALM: u32 = 3;
 /// How often a node that is catching up asks before one-third slot. A peer replies to only so many digests.
 const EARLY_DIGESTS: u32 = 3;
-/// A row with fewer expected votes may well have none.
-const FEW_VOTES: f64 = 8.0;
 
 /// Lost frames and slow mergers explain fewer than one in this many of the doubts, or of the missing cells.
 const WIDESPREAD: usize = 6;
@@ -48,6 +44,10 @@ impl<P: Point> SlotState<P> {
             self.probe_silent_rows(io);
         }
         self.heed_replies(io);
+        // Rule 9: digests would take a round to show which suppliers are hostile.
+        if is_first && now >= times.third && self.scene.is_alarmed {
+            self.duties.iter_mut().for_each(|duty| duty.doubt.is_raised = true);
+        }
         let is_suspicious = self.suspect_columns(io);
         self.bridge.reconsider();
         let is_amiss = self.repair_all(io);
@@ -195,7 +195,7 @@ impl<P: Point> SlotState<P> {
     /// Whether many votes are on their way, from sources that vote on a timer at one-third slot.
     fn is_in_wave(&self, now: Time) -> bool {
         let times = &self.scene.times;
-        self.timers.was_short && now < times.first_round + times.round() / 2
+        !self.scene.is_alarmed && self.timers.was_short && now < times.first_round + times.round() / 2
     }
 
     fn round_due(&self) -> Time {
@@ -223,18 +223,17 @@ impl<P: Point> SlotState<P> {
     /// Rule 9: if many near mergers have not spoken, a fault has likely begun, and a roll call finds it soonest.
     pub(crate) fn miss_near_mergers(&mut self, io: &mut Io<P>) {
         let (place, Some(duty)) = (&self.scene.place, self.merged().next()) else { return };
-        let members = self.scene.committee(duty.committee);
         let is_expected = |node: &_| {
-            let row = place.topology.row_of(*node).unwrap_or(place.row);
-            place.region(row) == place.region(place.row)
-                && io.turnout * Seats::from(members.subtree(row)).len() as f64 >= FEW_VOTES
+            place.region_of(*node) == place.region(place.row) && duty.expects_cell_of(*node, &self.scene, io)
         };
         let near: Vec<_> = place.column(duty.committee).filter(is_expected).collect();
         let missed = near.iter().filter(|node| !duty.has_pushed(**node)).count();
         // Under load more cells are late.
         let enough =
             if self.scene.times.is_lagging() { 2 + near.len() / 5 } else { near.len().div_ceil(WIDESPREAD) };
-        if missed >= enough.max(2) {
+        // A row that waits for its sources is late too. Under load the one pulse was long ago.
+        let is_explained = self.roll_call.was_all_well && !self.scene.times.is_lagging();
+        if missed >= enough.max(2) && !is_explained {
             alert(&self.scene, io);
         }
     }

@@ -12,6 +12,7 @@ use super::requests::Ask;
 use super::walking::Lack;
 use crate::column::duty::Duty;
 use crate::column::io::Io;
+use crate::column::outbox::Turn;
 use crate::column::scene::Scene;
 use crate::column::state::SlotState;
 use crate::column::times::{NEVER, SLACK, TICK};
@@ -114,8 +115,20 @@ impl<P: Point> Duty<P> {
                 let overdue = io.now + scene.patience(peer, &io.peers) + 2 * SLACK;
                 self.requests.plan(Ask::ShownAgain, peer, &want.wanted, overdue);
             }
-            if self.requests.send(peer, want, scene, io) && !peer.is_stranger() {
+            let kind = want.kind;
+            if !self.requests.send(peer, want, scene, io) {
+                continue;
+            }
+            if !peer.is_stranger() {
                 allowance.spend(peer, io.now);
+            }
+            // Nobody can stand in for a source, so it matters little whether that can be reached.
+            if let Peer::Node(node) = peer
+                && !kind.is_link()
+                && ask != Ask::LeftOut
+                && (kind != WantKind::Only || io.peers.is_unknown(node))
+            {
+                io.probe(node, scene.slot(), Turn::Request);
             }
         }
     }

@@ -22,6 +22,7 @@ pub(crate) struct Walk {
     pub(crate) supplier: Option<NodeId>,
     pub(crate) visited: Vec<NodeId>,
     pub(crate) steps: usize,
+
     /// When the last step was taken, and how many before it brought nothing.
     stepped_at: Time,
     fruitless: usize,
@@ -33,6 +34,8 @@ pub(crate) struct Walk {
     /// Thin sums that another total has overtaken. They may hold owed votes, so they are tried at the last call.
     thin: Vec<Waiting>,
     has_total: bool,
+    /// The supplier that has sent a thin total before any was due. It is stopping, or hostile.
+    hasty: Option<Source>,
     /// How many answers have cut across what we hold.
     pub(crate) crossings: usize,
     /// Whether the supplier no longer knows what we hold, and when it may next be told.
@@ -104,6 +107,11 @@ impl Walk {
     /// total with far fewer than the `expected` votes, which would be in the way of an honest one.
     pub(crate) fn admit(&mut self, answer: Waiting, expected: f64, now: Time) -> Vec<Waiting> {
         let from = answer.from;
+        if self.hasty == Some(from) {
+            self.thin.retain(|it| it.from != from || !it.message.seats.is_subset(&answer.message.seats));
+            self.thin.extend((self.thin.len() < MOST_HELD).then_some(answer));
+            return Vec::new();
+        }
         if let Some((node, until)) = &mut self.turn
             && from == Source::Peer(Peer::Node(*node))
         {
@@ -120,21 +128,33 @@ impl Walk {
             self.held.remove(busiest.unwrap_or(0));
         }
         self.held.push(answer);
-        let theirs = self
-            .held
-            .iter()
-            .filter(|it| it.from == from)
-            .fold(Seats::new(), |all, it| all.union(&it.message.seats));
-        if self.has_total || (expected >= LARGE && (theirs.len() as f64) < THIN * expected && self.steps < 2)
+        let size_of = |from: &Source| {
+            let theirs = self.held.iter().filter(|it| it.from == *from);
+            theirs.fold(Seats::new(), |all, it| all.union(&it.message.seats)).len()
+        };
+        if self.has_total
+            || (expected >= LARGE && (size_of(&from) as f64) < THIN * expected && self.steps < 2)
         {
             return Vec::new();
         }
+        let from = self.held.iter().map(|it| it.from).max_by_key(size_of).unwrap_or(from);
         self.has_total = true;
         if let Source::Peer(Peer::Node(node)) = from {
             self.supplier = Some(node);
         }
         self.thin.extend(self.held.extract_if(.., |it| it.from != from));
         std::mem::take(&mut self.held)
+    }
+
+    /// Gives up the first supplier if it has sent so few of the `expected` votes. Returns it.
+    pub(crate) fn drop_hasty(&mut self, expected: f64) -> Option<NodeId> {
+        let sent: usize = self.held.iter().map(|it| it.message.seats.len()).sum();
+        if self.has_total || self.hasty.is_some() || sent == 0 || sent as f64 >= THIN * expected {
+            return None;
+        }
+        self.hasty = self.supplier.map(|node| Source::Peer(Peer::Node(node)));
+        self.thin.append(&mut self.held);
+        self.supplier
     }
 
     /// When the sums that wait are next due.

@@ -92,7 +92,8 @@ impl<P: Point> Duty<P> {
         let is_empty = self.doubt.is_shared && self.walk.steps >= SEARCHES && !io.peers.has_been_troubled();
         let has_gap = is_cut_off || !rows.is_empty();
         let is_amiss = has_gap || self.is_in_doubt() || (self.lacks_total() && !is_empty);
-        let can_wait = io.now < self.walk.pouring_until && !(has_gap && self.walk.steps == 0);
+        let trusts_waves = !scene.is_alarmed || scene.times.is_mending;
+        let can_wait = trusts_waves && io.now < self.walk.pouring_until && !(has_gap && self.walk.steps == 0);
         (is_amiss && scene.committee(self.committee).size() > 0).then_some(Lack {
             rows,
             is_widespread,
@@ -178,11 +179,9 @@ impl<P: Point> Duty<P> {
         let is_in_time =
             io.now + times.trips.far / 2 + 2 * SLACK < times.deadline || io.now >= times.deadline;
         if self.is_in_doubt() && self.walk.steps >= excused && !self.lacks_total() && is_in_time {
-            // A spare checks an original's seals only to carry it on, and nobody turns to one while enough mergers answer.
-            let mergers = scene.place.rows().len() * scene.place.topology.mergers_per_row();
-            let needs_spares = mergers < ENOUGH_MERGERS || times.is_mending || io.now >= times.deadline;
+            let needs_spares = times.is_mending || io.now >= times.deadline;
             self.carrier
-                .doubt(scene.minds_late, if needs_spares { WITNESSES } else { mergers.min(WITNESSES) });
+                .doubt(scene.minds_late, if needs_spares { WITNESSES } else { scene.place.witnesses() });
             self.carry_at = self.carrier.next_due();
         }
     }

@@ -185,9 +185,10 @@ impl Server {
         if self.guests.is_empty() { NEVER } else { due }
     }
 
-    /// Has every open request for the rest answered.
-    pub(crate) fn wave(&mut self) {
-        for (peer, asker) in &mut self.askers {
+    /// Has every open request for the rest answered: of all peers, or only of builders.
+    pub(crate) fn wave(&mut self, is_for_all: bool) {
+        let is_builder = |peer: &Peer| matches!(peer, Peer::Guest(_)) && !peer.is_member();
+        for (peer, asker) in self.askers.iter_mut().filter(|(peer, _)| is_for_all || is_builder(peer)) {
             for requests in asker.duties.values_mut().filter(|it| it.rest.is_some()) {
                 requests.is_due = true;
                 self.due.insert(*peer);
@@ -404,11 +405,15 @@ impl Requests {
     ) -> Vec<Arc<Message>> {
         let (place, serial) = (&scene.place, stock.pool.next_serial());
         let Stock { pool, held_back, .. } = stock;
-        // Until its cell is out, a merger gives pieces only to its twin, since they could be used to spoil that.
-        let is_early =
-            place.i_merge(committee) && io.now < scene.times.third && place.row_of(peer) != Some(place.row);
+        // Pieces could be used to spoil a cell, or a first total. So until the cells have come, only twins exchange them.
+        let is_in_trouble = scene.times.is_mending || io.peers.is_troubled();
+        let is_early = match place.i_merge(committee) {
+            true if place.row_of(peer) == Some(place.row) => false,
+            true if io.now < scene.times.third => true,
+            _ => io.now < scene.times.near_cells && !is_in_trouble,
+        };
         if self.pieces.is_empty()
-            || (is_early && !scene.is_alarmed)
+            || (is_early && !scene.is_forearmed)
             || (self.fresh.is_empty() && self.serial == serial)
         {
             return Vec::new();
@@ -477,8 +482,9 @@ impl Requests {
             return answer::pieces(&wanted, stock.pool, scene.committee(committee), stock.owed, |_| true);
         }
         // Once repair has begun, a follower may have had no use for our last sum. So each new one contains those before.
-        // Such sums are long, and a network that lags cannot afford their frames.
-        let is_repeated = now >= scene.times.first_round && !scene.times.is_lagging();
+        // Such sums are long, so in a large network there must be a sign of that, and one that lags cannot afford them.
+        let may_be_astray = scene.times.is_mending || self.wants > 1 || scene.effort.has_few_rows;
+        let is_repeated = may_be_astray && now >= scene.times.first_round && !scene.times.is_lagging();
         let has_news = || !want.wanted.difference(stock.held_back).is_disjoint(stock.pool.seen());
         if want.kind == WantKind::Follow && is_repeated && has_news() {
             want.wanted = self.whole.clone();

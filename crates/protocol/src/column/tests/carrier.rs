@@ -85,7 +85,7 @@ fn doubt_sends_an_original_further_although_a_sum_has_shown_it() {
 #[test]
 fn under_attack_it_goes_to_all_witnesses_at_once() {
     let mut source = Sender::new(None, true);
-    source.scene.is_alarmed = true;
+    source.scene.is_forearmed = true;
     assert_eq!(source.step(at(500), true).len(), WITNESSES);
 }
 

@@ -33,3 +33,13 @@ fn even_all_peers_move_it_no_further_than_the_promises_allow() {
     let most = SKEW.as_millis() as i64;
     assert_eq!([3000, -3000].map(|behind| lead(5000, [behind; 20])), [most, -most]);
 }
+
+#[test]
+fn a_clock_that_is_set_between_slots_is_noticed_from_a_few_peers() {
+    let mut clock = Clock::default();
+    for (behind, peers) in [(0, 32), (70, 7)] {
+        clock.begin_slot();
+        (0..peers).for_each(|_| clock.compare(stamp(at(5000)), stamp(at(5020 - behind)), at(5040)));
+    }
+    assert_eq!(clock.lead(), 70_000);
+}

@@ -64,7 +64,7 @@ fn a_digest_shows_our_own_votes_once_a_sum_has_even_if_that_added_nothing() {
 fn a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_it() {
     for me in [FOLLOWER, 1000] {
         let mut node = Node::without(Small, me, []);
-        node.scene().is_alarmed = true;
+        node.alarm();
         node.submit(200);
         node.run_until(1500);
         assert!(node.given(200).contains(&MERGER));
@@ -80,7 +80,7 @@ fn a_vote_that_no_sum_shows_goes_to_its_mergers_again_although_doubt_has_spread_
 fn with_no_total_at_all_it_goes_to_the_next_columns_mergers_instead() {
     for me in [FOLLOWER, 1000] {
         let mut node = Node::without(Small, me, []);
-        node.scene().is_alarmed = true;
+        node.alarm();
         node.submit(200);
         node.run_until(1500);
         assert!(node.given(200).contains(&MERGER));

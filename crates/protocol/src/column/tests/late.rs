@@ -6,7 +6,7 @@ use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, Size, request, sum};
 use super::*;
 use crate::column::place::WITNESSES;
-use crate::wire::Delivery::{LateAnswer, LateWave, Wave};
+use crate::wire::Delivery::{Late, LateAnswer, LateWave, Wave};
 use crate::wire::Mark;
 
 /// A seat of row 0, which the follower's total lacks.
@@ -98,7 +98,7 @@ fn in_a_small_network_a_late_vote_goes_to_four_gatherers_at_once() {
 #[test]
 fn under_attack_a_late_vote_goes_to_all_witnesses_at_once() {
     let mut node = follower(Large, 3000);
-    node.scene().is_alarmed = true;
+    node.alarm();
     assert_eq!(post(&mut node).len(), WITNESSES);
 }
 
@@ -179,4 +179,52 @@ fn a_sum_waits_for_another_mergers_answer_only_while_it_can_still_be_counted() {
     node.hear(MERGER, [sum(0..64, LateAnswer)]);
     node.run_for(20);
     assert_eq!(node.counted(), seats(0..Large.seats()));
+}
+
+/// A merger of row 0's cell, whom the follower and builder 500 follow, at this time.
+fn followed(size: Size, millis: u64) -> Node {
+    let mut node = Node::without(size, MERGER, []);
+    node.meet(500);
+    for from in [peer(FOLLOWER), Peer::Guest(500)] {
+        node.hear_from(from, [request(WantKind::Follow, seats(0..size.seats()))]);
+    }
+    node.run_until(1400);
+    node.hear(0, [sum(0..60, Wave)]);
+    node.run_until(millis);
+    node
+}
+
+#[test]
+fn a_vote_after_three_quarters_slot_goes_to_the_column_and_to_builders_and_its_source_is_told() {
+    for (size, millis, is_for_all) in [(Large, 3050, true), (Large, 3610, false), (Small, 3610, true)] {
+        let mut node = followed(size, millis);
+        node.hear(15, [sum(200..201, Late)]);
+        node.run_until(3990);
+        let given = node.given(200);
+        assert!(given.contains(&0) && given.contains(&500));
+        assert_eq!(given.contains(&FOLLOWER), is_for_all, "{size:?} at {millis}");
+        assert!(is_for_all || node.who_got(|item| matches!(item, Item::Offer(_))).contains(&15));
+    }
+}
+
+#[test]
+fn what_a_witness_brings_as_late_as_that_still_goes_to_everyone() {
+    let mut node = followed(Large, 3610);
+    node.hear(1, [sum(61..62, LateWave)]);
+    node.run_until(3990);
+    assert!(node.given(61).contains(&FOLLOWER));
+}
+
+#[test]
+fn a_total_holds_only_what_is_new_until_its_follower_has_asked_again() {
+    for (has_asked, total) in [(false, 64..70), (true, 0..70)] {
+        let mut node = followed(Large, 1900);
+        node.hear(FOLLOWER, has_asked.then(|| request(WantKind::Follow, seats(0..Large.seats()))));
+        node.hear(0, [sum(0..64, Wave)]);
+        node.run_until(2100);
+        node.hear(1, [sum(64..70, Wave)]);
+        node.run_until(2300);
+        let is_it = |item: &Item| matches!(item, Item::Votes(it, ..) if it.seats == seats(total.clone()));
+        assert!(node.who_got(is_it).contains(&FOLLOWER));
+    }
 }

@@ -52,3 +52,13 @@ fn many_raise_it_for_the_next_slot() {
     memory.blame(&nodes(0..20), 100, Slot(0));
     assert!(memory.is_alarmed(Slot(1)) && !memory.is_alarmed(Slot(2)));
 }
+
+#[test]
+fn so_do_sums_that_cut_across_ours_in_many_duties() {
+    let is_alarmed = |crossed| {
+        let mut memory = Memory::default();
+        memory.count_crossings(crossed, 64, Slot(0));
+        memory.is_alarmed(Slot(1))
+    };
+    assert_eq!([4, 13].map(is_alarmed), [false, true]);
+}

@@ -192,7 +192,10 @@ fn scene_with_seats(
 /// Has these nodes fail to answer a probe.
 fn silence(nodes: impl IntoIterator<Item = u32>, io: &mut Io<Sum>) {
     nodes.into_iter().for_each(|node| io.peers.probed(NodeId(node), 0, io.now));
-    io.peers.advance(io.now + io.peers.patience(0));
+    let until = io.now + io.peers.patience(0);
+    while let Some(due) = io.peers.next_timeout().filter(|due| *due <= until) {
+        io.peers.advance(due);
+    }
 }
 
 /// Lets all frames out, notes their probes, and returns the other items.

@@ -28,9 +28,28 @@ fn pushes(merger: &mut Node, seat: u16, millis: u64, within: u64) -> bool {
 }
 
 #[test]
-fn the_sources_of_a_row_turn_to_different_stand_ins() {
+fn the_sources_of_a_row_turn_to_the_same_stand_in() {
     let first = |source| gatherers(&mut Node::troubled(Large, source, &HOME), SEAT)[0];
-    assert_eq!(BTreeSet::from([27, 39, 51, 63].map(first)).len(), 4);
+    assert_eq!(BTreeSet::from([27, 39, 51, 63].map(first)), [4].into());
+}
+
+#[test]
+fn the_first_stand_in_pushes_a_rows_orphans_as_one_sum_and_any_other_as_pieces() {
+    for (me, pushed) in
+        [(4, vec![SEAT..SEAT + 2, 300..301]), (10, vec![SEAT..SEAT + 1, SEAT + 1..SEAT + 2, 300..301])]
+    {
+        let mut stand_in = Node::troubled(Large, me, &HOME);
+        stand_in.run_until(1800);
+        stand_in.hear(FOLLOWER, [SEAT, SEAT + 1, 300].map(|seat| sum(seat..seat + 1, Urgent)));
+        stand_in.run_for(100);
+        let to_node_0 = |(_, to, item): &(Time, u32, Item)| match item {
+            Item::Votes(it, .., Wave) if *to == 0 => Some(it.seats.clone()),
+            _ => None,
+        };
+        let mut sent = Vec::from_iter(stand_in.sent.iter().filter_map(to_node_0));
+        sent.sort_by_key(Seats::first);
+        assert_eq!(sent, Vec::from_iter(pushed.into_iter().map(seats)));
+    }
 }
 
 #[test]

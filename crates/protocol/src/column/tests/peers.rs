@@ -94,3 +94,13 @@ fn a_few_who_overstate_their_distance_do_not_move_their_region_however_often() {
     }
     assert_eq!(peers.distance(0), TRIP);
 }
+
+#[test]
+fn a_guest_allows_its_first_frame_to_a_peer_a_round_trip_for_the_cookie() {
+    let mut peers = scene(79).1.peers;
+    peers.is_guest = true;
+    call(&mut peers, 0..2, 0, |node| node == 0);
+    assert!(!peers.is_silent(NodeId(1)));
+    call(&mut peers, 0..3, 100, |_| false);
+    assert_eq!([0, 1, 2].map(|node| peers.is_silent(NodeId(node))), [true, true, false]);
+}

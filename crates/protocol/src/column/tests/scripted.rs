@@ -140,6 +140,12 @@ impl Node {
         &mut self.core.slots.get_mut(&Slot(0)).unwrap().scene
     }
 
+    /// As in the slot after an attack.
+    pub(super) fn alarm(&mut self) {
+        let scene = self.scene();
+        (scene.is_alarmed, scene.is_forearmed) = (true, true);
+    }
+
     pub(super) fn times(&self) -> Times {
         self.core.slots[&Slot(0)].scene.times
     }

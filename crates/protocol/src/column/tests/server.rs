@@ -44,7 +44,7 @@ impl Merger {
     }
 
     fn wave(&mut self) -> Vec<Seats> {
-        self.server.wave();
+        self.server.wave(true);
         self.serve()
     }
 
@@ -123,13 +123,16 @@ fn a_request_for_pieces_is_answered_now_and_as_more_come() {
 }
 
 #[test]
-fn before_one_third_slot_only_the_twin_gets_pieces() {
+fn until_the_cells_have_come_only_the_twin_gets_pieces() {
     let mut merger = Merger::holding([48..50, 50..52]);
     merger.io.now = at(500);
     assert_eq!(merger.ask(peer(13), pieces(48..50)), [seats(48..50)]);
     assert_eq!(merger.ask(peer(4), pieces(50..52)), []);
     assert_eq!(merger.ask(peer(23), want(WantKind::Follow, Seats::new())), [seats(48..52)]);
     merger.io.now = at(1400);
+    merger.server.wake_all();
+    assert_eq!(merger.serve(), []);
+    merger.io.now = merger.scene.times.near_cells;
     merger.server.wake_all();
     assert_eq!(merger.serve(), [seats(50..52)]);
 }

@@ -1,7 +1,7 @@
 //! Rule 9: noticing a fault, and not taking it to be over too soon.
 
 use super::scripted::Size::{Large, Small};
-use super::scripted::{FOLLOWER, Node};
+use super::scripted::{FOLLOWER, MERGER, Node};
 use super::*;
 use crate::column::network::peers::Peers;
 
@@ -67,4 +67,22 @@ fn trouble_ends_with_a_heal_and_not_because_more_peers_have_answered() {
 #[test]
 fn the_tenth_that_is_split_off_stops_guessing_but_a_half_does_not() {
     assert!(called(2500, 10, 90).is_scarce() && !called(2500, 50, 50).is_scarce());
+}
+
+#[test]
+fn a_node_that_was_held_up_itself_gives_its_peers_one_more_round_trip() {
+    let mut peers = called(80, 10, 0);
+    probe(&mut peers, 0..10, 600);
+    peers.advance(at(1000));
+    assert!(!peers.is_troubled());
+    peers.advance(at(1000) + peers.patience(0));
+    assert!(peers.is_troubled());
+}
+
+#[test]
+fn late_cells_alert_nobody_while_the_row_answers() {
+    let mut node = Node::without(Large, MERGER, []);
+    node.run_until(1560);
+    assert!(node.times().near_cells < at(1560));
+    assert_eq!(node.who_got(|item| matches!(item, Item::Unreached(_))), [0u32; 0]);
 }

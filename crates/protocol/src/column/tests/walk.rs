@@ -195,3 +195,11 @@ fn stragglers_put_nothing_off() {
     duty.poured(100, &scene, at(1700));
     assert_eq!(duty.walk.pouring_until, Time(0));
 }
+
+#[test]
+fn of_several_thin_totals_the_fullest_is_counted_and_not_the_last() {
+    let mut follower = Follower::new();
+    assert_eq!(follower.hear(follower.supplier, 0..80), []);
+    follower.duty.walk.steps = 2;
+    assert_eq!(follower.hear(4, 70..90), [seats(0..80)]);
+}

@@ -4,12 +4,16 @@ use crate::column::times::NEVER;
 
 /// When the cells are due, if so many of 20 sources have voted, 10 ms apart from `start` on.
 fn first_cells(start: u64, voted: usize) -> Time {
+    first_cells_of(start, voted, false)
+}
+
+fn first_cells_of(start: u64, voted: usize, has_timed_sources: bool) -> Time {
     let (mut waves, mut arrivals) = (Waves::default(), Arrivals::default());
     for now in (start..).step_by(10).take(voted).map(at) {
         arrivals.note(now);
         waves.grew(false, now);
     }
-    let row = Progress { seats: 200, present: 10 * voted, gaps: 20 - voted, turnout: 1.0 };
+    let row = Progress { seats: 200, present: 10 * voted, gaps: 20 - voted, turnout: 1.0, has_timed_sources };
     waves.cells_due(&row, &arrivals, &scene(3).0.times)
 }
 
@@ -50,4 +54,9 @@ fn late_votes_wait_for_the_rest_of_their_wave_but_hold_up_no_owed_one() {
     let late = waves.totals_due(&times);
     waves.grew(false, now);
     assert!(waves.totals_due(&times) < late);
+}
+
+#[test]
+fn where_sources_vote_on_a_timer_even_one_is_waited_for() {
+    assert_eq!(first_cells_of(1120, 19, true), scene(3).0.times.close);
 }
