@@ -73,3 +73,11 @@ fn a_node_sends_at_most_a_quarter_more_among_four_times_as_many() {
     let (few, many) = (sent(64), sent(256));
     assert!(few.iter().zip(many).all(|(few, many)| many <= 1.25 * few), "{few:?}, {many:?}");
 }
+
+#[test]
+fn a_member_s_first_vote_to_a_far_merger_is_in_time_for_the_first_wave() {
+    let mut scenario = Scenario { warmup_slots: 0, slots: 1, ..scenario("unlisted = 0.66", "") };
+    (scenario.votes.release_ms, scenario.votes.unsealed) = (Some([1300.0, 1320.0]), 1.0);
+    let slowest = Trial::run(scenario, &Options::default()).figure("settle_ms.max").unwrap();
+    assert!(slowest < 650.0, "{slowest} ms");
+}
