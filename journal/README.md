@@ -86,6 +86,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [junk-on-real-nodes](junk-on-real-nodes.md) | Why did real nodes miss under forgeries with junk, when simulated ones did not? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
 | [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
+| [drawn mergers](drawn-mergers.md) | Who merges when the roster outgrows the grid, and how does a node list itself? |
 | [members](members.md) | How does a node that is on no list prove that it runs a validator, and what does that earn it? |
 | [audit](audit.md) | What did an audit find that had not read the code? |
 | [audit-last](audit-last.md) | What still failed after the last fixes, and were the changed tests as strict? |

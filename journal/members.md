@@ -37,8 +37,7 @@ Dev profile (optimised), on three cores of a busy machine, one run each.
 
 ## Not done
 
-- **Listed nodes behind NAT still merge,** and no member or builder can reach them. Such a node should leave the roster and be a member.
-- **A listed node whose address changes** is deaf until the roster or its name is corrected.
+[Drawn mergers](drawn-mergers.md) has what came later: listed nodes behind NAT or at a new address, and members that call ahead.
+
 - **A stock validator client cannot sign a credential,** so a node that has only such clients is a stranger.
-- A member's first vote to a merger waits one round trip for the cookie. Calling its mergers ahead of the vote would save that.
 - Hellos and welcomes are about 1,600 datagrams a slot each way for a node with 400 members (calculated). The simulator does not charge for them.
