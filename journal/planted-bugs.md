@@ -112,7 +112,7 @@ Only a test catches these, and the command runs it:
 ## Signers apart, the key manager and the beacon feed
 
 Two bugs that were planted from outside passed every run and test: a signer apart that trusts its own slow clock, and a keystore's deletion that is not synced. No run had a signer apart,
-or a keystore. [`signers.toml`](../lab/plant/scenarios/signers.toml) has [both](../docs/devnet.md#signers-apart-and-keys-that-move). Measured, one run each:
+or a keystore. [`signers.toml`](../lab/plant/scenarios/signers.toml) has [both](../docs/devnet.md#remote-signers-and-keys-that-move). Measured, one run each:
 
 | bug | caught by | times |
 | --- | --- | --- |
