@@ -109,6 +109,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [one-core](one-core.md) | What left with the first grid, and what became of each of its tests? |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
 | [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
+| [packages](packages.md) | How is the program installed under one name, and what made the README's commands quick? |
+| [upgrades](upgrades.md) | How do nodes move to a new wire one at a time, and what does one that is left behind do? |
 | [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
 | [bugs](bugs/README.md) | How did each bug show, what caused it, and is it fixed? |
 | [changed-tests](changed-tests.md) | Which tests changed while those bugs were mended, and are they as strict? |
