@@ -41,4 +41,5 @@ Files are not read leniently. An ignored field may be a typing error, or may cha
 All 18 epochs were justified, and each node held 48 of 48 votes in every slot that it was owed (measured, on three cores).
 The next release is played by the test program, with a higher version and an unknown item in every frame. No second set of rules exists yet, so none has been tried.
 
-A signer inside a node restarts with it, and still sits out an epoch. That is the signing promise, and no upgrade can avoid it.
+The first experiment was also repeated, with a real build of version 6, signers inside the nodes, and the upgrade at epoch 30. All 34 epochs were justified (measured, one run).
+Each restarted signer sat out one slot, as the signing promise demands.

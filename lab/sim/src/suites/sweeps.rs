@@ -9,8 +9,7 @@ const STEP_MS: usize = 50;
 
 /// Every case, named `family/detail`.
 pub fn sweeps(seed: u64) -> Vec<Scenario> {
-    let mut base =
-        Scenario::parse(include_str!("../../sweep-500.toml")).expect("it is tested");
+    let mut base = Scenario::parse(include_str!("../../sweep-500.toml")).expect("it is tested");
     base.seed = seed;
     let mut cases = Vec::new();
     let mut case = |name: String, faults: &[Fault], attacks: &[AttackKind]| {
