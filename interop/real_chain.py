@@ -49,17 +49,31 @@ class Chain:
         self.params = ["--params.SLOT_DURATION_MS", SLOT_SECONDS * 1000, "--params.SECONDS_PER_SLOT", SLOT_SECONDS]
         self.params += ["--params.FULU_FORK_EPOCH", FORK_EPOCH]
         self.processes, self.committees, self.gathered, self.proposers = [None, None], {}, {}, {}
-        self.start(0)
-        self.start(1)
+        # Side by side, since each may take 25 s.
+        self.launch(0)
+        self.launch(1)
+        self.identity(0)
+        self.connect(1)
+
+    def launch(self, index):
+        flags = ["--genesisValidators", 1024, "--genesisTime", self.genesis, "--rest.namespace", "all", "--supernode"]
+        self.processes[index] = self.programs.beacon_node(f"beacon{index}", *self.ports[index], *self.params, *flags)
+
+    def identity(self, index):
+        return wait_for("a beacon node", lambda: self.nodes[index].data("/eth/v1/node/identity"), 60)
+
+    def connect(self, index):
+        peer = {"peerId": self.identity(index)["peer_id"], "multiaddr": f"/ip4/127.0.0.1/tcp/{self.ports[index][1]}"}
+        self.nodes[1 - index].post("/eth/v1/lodestar/connect_peer", None, params=peer).raise_for_status()
 
     def start(self, index):
-        flags = ["--genesisValidators", 1024, "--genesisTime", self.genesis, "--rest.namespace", "all", "--supernode"]
+        """Starts one again while the other runs."""
         # Lodestar cannot sync the blobs of its mock execution client from a peer, so it is handed the blocks so far.
         # New ones wait for that, as it never takes a block that it has once been given before its parent.
         has_caught_up = threading.Event()
         self.taps[index].before = lambda method, path: is_block(method, path) and has_caught_up.wait(60)
-        self.processes[index] = self.programs.beacon_node(f"beacon{index}", *self.ports[index], *self.params, *flags)
-        identity = wait_for("a beacon node", lambda: self.nodes[index].data("/eth/v1/node/identity"), 60)
+        self.launch(index)
+        self.identity(index)
         published = lambda: [it for tap in self.taps for it in tap.exchanges(BLOCKS) if it["method"] == "POST"]
         handed = []
         while left := [it for it in published() if it["body"] not in handed]:
@@ -68,9 +82,7 @@ class Chain:
             url = f"{self.nodes[index].url}{BLOCKS}?broadcast_validation=none"
             self.nodes[index].http.post(url, encode(block["body"]), headers=block["headers"], timeout=30)
         has_caught_up.set()
-        if self.processes[1 - index]:
-            peer = {"peerId": identity["peer_id"], "multiaddr": f"/ip4/127.0.0.1/tcp/{self.ports[index][1]}"}
-            self.nodes[1 - index].post("/eth/v1/lodestar/connect_peer", None, params=peer).raise_for_status()
+        self.connect(index)
 
     def sleep_until(self, slot):
         time.sleep(max(0, self.genesis + slot * SLOT_SECONDS - time.time()))
