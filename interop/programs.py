@@ -1,6 +1,7 @@
-"""Starts Lodestar and Vero, unchanged, with their logs in a folder. All listen on loopback only."""
+"""Starts Lodestar, Vero and Lighthouse, with their logs in a folder. All listen on loopback only."""
 
 import contextlib
+import importlib
 import json
 import os
 import signal
@@ -17,6 +18,13 @@ def kill_group(leader):
     """Vero's worker would outlive it."""
     with contextlib.suppress(ProcessLookupError):
         os.killpg(leader, signal.SIGKILL)
+
+
+def genesis_state(node):
+    """Lighthouse's client starts only with one, though it reads only these two fields."""
+    genesis, preset = node.data("/eth/v1/beacon/genesis"), node.data("/eth/v1/config/spec")["PRESET_BASE"]
+    state = importlib.import_module(f"eth_consensus_specs.electra.{preset}").BeaconState
+    return state(genesis_time=int(genesis["genesis_time"]), genesis_validators_root=genesis["genesis_validators_root"]).encode_bytes()
 
 
 class Programs(contextlib.ExitStack):
@@ -72,12 +80,31 @@ class Programs(contextlib.ExitStack):
             *("--externalSigner.url", signer_url, "--externalSigner.fetch"),
         )
 
+    def web3signer(self, name, validators, node):
+        """Its address. `node` gives the constants."""
+        [port] = free_ports(1)
+        self.start(name, sys.executable, HERE / "web3signer.py", port, validators[0], validators[-1], node.url)
+        wait_for("the remote signer", lambda: Node(port).get("/healthcheck").ok)
+        return Node(port).url
+
+    def lighthouse_through(self, name, node, signer_url, *flags, url=None):
+        """With the keys of a remote signer. `url` stands in for the node's."""
+        (self.folder / name / "validators").mkdir(parents=True)
+        self.constants(node, f"{name}/config.yaml")
+        (self.folder / name / "deposit_contract_block.txt").write_text("0")
+        (self.folder / name / "genesis.ssz").write_bytes(genesis_state(node))
+        keys = wait_for("the keys", lambda: node.http.get(f"{signer_url}/api/v1/eth2/publicKeys").json())
+        definitions = [{"enabled": True, "voting_public_key": key, "type": "web3signer", "url": signer_url} for key in keys]
+        (self.folder / name / "validators/validator_definitions.yml").write_text(json.dumps(definitions))
+        return self.start(
+            name,
+            *("lighthouse", "vc", "--testnet-dir", name, "--datadir", name, "--beacon-nodes", url or node.url),
+            *("--init-slashing-protection", "--suggested-fee-recipient", "0x" + "11" * 20, *flags),
+        )
+
     def vero(self, name, url, validators, node, *flags):
         """`node` gives the constants."""
-        [signer] = free_ports(1)
-        self.start(f"{name}-signer", sys.executable, HERE / "web3signer.py", signer, validators[0], validators[-1], node.url)
-        wait_for("the remote signer", lambda: Node(signer).get("/healthcheck").ok)
-        return self.vero_through(name, node, f"http://127.0.0.1:{signer}", *flags, url=url)
+        return self.vero_through(name, node, self.web3signer(f"{name}-signer", validators, node), *flags, url=url)
 
     def vero_through(self, name, node, signer_url, *flags, url=None):
         """`url` stands in for the node's."""

@@ -1,4 +1,4 @@
-"""Lodestar and Vero propose every block of a real chain through Sealcast's signers, whose votes travel as sealed batches.
+"""Two of Lodestar, Vero and Lighthouse propose every block of a real chain through Sealcast's signers, whose votes travel as sealed batches.
 
 `interop/clients` runs this. Each client has half of the keys, one through a node's signer and one through a signer apart.
 The chain forks on the way, and both signers are killed once and started again, one of them on an empty disk.
@@ -57,6 +57,8 @@ class Story:
             wait_for("the node and its signer", lambda: node.get("/eth/v1/config/spec").ok and Node(signing).get("/upcheck").ok)
             if clients[name] == "lodestar":
                 programs.lodestar_through("lodestar", node, self.taps[name].url, *PARAMS, "--builder")
+            elif clients[name] == "lighthouse":
+                programs.lighthouse_through("lighthouse", node, self.taps[name].url, "--builder-proposals")
             else:
                 programs.vero_through("vero", node, self.taps[name].url, "--use-external-builder")
 
@@ -119,8 +121,10 @@ class Story:
         return [line for line in self.taps[name].exchanges(SIGN) if kind in (None, line["body"]["type"])]
 
 
-@pytest.fixture(scope="module", params=[("lodestar", "vero"), ("vero", "lodestar")], ids="-".join)
+@pytest.fixture(scope="module", params=[("lodestar", "vero"), ("vero", "lodestar"), ("lighthouse", "vero")], ids="-".join)
 def story(request, tmp_path_factory):
+    if "lighthouse" in request.param and not shutil.which("lighthouse"):
+        pytest.skip("there is no `lighthouse` on the path")
     with Programs(tmp_path_factory.mktemp("blocks")) as programs:
         story = Story(programs, dict(zip(KEYS, request.param)))
         story.play()
@@ -178,7 +182,9 @@ def test_a_client_is_refused_only_a_vote_that_differs_from_the_signers(story, na
     lines, landed = story.asked(name), story.votes_in_blocks()
     refused = [line for line in lines if line["status"] != 200]
     print(f"{story.clients[name]}, {name}: {len(lines)} requests, {len(refused)} refused, in slots {sorted({int(it['at']) for it in refused})}")
-    assert {line["body"]["type"] for line in lines} == TYPES | ({"VOLUNTARY_EXIT"} if name == "apart" else set())
+    # Lighthouse sends an aggregate under the older name.
+    types = TYPES ^ {"AGGREGATE_AND_PROOF", "AGGREGATE_AND_PROOF_V2"} if story.clients[name] == "lighthouse" else TYPES
+    assert {line["body"]["type"] for line in lines} == types | ({"VOLUNTARY_EXIT"} if name == "apart" else set())
     assert {(line["body"]["type"], line["reply"]["message"].partition(":")[0]) for line in refused} <= {("ATTESTATION", "double_vote")}
     # Else a signer that always votes for an old head would pass.
     assert len({line["body"]["attestation"]["slot"] for line in refused}) <= EPOCHS * SLOTS // 6

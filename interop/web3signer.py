@@ -78,6 +78,8 @@ class Web3Signer(Server):
     def answer(self, request):
         if request.command == "POST":
             signature = self.sign(request.path.rpartition("/")[2], json.loads(request.body))
+            if request.headers["Accept"] == "application/json":
+                return request.reply(200, {"Content-Type": "application/json"}, json.dumps({"signature": signature}).encode())
             return request.reply(200, {"Content-Type": "text/plain"}, signature.encode())
         body = {"status": "UP", "outcome": "UP"} if request.path == "/healthcheck" else list(self.secrets)
         request.reply(200, {"Content-Type": "application/json"}, json.dumps(body).encode())

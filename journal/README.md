@@ -26,6 +26,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 
 | page | the question |
 | --- | --- |
+| [other-clients](other-clients.md) | What must the signer guard under Gloas, and what do other clients and beacon nodes need? |
 | [stake](stake.md) | Where is stake counted, and what must a root commit to so that no quorum can be faked? |
 | [scheduler](scheduler.md) | Why did repair feed on itself after a fault, and how does a network under load notice a split? |
 | [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |

@@ -1,0 +1,48 @@
+# Gloas in the signer, and other clients
+
+**The problem.** The node and the signer fitted the two validator clients and the one beacon node that had been recorded. A reading of the standards, of other clients'
+sources and of their bug reports gave 60 cases on the beacon side, of which 21 failed (measured). The worst: from Gloas on, a key in our signer could not publish its own payload.
+
+## Signing under Gloas
+
+The containers and domains are from the consensus specs, the builder specs and the Remote Signing API.
+
+| type | what a second, different one costs | so |
+| --- | --- | --- |
+| envelope | Nothing. The block's bid commits to one payload, and the record allows one block | no record |
+| payload attestation | No penalty. Gossip keeps a validator's first | no record |
+| proposer preferences | No penalty. Gossip keeps the first for a slot and dependent root, and a reorg rightly needs new ones | no record |
+| request to a builder | Nothing. It is outside the protocol | no record |
+| bid | It commits a builder's balance. A proposer that builds for itself signs none | refused |
+
+A record would cost a sync before each signature, and after a restart the horizon would bar a payload whose block is already out.
+
+**The roots.** `tree_hash` has no stable release with progressive types. The signer already hashed JSON by tables of fields, so those gained the new types. Two other implementations of SSZ
+agree: the specs' package 1.7.0b4 made the unit tests' roots, and 1.7.0a13 verifies a running signer's signatures over random messages.
+
+**The size.** An envelope carries the whole payload, up to 20 MiB as hex, and requests were limited to 64 KiB. The case that showed the fault has an empty payload, so it would have passed
+while nearly every real block failed. A higher limit for all 4,096 connections would allow 96 GiB (calculated). So only two bodies at once may be long, and they are hashed off the runtime's threads.
+
+**Heze's draft** adds two fields to the envelope. We do not follow a draft. Under an unknown fork an envelope is signed only if the client's root equals ours.
+
+**The seal's domain** stays EIP-8243's `0x0B000000`, which Gloas has given to builders. Moving it would leave the EIP. An envelope's root is a hash whose right half is the mask `0x1f`,
+and a seal's right half is a hash, so one passes for the other only if SHA-256 is broken.
+
+## Other decisions
+
+- **Preferences are kept after they arrive.** A client repeats `prepare_beacon_proposer` in each epoch, so it was enough to replay what a beacon node had missed. Preferences need not be repeated, and reach two epochs ahead.
+- **`node/health` is 200 while votes are handed over.** The other way was to keep 206 and give Prysm a 200 by its `User-Agent`; load balancers would still have dropped the node.
+  It stays 206 while a reorg's committees cannot be read. The node's own signer then signs nothing, and `committees`, which Prysm asks for, fails too.
+- **An unreadable block** used to fail the whole walk, which began again in each slot. Taking it for empty would call votes missing that it holds. Now headers are walked once, each block is read by itself,
+  and the votes that an unread block may hold stay `waiting`. Doppelganger protection still fails on such a block, as it must.
+- **Subscriptions** name each validator, but mark only a committee's first aggregator. Marking all would cost a signature for each validator, and one has the beacon node collect the votes.
+- **A certificate that is marked as an authority's** is still refused, with the fix. Taking it would need a verifier of our own.
+
+## With real clients
+
+RESULTS
+
+## Still open
+
+- No real client or beacon node has been run under Gloas. Prysm, Teku and Nimbus have only been read.
+- A header that no beacon node can give still stops the reading of blocks until it is 64 slots old.
