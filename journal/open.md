@@ -56,8 +56,8 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **This core on more than one machine.** Nor have `larchmont-attacks`, `million`, a fifth of a core at full size, or slots under 2 s been run with its last rules.
 - A region that is cut off as its cells leave no longer causes a miss, but that rests on seven runs ([bug 58](bugs/58-cut-off-as-cells-leave.md)).
 - What each of the older rules is worth: none has been taken out.
-- Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar and Vero ([more](beacon-node.md#still-open)).
-- **Beside a real Lodestar,** the core has run with only four nodes. `real_chain.py` and `real_blocks.py` passed in [their last runs](beside-a-chain.md#the-last-runs). One test of `real_restarts.py` fails when a kill loses no vote, and `real_shares.py` was last played [at `315fa60`](promise-checks.md#stock-clients-at-315fa60). At `b8a4739` the split passed, and **`real_chain.py` failed 2 of 13 tests,** with votes missing after its two Lodestars had forked. [The cause](beside-a-chain.md#the-failed-run-traced) was a block that one of them dropped. Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
+- Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar, Vero and Lighthouse ([more](other-clients.md#still-open)).
+- **Beside a real Lodestar,** the core has run with only four nodes. In [the last runs](other-clients.md#with-real-clients), `real_blocks.py` failed 2 of 24 tests, when the beacon node stalled for a second, and `real_chain.py` passed only with a Lodestar that drops no blocks. One test of `real_restarts.py` fails when a kill loses no vote, and `real_shares.py` was last played [at `315fa60`](promise-checks.md#stock-clients-at-315fa60). At `b8a4739` the split passed, and **`real_chain.py` failed 2 of 13 tests,** with votes missing after its two Lodestars had forked. [The cause](beside-a-chain.md#the-failed-run-traced) was a block that one of them dropped. Reshuffles, and a lone beacon node that stalls, have run only on a made-up chain.
 - [promise-checks](promise-checks.md) has each check of the promises from outside, the last one first. That is [the one at `fd87f4c`](promise-checks.md#the-whole-check-at-fd87f4c), the final code: P5, P97 and P100 broke, and P31, P32 and P80 were not played again. It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and most from 300 on.
 - **Nobody but its author has tested** the rule that the last mend of bug 355 changed. The last mend of 318, and the fixes of 335, 349, 357, 359 and 380 met one case each. No fix from 400 on met a hostile peer on real nodes.
 - The dashboard and alert rules were never loaded into their tools. Each fuzz target ran for a minute or two.

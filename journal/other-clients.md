@@ -40,9 +40,19 @@ and a seal's right half is a hash, so one passes for the other only if SHA-256 i
 
 ## With real clients
 
-RESULTS
+These are all the runs (measured), with debug builds on three cores that a build at low priority sometimes shared. Lighthouse 8.2.3 was built as a validator client alone, with a `main` of ours.
+
+| test | code | result |
+| --- | --- | --- |
+| `real_lighthouse.py` | just before `af2c1e2`, and `1c6ecaa` | Passed on both, after two starts that failed by our setup: it needs a genesis state, and JSON from its signer. It voted by a tenth of the slot. |
+| `real_validators.py`, and the validator client's guide | `1c6ecaa` | Passed. |
+| `real_blocks.py`, now with Lighthouse too | `af2c1e2` | **2 of 24 failed,** both for the sync contributions of slot 65. By its log, Lodestar stood still from 2.0 s to the slot's end while it made a mock payload, and built the next block before it had checked them. Every block was proposed, and all 4,608 votes of each of the three stories are in blocks. The test is left as it is, and was not run again. |
+| `real_chain.py` | `af2c1e2` | **Failed in its setup.** Two Lodestars took 52 s to start in turn, and genesis is after 40. They now start side by side. |
+| `real_chain.py` | `1c6ecaa` | **Stopped in slot 40 by its guard,** since the Lodestars had split [as before](beside-a-chain.md#the-failed-run-traced). The second threw block 38 away at 0.26 s, and our copy came at 0.36 s. |
+| `real_chain.py`, with Lodestar's `disableBlockInputSync` | `1c6ecaa` | Passed, 13 of 13. All 12,281 votes were gathered, and are in blocks. That option turns off the code that throws blocks away. It has no flag, so this Lodestar had one line changed. |
 
 ## Still open
 
+- The change to the setup of `real_chain.py` awaits a check by somebody else.
 - No real client or beacon node has been run under Gloas. Prysm, Teku and Nimbus have only been read.
 - A header that no beacon node can give still stops the reading of blocks until it is 64 slots old.
