@@ -50,9 +50,8 @@ class Examiner(Guest):
             self.ask(slot, FINE, committee, self.chain.committees(slot)[committee])
         for salt, fraction in zip(range(8 * slot, 8 * slot + 8, 2), COMPARISONS):
             await self.record.until(at(slot, fraction))
-            if not await self.compare(slot, client, salt) or fraction == COMPARISONS[-1]:
+            if not await self.compare(slot, client, salt):
                 break
-            self.note("grew", slot=slot, salt=digests.WITH_LATE | salt)
 
     async def compare(self, slot, client, first_salt):
         """Sends the digest of what the node serves, and one that differs. Says whether it then serves more."""

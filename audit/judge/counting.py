@@ -4,7 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 import eth
-from world import APART, BUILDER, COMMITTEES, OPERATOR, is_client
+from world import APART, BUILDER, COMMITTEES, OPERATOR, at, is_client
 
 from .facts import Undecided, moment, some
 
@@ -115,7 +115,14 @@ def packed_forms_agree(facts):
         life = facts.life_of(entry)
         if reads := [read for read in facts.reads[entry["node"], slot] if life and facts.life_of(read[0]) is life]:
             final = reads[-1][1] if entry["kind"] == "packed" else {key: reads[-1][1].get(key) for key in unpacked}
-            good = good and unpacked == final and sizes == sorted(sizes, reverse=True)
+            agrees = unpacked == final
+            if entry["sent"] + facts.clock_ahead(f"node-{entry['node']}", entry["sent"]) < at(slot + 1):
+                # The slot is still running there, so the reply lies between the readings before and after it.
+                before = next((held for read, held in reversed(reads) if read["at"] <= entry["sent"]), {})
+                after = next((held for read, held in reads if read["sent"] >= entry["at"]), final)
+                keys = {*unpacked, *final}
+                agrees = all(before.get(k, set()) <= unpacked.get(k, set()) <= (after.get(k) or set()) for k in keys)
+            good = good and agrees and sizes == sorted(sizes, reverse=True)
             yield None if good else f"node {entry['node']}: {entry['path']} differs from its aggregates"
 
 

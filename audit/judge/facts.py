@@ -120,6 +120,10 @@ class Facts:
     def clock_right(self, name, start, end):
         return not overlaps(self.wrong_clocks[name], start, end)
 
+    def clock_ahead(self, name, time):
+        steps = [e for e in self.of["process"] if e["name"] == name and e["event"] == "clock wrong"]
+        return next((step["ahead"] for step, (a, b) in zip(steps, self.wrong_clocks[name]) if a <= time <= b), 0)
+
     def clock_had_shown(self, name, time):
         """Whether, earlier in this life, its clock was so far ahead that it had already shown this time."""
         steps = [e for e in self.of["process"] if e["name"] == name and e["event"] == "clock wrong"]

@@ -6,6 +6,7 @@ A plant has its clause's name, and returns the entries to replace, as (old, new)
 from copy import deepcopy
 
 import eth
+from digests import REPLY
 from workload import BATCHES, SINGLES
 from world import APART, FLOODED, NODES, SLOT, at, held_keys, sample, signer_keys, signer_of
 
@@ -343,6 +344,11 @@ def never_says_that_it_agrees(facts):
     return [(entry, None) for entry in facts.of["marks"] if not entry["marks"]]
 
 
+def gives_its_marks_where_it_agrees(facts):
+    ours = {(e["node"], e["slot"], e["salt"] | REPLY): e["marks"] for e in facts.of["digest"]}
+    return [(e, e | {"marks": ours[e["node"], e["slot"], e["salt"]]}) for e in facts.of["marks"] if not e["marks"]][::2]
+
+
 def originals_get_a_got(facts):
     return [(entry, None) for entry in facts.of["got"]]
 
@@ -358,5 +364,5 @@ def the_flood_was_beyond_the_share(facts):
 # Further violations that a clause must notice too.
 MORE = {
     "delivered_by_two_thirds": [lost_before_any_node_served_it, lost_to_an_overlap_outside],
-    "digests_are_as_documented": [agrees_with_anything, never_says_that_it_agrees],
+    "digests_are_as_documented": [agrees_with_anything, never_says_that_it_agrees, gives_its_marks_where_it_agrees],
 }

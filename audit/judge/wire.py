@@ -27,27 +27,34 @@ def must_be_ready(facts, node, slot):
     return any(node in group and group & set(ROSTER) - {node} for group in groups)
 
 
+def has_gained_votes(facts, digest):
+    """Whether the node's next reading has more votes than the one that this digest was made of."""
+    readings = (e for e in facts.answered("holdings") if (e["node"], e["slot"]) == (digest["node"], digest["slot"]))
+    after = next((facts.held(e["reply"]["data"]) for e in readings if e["sent"] >= digest["at"]), {})
+    return len(set().union(*after.values())) > sum(count for count, _ in digest["marks"])
+
+
 def digests_are_as_documented(facts):
     """Each gets a reply: with the node's marks if it differs, and with none if it is the same and the node is ready.
 
     A holding may lag what is served or have grown since, so hashes are compared where both have the final size. A
-    node that was seen to gain votes during an exchange need not have agreed. It is asked again, and the last time counts."""
-    last_salt = {link: entry["salt"] for link, entry in exchanges(facts) if entry["true"]}
-    grew = {(e["node"], e["peer"], e["slot"], e["salt"]) for e in facts.of["grew"]}
-    grew -= {(*link, salt) for link, salt in last_salt.items()}
+    node that was seen to gain votes during an exchange need not have agreed. It is asked again, and must agree at times."""
     replies = {(e["node"], e["peer"], e["slot"], e["salt"]): e["marks"] for e in facts.of["marks"]}
     for link, entry in exchanges(facts):
         ours, theirs = entry["marks"], replies.get((*link, entry["salt"] | REPLY))
         if not theirs:
             good = entry["true"] and theirs is not None
         elif theirs == ours:
-            good = not entry["true"] or (*link, entry["salt"]) in grew or not must_be_ready(facts, link[0], link[2])
+            good = not entry["true"] or has_gained_votes(facts, entry) or not must_be_ready(facts, link[0], link[2])
         else:
             last = facts.reads[link[0], link[2]][-1][1]
             ends = [len(set().union(*(v for key, v in last.items() if key[1] == c))) for c in range(len(ours))]
             agree = (b[0] <= end and (a == b or not a[0] == b[0] == end) for a, b, end in zip(ours, theirs, ends))
             good = len(theirs) == len(ours) and all(agree)
         yield None if good else f"node {link[0]}, {moment(entry['at'])}: marks {theirs} for {ours}"
+    agreed = {node for (node, *_), marks in replies.items() if not marks}
+    for node in {link[0] for link, _ in exchanges(facts)}:
+        yield None if node in agreed else f"node {node} has never agreed"
 
 
 def originals_get_a_got(facts):
