@@ -107,10 +107,12 @@ class Client:
             await self.call("post", node, SINGLES, singles, case="split")
 
     async def follow(self, node, topic):
+        # A node off the roster tells only a client with the token which of its validators to split.
+        headers = {"Authorization": f"Bearer {hosts.API_TOKEN}"} if topic == "split" else {}
         while True:
             with contextlib.suppress(*FAILURES):
                 path = f"/sealcast/v1/events?topics={topic}"
-                async with self.http.get(url(node, path), timeout=aiohttp.ClientTimeout()) as stream:
+                async with self.http.get(url(node, path), headers=headers, timeout=aiohttp.ClientTimeout()) as stream:
                     async for line in stream.content:
                         if line.startswith(b"data:"):
                             entry = self.record.add(f"{topic} event", node=node, reply=json.loads(line[5:]))
