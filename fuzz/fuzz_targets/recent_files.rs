@@ -8,8 +8,11 @@
 mod files;
 #[path = "../../crates/node/src/recent/records.rs"]
 mod records;
-mod history {
+mod best {
     pub(crate) use node::Best;
+}
+mod history {
+    use node::Best;
 
     pub(crate) struct Ended {
         pub(crate) aggregates: std::sync::Arc<[Best]>,
