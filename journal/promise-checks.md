@@ -7,14 +7,64 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 
 ```bash
 cargo build --release -p sealcast-operator && cp target/release/sealcast-operator /tmp/checked
-SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 35 runs on fresh seeds, over 25 minutes on six cores, 2 GB under runs/
+SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 41 runs on fresh seeds, over 25 minutes on six cores, 2 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
 ```
 
 Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
-Give a newly broken promise its bug's number in the list, and add a section here. Never play a failed run again to make it pass.
+Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
+
+## Three fixes attacked, and nodes short of CPU
+
+A model that wrote none of the code attacked the three fixes of the next section, and played most of the audit, with two new runs: `starved` and `upgraded`. The binary was of the dev profile.
+**All runs had two cores, and most shared them with a second run,** which is fewer than the audit's client needs. No signer signed a conflict, and no aggregate was false.
+At `32e6b7f3` the scripts that had shown the faults of 0.1.0 passed, given the nonce and `keys begin-record`: eleven cases of wrong answers, the late launch, the ceiling of checks and 200 readers. Nine cases of files passed at `1c6ecaa3`.
+
+### What was found
+
+1. **A wrong registry for good.** The first start after an upgrade had a network file that lacked one node. That node's deposits went into the log with no operator, and under the right file the log still won.
+   A chain's post under such a file did the same. A change now lists the operators that it left out, and is taken again if one is on the roster. Kills, failed writes and syncs, a full disk, a torn log and wrong clocks lost nothing.
+2. **A node that was merely behind served half a slot as final.** It restarted with 50 confirmed votes that no peer had, and got its peers' digests of 50 others, but no packet with votes. Digests were compared by count, in the node and in the core.
+   In a resumed slot the node now counts only votes that a peer has sent or shown. The core still goes by count, so by reading, new votes of a node's clients can hide as many in a slot that it has not resumed. A rival batch excused no other vote.
+3. **A vote was denied** that a node other than its operator had confirmed before a restart. The limits excused that, but the vote was on its disk. [It is now named](limits-read-again.md#the-nine-that-are-left).
+
+The fix of the false alert held: a vote that a pause costs just after a restart is still counted. The three fixes above are the tester's own, and nobody else has tried them.
+
+### The runs
+
+| binary | run and seed | result |
+| --- | --- | --- |
+| `32e6b7f3` | upgraded 493855889; asked 309155489 and 873574511, one clause each | **failed** by findings 1, 2 and 3 |
+| | asked 49012708, rebooted 331035810, one clause each | passed |
+| that, with the fixes | upgraded 493855889, asked 943096651, restarts 295014515, starved 606841284, restored 348215711, rebooted 415461652, quorums 381161613, members 13360582, newcomers 847433025, unseen 149247507 | passed |
+| | flood 93983471 | **failed.** The client was up to 740 ms late: 49 late readings, 17 undecided, 4 votes of remote signers that were late out of its proxy, and 3 digests sent after their slot. `packed_forms_agree` broke once by its own fault (below) |
+| `1c6ecaa3` | upgraded 21664711, asked 841250831, keys 593417342, rebooted 393023852, restored 521877220, beacons 343805030, small 329888345, operators 961508109, confirmed 686143256, changes 448579053, alone 204229772, leaps 199150994, late 434547944, skew 678823797 | passed |
+| | spares 748054094, harsh 43532211 | **failed** in P100 and P97 only, as before |
+| | rest 808138671 | **failed:** two misses of 217 across a single bridge in twelve rows. One of those nodes had all votes 80 ms late. That fits [bug 49](bugs/49-bridges.md), but 0.1.0 had none, on more cores. Not traced further |
+| | overlaps 623240056 | **failed.** The client followed `split` events with no token, which a builder now refuses, so it never sent a builder's batch again. It also stood still for 1.7 s. With the token, and alone on the cores, that seed passes |
+| | pauses 766021306, mergers 520075863, bridges 733093288 | **failed** in `every_node_was_read` only |
+| | doubled 373995837 | 12 cases **undecided,** with the client up to 490 ms late |
+| | honest 363521203 | **failed:** one of 20 votes that were sent in turn missed the deadline. Replies took about 90 ms, so it was sent at 0.57 of the slot |
+| | hostile 139012269 | **failed:** `answers_keep_to_their_quota` found no case, since no follower had asked its merger by a tenth of the slot. Why not was not traced |
+| | builders 24120769 | **failed** in late readings, and two remote signers' votes of slot 1, which go through the client |
+| | crashes 741532028 | passed |
+
+Not played: `plain`, `shared-keys`, `beacon`, `stops`, `one-way`, `last-holder`, `last-follower`, `lab` and `simulated`. Those, and all that failed by a late client, need about four cores each.
+`starved` stops each node for four turns of 10 ms in five, and some for 39 in 40. Its load is the audit's, which is light, so it tries late and slow nodes and not a collapse.
+
+### Equal marks, traced
+
+`digests_are_as_documented` once failed at 0.1.0 with a reply whose marks equalled ours (`plain` 356349619, `flood` 93983471). Those records are gone, and it did not recur. But in `flood` above, 33 of 645 true digests got such a reply, and each time the node's reading changed during the exchange.
+It had counted votes that its digest did not hold yet, and then rightly does not agree. The clause excused that in all but a slot's fourth exchange. A late client gets that far: 37 times here, 5 of them with a change. So a right node would fail about one run in three (calculated).
+
+| clause | change | why |
+| --- | --- | --- |
+| `digests_are_as_documented` | The fourth exchange is excused like the others. In return the next reading must have more votes, and not merely differ, and each node must agree at some time. One more plant | See above |
+| `packed_forms_agree` | If the node's clock is still in the slot, the reply must lie between the readings before and after it | It demanded the final votes of a node whose clock was a slot behind |
+
+On the record of `flood`, both catch all their plants. **No second reader has checked either change.**
 
 ## The time, quorums, members and boot
 
@@ -32,7 +82,7 @@ No key voted twice, no vote was denied, no quorum was early or told twice, and n
 3. **A false alert.** If the wait for the peers' time outlasted the slot of a restart, the node warned of `signer_late` and raised `sealcast_own_votes_left_out_total`, though that vote had been delivered. A barred slot no longer counts as missed.
 4. **The manual promised that a node's certificates show both quorums** where a third of the stake votes twice. All three nodes showed only the value that they had counted first. The manual now says so: a node is not owed an equivocator's second vote.
 
-No second tester has tried those three fixes.
+A second tester has [tried those three fixes](#three-fixes-attacked-and-nodes-short-of-cpu).
 
 ### The runs
 
