@@ -31,7 +31,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 .assignment(ValidatorIndex(0));
         }
         let values = feed.values(Slot(slot));
-        assert!(values.is_empty() || empty.give_slot(SlotUpdate { slot: Slot(slot), values }, Default::default(), now).is_ok());
+        assert!(
+            values.is_empty()
+                || empty.give_slot(SlotUpdate { slot: Slot(slot), values }, Default::default(), now).is_ok()
+        );
     }
     feed.save_recent().unwrap();
 });

@@ -3,17 +3,23 @@
 //! An input is the replies to one slot's requests, with `|` between them. Each is three bytes of status, and a body.
 #![no_main]
 
-// It is private to its crate, and needs only these four names from there.
+// These are private to their crate, and need only the names that are imported below.
 #[path = "../../crates/signer/src/remote/client.rs"]
 #[allow(dead_code, reason = "the signer uses more of it")]
 mod client;
+#[path = "../../crates/signer/src/remote/status.rs"]
+#[allow(dead_code, reason = "the signer uses more of it")]
+mod status;
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bls::SecretKey;
 use futures::StreamExt;
-use signer::{CommitteeAggregate, Duty, Key, Membership, Monotonic, Options, Progress, Signer, manager};
+use signer::{
+    CommitteeAggregate, Duty, Key, Membership, Monotonic, Options, PeersTime, Progress, Signer, credentials,
+    manager,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -42,7 +48,7 @@ async fn play_signer(url: String) -> Option<()> {
     let spec = Spec { genesis_time: 0, genesis_validators_root: Default::default(), ..Spec::larchmont() };
     let node = client::Client::new(&url, None, None, Duration::from_millis(100)).unwrap();
     node.greet(&spec).await.ok()?;
-    let (chain_slot, head) = (node.chain_slot().await.ok()?, node.head(SLOT).await.ok()??.value);
+    let (status, head) = (node.status().await.ok()?, node.head(SLOT).await.ok()??.value);
     let found = node.indices(&KEYS.each_ref().map(|key| key.public().into())).await.ok()??;
     let duties = node.duties(&spec, SLOT, &[0, 1, 2].map(ValidatorIndex), None).await.ok()??;
     let failures = node.submit::<()>(client::BATCHES, &[]).await.ok()??;
@@ -59,7 +65,7 @@ async fn play_signer(url: String) -> Option<()> {
     let mut signer = Signer::open(signer::Bls, spec.clone(), KEYS.to_vec(), store, options).unwrap();
     signer.follow(Progress::default());
     *now.lock().unwrap() = spec.slot_start(SLOT);
-    let (slot, unsure_by) = chain_slot.map(|(rough, _)| rough).unzip();
+    let (slot, unsure_by) = status.map(|it| (it.slot, it.unsure_by)).unzip();
     signer.follow(Progress { slot, unsure_by: unsure_by.unwrap_or(0), source: Some(head.source.epoch) });
     signer
         .identify(|key| found.iter().find(|(listed, _)| *listed == PublicKeyBytes::from(key)).map(|it| it.1));

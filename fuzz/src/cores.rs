@@ -132,7 +132,6 @@ impl Said {
             |it: Message| Subject { committee: it.committee, value: it.value.name(), seats: it.seats };
         Some(match self {
             Said::Votes(votes, how) => {
-                use Delivery::*;
                 let (it, how) = (votes.message(slot), usize::from(how % 6));
                 Item::Votes(
                     subject(it.clone()),
