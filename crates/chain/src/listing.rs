@@ -66,6 +66,10 @@ impl NodeRecord {
             Self::Entry(node) => {
                 RosterNode { seq: held(node).map_or(0, |it| it.seq).max(node.seq), ..node.clone() }
             }
+            // A network file holds no larger number.
+            Self::Signed(Signed { stake: Some(stake), .. }) if i64::try_from(stake.value).is_err() => {
+                return Err(format!("its stake is over {}; use a larger unit", i64::MAX));
+            }
             Self::Signed(Signed { enr, stake }) => {
                 let mut node = RosterNode::from_record(enr, spec)?;
                 node.stake = held(&node).map_or(0, |it| it.stake);
@@ -238,6 +242,17 @@ mod tests {
         let (taken, refused) = sift(&Roster::try_from(vec![node((1, 1))]).unwrap(), &records);
         assert_eq!(Vec::from_iter(taken.iter().map(|it| it.stake)), [7, 7, 8, 0]);
         assert_eq!(Vec::from_iter(refused.into_keys()), [2, 5]);
+    }
+
+    #[test]
+    fn a_stake_that_no_network_file_can_hold_refuses_only_its_record() {
+        let records = [(2, 1 << 63), (3, (1 << 63) - 1)].map(|(port, value)| {
+            let identity = libp2p_identity::ed25519::Keypair::generate();
+            let enr = node((0, port)).to_record(&identity, &Spec::larchmont()).unwrap();
+            NodeRecord::Signed(Signed { enr, stake: Some(MaybeQuoted { value }) })
+        });
+        let (taken, refused) = sift(&Roster::try_from(vec![node((1, 1))]).unwrap(), &records);
+        assert_eq!((taken.len(), Vec::from_iter(refused.into_keys())), (1, vec![0]));
     }
 
     #[test]

@@ -41,6 +41,9 @@ impl RosterNode {
     /// The entry in a record, if its node has signed it for the network of `spec`.
     pub fn from_record(text: &str, spec: &Spec) -> Result<Self, String> {
         let record: Enr = text.parse().map_err(|error| format!("it is no signed node record: {error}"))?;
+        if record.public_key().is_weak() {
+            return Err("anyone can sign with its key".into());
+        }
         if record.get_decodable(NETWORK) != Some(Ok(spec.genesis_validators_root.0)) {
             return Err("it is signed for another network; make it with this network's file".into());
         }
@@ -90,6 +93,14 @@ mod tests {
             let record = RosterNode { stake: 5, ..node.clone() }.to_record(&identity, &spec).unwrap();
             assert_eq!(RosterNode::from_record(&record, &spec), Ok(node));
         }
+    }
+
+    #[test]
+    fn a_record_that_anyone_could_have_signed_is_refused() {
+        // Its key and its signature's point are the curve's neutral element.
+        let record = "enr:-HK4QAEAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA\
+                      AAAAAAAAAAAAAAABh2VkMjU1MTmgAQAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACCaWSCdjQ";
+        assert!(RosterNode::from_record(record, &Spec::larchmont()).unwrap_err().contains("anyone can sign"));
     }
 
     #[test]
