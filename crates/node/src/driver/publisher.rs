@@ -186,7 +186,7 @@ impl Publisher {
         };
         // A vote that was signed shows that its key is running, whether or not it could be counted.
         if refused.is_none_or(|(why, _)| !why.convicts()) {
-            self.entered(message);
+            self.name_voters(message);
         }
         if let Some(view) = self.handle.view(message.slot()) {
             self.own_votes.judged(&self.handle.0.ledger, &view, &submitted, refused);
@@ -226,8 +226,8 @@ impl Publisher {
         }
     }
 
-    /// Notes a message from our signer, a client or a guest, for those who ask whose votes have entered here.
-    fn entered(&mut self, message: &Message) {
+    /// Notes a message for those who ask who has voted.
+    fn name_voters(&mut self, message: &Message) {
         if let Some(view) = self.handle.view(message.slot()) {
             self.handle
                 .0
@@ -351,7 +351,13 @@ impl Publisher {
         {
             running.has_votes_of_fellows = true;
             self.own_votes.came_from_a_guest(message);
-            self.entered(message);
+            self.name_voters(message);
+        }
+        // It may not reach every node, and the one through which it entered may be gone by the time that they ask.
+        if let Event::Accepted { from: Source::Peer(Peer::Node(_)), message, answer: false } = event
+            && self.handle.view(message.slot()).is_some_and(|view| now > view.at(LAST_OWED))
+        {
+            self.name_voters(message);
         }
         self.keep_piece(event);
         if let Event::Arrived { from: Source::Peer(Peer::Node(_)), message } = event
@@ -608,6 +614,24 @@ mod tests {
         publisher.event(Time(1), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
         publisher.verdict(0, &Verdict::Counted);
         assert!(node.0.ledger.are_confirmed(Slot(0), ValidatorIndex::all(1)));
+    }
+
+    #[test]
+    fn a_merger_names_the_votes_that_are_pushed_to_it_too_late_to_reach_everyone() {
+        let (view, (_folder, node)) = (Arc::new(one_committee_of(3)), Handle::idle());
+        let mut publisher = Publisher::new(node.clone(), mpsc::channel(1).0, true);
+        publisher.slot_prepared(Slot(0), vec![view.clone()]);
+        for (seat, share, answer) in [(0, 0.7, false), (1, 0.9, false), (2, 0.9, true)] {
+            let (value, seats) = (Value::new(Default::default()), Seats::one(Seat(seat)));
+            let message =
+                Arc::new(Message { committee: 0, value, seats, signature: [7; 96], form: Form::Single });
+            let from = Source::Peer(Peer::Node(NodeId(1)));
+            publisher.event(view.at(share), &Event::Accepted { from, message, answer });
+        }
+        let (question, later) =
+            (crate::inquiry::Question { slot: Slot(0), from: 0 }, node.chain().spec().slot_start(Slot(1)));
+        let answer = node.0.witness.lock().answer(question, (later, later), None);
+        assert_eq!(answer.unwrap().validators, [1..=1]);
     }
 
     /// Whether a node that has resumed a slot with seats 3 and 4 may serve it, if a peer's digest shows so many votes,
