@@ -29,6 +29,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [other-clients](other-clients.md) | What must the signer guard under Gloas, and what do other clients and beacon nodes need? |
 | [stake](stake.md) | Where is stake counted, and what must a root commit to so that no quorum can be faked? |
 | [scheduler](scheduler.md) | Why did repair feed on itself after a fault, and how does a network under load notice a split? |
+| [waves](waves.md) | Where do a healthy slot's frames go, and which could be spared? |
+| [orphans-and-censors](orphans-and-censors.md) | Why did a full network miss in a split, and a censor do more harm in its second slot? |
 | [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
 | [growing-registry](growing-registry.md) | Why did a validator that joined cost 17 kB, and a check at every start? |
