@@ -33,6 +33,8 @@ The last was made for what [real machines](eight-hundred.md) showed: a few nodes
 ## What failed, or was not built
 
 - **A row that waits whenever a tenth of its sources are missing** gained nothing on the day, and took a tidy slot's p99 from 296 to 336 ms (800 nodes). Validators that are offline look like missing sources.
+- **Our first form lost votes.** A merger took whatever came with the last wave for a straggler. A second reader showed that a vote which was cast in time, and whose first frames were lost, then never reached half of 48 nodes.
+  Now only its source can mark a vote as last, and anyone's unmarked copy undoes that. The same reader found that `liveness` could deny such a vote, so mergers now name those too.
 - **We guessed that late cells caused the false alerts.** With that mended, 17 of the 20 frames were left. The cause was the second pulse.
 - **One wave after the deadline in place of two** would save about 55 frames (calculated). Every late vote would then have 960 ms for repair, where most now have 1,333, so we kept both.
 

@@ -132,7 +132,7 @@ impl Said {
             |it: Message| Subject { committee: it.committee, value: it.value.name(), seats: it.seats };
         Some(match self {
             Said::Votes(votes, how) => {
-                let (it, how) = (votes.message(slot), usize::from(how % 6));
+                let (it, how) = (votes.message(slot), usize::from(how % 8));
                 Item::Votes(
                     subject(it.clone()),
                     it.signature,
@@ -144,6 +144,8 @@ impl Said {
                         Delivery::Wave,
                         Delivery::LateAnswer,
                         Delivery::LateWave,
+                        Delivery::Last,
+                        Delivery::LastWave,
                     ][how],
                 )
             }
@@ -152,7 +154,7 @@ impl Said {
             Said::Want(votes, how, loose) => {
                 let Message { committee, seats: wanted, .. } = votes.message(slot);
                 use WantKind::{Cover, Fine, Follow, Gather, Only, Rest};
-                let kind = [Follow, Rest, Only, Fine, Gather, Cover][usize::from(how % 6)];
+                let kind = [Follow, Rest, Only, Fine, Gather, Cover][usize::from(how % 8)];
                 let loose = Seat::all(16).filter(|seat| loose >> seat.0 & 1 == 1).collect();
                 Item::Want(Want { committee, kind, wanted, loose })
             }

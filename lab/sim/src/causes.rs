@@ -189,7 +189,7 @@ impl Exchanges {
         let is_at_home = grid.merges(NodeId(to), subject.committee) && grid.row_of(NodeId(to)) == home;
         match (form, delivery) {
             (Form::Merge, _) => by_lateness(Cause::Cells, Cause::LateCells),
-            (_, Delivery::Wave | Delivery::LateWave) => Cause::Pieces,
+            (_, Delivery::Wave | Delivery::LateWave | Delivery::LastWave) => Cause::Pieces,
             _ if is_at_home => by_lateness(Cause::Originals, Cause::LateOriginals),
             _ => Cause::Copies,
         }

@@ -484,3 +484,24 @@ fn the_early_total_of_a_merger_that_stops_makes_no_follower_late() {
     assert_eq!(late_after_a_restart_of_both_mergers(false), 0);
     assert_eq!(late_after_a_restart_of_both_mergers(true), 0, "its followers were late");
 }
+
+#[test]
+fn a_vote_by_three_quarters_slot_reaches_everyone_although_it_comes_with_the_last_wave() {
+    for (delay, lost_until) in [(40, 3350), (40, 3550), (20, 3750)] {
+        let shape = sealcast_protocol::Shape { row_size: 4, mergers: 2 };
+        let plan =
+            Plan { nodes: 48, shape, validators: 192, committees: 1, delay: delay * MS, ..Plan::default() };
+        let (mut world, source) = (World::new(plan), 36);
+        for nth in 0..2 {
+            world.run_until(world.at(nth, 1000));
+            (0..48).filter(|at| nth == 0 || *at != source).for_each(|at| world.vote(at));
+        }
+        world.run_until(world.at(1, 2990));
+        world.vote(source);
+        world.loses = Box::new(move |from, _, _| from == source);
+        world.run_until(world.at(1, lost_until));
+        world.loses = Box::new(|_, _, _| false);
+        world.run_until(world.at(1, 3999));
+        assert!((0..48).all(|at| world.count(at, world.slot(1)) == 192), "{delay} ms, until {lost_until}");
+    }
+}

@@ -16,22 +16,24 @@ pub(crate) struct Relabel;
 
 impl<P: Point> Attack<P> for Relabel {}
 
-/// The frame with all its votes called late, or none. What is no frame stays as it is.
+/// The frame with owed votes called late and late ones last, or with none called late. What is no frame stays as it is.
 pub(crate) fn relabel(bytes: Bytes, as_late: bool, log: &Log) -> Bytes {
-    use Delivery::{Answer, Late, LateAnswer, LateWave, Urgent, Wave};
+    use Delivery::{Answer, Last, LastWave, Late, LateAnswer, LateWave, Urgent, Wave};
     let Ok(mut frame) = Frame::decode(&bytes) else { return bytes };
     for item in &mut frame.items {
-        if let Item::Votes(.., delivery) = item
-            && delivery.is_late() != as_late
-        {
-            *delivery = match *delivery {
-                Urgent => Late,
-                Late => Urgent,
-                Answer => LateAnswer,
-                LateAnswer => Answer,
-                Wave => LateWave,
-                LateWave => Wave,
-            };
+        let Item::Votes(.., delivery) = item else { continue };
+        let lie = match (*delivery, as_late) {
+            (Urgent, true) => Late,
+            (Answer, true) => LateAnswer,
+            (Wave, true) => LateWave,
+            (Late, true) => Last,
+            (LateWave, true) => LastWave,
+            (Late | Last, false) => Urgent,
+            (LateAnswer, false) => Answer,
+            (LateWave | LastWave, false) => Wave,
+            (same, _) => same,
+        };
+        if std::mem::replace(delivery, lie) != lie {
             log.count(AttackKind::Relabel, "messages mislabelled");
         }
     }

@@ -139,6 +139,8 @@ fn a_relabeller_changes_only_whether_votes_are_called_late() {
     let owed = frame([Delivery::Urgent, Delivery::Answer, Delivery::Wave]);
     let late = frame([Delivery::Late, Delivery::LateAnswer, Delivery::LateWave]);
     assert_eq!(relabel(owed.clone(), true, &Log::default()), late);
+    let last = frame([Delivery::Last, Delivery::LateAnswer, Delivery::LastWave]);
+    assert_eq!(relabel(late.clone(), true, &Log::default()), last);
     assert_eq!(relabel(late, false, &Log::default()), owed);
 }
 

@@ -429,6 +429,15 @@ impl<P: Point> SlotState<P> {
             duty.holding.owe(&gained, &duty.pool);
         }
         let is_late = gained.is_disjoint(duty.holding.owed());
+        // An earlier life may have released it in time.
+        if is_late
+            && times.spares_last_wave()
+            && matches!(route, Route::Own(at) if times.is_due_by_end(at) || scene.is_joined_late)
+        {
+            duty.holding.owe_by_end(&gained);
+            self.has_only_stragglers = false;
+        }
+        let is_straggler = is_late && duty.stragglers(&message.seats, scene).len() == message.seats.len();
         io.trace(Event::Accepted { from, message: message.clone(), answer: route == Route::Answer });
         io.emit(Output::Grew(scene.slot(), committee));
         self.timers.grew_at = io.now;
@@ -442,13 +451,7 @@ impl<P: Point> SlotState<P> {
         }
         if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(committee)) {
             self.totals.grew(is_late, io.now);
-            // What comes by any other way is repair, and may have been cast in time.
-            let is_on_usual_way = match (route, from) {
-                (Route::Column, Source::Peer(peer)) => place.row_of(peer) == home,
-                _ => route != Route::Answer && home == Some(place.row),
-            };
-            let is_straggler = is_late && is_on_usual_way && io.now >= times.stragglers;
-            self.has_only_stragglers &= is_straggler;
+            self.has_only_stragglers &= is_straggler && io.now >= times.stragglers;
             // No total will show it to its source, so this is its receipt.
             if let (true, Route::Carried(_), Source::Peer(source)) = (is_straggler, route, from) {
                 let subject =
@@ -465,6 +468,9 @@ impl<P: Point> SlotState<P> {
                 duty.carrier.carry(message.clone(), home, wave, true);
                 if from == Source::Api {
                     duty.carrier.answer_for_last();
+                }
+                if is_straggler {
+                    duty.carrier.spare_last();
                 }
                 if !is_held {
                     duty.carrier.hasten_last();

@@ -193,7 +193,7 @@ impl<P: Point> SlotState<P> {
         if message.form != Form::Merge {
             return Ok(match delivery {
                 _ if is_asked_for => Route::Answer,
-                Delivery::Wave | Delivery::LateWave if is_in_column => Route::Column,
+                Delivery::Wave | Delivery::LateWave | Delivery::LastWave if is_in_column => Route::Column,
                 _ => Route::Carried(now),
             });
         }
@@ -233,6 +233,9 @@ impl<P: Point> SlotState<P> {
         let route = self.route(peer, &message, delivery, io.now)?;
         // Whatever its sender says, what comes by one-third slot is owed.
         let is_late = delivery.is_late() && io.now > self.scene.times.third + TICK;
+        if !delivery.is_last() && (is_late || io.now >= self.scene.times.stragglers) {
+            self.owe_by_end(&message, io.now);
+        }
         if !is_late && matches!(peer, Peer::Node(_)) {
             let duty = &mut self.duties[usize::from(committee)];
             duty.holding.owe(&message.seats, &duty.pool);

@@ -50,7 +50,7 @@ struct Parcel {
     is_late: bool,
     /// Whether a late one leaves only with a wave.
     is_for_wave: bool,
-    /// Whether it has left so late that no total will show it.
+    /// Whether it was cast so late that no total will show it.
     is_straggler: bool,
 
     /// Nothing is done for it until its late wave, or while its gatherers may be busy with it.
@@ -123,6 +123,13 @@ impl Carrier {
     pub(crate) fn answer_for_last(&mut self) {
         if let Some(parcel) = self.parcels.last_mut() {
             parcel.is_clients = true;
+        }
+    }
+
+    /// The last that was given need not reach everyone.
+    pub(crate) fn spare_last(&mut self) {
+        if let Some(parcel) = self.parcels.last_mut() {
+            parcel.is_straggler = true;
         }
     }
 
@@ -308,7 +315,7 @@ impl Carrier {
             {
                 parcel.copies = parcel.copies.max(scene.place.witnesses());
             }
-            parcel.is_straggler |= is_new && parcel.is_late && now >= scene.times.stragglers;
+
             let is_shown = seats.is_disjoint(&self.unshown)
                 || (parcel.is_straggler && seats.is_disjoint(&self.unconfirmed));
             let is_stale = is_stale || std::mem::take(&mut parcel.has_waited);
@@ -333,7 +340,11 @@ impl Carrier {
                 }
                 // On a full uplink, every original leaves once before any leaves twice.
                 let turn = if rank == 0 && is_new { Turn::Wave } else { Turn::Repair };
-                let delivery = if is_late { Delivery::Late } else { Delivery::Urgent };
+                let delivery = match (is_late, parcel.is_straggler) {
+                    (true, true) => Delivery::Last,
+                    (true, false) => Delivery::Late,
+                    (false, _) => Delivery::Urgent,
+                };
                 if forwards.push(&parcel.message, &[node], (delivery, turn), io) {
                     io.probe(node, scene.slot(), turn);
                     // The ceiling keeps room for our own to reach both twins, of whom the first may be dead.

@@ -55,6 +55,7 @@ pub(crate) struct Wave<'a, P> {
     pub(crate) held_back: &'a Seats,
     pub(crate) to: &'a [NodeId],
     pub(crate) owed: &'a Seats,
+    pub(crate) stragglers: &'a Seats,
     /// Whether it goes to our twin alone, so that the column is yet to be told.
     pub(crate) is_for_twin: bool,
     /// Whether it is our turn to push merges, which it is not in a column that has taken over.
@@ -144,8 +145,13 @@ impl Cells {
         let is_tiny = members.size() <= TINY_COMMITTEE;
         let is_ours = |gained: &Seats| !is_tiny && gained.is_subset(&subtree) && gained.is_disjoint(&apart);
         let ours: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_ours(gained)).collect();
-        // Late votes have a cell of their own, so that they are never in the way of owed ones.
-        for seats in [free.intersection(wave.owed), free.difference(wave.owed)] {
+        // Late votes have a cell of their own, so that they are never in the way of owed ones. So have stragglers.
+        let mut classes = vec![free.intersection(wave.owed), free.difference(wave.owed)];
+        if !wave.stragglers.is_empty() {
+            classes[1].remove(wave.stragglers);
+            classes.push(free.intersection(wave.stragglers));
+        }
+        for seats in classes {
             for tally in wave.pool.tallies() {
                 let news =
                     ours.iter().filter(|(it, gained)| it.value == tally.value && !gained.is_disjoint(&seats));
@@ -270,8 +276,12 @@ impl Cells {
         io: &mut Io<P>,
     ) {
         let is_merge = sum.as_ref().is_some_and(|sum| sum.form == Form::Merge);
-        let how = |it: &Message| {
-            (if it.seats.is_disjoint(wave.owed) { Delivery::LateWave } else { Delivery::Wave }, Turn::Wave)
+        let how = |it: &Message| match it.seats.is_disjoint(wave.owed) {
+            true if !wave.stragglers.is_empty() && it.seats.is_subset(wave.stragglers) => {
+                (Delivery::LastWave, Turn::Wave)
+            }
+            true => (Delivery::LateWave, Turn::Wave),
+            false => (Delivery::Wave, Turn::Wave),
         };
         if let Some(sum) = sum.filter(|_| !is_merge || spend(&mut self.merges, quota)) {
             if is_merge && !wave.may_push_merges {

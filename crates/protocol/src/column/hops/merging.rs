@@ -46,6 +46,19 @@ impl<P: Point> SlotState<P> {
         }
     }
 
+    /// These votes are no stragglers, whatever another has said. So our followers get those that we have kept from them.
+    pub(crate) fn owe_by_end(&mut self, message: &Message, now: Time) {
+        let (duty, times) = (&mut self.duties[usize::from(message.committee)], &self.scene.times);
+        if times.spares_last_wave()
+            && !duty.holding.owe_by_end(&message.seats).is_disjoint(duty.pool.seen())
+            && duty.i_merge
+            && now >= times.stragglers
+        {
+            self.totals.grew(true, now);
+            self.has_only_stragglers = false;
+        }
+    }
+
     /// Has the column told of these counted votes in the next wave.
     pub(crate) fn gather(&mut self, message: &Arc<Message>, gained: Seats, is_late: bool, now: Time) {
         let duty = &mut self.duties[usize::from(message.committee)];
@@ -113,7 +126,9 @@ impl<P: Point> SlotState<P> {
             to.sort_by_cached_key(|node| Reverse(io.peers.distance(place.region_of(*node))));
             let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
             let (owed, may_push_merges) = (duty.holding.owed(), place.i_merge_first(committee));
-            let wave = Wave { committee, pool, held_back, to: &to, owed, is_for_twin, may_push_merges };
+            let stragglers = &duty.stragglers(pool.seen(), scene);
+            let wave =
+                Wave { stragglers, committee, pool, held_back, to: &to, owed, is_for_twin, may_push_merges };
             duty.cells.send(&wave, &mut duty.forwards, scene, io);
             duty.takeover.add_cells(duty.cells.take_for_askers());
             // Other rows' pieces wait for one-third slot.

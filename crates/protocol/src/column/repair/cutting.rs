@@ -184,10 +184,7 @@ impl<P: Point> Duty<P> {
         };
         self.cuts.ask_gatherers(self.committee, &needed, &stuck, &mut self.requests, scene, io);
 
-        if io.now < scene.times.third
-            && let Some(node) = self.walk.drop_hasty(io.turnout * members.size() as f64)
-        {
-            io.memory.shun(node, scene.slot());
+        if io.now < scene.times.third && self.walk.drop_hasty(io.turnout * members.size() as f64) {
             self.follow_more(1, scene, io);
         }
         let mut useful = self.walk.end_turn(io.now, &scene.times);

@@ -11,6 +11,8 @@ use crate::column::hops::carrier::Carrier;
 pub(crate) struct Holding {
     /// The seats that anyone has sent as timely. Each piece lies wholly inside or outside them.
     owed: Seats,
+    /// The late seats that anyone has sent as due to everyone by the slot's end.
+    due_by_end: Seats,
     /// The seats of the sums that wait for their check. A slow node would else ask for them again, and mislead its peers.
     coming: Seats,
     /// What we have held of the owed votes, and of all.
@@ -42,6 +44,18 @@ impl Holding {
             pool.touching(&counted).for_each(|(_, piece)| self.owed.add(&piece.seats));
             self.owed.add(seats);
         }
+    }
+
+    /// These late votes may have been cast by three-quarters slot. Returns those that have been taken for stragglers.
+    pub(crate) fn owe_by_end(&mut self, seats: &Seats) -> Seats {
+        let news = self.stragglers(seats);
+        self.due_by_end.add(&news);
+        news
+    }
+
+    /// Those of these seats that were cast later than that, by the word of all who have sent them.
+    pub(crate) fn stragglers(&self, seats: &Seats) -> Seats {
+        seats.difference(&self.owed).difference(&self.due_by_end)
     }
 
     /// Records what digests compare: the votes that the network has, as far as we know.

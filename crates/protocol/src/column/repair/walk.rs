@@ -146,15 +146,16 @@ impl Walk {
         std::mem::take(&mut self.held)
     }
 
-    /// Gives up the first supplier if it has sent so few of the `expected` votes. Returns it.
-    pub(crate) fn drop_hasty(&mut self, expected: f64) -> Option<NodeId> {
-        let sent: usize = self.held.iter().map(|it| it.message.seats.len()).sum();
+    /// Gives up the first supplier if it has sent so few of the `expected` votes. Returns whether it did.
+    pub(crate) fn drop_hasty(&mut self, expected: f64) -> bool {
+        let theirs = self.held.iter().filter(|it| self.is_supplier(it.from));
+        let sent: usize = theirs.map(|it| it.message.seats.len()).sum();
         if self.has_total || self.hasty.is_some() || sent == 0 || sent as f64 >= THIN * expected {
-            return None;
+            return false;
         }
         self.hasty = self.supplier.map(|node| Source::Peer(Peer::Node(node)));
-        self.thin.append(&mut self.held);
-        self.supplier
+        self.thin.extend(self.held.extract_if(.., |it| Some(it.from) == self.hasty));
+        true
     }
 
     /// When the sums that wait are next due.

@@ -27,6 +27,7 @@ impl Merger {
         }
         let (pool, held_back) = (&self.pool, &self.held_back);
         let wave = Wave {
+            stragglers: &Seats::new(),
             committee: 0,
             pool,
             held_back,

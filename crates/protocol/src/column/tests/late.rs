@@ -6,7 +6,7 @@ use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, Size, request, sum};
 use super::*;
 use crate::column::place::WITNESSES;
-use crate::wire::Delivery::{Late, LateAnswer, LateWave, Wave};
+use crate::wire::Delivery::{Last, Late, LateAnswer, LateWave, Wave};
 use crate::wire::Mark;
 
 /// A seat of row 0, which the follower's total lacks.
@@ -198,7 +198,7 @@ fn followed(size: Size, millis: u64) -> Node {
 fn a_vote_after_three_quarters_slot_goes_to_the_column_and_to_builders_and_its_source_is_told() {
     for (size, millis, is_for_all) in [(Large, 3050, true), (Large, 3610, false), (Small, 3610, true)] {
         let mut node = followed(size, millis);
-        node.hear(15, [sum(200..201, Late)]);
+        node.hear(15, [sum(200..201, Last)]);
         node.run_until(3990);
         let given = node.given(200);
         assert!(given.contains(&0) && given.contains(&500));
@@ -208,11 +208,17 @@ fn a_vote_after_three_quarters_slot_goes_to_the_column_and_to_builders_and_its_s
 }
 
 #[test]
-fn what_a_witness_brings_as_late_as_that_still_goes_to_everyone() {
-    let mut node = followed(Large, 3610);
-    node.hear(1, [sum(61..62, LateWave)]);
-    node.run_until(3990);
-    assert!(node.given(61).contains(&FOLLOWER));
+fn what_anyone_sends_unmarked_as_late_as_that_still_goes_to_everyone() {
+    for (first, then) in [(Late, None), (Last, Some(sum(200..201, LateWave)))] {
+        let mut node = followed(Large, 3610);
+        node.hear(15, [sum(200..201, first)]);
+        if let Some(cell) = then {
+            node.run_until(3750);
+            node.hear(15, [cell]);
+        }
+        node.run_until(3990);
+        assert!(node.given(200).contains(&FOLLOWER), "{first:?}");
+    }
 }
 
 #[test]
