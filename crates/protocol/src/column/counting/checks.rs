@@ -432,7 +432,7 @@ impl<P: Point> SlotState<P> {
         // An earlier life may have released it in time.
         if is_late
             && times.spares_last_wave()
-            && matches!(route, Route::Own(at) if times.is_due_by_end(at) || scene.is_joined_late)
+            && matches!(route, Route::Own(at) if at <= times.due_until || scene.is_joined_late)
         {
             duty.holding.owe_by_end(&gained);
             self.has_only_stragglers = false;
