@@ -13,6 +13,30 @@ by the thousand in a partition. Repair has been rebuilt after that run. One mach
 No smaller network can say, since a node's work grows with the validators and the rows. So there are 125 machines of 8 cores with an MTU of 1,500, as for `1eafe69`.
 Each scenario runs once, and a run that misses is not repeated.
 
+## The prediction
+
+Written before any machine was started. All is **simulated,** once, with `--machines 125x8` and one slot of warm-up. Costs are for a node and slot.
+The run is of `0cc6a6a3`. There was time to simulate only the first two scenarios at that commit, and the rest are of `32e6b7f3`, which sends more waves.
+
+| scenario, and the slots simulated | commit, seed | prices | misses | settle p99, ms | frames | kB | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `larchmont`: one | `0cc6a6a3`, 518207 | `fitted` | 0 | 340 | 515 | 132 | 449 |
+| | | `busy-cluster` | 0 | 643 | 677 | 162 | 413 |
+| `-day`: ordinary, late block, no block | `0cc6a6a3`, 518207 | `fitted` | 0, 0, 0 | 1,117 | 639 | 248 | 534 |
+| | | `busy-cluster` | **6, 196, 136** | 1,164 | 858 | 292 | 473 |
+| `-day-faults`: crash, next, partition, heal | `32e6b7f3`, 730411 | `fitted` | **12**, 0, **108,442, 62,155** | never | 1,502 | 617 | 769 |
+| | 730412 | `busy-cluster` | **362, 47, 37,149, 7,792** | 2,360 | 1,880 | 781 | 680 |
+| `-heal`: all three | `32e6b7f3`, 730411 | `fitted` | 0, 0, **59** | 1,194 | 1,462 | 443 | 676 |
+| | 730412 | `busy-cluster` | **29,433**, 0, **2,032** | 2,091 | 1,695 | 517 | 581 |
+| `-2s`: two | `32e6b7f3`, 730411 | `fitted` | 0, 0 | 417 | 577 | 161 | 485 |
+| | 730412 | `busy-cluster` | **8,927, 17,414** | never | 978 | 282 | 503 |
+| a tenth of `larchmont`'s nodes lose power; pause; wake | `32e6b7f3`, 730411 | `fitted` | 0, 0, **101** | 986 to 1,785 | 746 to 1,510 | 194 to 450 | 538 to 790 |
+
+The last simulation was stopped before its partition, and its faults strike single nodes and not whole machines.
+
+The condition for starting was no miss in the first two at `fitted`, and it is met. **But we believe `busy-cluster` more,** for the reasons below.
+So we expect no miss on the tidy day, some hundreds on the realistic one at a few stalled machines, thousands in each partition and at 2 s, and neither goal for settle p99 to be met.
+
 ## Why the simulator had too few frames
 
 With `fitted`, its frames were 22% to 52% under those of the 800 nodes. We read that run's summaries and traces again.
