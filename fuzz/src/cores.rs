@@ -154,7 +154,7 @@ impl Said {
             Said::Want(votes, how, loose) => {
                 let Message { committee, seats: wanted, .. } = votes.message(slot);
                 use WantKind::{Cover, Fine, Follow, Gather, Only, Rest};
-                let kind = [Follow, Rest, Only, Fine, Gather, Cover][usize::from(how % 8)];
+                let kind = [Follow, Rest, Only, Fine, Gather, Cover][usize::from(how % 6)];
                 let loose = Seat::all(16).filter(|seat| loose >> seat.0 & 1 == 1).collect();
                 Item::Want(Want { committee, kind, wanted, loose })
             }
