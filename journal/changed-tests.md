@@ -529,3 +529,44 @@ Two more readers, both models that wrote none of the changes, ran nothing.
 | `stake_that_votes_twice_counts_once_for_each_value` | **Looser, with cause:** it demanded what the forwarding promise forbids. The manual's weaker sentence loosens none of the four promises |
 | `known_issue_60_...` gains the scorecard's 800 nodes, since its four seeds stopped missing | As strict, by a third reader. Those four could miss again unnoticed, and should move to a test that must pass |
 | The devnet's forger posts only a membership's fields, and uses another stray point | Stricter, by the same reader: two planted bugs had gone uncaught. It still ignores the reply, and `Signature::of_order_13` is still the point that sparse weights seldom cancel |
+
+## A second reading of all changes since `32e6b7f3`
+
+These verdicts are model-labelled. The reader wrote none of the changes in the table, and judged them by reading.
+
+| what changed | verdict |
+| --- | --- |
+| `the_sources_of_a_row_turn_to_the_same_stand_in` | **Reversed,** with its rule. It names the one node, and a new test fixes what that pushes. The old test kept one stand-in from checking a whole row's seals, and no unit test bounds that load now |
+| `until_the_cells_have_come_only_the_twin_gets_pieces` | Another rule, as strictly tested: nothing at the old time, and the same piece at the new one. That trouble keeps the old time is not tested there |
+| The core's helper `silence` steps through time | As strict. One leap now counts as the node's own stall, which has its own test. The time in all is the same |
+| `alarm()` and `is_forearmed` in four tests | As strict. The two flags together are the old one |
+| Known issue 400 must pass | Stricter, with the same workload |
+| The subtle censor holds its totals until one-third slot | As hard. It dribbles from then on, so the totals do leave, and the plain censor still sends early ones. **Thinner:** none sends a nearly full padded total early any more, which is not thin and so would not give it away |
+| The checker takes a slot's mergers from the draw | As strict, and the same where nothing is drawn. The plan uses the product's lottery, so the checker cannot catch a wrong one |
+| The simulator lets a listed node hear at its new address | Easier for the product, with cause: real nodes now do that. `transit` makes `busy-cluster` harder |
+| A planted bug's anchor; the devnet stops if a membership is unread | The first removes the same sync. The second is stricter |
+| The lengths of hellos and welcomes | **Looser, with cause:** a later version may add to them. The least lengths, on which the bound on amplification rests, are the same |
+| `every_type_of_request_has_the_root_that_a_real_client_signed` | As strict for the old types. Those of Gloas are held to the specs' roots, and to no client's |
+| The operator's guide runs `sealcast-operator` for the guide's build | **Slightly looser** by itself. The new step `packages` builds and runs the real one |
+| The README's test command, in CI | The same tests run, with the same assertions, most of them now unoptimised |
+| The audit's `packed_forms_agree` | **Looser, with cause,** only while the slot still runs by that node's clock. The reply must then lie between two readings |
+| The audit's `digests_are_as_documented` | **Looser, with cause,** for a slot's last exchange. Stricter for the others, since the record must show the growth. A node must agree at least once, and a new plant tests it |
+| `audit/today` keeps an earlier result for a missing run | **Looser in what it shows.** It is marked `earlier`, but a run that crashed looks like one that was not asked for |
+| The audit's client gives its token for `split` events; `lossy`; `real_blocks.py` | As strict. The Lighthouse case is new, and is skipped where that is not installed |
+| Monotonic time's type, new fields, and paths from the root | As strict. No number changed |
+
+**The manual** kept every upgrade step, and gained one for `Monotonic`. One excuse had widened from "a CPU below the minimum" to "too little CPU", and is put back.
+So are three limits: a second signer that is down or waiting, a key with no operator, and a stuck beacon node's vote that bars a better one. `SECURITY.md` lost figures and details, and no assumption.
+
+### What trying the changes found
+
+| fault | evidence | outcome |
+| --- | --- | --- |
+| A vote after three-quarters slot was denied by nodes outside its column, if the node that took it was killed and was not its operator | Twelve real nodes in two rows said `is_live: false` in 3 of 6 such slots (measured) | Mergers now name such votes. In five more slots one node lacked the vote, and answered 503. Its aggregates still say `witnessed`, as [limit 5](../docs/limits.md#aggregates) allows |
+| A vote cast before three-quarters slot was kept from followers if its first sends were lost, since mergers went by when they counted it | Up to 23 of 48 nodes lacked it, and none with that rule off (simulated) | The source now marks what was cast later |
+| If both mergers' cells of the wave at 0.76 are lost, nothing repairs that | After 160 ms of such loss, 43 of 48 nodes lacked the vote, with that rule or without (simulated) | Open, as a case of [55](bugs/55-late-votes.md) |
+| A stake of 2⁶³ failed the whole of `network admit`, and a record under a key of small order was admitted | Real commands | Each now refuses only itself |
+| A record can take another node's address under a name, such as `localhost` | Admitted. Four real nodes went on counting every vote | Open. It is one more dead node |
+
+Stale, replayed, forged and oversized records were refused, from a file and from a chain, and a node that a record had listed booted and voted. The reader's first form of that trial failed by its own fault: it shuffled 330 validators where there were 331.
+The audit's clauses on false credentials and lying boot nodes held. A member's votes came in time in all 12 readings while 900 others called one of three nodes, 600 of them with false credentials (measured, once each).
