@@ -553,6 +553,8 @@ These verdicts are model-labelled. The reader wrote none of the changes in the t
 | The audit's `digests_are_as_documented` | **Looser, with cause,** for a slot's last exchange. Stricter for the others, since the record must show the growth. A node must agree at least once, and a new plant tests it |
 | `audit/today` keeps an earlier result for a missing run | **Looser in what it shows.** It is marked `earlier`, but a run that crashed looks like one that was not asked for |
 | The audit's client gives its token for `split` events; `lossy`; `real_blocks.py` | As strict. The Lighthouse case is new, and is skipped where that is not installed |
+| The core's two tests of the last wave, with the source's mark | As strict. The witness's case gives way to a wider one: whatever is unmarked goes to everyone |
+| The relabeller also calls late votes last | Harder |
 | Monotonic time's type, new fields, and paths from the root | As strict. No number changed |
 
 **The manual** kept every upgrade step, and gained one for `Monotonic`. One excuse had widened from "a CPU below the minimum" to "too little CPU", and is put back.
@@ -563,7 +565,7 @@ So are three limits: a second signer that is down or waiting, a key with no oper
 | fault | evidence | outcome |
 | --- | --- | --- |
 | A vote after three-quarters slot was denied by nodes outside its column, if the node that took it was killed and was not its operator | Twelve real nodes in two rows said `is_live: false` in 3 of 6 such slots (measured) | Mergers now name such votes. In five more slots one node lacked the vote, and answered 503. Its aggregates still say `witnessed`, as [limit 5](../docs/limits.md#aggregates) allows |
-| A vote cast before three-quarters slot was kept from followers if its first sends were lost, since mergers went by when they counted it | Up to 23 of 48 nodes lacked it, and none with that rule off (simulated) | The source now marks what was cast later |
+| A vote cast before three-quarters slot was kept from followers if its first sends were lost, since mergers went by when they counted it | Up to 23 of 48 nodes lacked it, and none with that rule off (simulated) | The source now marks what was cast later, and the 30 cases that were run again match those with the rule off. A peer's mark is believed even before three-quarters slot (by reading) |
 | If both mergers' cells of the wave at 0.76 are lost, nothing repairs that | After 160 ms of such loss, 43 of 48 nodes lacked the vote, with that rule or without (simulated) | Open, as a case of [55](bugs/55-late-votes.md) |
 | A stake of 2⁶³ failed the whole of `network admit`, and a record under a key of small order was admitted | Real commands | Each now refuses only itself |
 | A record can take another node's address under a name, such as `localhost` | Admitted. Four real nodes went on counting every vote | Open. It is one more dead node |
