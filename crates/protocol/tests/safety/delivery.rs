@@ -485,23 +485,37 @@ fn the_early_total_of_a_merger_that_stops_makes_no_follower_late() {
     assert_eq!(late_after_a_restart_of_both_mergers(true), 0, "its followers were late");
 }
 
+/// In twelve rows of four, node 36 votes just before three-quarters slot, and some frames are lost from then until this
+/// time. Its mergers are 0 and 12. Returns how many nodes end the slot without a vote.
+fn lacking_at_the_end(delay: u64, lost_until: u64, is_lost: fn(usize, usize) -> bool) -> usize {
+    let shape = sealcast_protocol::Shape { row_size: 4, mergers: 2 };
+    let plan =
+        Plan { nodes: 48, shape, validators: 192, committees: 1, delay: delay * MS, ..Plan::default() };
+    let mut world = World::new(plan);
+    for nth in 0..2 {
+        world.run_until(world.at(nth, 1000));
+        (0..48).filter(|at| nth == 0 || *at != 36).for_each(|at| world.vote(at));
+    }
+    world.run_until(world.at(1, 2990));
+    world.vote(36);
+    world.loses = Box::new(move |from, to, _| is_lost(from, to));
+    world.run_until(world.at(1, lost_until));
+    world.loses = Box::new(|_, _, _| false);
+    world.run_until(world.at(1, 3999));
+    (0..48).filter(|at| world.count(*at, world.slot(1)) < 192).count()
+}
+
 #[test]
 fn a_vote_by_three_quarters_slot_reaches_everyone_although_it_comes_with_the_last_wave() {
-    for (delay, lost_until) in [(40, 3350), (40, 3550), (20, 3750)] {
-        let shape = sealcast_protocol::Shape { row_size: 4, mergers: 2 };
-        let plan =
-            Plan { nodes: 48, shape, validators: 192, committees: 1, delay: delay * MS, ..Plan::default() };
-        let (mut world, source) = (World::new(plan), 36);
-        for nth in 0..2 {
-            world.run_until(world.at(nth, 1000));
-            (0..48).filter(|at| nth == 0 || *at != source).for_each(|at| world.vote(at));
-        }
-        world.run_until(world.at(1, 2990));
-        world.vote(source);
-        world.loses = Box::new(move |from, _, _| from == source);
-        world.run_until(world.at(1, lost_until));
-        world.loses = Box::new(|_, _, _| false);
-        world.run_until(world.at(1, 3999));
-        assert!((0..48).all(|at| world.count(at, world.slot(1)) == 192), "{delay} ms, until {lost_until}");
+    for (delay, until) in [(40, 3350), (40, 3550), (20, 3750)] {
+        assert_eq!(lacking_at_the_end(delay, until, |from, _| from == 36), 0, "{delay} ms, until {until}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the other rows lack it")]
+fn known_issue_55_a_late_vote_outlives_the_loss_of_both_its_cells() {
+    let is_lost = |from, to| [0, 12].contains(&from) && to % 12 != 0;
+    assert_eq!(lacking_at_the_end(40, 2991, is_lost), 0);
+    assert_eq!(lacking_at_the_end(40, 3150, is_lost), 0, "the other rows lack it");
 }

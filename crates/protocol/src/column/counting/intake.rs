@@ -231,9 +231,10 @@ impl<P: Point> SlotState<P> {
             }
         }
         let route = self.route(peer, &message, delivery, io.now)?;
-        // Whatever its sender says, what comes by one-third slot is owed.
+        // Whatever its sender says, what comes by one-third slot is owed, and by three quarters is due by the end.
         let is_late = delivery.is_late() && io.now > self.scene.times.third + TICK;
-        if !delivery.is_last() && (is_late || io.now >= self.scene.times.stragglers) {
+        let is_last = delivery.is_last() && io.now > self.scene.times.due_until;
+        if !is_last && (is_late || io.now >= self.scene.times.stragglers) {
             self.owe_by_end(&message, io.now);
         }
         if !is_late && matches!(peer, Peer::Node(_)) {
