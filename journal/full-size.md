@@ -85,7 +85,7 @@ Most misses lack the votes of one source, which left it late. We followed one su
 | a fifth crashes, 1,502 of 1,559 | **A source turned to other gatherers too late.** Both mergers took node 1031's vote and then crashed. It sent the vote to them again at 2,188 ms, to the next two at 2,265, and to one that took it at 2,464. Its machine lost 46% of its time then, the fourth most. |
 | the day's partition, 1,191 of 1,224 | **The same.** Node 1261's mergers and the next two were across the cut. It tried those four at 2,253 ms, and its own side at 2,439. Its machine lost 58%, the most. |
 | the partition from outside, all 480 | **A whole column was across the cut,** the only one of 32. So all 240 nodes of the small side lacked its two committees. The source tried that column's mergers a few at a time from 1,688 ms, and no other node of its side had its vote at 2,600. Its machine lost 1%. |
-| late votes at 2 s | The eight cases that we read, all of the worst slot, came from or went to one node, whose machine lost 50%. Eight more slots lost 1 to 300 each, which we did not trace. |
+| late votes at 2 s | Seven of the eight cases that we read, all of the worst slot, came from or went to one node, whose machine lost 50%. Eight more slots lost 1 to 300 each, which we did not trace. |
 | late votes in `-heal` | Both at one node, whose machine lost 59%, the most. |
 | the builder's ceiling | It recorded 3,200 changes of links within a second of the partition. That fits calling the whole roster, whose hellos the core does not count, but we have no trace of its datagrams. |
 
