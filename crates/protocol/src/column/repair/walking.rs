@@ -20,6 +20,8 @@ use crate::{Peer, Point, Row};
 
 /// How many steps are spent on what may not exist: a row or a committee of which we have nothing may not have voted.
 const SEARCHES: usize = 3;
+/// With under one in so many of a row's votes, we have as good as nothing of it.
+const HARDLY_ANY: usize = 8;
 
 /// What a round has found amiss in one duty.
 pub(crate) struct Lack {
@@ -105,7 +107,12 @@ impl<P: Point> Duty<P> {
     /// explains that.
     fn empty_rows(&self, scene: &Scene, io: &Io<P>) -> Vec<Row> {
         let members = scene.committee(self.committee);
-        let is_empty = |row: &Row| self.pool.seen().count_in(members.subtree(*row)) == 0;
+        // Our own votes may have their home there, and a few may have come by witnesses.
+        let is_empty = |row: &Row| {
+            let subtree = members.subtree(*row);
+            HARDLY_ANY * self.pool.seen().count_in(subtree.clone())
+                < subtree.end.index() - subtree.start.index()
+        };
         if self.i_merge {
             return self.silent_rows(scene).filter(is_empty).collect();
         }

@@ -167,3 +167,13 @@ fn a_gatherer_names_the_shared_seats_to_the_source_of_a_batch_that_is_in_the_way
     gatherer.run_for(50);
     assert_eq!(asked_for(&gatherer, 223..224), [FOLLOWER].into());
 }
+
+#[test]
+fn a_merger_asks_for_a_silent_row_although_its_own_vote_has_its_home_there() {
+    let mut merger = Node::without(Small, MERGER, []);
+    merger.submit(0);
+    merger.run_until(1400);
+    [1, 2].into_iter().for_each(|row| merger.hear(row.into(), [sum(64 * row..64 * row + 64, Wave)]));
+    merger.run_until(1750);
+    assert!(!merger.asked(WantKind::Rest).is_empty());
+}
