@@ -13,6 +13,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 - **[Late votes](bugs/55-late-votes.md)** (55), rarely even with no fault, and often on thin links with skewed clocks. While a large network mends a fault they wait for the deadline, and if most clocks are ahead then too, some of them are owed.
 - **[Crashes, splits and a realistic day at full size](bugs/57-full-size-under-faults.md)** (57).
 - **[128 nodes under faults and attacks or on thin links, and some small random networks](bugs/59-slow-repair.md)** (59).
+- **[What 125 real machines showed](full-size.md#why-they-missed):** a clock that has just been set makes owed votes late, a stalled source finds a gatherer too late, a small side with no merger of a column misses, and a builder passes its ceiling in a split. None is a case of the scorecard yet.
 - **[A censoring fifth](bugs/60-censoring-fifth.md)** (60). `outbid`, `wave` and `turns` won on older code, and were not run again ([attacks](attacking-the-core.md)).
 - **[An attacker's validators that signed nothing in conflict](bugs/61-attackers-honest-validators.md)** (61).
 - **[The slot of a reorg](bugs/30-bans-after-a-reorg.md)** (30), at a node that has counted a vote under the old committees. That is a [limit](across-a-restart.md#the-limits).
@@ -53,7 +54,7 @@ Each of these loses votes, delays them or gives a wrong answer, and they come be
 
 ## Unmeasured
 
-- **This core on more than one machine.** Nor have `larchmont-attacks`, `million`, a fifth of a core at full size, or slots under 2 s been run with its last rules.
+- **1,000 machines of one core.** Nor have `larchmont-attacks`, `million`, a fifth of a core at full size, or slots under 2 s been run with the last rules.
 - A region that is cut off as its cells leave no longer causes a miss, but that rests on seven runs ([bug 58](bugs/58-cut-off-as-cells-leave.md)).
 - What each of the older rules is worth: none has been taken out.
 - Gloas with a real client, and its deadlines under faults. Beacon nodes other than Lodestar, and validator clients other than Lodestar, Vero and Lighthouse ([more](other-clients.md#still-open)).

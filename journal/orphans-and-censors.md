@@ -55,10 +55,25 @@ The subtle censor was taught to wait. The plain one was not, since the saved ran
 
 Not built: counting no total until a second merger has shown all its seats. Two colluders among three would still win one duty in ten, for three times the frames of totals (calculated).
 
+## The whole change
+
+On real processes, `32e6b7f3` and `0cc6a6a3` in turn, three runs each on seed 771903 (measured). The host was busy in two of the old core's runs, and the subtle censor differs.
+
+| | misses | settle p99, ms | frames |
+| --- | --- | --- | --- |
+| `box-128` | 0 → 0 | 387-395 → 387-390 | 346-410 → 330-337 |
+| `box-160-day` | 0, 4, 0 → 0 | 904-967 → 889-939 | 461-470 → 442-446 |
+| `box-128-day-attacks` | 935, 1,019, 1,033 → 100, 144, 310 | 1,310-1,321 → 1,112-1,190 | 1,104-1,133 → 1,161-1,190 |
+
+**Worse:** in that last scenario, the slot with `harvest` and a split vote went from 89-224 misses to 829-1,157, mostly of attackers' own validators. We guess that the alarm now loads that slot.
+On [the scorecard](../docs/performance.md#the-scorecard), the censor with ample CPU went from 48 misses to 326, and the heal with too little from 254 to 487. Of the 326, 105 are in the first slot, and 60 go without the new alarm. We did not separate the rest from the taught censor.
+
 ## Smaller mends
 
 - **A clock that was set** was believed only once 16 new peers had answered. Until then a node called its owed votes late, and in a split those wait for the deadline: 3,808 misses in one run of 240 nodes. Now six outvote the old samples.
 - **A lone committee's takeover** was due at exactly the time of a round, and so came a round later whenever the timetable had moved by a microsecond.
+- **A row counts as missing if under an eighth of it has come,** and not only if nothing has. One vote of a node's own had hidden a lost cell. A saved seed of the withholding fifth showed that.
+  Of six other seeds of that case, four miss with the old core and four with this, by 102 misses and 244.
 - **A small network in trouble waits less** at each link, check and request. Two bridges in a row, 50 seeds: settle p50 407 → 355 ms, with one seed missing before and after.
 
-The last was made because a saved seed of that test had begun to miss by 35 ms. That seed and `--random 534` each failed and passed several times on the way, so **they still pass partly by chance.**
+The last was made because a saved seed of that test had begun to miss by 35 ms. That seed, the withholding fifth's, `box-128-attacks` and `--random 534` each failed and passed several times on the way, so **they still pass partly by chance.**
