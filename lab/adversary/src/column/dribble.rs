@@ -78,6 +78,10 @@ impl<P: Point> Attack<P> for Dribble<P> {
                 self.note(hand, follower, committee, &hand.committee(committee).all());
             }
         }
+        // A follower gives up a supplier that sends a thin total before then.
+        if hand.now < hand.view().third() {
+            return;
+        }
         let (most, mut frames) = (std::mem::take(&mut self.strikes), Frames::new());
         for (&committee, Duty { secret, signed, askers }) in &mut self.duties {
             for (to, asker) in askers {
