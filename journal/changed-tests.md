@@ -572,3 +572,17 @@ So are three limits: a second signer that is down or waiting, a key with no oper
 
 Stale, replayed, forged and oversized records were refused, from a file and from a chain, and a node that a record had listed booted and voted. The reader's first form of that trial failed by its own fault: it shuffled 330 validators where there were 331.
 The audit's clauses on false credentials and lying boot nodes held. A member's votes came in time in all 12 readings while 900 others called one of three nodes, 600 of them with false credentials (measured, once each).
+
+## A second reading of `5281643b` to `ed8c81a7`
+
+These verdicts are a model's. It wrote none of the changes and ran nothing, so it has not seen `no-answer-quota` caught again. No judge changed.
+
+| what changed | verdict |
+| --- | --- |
+| The dribbler holds its first answer until one-third slot too | Harder on the quota, with cause: `drop_hasty` acts only before then. Its votes, rate, scenario and assertions are the same. **Thinner:** both variants wait, so no dribbler is given up and then floods. That flood filled `thin` to `MOST_HELD`, to be checked at the last call. The plain censor still sends early totals, but does not dribble. The old timing should stay as a case of its own |
+| `a_vote_by_three_quarters_slot_...` moves into a helper | As strict: the same three cases, losses and times. `== 192` became "not under 192", of 192 validators |
+| The fuzzer's `how % 6` | As strict. All six kinds are still drawn, and 6 and 7 only crashed the fuzzer itself |
+| New: a silent row with the merger's own vote; `known_issue_55_...` | They replace nothing. The second expects a failure, and its control cannot supply that. No new test pins the eighth, or that a peer's early mark of "last" is disbelieved |
+
+**Figures.** All six measured rows under "Full size", and the README's 1 in 10,000, 1 in 300 and two in three, agree with [the run](full-size.md). But the README's "no miss" at 2 s leaves out 3,067 lost late votes, and the worst machine's "half" was 44% to 62%.
+The simulated line (338 ms, 514 frames, 127 kB, 333 ms) is not that run's prediction (340, 515, 132, 449, on `125x8`). It is nearest to [the waves' run](waves.md), which says 515 frames and 332 ms, on the seed that the changes were chosen on.
