@@ -66,7 +66,7 @@ On real processes, `32e6b7f3` and `0cc6a6a3` in turn, three runs each on seed 77
 | `box-128-day-attacks` | 935, 1,019, 1,033 → 100, 144, 310 | 1,310-1,321 → 1,112-1,190 | 1,104-1,133 → 1,161-1,190 |
 
 **Worse:** in that last scenario, the slot with `harvest` and a split vote went from 89-224 misses to 829-1,157, mostly of attackers' own validators. We guess that the alarm now loads that slot.
-On [the scorecard](../docs/performance.md#the-scorecard), the censor with ample CPU went from 48 misses to 326, and the heal with too little from 254 to 487. Of the 326, 105 are in the first slot, and 60 go without the new alarm. We did not separate the rest from the taught censor.
+On the scorecard with seed 840200, the censor with ample CPU went from 48 misses to 326, and the heal with too little from 254 to 487. Of the 326, 105 are in the first slot, and 60 go without the new alarm. We did not separate the rest from the taught censor.
 
 ## Smaller mends
 
