@@ -16,6 +16,12 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
 
+## Fourteen runs with the cheaper waves
+
+At `ed8c81a7`, once each on fresh seeds and 32 cores. The core's author started them, and changed no clause. These 13 pass: `plain`, `flood`, `rest`, `pauses`, `mergers`, `bridges`, `builders`, `doubled`, `honest`, `late`, `restarts`, `asked` and `unseen`.
+
+**`hostile` fails** (seed 518783402): `answers_keep_to_their_quota` found no case to judge, as in the check below. That is not traced. Its attacker sends a thin total early, for which a follower now gives it up.
+
 ## Three fixes attacked, and nodes short of CPU
 
 A model that wrote none of the code attacked the three fixes of the next section, and played most of the audit, with two new runs: `starved` and `upgraded`. The binary was of the dev profile.
