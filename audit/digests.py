@@ -1,4 +1,4 @@
-"""The marks of docs/protocol.md. A holding is a list of seats."""
+"""The marks of docs/frames.md. A holding is a list of seats."""
 
 from functools import reduce
 from hashlib import sha256

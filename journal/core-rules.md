@@ -3,7 +3,7 @@
 **The problem.** At `96033d9` the core was quick on a tidy day and collapsed otherwise. In the simulator at full size, one slot of `overlap` had 101,628 misses, one of `censor` 86,291, and a realistic day 4,049.
 Its repair had cuts, leads and three kinds of suspect sum, each with timers that were set from a trace. Between one-third slot and the deadline, nodes spent their CPU on votes that nobody was owed.
 
-All figures here are **simulated**, most from one run. [The rules](../docs/protocol.md#the-rules) are numbered as there, and [the results](../docs/performance.md) are of the last code.
+All figures here are **simulated**, most from one run. The rules have the numbers that they had then, and [the results](../docs/performance.md) are of the last code.
 
 ## What was chosen
 

@@ -4,7 +4,7 @@
 Nearly every missing vote came later, so it was time and CPU that ran out, and not ways to deliver.
 
 All figures are **simulated** at full size, from one run of one seed unless it says otherwise. Under faults, two runs of nearly the same code differ by a factor of two.
-[The rules](../docs/protocol.md#the-rules) are numbered as there, and [the results](../docs/performance.md) are of the last code.
+The rules have the numbers that they had then, and [the results](../docs/performance.md) are of the last code.
 
 ## How we found the causes
 

@@ -34,7 +34,7 @@ The same run now has no denial, and eight builders that are not starved still gi
 **Attacked.** (By a tester of the node, on real processes; measured, one run each unless said.) The new rule cost healthy builders nothing: two answered in all 119 slots, of 1, 4 and 12 s, with links of up to 150 ms or 2% loss. A builder that lost all datagrams over 150 bytes from mid-slot said that it did not know in 16 of 16 slots, but a roster node under that fault denied a vote while other keys of the committee were in doubt ([bug 331](331-doubts-hide-missing-votes.md)). The run with twelve starved builders was not repeated.
 
 **Mended again, for a key that keeps voting so late,** which passed every watch. No word of such a vote can be in time, so the word goes ahead of it. The node at which a vote enters the network after three quarters of a slot remembers its validator for two epochs.
-If that one's next vote has not come by three quarters, [rule 18](../../docs/protocol.md#the-rules) tells all nodes, and none denies it in that slot. Six keys voted from 0.88 to 0.99 of each slot, on eight nodes and two builders with round trips of 80 ms.
+If that one's next vote has not come by three quarters, rule 18 of that time tells all nodes, and none denies it in that slot. Six keys voted from 0.88 to 0.99 of each slot, on eight nodes and two builders with round trips of 80 ms.
 From their second vote on, none of 540 answers denied one, for 154 before, and an idle key got a plain "no" in all 140 (measured, one run each).
 The tests are `a_key_that_voted_late_is_not_denied_in_its_next_slot_and_is_soon_after`, which fails without it, and `every_node_counts_a_latecomers_vote_or_awaits_it_and_none_is_told_of_one_that_is_in_time`.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** Two batches that shared a key got a 200 at two nodes, and their clients sent no singles. One stayed out, which the delivery promise allows. But a validator that was only in that one was called not live: on 24 nodes by a builder in 8 of 8 slots, and by roster nodes in 2 (measured).
 
-**Cause.** [Rule 18](../../docs/protocol.md#the-rules) passed on word only of votes for an unknown value. A node that set a crossing original aside did not deny it, and told nobody.
+**Cause.** Rule 18 of that time passed on word only of votes for an unknown value. A node that set a crossing original aside did not deny it, and told nobody.
 
 **Fix.** From the deadline on, the unseen seats of such originals are told of as latecomers are. So they are not denied in that slot, and leave no doubt of later ones. Only originals from roster peers and named guests count; a stranger proves its votes.
 

@@ -15,7 +15,7 @@ const LEAST_CORES: f64 = 0.2;
 const LEAST_MBIT_S: f64 = 10.0;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
-/// As `docs/protocol.md` has them. They are not taken from the core, which is what they are held against.
+/// As `docs/timing.md` has them. They are not taken from the core, which is what they are held against.
 const MERGES_PER_LINK: u32 = 48;
 const ANSWERS_PER_REQUEST: u32 = 8;
 const SEATS_PER_REQUEST: u32 = 64;
