@@ -20,7 +20,7 @@ const MERGES_PER_LINK: u32 = 48;
 const ANSWERS_PER_REQUEST: u32 = 8;
 const SEATS_PER_REQUEST: u32 = 64;
 
-// The ceiling on a node's own memory in bytes, as `docs/records.md` states it. Simulated nodes share theirs.
+// The ceiling on a node's own memory in bytes, as `docs/timing.md` states it. Simulated nodes share theirs.
 const MEMORY: u64 = 128_000_000;
 const MEMORY_PER_VALIDATOR: u64 = 320;
 
