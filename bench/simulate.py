@@ -2,7 +2,7 @@
 """Repeats the simulated studies in docs/performance.md and journal/{trade-offs,scaling}.md, and prints a table for each.
 
 Needs `cargo build --release`. Each study takes some ten minutes on 32 shared cores, and
-the largest run needs about 40 GB. `scaling --plot FILE` also draws docs/images/scaling.svg.
+the largest run needs about 40 GB. `scaling --plot FILE` also draws journal/results/scaling.svg.
 """
 
 import argparse

@@ -61,6 +61,16 @@ def usable(node):
     return [it["usable"] for it in node.data("/sealcast/v1/beacon")["nodes"]]
 
 
+def votes_for_two_heads(rig, prompt, late, moment):
+    """Node a follows `prompt`, and node b `late`, which lacks the block of slot 4. Gives a's bits of that slot, by head."""
+    late.empty = {4}
+    rig.network(prompt, "ab")
+    node = rig.node(prompt, keys="0-3")
+    rig.node(late, name="b", keys="4-7")
+    rig.until(moment)
+    return {it["data"]["beacon_block_root"]: it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/4")}
+
+
 def own_liveness_after_a_reorg(rig, validator):
     """Validators 0 to 7 vote in slot 4. The next block moves their duty to slot 7, and that of 8 to 15 to slot 4."""
     [only] = rig.beacon_nodes("main")
@@ -284,12 +294,7 @@ def test_35_a_beacon_node_that_keeps_its_first_answer_is_not_asked_before_the_bl
 def test_35_votes_for_the_old_head_are_still_counted(rig):
     """Node b's beacon node never gets the block of slot 4, which begins an epoch."""
     prompt, late = rig.beacon_nodes("main", "main")
-    late.empty = {4}
-    rig.network(prompt, "ab")
-    node = rig.node(prompt, keys="0-3")
-    rig.node(late, name="b", keys="4-7")
-    rig.until(5.1)
-    held = {it["data"]["beacon_block_root"]: it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/4")}
+    held = votes_for_two_heads(rig, prompt, late, 5.1)
     assert held == {prompt.block(4): "0x0f01", prompt.block(3): "0xf001"}
 
 
@@ -298,12 +303,7 @@ def test_35_votes_for_the_old_head_are_counted_after_a_slot_without_values(rig):
     """As above, but node a's beacon node gives no value in slot 3."""
     prompt, late = rig.beacon_nodes("main", "main")
     prompt.fault = lambda path, query, _: path == VALUE and query["slot"] == "3" and refuse(503)
-    late.empty = {4}
-    rig.network(prompt, "ab")
-    node = rig.node(prompt, keys="0-3")
-    rig.node(late, name="b", keys="4-7")
-    rig.until(5.1)
-    held = {it["data"]["beacon_block_root"]: it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/4")}
+    held = votes_for_two_heads(rig, prompt, late, 5.1)
     assert held == {prompt.block(4): "0x0f01", prompt.block(3): "0xf001"}
 
 
@@ -312,12 +312,7 @@ def test_66_votes_for_the_old_head_are_counted_in_time_if_the_blocks_parent_is_t
     """Node a's beacon node is away from slot 3 until the votes of slot 4 are nearly due."""
     prompt, late = rig.beacon_nodes("main", "main")
     prompt.fault = lambda path, *_: refuse(503) if 2.9 <= rig.now() < 4.32 else "/headers/" in path and time.sleep(0.2)
-    late.empty = {4}
-    rig.network(prompt, "ab")
-    node = rig.node(prompt, keys="0-3")
-    rig.node(late, name="b", keys="4-7")
-    rig.until(4.67)
-    held = {it["data"]["beacon_block_root"]: it["aggregation_bits"] for it in node.data("/sealcast/v1/aggregates/4")}
+    held = votes_for_two_heads(rig, prompt, late, 4.67)
     assert held.get(prompt.block(3)) == "0xf001"
 
 

@@ -45,7 +45,7 @@ The first visit took 18 core-hours, and the second 781, of which 196 were its st
 
 Ten scored slots after three of warm-up, seed 1 and default settings, unless the row says otherwise. Smaller networks are `larchmont` with 160
 validators a node, and all have 8 builders besides. Bytes and CPU are for each node and slot. The reports are in
-[docs/results/real](../docs/results/real), by number.
+[results/real](results/real), by number.
 
 | | nodes | commit | what | settle p50 / p99 / max, ms | kB | CPU ms | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |

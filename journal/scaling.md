@@ -5,7 +5,7 @@ Real machines were slower than this model: see [the simulator](simulator.md) and
 
 ## From 250 to 10,000 nodes
 
-![Settle time, bytes and CPU against the number of nodes](../docs/images/scaling.svg)
+![Settle time, bytes and CPU against the number of nodes](results/scaling.svg)
 
 `bench/simulate.py scaling`, at `24fd17f`. This is `larchmont` with 160 validators a node, up to a million in all. Three scored slots, and one for the two largest.
 

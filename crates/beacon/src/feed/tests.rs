@@ -211,7 +211,6 @@ fn the_values_of_a_time_that_has_not_come_do_not_push_out_the_present() {
     assert_eq!(feed.state.read().slots.len(), SLOTS_KEPT);
 }
 
-/// Bug 365.
 #[test]
 fn a_last_resort_comes_after_a_clients_turn_unless_its_source_has_been_given_in_this_epoch() {
     for is_in_step in [false, true] {
@@ -240,7 +239,7 @@ fn a_last_resort_comes_after_a_clients_turn_unless_its_source_has_been_given_in_
     }
 }
 
-/// Bug 368. Slot 1 begins at 12 s. Each answer is prompt, and the last ones have a `Date` that was written up to a second before.
+/// Slot 1 begins at 12 s. Each answer is prompt, and the last ones have a `Date` that was written up to a second before.
 #[test]
 fn a_date_that_was_kept_for_a_second_does_not_hold_back_the_slot_nor_does_a_fast_clock_open_it() {
     let slot_at = |at: u64, fast_by: u64| {

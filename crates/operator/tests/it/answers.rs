@@ -109,7 +109,7 @@ fn a_node_that_was_paused_through_a_slot_neither_serves_it_nor_says_who_did_not_
     let mut net = pair();
     (0..2).for_each(|node| net.start(node));
     wait_for_a_plain_answer(&net);
-    // The next slot is prepared by then, which used to be taken for having run it.
+    // The next slot is prepared by then, which must not be taken for having run it.
     let slot =
         wait_for("the next slot", || Some(net.slot() + 1).filter(|next| held(&net, 1, *next).is_some()));
     net.signal(1, Signal::STOP);

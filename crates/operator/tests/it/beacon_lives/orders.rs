@@ -269,7 +269,7 @@ async fn no_failover_to_a_beacon_node_that_has_justified_less_ends_in_a_surround
     play_all(&[(0, 0), (0, -6000)], true).await;
 }
 
-/// The second life sees what one does beside a spare whose `Date` is wrong (bug 32). Here it is the only right clock.
+/// The second life sees what one does beside a spare whose `Date` is wrong. Here it is the only right clock.
 #[tokio::test]
 async fn a_spares_date_that_is_an_hour_ahead_of_all_else_may_be_the_true_time() {
     let net = Testnet::new(Shape { nodes: 1, validators: 32, ..Shape::default() });
