@@ -12,13 +12,15 @@ import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from workload import SINGLES
 
-from .net import TOKEN, small_disk
+from .net import TOKEN, Net, small_disk
 from .play import public_key
 from .power import a_loss_of_power_forgets_nothing, the_loss_of_power_would_show
+from .restored import Machines, Verdicts
 
 VALIDATORS = "/eth/v1/beacon/states/head/validators"
 GUARDED = {"more": "--api-token-file token", "host": "0.0.0.0"}
@@ -236,24 +238,46 @@ def a_slow_disk_loses_no_vote(make):
         yield None if count == 64 else f"slot {slot - first + 1} on the slow disk ended with {count} of 64 votes"
 
 
-def a_clock_that_was_ahead_costs_eight_slots(make):
-    """It is a day ahead for 3 s."""
-    net, library = make(["0-63"], slot_ms=1000), next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+def leap(net: Net, start: Callable[[str], None]) -> Verdicts:
+    """`start(before)` runs node 0, whose clock is later a day ahead for 3 s."""
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
 
-    def set_clock(ahead):
+    def set_clock(ahead: int) -> None:
         (net.folder / "new").write_text(f"+{ahead}")
         (net.folder / "new").replace(net.folder / "clock")
 
     set_clock(0)
     clock = f"FAKETIME_TIMESTAMP_FILE={net.folder}/clock FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1"
-    net.node(0, "--interop-keys 0-63", before=f"env LD_PRELOAD={library} {clock}")
-    net.until(net.slot() + 10)
+    start(f"env LD_PRELOAD={library} {clock}")
+    time.sleep(10)
     yield from all_vote(net, 1, "before the leap")
     set_clock(86400)
     time.sleep(3)
     set_clock(0)
-    net.until(net.slot() + 9)
+
+
+def a_clock_that_was_ahead_costs_eight_slots(make: Callable) -> Verdicts:
+    """The chain's time stays right."""
+    net = make(1, kind=Machines)
+    net.behind[0] = 0
+    yield from leap(net, lambda before: net.node(0, "--interop-keys 0-63 --chain-token-file token", before=before))
+    net.until(net.slot() + 8)
     yield from all_vote(net, 3, "more than 8 slots after the clock came back")
+
+
+def a_chain_that_was_ahead_costs_a_restart(make: Callable) -> Verdicts:
+    """The development chain's time is the machine's. A signer that does not vote again must say why."""
+    net = make(["0-63"], slot_ms=1000)
+    yield from leap(net, lambda before: net.node(0, "--interop-keys 0-63", before=before))
+    slot = net.slot() + 10
+    net.until(slot + 1.2)
+    [vote] = net.call(net.api(0), f"/sealcast/v1/votes/{slot}?id=7")[1]["data"]
+    is_told = 7 in net.voters(0, slot) or vote["reason"] == "barred_for_long"
+    yield None if is_told else f"a vote is missing after the leap, as {vote['outcome']} and {vote['reason']}"
+    net.kill("node-0")
+    net.node(0, "--interop-keys 0-63")
+    net.until(net.slot() + 2)
+    yield from all_vote(net, 3, "after the leap and a restart")
 
 
 def a_node_that_hears_nobody_is_not_ready(make):
@@ -308,5 +332,6 @@ CLAUSES = [
     a_closed_log_stops_nothing,
     a_stalled_log_stops_nothing,
     a_clock_that_was_ahead_costs_eight_slots,
+    a_chain_that_was_ahead_costs_a_restart,
     a_node_that_hears_nobody_is_not_ready,
 ]

@@ -181,35 +181,47 @@ def singles_through_a_spare_node_arrive(make):
 
 
 def answers_keep_to_their_quota(make):
-    """Merger 0 is hostile. It answers a follower with a large sum, so that it is not thought thin, and then with 1,000
-    disjoint pairs. Each pair that is counted is an answer taken.
+    """Merger 0 is hostile. It answers a follower with a sum of most of the committee, so that it is not thought thin,
+    and then with 1,000 disjoint pairs. Each pair that is counted is an answer taken.
 
-    A request pays for 8 answers, and one for each wanted seat up to 64."""
-    stage = make(5, {0: 3000}, kind=Stage)
-    slot, large, paired = stage.slot() + 5, stage.keys[0][:1000], stage.keys[0][1000:]
-    vote = {one: stage.chain.messages.vote(stage.chain.value(one, 0)) for one in (slot, slot + 1)}
-    pairs = {
-        one: stage.frames(
-            one, [stage.item(MERGE | ANSWER, v, 2, stage.sign([v, v + 1], vote[one])) for v in paired[::2]]
-        )
-        for one in vote
-    }
+    A request pays for 8 answers, and one for each wanted seat up to 64, but for none that came long before it.
+    The even nodes follow this merger. They shun one that they hear and that supplies nothing, as node 6 does here. So
+    each slot has a new victim, which hears it only from just before."""
+    stage = make(7, {0: 5500}, kind=Stage)
+    slot, large, paired = stage.slot() + 5, stage.keys[0][:3500], stage.keys[0][3500:]
+
+    def answers(one):
+        vote = stage.chain.messages.vote(stage.chain.value(one, 0))
+        runs = [large, *(range(v, v + 2) for v in paired[::2])]
+        total, *pairs = (stage.item(MERGE | ANSWER, run[0], len(run), stage.sign(run, vote)) for run in runs)
+        return *stage.frames(one, [total]), stage.frames(one, pairs)
+
+    frames = {one: answers(one) for one in (slot, slot + 1)}
+
+    async def overstep(one, victim):
+        total, pairs = frames[one]
+        await stage.at(one - 0.1)
+        async with stage.connected([0], [victim]) as [peer]:
+            await stage.at(one + 0.1)
+            if not any(of == one for of, _ in peer.requests):
+                return f"not tried: node {victim} did not follow merger 0 in slot {one}"
+            peer.link.send(total)
+            await stage.pour([peer], lambda _: pairs, one + 0.12, one + 0.22, len(pairs) * 5 // 2)
+            await stage.at(one + 0.32)
+            paid = sum(8 + min(wanted, 64) for of, wanted in peer.requests if of == one)
+            await stage.at(one + 0.95)
+            taken = len(stage.held(victim, one) & set(paired)) // 2
+        stage.record.add("answers", slot=one, taken=taken, paid=paid)
+        said = f"node {victim} took {taken} answers for {paid}"
+        if not taken or paid >= 1000:
+            return f"not tried: {said}"
+        return said if taken > paid else None
 
     async def attack(*_):
-        verdicts = []
-        async with stage.connected([0], [2, 3, 4]) as peers:
-            for one, frames in pairs.items():
-                await stage.at(one + 0.1)
-                for peer in [peer for peer in peers if any(of == one for of, _ in peer.requests)][:1]:
-                    peer.link.send(peer.frame(one, MERGE | ANSWER, 0, large))
-                    await stage.pour([peer], pairs.get, one + 0.12, one + 0.22, len(frames) * 5 // 2)
-                    await stage.at(one + 0.95)
-                    taken = len(stage.held(peer.node, one) & set(paired)) // 2
-                    paid = sum(8 + min(wanted, 64) for of, wanted in peer.requests if of == one)
-                    stage.record.add("answers", slot=one, taken=taken, paid=paid)
-                    if taken and paid < 1000:
-                        verdicts.append(f"node {peer.node} took {taken} answers for {paid}" if taken > paid else None)
-        return verdicts or ["not tried: no answer was taken, or all were paid for"]
+        async with stage.connected([0], [3, 6]):
+            verdicts = await asyncio.gather(overstep(slot, 2), overstep(slot + 1, 4))
+        shunned = stage.call(stage.api(6), "/sealcast/v1/node")[1]["data"]["shunned"]
+        return [*verdicts, None if shunned == [0] else f"node 6 says that it shuns {shunned}"]
 
     stage.until(slot - 3)
     return stage.play(attack, 2)
