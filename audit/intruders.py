@@ -61,20 +61,27 @@ class Hijacker(Peer):
         keys, frames = self.keys(slot, 0), []
         pairs = list(zip(keys[::2], keys[1::2]))
         await self.record.until(at(slot))
-        async with self.connected():
+        async with contextlib.AsyncExitStack() as ports:
+            await self.call_from_a_new_port(ports)
             await self.record.until(at(slot, 0.35))
             for pair in pairs:
                 frames.append(self.frame(slot, MERGE | WAVE, 0, pair))
                 await asyncio.sleep(0)
             await self.record.until(at(slot, 0.57))  # thin sums are held back no longer
-        self.note("merged", slot=slot, committee=0, merges=pairs)
-        for some in frames[:50], frames[50::2], frames[51::2]:
-            async with self.connected():
+            self.note("merged", slot=slot, committee=0, merges=pairs)
+            for some in frames[:50], frames[50::2], frames[51::2]:
+                await self.call_from_a_new_port(ports)
                 for frame in some:
                     self.link.send(frame)
                 await asyncio.sleep(0.25)
-        async with self.connected():
+            await self.call_from_a_new_port(ports)
             await self.break_the_rules(slot, unused)
+
+    async def call_from_a_new_port(self, ports: contextlib.AsyncExitStack) -> None:
+        """The earlier ports are still read, since a request that went unheard would make a due answer look unasked."""
+        if self.link:
+            self.link.stop_calling()
+        await ports.enter_async_context(self.connected())
 
     async def break_the_rules(self, slot, unused):
         """It merges committees 0 and 2, but not 1."""

@@ -26,6 +26,9 @@ class Link:
     async def opened(self):
         await asyncio.wait_for(self.is_welcome.wait(), PATIENCE)
 
+    def stop_calling(self) -> None:
+        self.tasks[0].cancel()
+
     async def close(self):
         for task in self.tasks:
             task.cancel()
