@@ -1,4 +1,4 @@
-"""One peer of one node, written from docs/protocol.md: frames out, and frames in."""
+"""One peer of one node, written from docs/frames.md: frames out, and frames in."""
 
 import asyncio
 import contextlib

@@ -6,8 +6,9 @@ import re
 import signal
 import struct
 import urllib.request
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from itertools import accumulate
+from pathlib import Path
 
 import eth
 
@@ -25,9 +26,9 @@ STAKES = [0, 0, 40, 40, 100, 100, 300, 300, 900, 900, 0, 2700, 10**6]  # the las
 class Voting(Machines):
     """Each roster node has its own keys. `changes` are what the chain says beside the seed, by epoch."""
 
-    def __init__(self, *arguments) -> None:
+    def __init__(self, folder: Path, port: int, seed: int, nodes: int) -> None:
         self.changes: dict[int, dict] = {}
-        super().__init__(*arguments)
+        super().__init__(folder, port, seed, nodes)
 
     def epochs(self, slot: int) -> list[dict]:
         changes, plain = dict(self.changes), super().epochs
@@ -40,7 +41,7 @@ class Voting(Machines):
     def launch(self, node: int, more: str = "") -> None:
         self.boot(node, f"--interop-keys {self.keys[node][0]}-{self.keys[node][EMBEDDED - 1]} {more}")
 
-    def agree(self, slot: int, nodes: Iterable[int], when: str) -> Verdicts:
+    def agree(self, slot: int, nodes: Collection[int], when: str) -> Verdicts:
         """Each of these has the votes of all of them by two-thirds slot."""
         owed = {vote for node in nodes for vote in self.keys[node][:EMBEDDED]}
         self.until(slot + 2 / 3)
@@ -50,7 +51,7 @@ class Voting(Machines):
 
 
 def placed(net: Voting, epoch: int, row: int) -> list[int]:
-    """The draw, as docs/protocol.md gives it."""
+    """The draw, as docs/frames.md gives it."""
     seed = eth.digest(struct.pack("<Q256I", epoch, *net.chain.order[:256]))
     nodes = list(range(row, REACHABLE, ROWS))
     for place in range(ROW_SIZE):
@@ -238,7 +239,7 @@ def the_small_side_of_a_partition_says_so(make: Callable) -> Verdicts:
     """Two nodes of seven are ready, and mark that as not witnessed. Before and afterwards, no node does."""
     net = make(7, kind=Voting)
 
-    def marks(slot: int, nodes: Iterable[int], due: str) -> Verdicts:
+    def marks(slot: int, nodes: Collection[int], due: str) -> Verdicts:
         net.until(slot + 0.8)
         for node in nodes:
             with urllib.request.urlopen(f"http://127.0.0.1:{net.api(node)}{HEALTH}") as reply:
