@@ -185,8 +185,8 @@ def answers_keep_to_their_quota(make):
     and then with 1,000 disjoint pairs. Each pair that is counted is an answer taken.
 
     A request pays for 8 answers, and one for each wanted seat up to 64, but for none that came long before it.
-    The even nodes follow this merger. They shun one that they hear and that supplies nothing, as node 6 does here. So
-    each slot has a new victim, which hears it only from just before."""
+    The even nodes follow this merger. They shun one that they hear and that supplies nothing. So each slot has a new
+    victim, which hears it only from just before. Nodes 3 and 6 always hear it, and get nothing."""
     stage = make(7, {0: 5500}, kind=Stage)
     slot, large, paired = stage.slot() + 5, stage.keys[0][:3500], stage.keys[0][3500:]
 
@@ -219,11 +219,26 @@ def answers_keep_to_their_quota(make):
 
     async def attack(*_):
         async with stage.connected([0], [3, 6]):
-            verdicts = await asyncio.gather(overstep(slot, 2), overstep(slot + 1, 4))
-        shunned = stage.call(stage.api(6), "/sealcast/v1/node")[1]["data"]["shunned"]
-        return [*verdicts, None if shunned == [0] else f"node 6 says that it shuns {shunned}"]
+            return await asyncio.gather(overstep(slot, 2), overstep(slot + 1, 4))
 
     stage.until(slot - 3)
+    return stage.play(attack, 2)
+
+
+def a_merger_that_supplies_nothing_is_shown_as_shunned(make):
+    """Merger 0 answers every node's probes, so no fault explains its silence. The even nodes follow it."""
+    stage = make(5, {0: 4}, kind=Stage)
+
+    async def attack(first, slots):
+        async with stage.connected([0], stage.honest):
+            await stage.at(first + slots + 0.1)
+        verdicts = []
+        for node in 2, 4:
+            said = stage.call(stage.api(node), "/sealcast/v1/node")[1]["data"]["shunned"]
+            shown = said, stage.metric(node, "shunned_peers")
+            verdicts.append(None if shown == ([0], 1) else f"node {node} shows {shown} as shunned")
+        return verdicts
+
     return stage.play(attack, 2)
 
 
@@ -395,6 +410,7 @@ CLAUSES = [
     a_roster_nodes_junk_stops_no_vote,
     singles_through_a_spare_node_arrive,
     answers_keep_to_their_quota,
+    a_merger_that_supplies_nothing_is_shown_as_shunned,
     cuts_and_evidence_keep_to_their_quota,
     bad_datagrams_are_dropped,
     keys_that_cancel_give_no_identity,

@@ -40,7 +40,7 @@ class Starved(Questioned):
     it must give no wrong answer, and make no other miss."""
 
     EPISODES = ("too little", "too little", "too little", "own", "old", "empty", "cut")
-    slots = FIRST_FAULT + 3 * len(EPISODES)
+    slots = FIRST_FAULT + 3 * (len(EPISODES) + 1)
 
     async def play(self) -> None:
         cores = sorted(os.sched_getaffinity(0))
@@ -70,9 +70,11 @@ class Starved(Questioned):
     async def faults(self) -> None:
         await self.until(1)
         self.pids[:] = [self.node(node).child.pid for node in NODES]
-        for slot, kind in zip(count(FIRST_FAULT, 3), self.rng.sample(self.EPISODES, len(self.EPISODES))):
+        episodes = [(kind, 0.0, 0.6) for kind in self.rng.sample(self.EPISODES, len(self.EPISODES))]
+        # Catching up is judged by votes that all other nodes were seen to hold, so one restart must follow the deadline.
+        for slot, (kind, *span) in zip(count(FIRST_FAULT, 3), [*episodes, ("empty", 0.7, 0.75)]):
             victims = [*self.rng.sample(ROSTER, 2), self.rng.choice(BUILDERS)]
-            await self.until(slot, phase := self.rng.uniform(0, 0.6))
+            await self.until(slot, phase := self.rng.uniform(*span))
             self.episode(slot, f"{victims}, at {phase:.2f} of it: {kind}")
             if kind == "too little":
                 await asyncio.gather(*(self.starve(node, slot) for node in victims))
