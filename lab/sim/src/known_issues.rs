@@ -8,7 +8,7 @@ use check::Clause::{self, Delivered, DeliveredFromAttackers, LateDelivered, Late
 use scenario::Scenario;
 
 use super::suites::{Trial, run_all, small};
-use super::tests::{FULL_SIZE, both_prices};
+use super::tests::{FULL_SIZE, both_prices, trials};
 use super::{Machines, Options};
 
 /// A scenario, by its path from `lab/sim/cases`.
@@ -27,13 +27,8 @@ fn any_breaks(options: &Options, clause: Clause, cases: impl IntoIterator<Item =
     // Whatever is late for the deadline may be late for the slot's end too.
     let follows = (clause == Delivered).then_some(LateSpread);
     let allowed = Vec::from_iter(Clause::KNOWN_ISSUES.into_iter().chain([clause]).chain(follows));
-    let (cases, mut trials) = (Vec::from_iter(cases), Vec::new());
-    match &cases[..] {
-        [case] => trials.push(Trial::run(case.clone(), options)),
-        _ => run_all(cases.into_iter(), |case| Trial::run(case, options), |trial| trials.push(trial)),
-    }
     let mut is_broken = false;
-    for trial in trials {
+    for trial in trials(cases, options) {
         let breaks = trial.broken().contains(&clause);
         println!(
             "seed {} {} {clause}: {trial}",

@@ -3,8 +3,8 @@
 use check::Clause;
 use scenario::{Overrides, Scenario};
 
-use super::suites::{Trial, run_all};
-use super::tests::FULL_SIZE;
+use super::suites::Trial;
+use super::tests::{FULL_SIZE, trials};
 use super::{Costs, Machines, Options};
 
 /// Four rows of 16, so a column is eight nodes. With no takeover, no node gets committee 0.
@@ -30,11 +30,9 @@ fn losses(first: usize) -> [String; 3] {
 }
 
 fn assert_delivered(cases: impl Iterator<Item = Scenario> + Send, options: &Options) {
-    run_all(
-        cases,
-        |case| Trial::run(case, options),
-        |trial| assert!(trial.passed_but_for(&[Clause::LateDelivered]), "{trial}"),
-    );
+    for trial in trials(cases, options) {
+        assert!(trial.passed_but_for(&[Clause::LateDelivered]), "{trial}");
+    }
 }
 
 fn with(text: &str, changes: &[&str]) -> Scenario {

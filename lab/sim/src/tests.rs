@@ -12,6 +12,10 @@ use super::*;
 use adversary::Signable;
 use scenario::{Overrides, Plan, Scenario};
 
+/// As in the `sealcast` program. The system's allocator makes every simulation much slower.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ORDINARY: &str = r#"
 name = "ordinary"
 slots = 2
@@ -72,6 +76,16 @@ fn means<const N: usize>(case: Scenario, options: &Options, figures: [&str; N]) 
         |trial| (0..N).for_each(|at| means[at] += trial.figure(figures[at]).unwrap() / SEEDS as f64),
     );
     means
+}
+
+/// Runs a few long cases, in no set order. A small network takes the least CPU on one thread. A large one would then
+/// outlast all other tests, so it has the shared pool.
+pub(crate) fn trials(cases: impl IntoIterator<Item = Scenario>, options: &Options) -> Vec<Trial> {
+    const LARGE: u32 = 500;
+    let (large, small): (Vec<_>, Vec<_>) = cases.into_iter().partition(|case| case.operators.nodes >= LARGE);
+    let mut trials = Vec::from_iter(large.into_iter().map(|case| Trial::run(case, options)));
+    run_all(small.into_iter(), |case| Trial::run(case, options), |trial| trials.push(trial));
+    trials
 }
 
 /// The fault tests' own prices, and those measured last.
@@ -185,13 +199,13 @@ fn a_lone_node_is_not_ready_while_its_builder_holds_more() {
 #[test]
 #[ignore = "long"]
 fn networks_of_128_nodes_keep_the_promises() {
-    for text in [
+    let texts = [
         include_str!("../../../scenarios/box-128.toml"),
         include_str!("../../../scenarios/box-128-burst.toml"),
         include_str!("../../../scenarios/box-128-faults.toml"),
         include_str!("../../../scenarios/box-128-thin.toml"),
-    ] {
-        let trial = Trial::run(Scenario::parse(text).unwrap(), &Options::default());
+    ];
+    for trial in trials(texts.map(|text| Scenario::parse(text).unwrap()), &Options::default()) {
         assert!(passes(&trial), "{trial}");
     }
 }

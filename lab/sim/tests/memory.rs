@@ -1,13 +1,12 @@
 //! A core's memory does not grow with its age. This has a process to itself, since it counts allocations.
 
-use std::alloc::System;
-
 use cap::Cap;
+use mimalloc::MiMalloc;
 use scenario::Scenario;
 use sealcast_sim::{Options, simulate};
 
 #[global_allocator]
-static ALLOCATOR: Cap<System> = Cap::new(System, usize::MAX);
+static ALLOCATOR: Cap<MiMalloc> = Cap::new(MiMalloc, usize::MAX);
 
 /// Most nodes live through the whole run, while others keep leaving and coming back.
 const CHURN: &str = r#"
