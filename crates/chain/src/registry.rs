@@ -66,8 +66,16 @@ impl Registry {
     /// A validator's key.
     #[inline]
     pub fn key(&self, validator: ValidatorIndex) -> Option<&PublicKey> {
+        self.keys()(validator)
+    }
+
+    /// The same for many validators, with the table found only once.
+    #[inline]
+    pub fn keys<'a>(&'a self) -> impl Fn(ValidatorIndex) -> Option<&'a PublicKey> + Copy {
         let genesis = self.table.keys();
-        genesis.get(validator.index()).or_else(|| self.joined.get(validator.index() - genesis.len()))
+        move |validator| {
+            genesis.get(validator.index()).or_else(|| self.joined.get(validator.index() - genesis.len()))
+        }
     }
 
     /// The validator that has this key.

@@ -6,7 +6,7 @@
 //! time that it runs, whatever the input.
 
 use std::arch::x86_64::{
-    __m512i, _mm512_add_epi64, _mm512_and_si512, _mm512_cmpeq_epi64_mask, _mm512_inserti32x4,
+    __m512i, _mm_set_epi64x, _mm512_add_epi64, _mm512_and_si512, _mm512_cmpeq_epi64_mask, _mm512_inserti32x4,
     _mm512_madd52hi_epu64, _mm512_madd52lo_epu64, _mm512_mask_blend_epi64, _mm512_or_si512,
     _mm512_permutex2var_epi64, _mm512_set1_epi64, _mm512_setzero_si512, _mm512_sllv_epi64, _mm512_srai_epi64,
     _mm512_srlv_epi64, _mm512_sub_epi64, _mm512_zextsi256_si512,
@@ -304,7 +304,7 @@ fn transposed(elements: [&blst_fp; 8]) -> [__m512i; 8] {
     each_limb!(|at| {
         let [low @ .., fifth, sixth] = elements[at].l;
         let low = _mm512_zextsi256_si512(bytemuck::cast(low));
-        rows[at] = _mm512_inserti32x4::<2>(low, bytemuck::cast([fifth, sixth]));
+        rows[at] = _mm512_inserti32x4::<2>(low, _mm_set_epi64x(sixth as i64, fifth as i64));
     });
     // Three perfect shuffles of 64 words swap the digits of each one's row and column.
     let halves: [__m512i; 2] = bytemuck::cast([0_u64, 8, 1, 9, 2, 10, 3, 11, 4, 12, 5, 13, 6, 14, 7, 15]);

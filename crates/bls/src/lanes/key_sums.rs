@@ -92,7 +92,8 @@ pub(super) unsafe fn sum_runs<const N: usize, V: Vector<N> + 'static>(
         (*points, *products) = (vec![Points { x: one, y: one, lanes: 0 }; room], vec![one; room / 2 + 1]);
     }
 
-    runs.iter().copied().flatten().copied().take(N * room).for_each(fetch);
+    let mut coming = Coming { keys: &[], runs };
+    coming.fetch(N * room);
     let mut sums = vec![PublicKey(blst_p1_affine::default()); runs.len()];
     let (mut left, mut free, mut rows, mut pairs) = (runs, Vec::from_iter(0..room), Vec::new(), Vec::new());
     while !left.is_empty() || !rows.is_empty() {
@@ -112,7 +113,7 @@ pub(super) unsafe fn sum_runs<const N: usize, V: Vector<N> + 'static>(
             (0..half).for_each(|at| places[at] = places[2 * at]);
             places.truncate(half);
         }
-        add_pairs(points, &pairs, products, left.iter().copied().flatten().copied())?;
+        add_pairs(points, &pairs, products, &mut coming)?;
         free.extend(pairs.iter().map(|[_, second]| second));
         for Row { first, places } in rows.extract_if(.., |row| row.places.len() == 1) {
             let sum = &points[places[0]];
@@ -146,11 +147,11 @@ unsafe fn load<const N: usize, V: Vector<N>>(runs: &[&[&PublicKey]], nth: usize,
 /// Adds the second of each pair to the first, which has a point wherever the second has. The first of `products` is one.
 /// Meanwhile as many of the `coming` keys are fetched from memory as will take the seconds' places.
 #[inline(always)]
-fn add_pairs<'a, const N: usize, V: Vector<N>>(
+fn add_pairs<const N: usize, V: Vector<N>>(
     points: &mut [Points<V>],
     pairs: &[[usize; 2]],
     products: &mut [V],
-    mut coming: impl Iterator<Item = &'a PublicKey>,
+    coming: &mut Coming<'_>,
 ) -> Option<()> {
     // Montgomery's trick: invert the product of all the denominators, then peel them off in reverse.
     for (at, &[first, second]) in pairs.iter().enumerate() {
@@ -161,9 +162,10 @@ fn add_pairs<'a, const N: usize, V: Vector<N>>(
     }
     let mut inverse = products[pairs.len()].inverse()?;
     for (&[first, second], product_before) in pairs.iter().zip(&*products).rev() {
-        coming.by_ref().take(N).for_each(fetch);
+        coming.fetch(N / 2);
         let (a, b) = (&points[first], &points[second]);
         let slope = inverse.times(product_before).times_difference(&b.y, &a.y);
+        coming.fetch(N / 2);
         let mut next = inverse.times_difference(&b.x, &a.x);
         let mut x = slope.squared(1).minus(&a.x.plus(&b.x));
         let mut y = slope.times_difference(&a.x, &x).minus(&a.y);
@@ -175,11 +177,26 @@ fn add_pairs<'a, const N: usize, V: Vector<N>>(
     Some(())
 }
 
-/// A key lies in two cache lines.
-fn fetch(key: &PublicKey) {
-    // SAFETY: every x86-64 has the instruction, and it reads nothing.
-    unsafe {
-        _mm_prefetch::<_MM_HINT_T1>((&raw const key.0.x.l[0]).cast());
-        _mm_prefetch::<_MM_HINT_T1>((&raw const key.0.y.l[5]).cast());
+/// The keys that have not been asked of memory yet. Each free place has had its keys fetched, however long it stays free.
+struct Coming<'a> {
+    keys: &'a [&'a PublicKey],
+    runs: &'a [&'a [&'a PublicKey]],
+}
+
+impl Coming<'_> {
+    #[inline(always)]
+    fn fetch(&mut self, count: usize) {
+        for _ in 0..count {
+            if let ([], [run, rest @ ..]) = (self.keys, self.runs) {
+                (self.keys, self.runs) = (run, rest);
+            }
+            let [key, rest @ ..] = self.keys else { return };
+            self.keys = rest;
+            // SAFETY: every x86-64 has the instruction, and it reads nothing. A key lies in two cache lines.
+            unsafe {
+                _mm_prefetch::<_MM_HINT_T1>((&raw const key.0.x.l[0]).cast());
+                _mm_prefetch::<_MM_HINT_T1>((&raw const key.0.y.l[5]).cast());
+            }
+        }
     }
 }

@@ -28,6 +28,19 @@ fn runs_of_keys_of_every_length_sum_as_in_blst() {
 }
 
 #[test]
+fn groups_of_many_runs_sum_as_in_blst_even_where_those_runs_have_equal_sums() {
+    let keys = interop_keys(0..20_000);
+    let keys = Vec::from_iter(keys.iter().map(|key| key.key()));
+    for size in [65, 200, 20_000] {
+        let mut groups =
+            Vec::from_iter(keys.chunks(size).map(Vec::from).chain([Vec::new(), keys[..9].into()]));
+        assert_eq!(key_sums_agree(&groups), *HAS_AVX2);
+        groups.push(keys[..key_sums::LONGEST_RUN].repeat(2));
+        assert_eq!(key_sums_agree(&groups), *HAS_AVX2);
+    }
+}
+
+#[test]
 fn equal_and_opposite_keys_are_left_to_blst() {
     let secret = SecretKey::interop(1);
     let (key, opposite) = (secret.public_key(), secret.negated().public_key());

@@ -8,12 +8,13 @@ use std::sync::{Arc, OnceLock};
 use bls::{KeySum, PublicKey};
 use chain::Registry;
 use protocol::{Committee, CommitteeIndex, Row, SlotView};
-use types::{Seat, Seats, ValidatorIndex};
+use types::{Seat, Seats};
 
 use super::recipe::{Block, Layout, Recipe};
 
 /// Their keys are about a megabyte.
 const BLOCKS_AT_ONCE: usize = 64;
+const DRAWN_FROM_IT: &str = "committees are drawn from this registry";
 
 /// The prepared sums of one slot.
 pub(super) struct SlotKeys {
@@ -59,49 +60,54 @@ impl Sums {
     /// Goes row by row. One committee has a key in nearly every page of the table, and finding a page costs more than
     /// adding its key. A row's keys and operators fill a few hundred pages, which all committees share.
     fn of_each(committees: &[CommitteeKeys<'_>]) -> Vec<Self> {
-        let empty =
-            |_| Self { layout: Layout::default(), bundles: Vec::new(), totals: vec![KeySum::default()] };
-        let mut all = Vec::from_iter(committees.iter().map(empty));
-        let rows = committees.first().map_or(0, |keys| keys.rows as Row);
-        for row in 0..rows {
-            all.iter_mut().zip(committees).for_each(|(sums, keys)| sums.layout.add_row(keys.members, row));
-            let fewest = if row + 1 < rows { BLOCKS_AT_ONCE } else { 1 };
-            while all.iter().map(|sums| sums.blocks_left().len()).sum::<usize>() >= fewest {
-                Self::add_blocks(&mut all, committees);
+        let mut layouts = Vec::from_iter(committees.iter().map(|_| Layout::default()));
+        // Each block's committee, and its number there.
+        let mut blocks = Vec::new();
+        for row in 0..committees.first().map_or(0, |keys| keys.rows as Row) {
+            for (at, (layout, keys)) in layouts.iter_mut().zip(committees).enumerate() {
+                let first = layout.blocks().len();
+                layout.add_row(keys.members, row);
+                blocks.extend((first..layout.blocks().len()).map(|nth| (at, nth)));
             }
         }
+        let mut all = Vec::from_iter(layouts.into_iter().map(Self::with_room_for));
+        blocks.chunks(BLOCKS_AT_ONCE).for_each(|blocks| Self::add_blocks(&mut all, committees, blocks));
         all
     }
 
-    fn blocks_left(&self) -> &[Block] {
-        &self.layout.blocks()[self.totals.len() - 1..]
+    /// Fresh pages are dear, so neither list is left to grow.
+    fn with_room_for(layout: Layout) -> Self {
+        let mut totals = Vec::with_capacity(layout.blocks().len() + 1);
+        totals.push(KeySum::default());
+        Self { bundles: Vec::with_capacity(layout.bundles().len()), totals, layout }
     }
 
-    /// Sums the next few blocks of each committee. Blocks are made of bundles, so each key is added only once.
-    fn add_blocks(all: &mut [Self], committees: &[CommitteeKeys<'_>]) {
-        let (mut blocks, each) = (Vec::new(), BLOCKS_AT_ONCE.div_ceil(all.len()));
-        for (at, sums) in all.iter().enumerate() {
-            let runs = |block: &Block| &sums.layout.bundles()[block.bundles.clone()];
-            blocks.extend(sums.blocks_left().iter().take(each).map(|it| (at, it.seats.clone(), runs(it))));
-        }
-        let runs = blocks.iter().flat_map(|(at, _, runs)| runs.iter().map(|run| (*at, run)));
-        let bundles = PublicKey::sum_each(runs.map(|(at, run)| committees[at].keys(run.clone())));
+    /// Sums these blocks, which are the next of their committees. Blocks are made of bundles, so each key is added only once.
+    fn add_blocks(all: &mut [Self], committees: &[CommitteeKeys<'_>], blocks: &[(usize, usize)]) {
+        let parts = blocks.iter().map(|&(at, nth)| {
+            let (layout, keys) = (&all[at].layout, &committees[at]);
+            let Block { seats, bundles } = &layout.blocks()[nth];
+            (keys, seats, &layout.bundles()[bundles.clone()])
+        });
+        let bundles = PublicKey::sum_each(
+            parts.clone().flat_map(|(keys, _, runs)| runs.iter().map(|run| keys.keys(run.clone()))),
+        );
         let mut next = bundles.iter();
-        let block_sums = KeySum::of_each(blocks.iter().map(|(at, seats, runs)| {
+        let block_sums = PublicKey::sum_each(parts.map(|(keys, seats, runs)| {
             let (mut parts, mut start) = (Vec::with_capacity(Seat::range(seats.clone()).len()), seats.start);
             for (run, bundle) in runs.iter().zip(&mut next) {
-                parts.extend(committees[*at].keys(start..run.start).chain(bundle));
+                parts.extend(keys.keys(start..run.start));
+                parts.extend(bundle);
                 start = run.end;
             }
-            parts.extend(committees[*at].keys(start..seats.end));
+            parts.extend(keys.keys(start..seats.end));
             parts
         }));
-        let owners = Vec::from_iter(blocks.iter().map(|(at, _, runs)| (*at, runs.len())));
         let mut bundles = bundles.iter();
-        for ((at, count), sum) in owners.into_iter().zip(block_sums) {
-            let Self { bundles: own, totals, .. } = &mut all[at];
-            own.extend(bundles.by_ref().take(count));
-            totals.push(sum.plus(&totals[totals.len() - 1]));
+        for (&(at, nth), sum) in blocks.iter().zip(block_sums) {
+            let Self { layout, bundles: own, totals } = &mut all[at];
+            own.extend(bundles.by_ref().take(layout.blocks()[nth].bundles.len()));
+            totals.push(sum.map_or(totals[nth], |sum| totals[nth].plus_key(&sum)));
         }
     }
 }
@@ -125,15 +131,13 @@ impl<'a> CommitteeKeys<'a> {
     }
 
     pub(super) fn key(&self, seat: Seat) -> &'a PublicKey {
-        self.key_of(self.members.validator(seat))
-    }
-
-    fn key_of(&self, member: ValidatorIndex) -> &'a PublicKey {
-        self.registry.key(member).expect("committees are drawn from this registry")
+        self.registry.key(self.members.validator(seat)).expect(DRAWN_FROM_IT)
     }
 
     fn keys(&self, run: Range<Seat>) -> impl Iterator<Item = &'a PublicKey> {
-        self.members.validators()[run.start.index()..run.end.index()].iter().map(|it| self.key_of(*it))
+        let (members, key) =
+            (&self.members.validators()[run.start.index()..run.end.index()], self.registry.keys());
+        members.iter().map(move |member| key(*member).expect(DRAWN_FROM_IT))
     }
 
     /// The sums, made now if they are not yet.
