@@ -7,13 +7,14 @@ use std::array::from_fn;
 
 use arbitrary::{Result, Unstructured};
 use blst::{
-    blst_fp, blst_fp_add, blst_fp_from_uint64, blst_fp_mul, blst_fp_sub, blst_fp2_mul, blst_fp2_sqr,
-    blst_p2_uncompress,
+    blst_fp, blst_fp_add, blst_fp_from_uint64, blst_fp_mul, blst_fp_sub, blst_fp2, blst_fp2_mul,
+    blst_fp2_sqr, blst_p2_uncompress,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use super::coordinate::Fp2x8;
+use super::coordinate::{Coordinate, Fp2x4};
+use super::extension::{Extension, Fp2x8};
 use super::vector::Vector;
 use super::*;
 use crate::strays::{messages, strays};
@@ -110,6 +111,11 @@ pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
         let lanes = Fp2x8::from_blst(elements);
         assert_eq!(lanes.squared().to_blst(), elements.map(square));
         assert_eq!(lanes.times(&Fp2x8::from_blst(others)).to_blst(), from_fn(product));
+        let (four, other_four) = (Fp2x4::from_eight(&lanes), Fp2x4::from_eight(&Fp2x8::from_blst(others)));
+        let twice = |eight: [_; 8]| -> [_; 8] { from_fn(|lane| eight[lane % 4]) };
+        assert_eq!(four.squared().to_eight().to_blst(), twice(elements.map(square)));
+        assert_eq!(four.times(&other_four).to_eight().to_blst(), twice(from_fn(product)));
+        assert_eq!(four.times_xi().to_eight().to_blst(), twice(lanes.times(&Fp2x8::small(1, 1)).to_blst()));
         let large = lanes.negated().scaled(1 << 13);
         assert_eq!(large.times(&large).equals(&lanes.squared().scaled(1 << 13).scaled(1 << 13)), u8::MAX);
         assert_eq!(lanes.equals(&lanes.plus(&Fp2x8::small(0, 1))), 0);

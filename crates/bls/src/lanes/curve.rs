@@ -6,9 +6,10 @@
 
 use std::array::from_fn;
 
-use blst::blst_fp;
+use blst::{blst_fp2, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
-use super::coordinate::Coordinate;
+use super::coordinate::{Coordinate, Fp1x8, Packed};
+use super::extension::{Extension, Fp2x8};
 use super::field::Fp8;
 use super::vector::Vector;
 use crate::sparse::{DIGITS, PLACES, ROOTS, Sparse};
@@ -23,33 +24,74 @@ pub(super) fn bits_of_z() -> impl Iterator<Item = bool> {
 
 /// The points `(x / z, y / z)`.
 #[derive(Clone, Copy)]
-pub(super) struct Points<const DEGREE: usize> {
-    pub(super) x: Coordinate<DEGREE>,
-    pub(super) y: Coordinate<DEGREE>,
-    pub(super) z: Coordinate<DEGREE>,
+pub(super) struct Points<F> {
+    pub(super) x: F,
+    pub(super) y: F,
+    pub(super) z: F,
 }
 
 /// What a doubling works out on its way, and its tangent needs too: `y²`, `3bz²` and `yz`.
-pub(super) type Doubling<const DEGREE: usize> = [Coordinate<DEGREE>; 3];
+pub(super) type Doubling<F> = [F; 3];
 
-impl<const DEGREE: usize> Points<DEGREE> {
+impl Points<Fp1x8> {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn of_keys(keys: [&blst_p1_affine; 8]) -> Self {
+        // SAFETY: this function has the instructions.
+        let [x, y] = unsafe { [Fp8::from_blst(keys.map(|it| &it.x)), Fp8::from_blst(keys.map(|it| &it.y))] };
+        Self { x: Packed(x), y: Packed(y), z: Packed(Fp8::one()) }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn to_blst(self) -> [blst_p1; 8] {
+        let [x, y, z] = self.jacobian().map(|coordinate| coordinate.0.to_blst());
+        from_fn(|lane| blst_p1 { x: x[lane], y: y[lane], z: z[lane] })
+    }
+}
+
+impl Points<Fp2x8> {
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn identity() -> Self {
-        Self { x: Coordinate::zero(), y: Coordinate::one(), z: Coordinate::zero() }
+        Self { x: Fp2x8::zero(), y: Fp2x8::one(), z: Fp2x8::zero() }
     }
 
-    /// From blst's affine `x` and `y`.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn from_blst(x: [&[blst_fp; DEGREE]; 8], y: [&[blst_fp; DEGREE]; 8]) -> Self {
-        Self { x: Coordinate::from_blst(x), y: Coordinate::from_blst(y), z: Coordinate::one() }
+    pub(super) fn of_g2(points: [&blst_p2_affine; 8]) -> Self {
+        let (x, y) = (points.map(|point| &point.x.fp), points.map(|point| &point.y.fp));
+        Self { x: Fp2x8::from_blst(x), y: Fp2x8::from_blst(y), z: Fp2x8::one() }
     }
 
-    /// The `x`, `y` and `z` of blst's Jacobian points.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn to_blst(self) -> [[[blst_fp; DEGREE]; 3]; 8] {
+    pub(super) fn to_blst(self) -> [blst_p2; 8] {
+        let [x, y, z] = self.jacobian().map(|coordinate| coordinate.to_blst().map(|fp| blst_fp2 { fp }));
+        from_fn(|lane| blst_p2 { x: x[lane], y: y[lane], z: z[lane] })
+    }
+
+    /// The lanes in which both are the same point.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn equals(&self, other: &Self) -> u8 {
+        let (a, b) = (self, other);
+        a.x.times(&b.z).equals(&b.x.times(&a.z)) & a.y.times(&b.z).equals(&b.y.times(&a.z))
+    }
+}
+
+impl<F: Extension> Points<F> {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn from_eight(Points { x, y, z }: &Points<Fp2x8>) -> Self {
+        Self { x: F::from_eight(x), y: F::from_eight(y), z: F::from_eight(z) }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn to_eight(self) -> Points<Fp2x8> {
+        Points { x: self.x.to_eight(), y: self.y.to_eight(), z: self.z.to_eight() }
+    }
+}
+
+impl<F: Coordinate> Points<F> {
+    /// The `x`, `y` and `z` that blst has.
+    #[target_feature(enable = "avx512ifma")]
+    fn jacobian(&self) -> [F; 3] {
         let Self { x, y, z } = self;
-        let coordinates = [x.times(&z), y.times(&z.squared()), z].map(|coordinate| coordinate.to_blst());
-        from_fn(|lane| from_fn(|at| coordinates[at][lane]))
+        [x.times(z), y.times(&z.squared()), *z]
     }
 
     #[target_feature(enable = "avx512ifma")]
@@ -62,14 +104,14 @@ impl<const DEGREE: usize> Points<DEGREE> {
         let (a, b) = (self, other);
         let (xx3, yy) = (a.x.times(&b.x).scaled(3), a.y.times(&b.y));
         let zz3b = a.z.times(&b.z).times_xi().scaled(12);
-        let xy = Coordinate::dot([(&a.x, &b.y), (&a.y, &b.x)]);
-        let yz = Coordinate::dot([(&a.y, &b.z), (&a.z, &b.y)]);
-        let xz3b = Coordinate::dot([(&a.x, &b.z), (&a.z, &b.x)]).times_xi().scaled(12);
+        let xy = F::dot([(&a.x, &b.y), (&a.y, &b.x)]);
+        let yz = F::dot([(&a.y, &b.z), (&a.z, &b.y)]);
+        let xz3b = F::dot([(&a.x, &b.z), (&a.z, &b.x)]).times_xi().scaled(12);
         let (less, more) = (yy.minus(&zz3b), yy.plus(&zz3b));
         Self {
-            x: Coordinate::dot([(&xy, &less), (&yz.negated(), &xz3b)]),
-            y: Coordinate::dot([(&more, &less), (&xx3, &xz3b)]),
-            z: Coordinate::dot([(&yz, &more), (&xx3, &xy)]),
+            x: F::dot([(&xy, &less), (&yz.negated(), &xz3b)]),
+            y: F::dot([(&more, &less), (&xx3, &xz3b)]),
+            z: F::dot([(&yz, &more), (&xx3, &xy)]),
         }
     }
 
@@ -79,16 +121,16 @@ impl<const DEGREE: usize> Points<DEGREE> {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn doubling(&self) -> Doubling<DEGREE> {
+    pub(super) fn doubling(&self) -> Doubling<F> {
         [self.y.squared(), self.z.squared().times_xi().scaled(12), self.y.times(&self.z)]
     }
 
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn doubled_by(&self, [yy, zz3b, yz]: &Doubling<DEGREE>) -> Self {
+    pub(super) fn doubled_by(&self, [yy, zz3b, yz]: &Doubling<F>) -> Self {
         let (less, yy8) = (yy.minus(&zz3b.scaled(3)), yy.scaled(8));
         Self {
             x: self.x.plus(&self.x).times(&self.y).times(&less),
-            y: Coordinate::dot([(&less, &yy.plus(zz3b)), (&yy8, zz3b)]),
+            y: F::dot([(&less, &yy.plus(zz3b)), (&yy8, zz3b)]),
             z: yy8.times(yz),
         }
     }
@@ -133,19 +175,12 @@ impl<const DEGREE: usize> Points<DEGREE> {
             }
         }
         // SAFETY: this function has the instructions.
-        let roots = unsafe { Fp8::from_blst(from_fn(|lane| &ROOTS[DEGREE * lane % 3])) };
+        let roots = unsafe { Fp8::from_blst(from_fn(|lane| &ROOTS[F::DEGREE * lane % 3])) };
         for (nth, term) in terms.iter_mut().enumerate() {
             let negative = (0..8).map(|lane| u8::from(weights[lane].0[nth].is_negative) << lane).sum();
             term.x = term.x.times_real(&roots.shuffled(&roots, weights.map(|it| it.0[nth].power.into())));
             term.y.take_lanes(negative, &term.y.negated());
         }
         terms[1..].iter().fold(terms[0], |sum, term| sum.plus(term))
-    }
-
-    /// The lanes in which both are the same point.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn equals(&self, other: &Self) -> u8 {
-        let (a, b) = (self, other);
-        a.x.times(&b.z).equals(&b.x.times(&a.z)) & a.y.times(&b.z).equals(&b.y.times(&a.z))
     }
 }

@@ -8,9 +8,10 @@ use blst::{
     blst_uint64_from_fp,
 };
 
-use super::coordinate::Fp2x8;
+use super::coordinate::{Coordinate, Fp2x4, SWAPPED_HALVES};
 use super::curve::{MINUS_Z, Points};
 use super::decompress::element;
+use super::extension::{Extension, Fp2x8};
 use super::vector::padded;
 use crate::sparse::Sparse;
 
@@ -23,14 +24,9 @@ static GAMMAS: LazyLock<[blst_fp2; 2]> = LazyLock::new(|| {
     [image.fp6[1].fp2[0], image.fp6[1].fp2[1]]
 });
 
-#[target_feature(enable = "avx512ifma")]
-pub(super) fn load(points: [&blst_p2_affine; 8]) -> Points<2> {
-    Points::from_blst(points.map(|point| &point.x.fp), points.map(|point| &point.y.fp))
-}
-
 /// The endomorphism that untwists a point, applies Frobenius and twists it back.
 #[target_feature(enable = "avx512ifma")]
-fn psi(points: &Points<2>) -> Points<2> {
+fn psi(points: &Points<Fp2x8>) -> Points<Fp2x8> {
     let [gamma, gamma_cubed] = GAMMAS.each_ref().map(|factor| Fp2x8::splat(factor));
     let Points { x, y, z } = points;
     Points { x: x.conjugate().times(&gamma), y: y.conjugate(), z: z.conjugate().times(&gamma_cubed) }
@@ -39,27 +35,24 @@ fn psi(points: &Points<2>) -> Points<2> {
 /// Whether each point of the curve is in G2: by Scott's test (2021), as in blst, if `ψ` multiplies it by `z`.
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn are_in_subgroup(points: [&blst_p2_affine; 8]) -> [bool; 8] {
-    let points = load(points);
+    let points = Points::of_g2(points);
     let lanes = psi(&points).equals(&points.times_z());
     from_fn(|lane| lanes >> lane & 1 == 1)
 }
 
-/// Eight points that add up to the weighted sum, if every point passes that test. Its doublings serve the weights too.
+/// Eight points that add up to the weighted sum, if every point passes that test.
 #[target_feature(enable = "avx512ifma")]
-pub(super) fn tested_sums(terms: &[(&blst_p2_affine, &Sparse)]) -> Option<Points<2>> {
-    let add = |sum: &mut Option<Points<2>>, more: &Points<2>| {
-        *sum = Some(sum.as_ref().map_or(*more, |sum| sum.plus(more)));
-    };
+pub(super) fn tested_sums(terms: &[(&blst_p2_affine, &Sparse)]) -> Option<Points<Fp2x8>> {
     let mut sum = None;
     for some in terms.chunks(8) {
-        let (terms, mut times_minus_z) = (padded(some), None);
-        let points = load(terms.map(|term| term.0));
-        let mut weighted = points.times_sparse(terms.map(|term| term.1), |place, power| {
-            if MINUS_Z >> place & 1 == 1 {
-                add(&mut times_minus_z, power);
-            }
-        });
-        let passed = psi(&points).equals(&times_minus_z?.negated());
+        let terms = padded(some);
+        let (points, weights) = (Points::of_g2(terms.map(|term| term.0)), terms.map(|term| term.1));
+        let [mut weighted, times_minus_z] = if some.len() <= 4 {
+            multiples::<Fp2x4>(&points, weights)
+        } else {
+            multiples::<Fp2x8>(&points, weights)
+        }?;
+        let passed = psi(&points).equals(&times_minus_z.negated());
         if passed != u8::MAX {
             return None;
         }
@@ -69,11 +62,28 @@ pub(super) fn tested_sums(terms: &[(&blst_p2_affine, &Sparse)]) -> Option<Points
     sum
 }
 
-/// Each message's point. None in the exceptional cases, which no known message hashes to.
+/// The points times their weights, and times `-z`, by the same doublings.
 #[target_feature(enable = "avx512ifma")]
-pub(super) fn hash(messages: [&[u8]; 8], tag: &[u8]) -> Option<[blst_p2_affine; 8]> {
-    let elements = messages.map(|message| {
-        let mut bytes = [0; 256];
+fn multiples<F: Extension>(points: &Points<Fp2x8>, weights: [&Sparse; 8]) -> Option<[Points<Fp2x8>; 2]> {
+    let mut times_minus_z = None;
+    let weighted = Points::<F>::from_eight(points).times_sparse(weights, |place, power| {
+        if MINUS_Z >> place & 1 == 1 {
+            add(&mut times_minus_z, power);
+        }
+    });
+    Some([weighted.to_eight(), times_minus_z?.to_eight()])
+}
+
+#[target_feature(enable = "avx512ifma")]
+fn add<F: Coordinate>(sum: &mut Option<Points<F>>, more: &Points<F>) {
+    *sum = Some(sum.as_ref().map_or_else(|| *more, |sum| sum.plus(more)));
+}
+
+/// The point of each of one to eight messages. None in the exceptional cases, which no known message hashes to.
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn hash(messages: &[impl AsRef<[u8]>], tag: &[u8]) -> Option<[blst_p2_affine; 8]> {
+    let elements = Vec::from_iter(messages.iter().map(|message| {
+        let (message, mut bytes) = (message.as_ref(), [0; 256]);
         // SAFETY: each pointer comes with its slice's length.
         unsafe {
             let out = bytes.as_mut_ptr();
@@ -87,9 +97,17 @@ pub(super) fn hash(messages: [&[u8]; 8], tag: &[u8]) -> Option<[blst_p2_affine; 
             );
         }
         [0, 128].map(|at| [element(&bytes[at..][..64]), element(&bytes[at + 64..][..64])])
-    });
-    let half = |at: usize| map_to_curve(elements.each_ref().map(|pair| &pair[at]));
-    let Points { x, y, z } = clear_cofactor(&half(0)?.plus(&half(1)?));
+    }));
+    let elements: [_; 8] = padded(&elements);
+    let Points { x, y, z } = if messages.len() <= 4 {
+        // Both halves of each message fit one vector.
+        let halves = map_to_curve(from_fn(|lane| &elements[lane][lane / 4]))?;
+        let [x, y, z] = [&halves.x, &halves.y, &halves.z].map(|it| it.shuffled(it, SWAPPED_HALVES));
+        clear_cofactor::<Fp2x4>(&halves.plus(&Points { x, y, z }))
+    } else {
+        let half = |at: usize| map_to_curve(elements.map(|pair| &pair[at]));
+        clear_cofactor::<Fp2x8>(&half(0)?.plus(&half(1)?))
+    };
     let inverse = z.inverse()?;
     let (x, y) = (x.times(&inverse).to_blst(), y.times(&inverse).to_blst());
     Some(from_fn(|lane| blst_p2_affine { x: blst_fp2 { fp: x[lane] }, y: blst_fp2 { fp: y[lane] } }))
@@ -97,7 +115,7 @@ pub(super) fn hash(messages: [&[u8]; 8], tag: &[u8]) -> Option<[blst_p2_affine; 
 
 /// The simplified SWU map to `y² = x³ + Ax + B`, and from there the isogeny to the signatures' curve.
 #[target_feature(enable = "avx512ifma")]
-fn map_to_curve(elements: [&[blst_fp; 2]; 8]) -> Option<Points<2>> {
+fn map_to_curve(elements: [&[blst_fp; 2]; 8]) -> Option<Points<Fp2x8>> {
     let (a, b) = (Fp2x8::small(0, 240), Fp2x8::small(1012, 1012));
     let right_side = |x: &Fp2x8| x.squared().plus(&a).times(x).plus(&b);
     let t = Fp2x8::from_blst(elements).squared().times(&Fp2x8::small(-2, -1));
@@ -113,7 +131,7 @@ fn map_to_curve(elements: [&[blst_fp; 2]; 8]) -> Option<Points<2>> {
 /// The standard's isogeny of degree 3, in Vélu's form. With `d` as the distance from the kernel's `x`, it gives
 /// `((x + v/d + u/d²) / 9, -y (1 - v/d² - 2u/d³) / 27)`.
 #[target_feature(enable = "avx512ifma")]
-fn isogeny(x: &Fp2x8, y: &Fp2x8) -> Points<2> {
+fn isogeny(x: &Fp2x8, y: &Fp2x8) -> Points<Fp2x8> {
     let (d, u, v) = (x.minus(&Fp2x8::small(-6, 6)), Fp2x8::small(16, 16), Fp2x8::small(0, 48));
     let (dd, vd_and_u) = (d.squared(), v.times(&d).plus(&u));
     let ddd = dd.times(&d);
@@ -126,9 +144,10 @@ fn isogeny(x: &Fp2x8, y: &Fp2x8) -> Points<2> {
 
 /// `(z² - z - 1) P + (z - 1) ψ(P) + ψ²(2P)`, after Budroni and Pintore (2017).
 #[target_feature(enable = "avx512ifma")]
-fn clear_cofactor(point: &Points<2>) -> Points<2> {
-    let sum = point.times_z().plus(&psi(point));
-    sum.times_z().plus(&sum.plus(point).negated()).plus(&psi(&psi(&point.doubled())))
+fn clear_cofactor<F: Extension>(point: &Points<Fp2x8>) -> Points<Fp2x8> {
+    let times_z = |point| Points::<F>::from_eight(point).times_z().to_eight();
+    let sum = times_z(point).plus(&psi(point));
+    times_z(&sum).plus(&sum.plus(point).negated()).plus(&psi(&psi(&point.doubled())))
 }
 
 /// The standard's `sgn0`: whether the first part that is not zero is odd.

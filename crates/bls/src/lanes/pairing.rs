@@ -10,18 +10,18 @@ use blst::{
     blst_p2_affine,
 };
 
-use super::coordinate::Fp2x8;
+use super::coordinate::{Coordinate, Fp2x4};
 use super::curve::{Points, bits_of_z};
+use super::extension::{Extension, Fp2x8};
 use super::field::Fp8;
-use super::g2;
 use super::vector::{Vector, padded};
 
 /// One element `Σ c[i] w^i` of the target field, where `w⁶ = ξ`. Lane `i` holds `c[i]`, and the last two are idle.
 #[derive(Clone, Copy)]
 struct Fp12(Fp2x8);
 
-/// The coefficients of `1`, `w²` and `w³` in eight lines. The others are zero.
-type Lines = [Fp2x8; 3];
+/// The coefficients of `1`, `w²` and `w³` in each lane's line. The others are zero.
+type Lines<'a, F> = [&'a F; 3];
 
 impl Fp12 {
     #[target_feature(enable = "avx512ifma")]
@@ -50,12 +50,12 @@ impl Fp12 {
     fn times(&self, other: &Self) -> Self {
         let times_xi = self.0.times_xi();
         Self(Fp2x8::dot([
-            (&self.0, &spread(&other.0, 0)),
-            (&self.turned(&times_xi, 1), &spread(&other.0, 1)),
-            (&self.turned(&times_xi, 2), &spread(&other.0, 2)),
-            (&self.turned(&times_xi, 3), &spread(&other.0, 3)),
-            (&self.turned(&times_xi, 4), &spread(&other.0, 4)),
-            (&self.turned(&times_xi, 5), &spread(&other.0, 5)),
+            (&self.0, &other.0.spread(0)),
+            (&self.turned(&times_xi, 1), &other.0.spread(1)),
+            (&self.turned(&times_xi, 2), &other.0.spread(2)),
+            (&self.turned(&times_xi, 3), &other.0.spread(3)),
+            (&self.turned(&times_xi, 4), &other.0.spread(4)),
+            (&self.turned(&times_xi, 5), &other.0.spread(5)),
         ]))
     }
 
@@ -75,12 +75,12 @@ impl Fp12 {
     }
 
     #[target_feature(enable = "avx512ifma")]
-    fn times_line(&self, [constant, second, third]: &Lines, lane: u64) -> Self {
+    fn times_line<F: Extension>(&self, [constant, second, third]: Lines<'_, F>, lane: u64) -> Self {
         let times_xi = self.0.times_xi();
         Self(Fp2x8::dot([
-            (&self.0, &spread(constant, lane)),
-            (&self.turned(&times_xi, 2), &spread(second, lane)),
-            (&self.turned(&times_xi, 3), &spread(third, lane)),
+            (&self.0, &constant.spread(lane)),
+            (&self.turned(&times_xi, 2), &second.spread(lane)),
+            (&self.turned(&times_xi, 3), &third.spread(lane)),
         ]))
     }
 
@@ -102,26 +102,19 @@ impl Fp12 {
     }
 }
 
-/// One lane's element in all of them.
-#[inline]
-#[target_feature(enable = "avx512ifma")]
-fn spread(elements: &Fp2x8, lane: u64) -> Fp2x8 {
-    elements.shuffled(elements, [lane; 8])
-}
-
-/// The Miller loops of up to eight pairs.
-struct Loops {
+/// The Miller loops of as many pairs as `F` has room for, or fewer.
+struct Loops<F> {
     pairs: u64,
     minus_key_x: Fp8,
     key_y: Fp8,
-    start: Points<2>,
-    multiple: Points<2>,
+    start: Points<F>,
+    multiple: Points<F>,
 }
 
-impl Loops {
+impl<F: Extension> Loops<F> {
     #[target_feature(enable = "avx512ifma")]
     fn new(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> Self {
-        let start = g2::load(padded(messages));
+        let start = Points::from_eight(&Points::of_g2(padded(messages)));
         Self {
             pairs: keys.len() as u64,
             minus_key_x: unsafe { Fp8::from_blst(padded(keys).map(|key| &key.x)) }.negated(),
@@ -131,12 +124,20 @@ impl Loops {
         }
     }
 
+    #[target_feature(enable = "avx512ifma")]
+    fn step(&mut self, product: &mut Fp12, bit: bool) {
+        self.double(product);
+        if bit {
+            self.add(product);
+        }
+    }
+
     /// Doubles the points, and multiplies `product` by their tangents at the keys.
     #[target_feature(enable = "avx512ifma")]
     fn double(&mut self, product: &mut Fp12) {
         let doubling = self.multiple.doubling();
         let [yy, zz3b, yz] = &doubling;
-        self.multiply(product, yy.minus(zz3b), &self.multiple.x.squared().scaled(3), &yz.plus(yz));
+        self.multiply(product, &yy.minus(zz3b), &self.multiple.x.squared().scaled(3), &yz.plus(yz));
         self.multiple = self.multiple.doubled_by(&doubling);
     }
 
@@ -145,16 +146,16 @@ impl Loops {
     fn add(&mut self, product: &mut Fp12) {
         let (Points { x, y, z }, start) = (&self.multiple, &self.start);
         let (rise, run) = (y.minus(&start.y.times(z)), x.minus(&start.x.times(z)));
-        self.multiply(product, Fp2x8::dot([(&rise, &start.x), (&run.negated(), &start.y)]), &rise, &run);
+        self.multiply(product, &F::dot([(&rise, &start.x), (&run.negated(), &start.y)]), &rise, &run);
         self.multiple = self.multiple.plus(start);
     }
 
     /// Multiplies by each pair's `constant - rise * x * w² + run * y * w³`, at its key's `x` and `y`.
     #[target_feature(enable = "avx512ifma")]
-    fn multiply(&self, product: &mut Fp12, constant: Fp2x8, rise: &Fp2x8, run: &Fp2x8) {
-        let lines = [constant, rise.times_real(&self.minus_key_x), run.times_real(&self.key_y)];
+    fn multiply(&self, product: &mut Fp12, constant: &F, rise: &F, run: &F) {
+        let lines = [constant, &rise.times_real(&self.minus_key_x), &run.times_real(&self.key_y)];
         for lane in 0..self.pairs {
-            *product = product.times_line(&lines, lane);
+            *product = product.times_line(lines, lane);
         }
     }
 }
@@ -162,17 +163,18 @@ impl Loops {
 /// `Π e(keys[i], messages[i])`. All points are in their subgroups, and none is the identity.
 #[target_feature(enable = "avx512ifma")]
 pub(super) fn product(keys: &[blst_p1_affine], messages: &[blst_p2_affine]) -> blst_fp12 {
-    let mut loops: Vec<Loops> =
-        keys.chunks(8).zip(messages.chunks(8)).map(|(keys, messages)| Loops::new(keys, messages)).collect();
+    let (mut eights, mut last_few) = (Vec::new(), None);
+    for (keys, messages) in keys.chunks(8).zip(messages.chunks(8)) {
+        match keys.len() {
+            ..=4 => last_few = Some(Loops::<Fp2x4>::new(keys, messages)),
+            _ => eights.push(Loops::<Fp2x8>::new(keys, messages)),
+        }
+    }
     let mut product = Fp12::from_blst(&blst_fp12::default());
     for bit in bits_of_z() {
         product = product.squared();
-        for some in &mut loops {
-            some.double(&mut product);
-            if bit {
-                some.add(&mut product);
-            }
-        }
+        eights.iter_mut().for_each(|loops| loops.step(&mut product, bit));
+        last_few.iter_mut().for_each(|loops| loops.step(&mut product, bit));
     }
     final_exponentiation(conjugate(product.to_blst()))
 }

@@ -50,7 +50,7 @@ fn equal_and_opposite_keys_are_left_to_blst() {
 
 #[test]
 fn messages_of_any_length_hash_as_in_blst() {
-    for count in [0, 1, 2, 7, 8, 9, 500] {
+    for count in (0..=13).chain([500]) {
         let texts: Vec<_> = (0..count).map(|len| vec![count as u8; len]).collect();
         hashes_agree(&texts, b"tag");
     }
@@ -96,7 +96,7 @@ fn weighted_sums_are_blsts_even_where_points_repeat_or_cancel() {
     let opposite_keys = opposites.each_ref().map(|secret| secret.public_key().0);
     let opposite_points = signature::to_affine(opposites.map(|secret| secret.sign(&message)).iter());
     let (keys, points) = (keys(300), messages(300));
-    for count in [0, 1, 2, 3, 8, 9, 16, 17, 63, 64, 300] {
+    for count in [0, 1, 2, 3, 4, 5, 8, 9, 12, 13, 16, 17, 63, 64, 300] {
         let mixed = Vec::from_iter((0..count).map(|_| Sparse::random(&mut rng)));
         let same = vec![Sparse::random(&mut rng); count];
         for (keys, points, weights) in [
@@ -119,10 +119,12 @@ fn weighted_sums_are_blsts_even_where_points_repeat_or_cancel() {
 fn no_weighted_sum_is_given_if_any_lane_has_a_part_outside_the_subgroup() {
     let mut rng = StdRng::seed_from_u64(5);
     let honest = Vec::from_iter(messages(11).into_iter().map(|point| (point, Sparse::random(&mut rng))));
-    for stray in strays(2) {
+    for (stray, honest) in
+        strays(2).into_iter().flat_map(|it| [2, 4, 5, 11].map(|count| (it, &honest[..count])))
+    {
         for at in 0..honest.len() {
             for point in signature::to_affine([stray, stray.plus_affine(&honest[at].0)].iter()) {
-                let mut terms = honest.clone();
+                let mut terms = honest.to_vec();
                 terms[at].0 = point;
                 tested_sums_agree(&terms);
             }
@@ -133,7 +135,7 @@ fn no_weighted_sum_is_given_if_any_lane_has_a_part_outside_the_subgroup() {
 #[test]
 fn a_product_of_pairings_has_blsts_very_value() {
     let (keys, messages) = (keys(60), messages(60));
-    for pairs in [0..0, 0..1, 1..3, 3..10, 10..18, 18..27, 27..60] {
+    for pairs in (0..=13).map(|count| count..2 * count).chain([0..1, 1..3, 3..10, 10..18, 18..27, 27..60]) {
         pairings_agree(&keys[pairs.clone()], &messages[pairs]);
     }
 }

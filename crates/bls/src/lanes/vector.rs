@@ -187,7 +187,7 @@ pub(super) fn joined<const N: usize>(limbs: &[[u64; N]], width: usize) -> [blst_
     })
 }
 
-/// One to `N` items, with the first again in the lanes that are left.
+/// One to `N` items, with some again in the lanes that are left. Four or fewer are the same in each four lanes.
 pub(super) fn padded<const N: usize, T>(items: &[T]) -> [&T; N] {
-    from_fn(|lane| items.get(lane).unwrap_or(&items[0]))
+    from_fn(|lane| items.get(lane).or(items.get(lane % 4)).unwrap_or(&items[0]))
 }

@@ -1,0 +1,229 @@
+//! Eight elements of the base field's extension by `i² = -1`.
+
+use std::array::from_fn;
+
+use blst::{blst_fp, blst_fp2};
+
+use super::coordinate::{BOTH_LOWER, Coordinate, Fp2x4, IMAGINARY_PARTS, REAL_PARTS};
+use super::field::Fp8;
+use super::vector::{Vector, square_root};
+
+#[derive(Clone, Copy)]
+pub(super) struct Fp2x8 {
+    real: Fp8,
+    imaginary: Fp8,
+}
+
+/// Coordinates of signatures: eight, or the first four of them.
+pub(super) trait Extension: Coordinate {
+    fn from_eight(eight: &Fp2x8) -> Self;
+
+    /// Four are given twice.
+    fn to_eight(&self) -> Fp2x8;
+
+    /// One lane's element in all eight.
+    fn spread(&self, lane: u64) -> Fp2x8;
+}
+
+impl Extension for Fp2x8 {
+    #[inline(always)]
+    fn from_eight(eight: &Self) -> Self {
+        *eight
+    }
+
+    #[inline(always)]
+    fn to_eight(&self) -> Self {
+        *self
+    }
+
+    #[inline(always)]
+    fn spread(&self, lane: u64) -> Self {
+        unsafe { self.shuffled(self, [lane; 8]) }
+    }
+}
+
+impl Extension for Fp2x4 {
+    #[inline(always)]
+    fn from_eight(eight: &Fp2x8) -> Self {
+        Self(unsafe { eight.real.shuffled(&eight.imaginary, BOTH_LOWER) })
+    }
+
+    #[inline(always)]
+    fn to_eight(&self) -> Fp2x8 {
+        let Self(both) = self;
+        unsafe {
+            Fp2x8 { real: both.shuffled(both, REAL_PARTS), imaginary: both.shuffled(both, IMAGINARY_PARTS) }
+        }
+    }
+
+    #[inline(always)]
+    fn spread(&self, lane: u64) -> Fp2x8 {
+        let Self(both) = self;
+        unsafe {
+            Fp2x8 { real: both.shuffled(both, [lane; 8]), imaginary: both.shuffled(both, [lane + 4; 8]) }
+        }
+    }
+}
+
+impl Coordinate for Fp2x8 {
+    const DEGREE: usize = 2;
+
+    #[inline(always)]
+    fn dot<const N: usize>(pairs: [(&Self, &Self); N]) -> Self {
+        let reals = pairs.map(|(a, b)| (&a.real, &b.real));
+        let imaginaries = pairs.map(|(a, b)| (&a.imaginary, &b.imaginary));
+        let crossed = pairs.map(|(a, b)| [(&a.real, &b.imaginary), (&a.imaginary, &b.real)]);
+        unsafe {
+            Self { real: Fp8::dot(&reals, &imaginaries), imaginary: Fp8::dot(crossed.as_flattened(), &[]) }
+        }
+    }
+
+    #[inline(always)]
+    fn squared(&self) -> Self {
+        let Self { real: a, imaginary: b } = self;
+        Self { real: a.plus(b).times_difference(a, b), imaginary: unsafe { a.plus(a).times(b) } }
+    }
+
+    #[inline(always)]
+    fn times_real(&self, real: &Fp8) -> Self {
+        unsafe { Self { real: self.real.times(real), imaginary: self.imaginary.times(real) } }
+    }
+
+    #[inline(always)]
+    fn times_xi(&self) -> Self {
+        Self { real: self.real.minus(&self.imaginary), imaginary: self.real.plus(&self.imaginary) }
+    }
+
+    #[inline(always)]
+    fn scaled(&self, by: u16) -> Self {
+        unsafe { Self { real: self.real.scaled(by), imaginary: self.imaginary.scaled(by) } }
+    }
+
+    #[inline(always)]
+    fn plus(&self, other: &Self) -> Self {
+        Self { real: self.real.plus(&other.real), imaginary: self.imaginary.plus(&other.imaginary) }
+    }
+
+    #[inline(always)]
+    fn minus(&self, other: &Self) -> Self {
+        Self { real: self.real.minus(&other.real), imaginary: self.imaginary.minus(&other.imaginary) }
+    }
+
+    #[inline(always)]
+    fn negated(&self) -> Self {
+        unsafe { Self { real: self.real.negated(), imaginary: self.imaginary.negated() } }
+    }
+
+    #[inline(always)]
+    fn take_lanes(&mut self, lanes: u8, other: &Self) {
+        unsafe {
+            self.real.take_lanes(lanes, &other.real);
+            self.imaginary.take_lanes(lanes, &other.imaginary);
+        }
+    }
+}
+
+impl Fp2x8 {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn zero() -> Self {
+        Self { real: Fp8::zero(), imaginary: Fp8::zero() }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn one() -> Self {
+        Self { real: Fp8::one(), imaginary: Fp8::zero() }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn from_blst(elements: [&[blst_fp; 2]; 8]) -> Self {
+        // SAFETY: this function has the instructions.
+        let part = |at: usize| unsafe { Fp8::from_blst(elements.map(|element| &element[at])) };
+        Self { real: part(0), imaginary: part(1) }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn to_blst(self) -> [[blst_fp; 2]; 8] {
+        let (real, imaginary) = (self.real.to_blst(), self.imaginary.to_blst());
+        from_fn(|lane| [real[lane], imaginary[lane]])
+    }
+
+    /// Reduces the elements, if sums have made them too large to go on multiplying.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn keep_small(&mut self) {
+        self.real.keep_small();
+        self.imaginary.keep_small();
+    }
+
+    /// See [`Fp8::only_in`].
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn only_in(&self, lanes: u8, otherwise: &Self) -> Self {
+        Self {
+            real: self.real.only_in(lanes, &otherwise.real),
+            imaginary: self.imaginary.only_in(lanes, &otherwise.imaginary),
+        }
+    }
+
+    /// See [`Fp8::shuffled`].
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn shuffled(&self, other: &Self, from: [u64; 8]) -> Self {
+        Self {
+            real: self.real.shuffled(&other.real, from),
+            imaginary: self.imaginary.shuffled(&other.imaginary, from),
+        }
+    }
+
+    /// The lanes in which both are the same element.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn equals(&self, other: &Self) -> u8 {
+        self.real.equals(&other.real) & self.imaginary.equals(&other.imaginary)
+    }
+
+    /// `real + imaginary * i` in every lane.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn small(real: i16, imaginary: i16) -> Self {
+        let part = |part: i16| {
+            let size = Fp8::one().scaled(part.unsigned_abs());
+            (if part < 0 { size.negated() } else { size }).times(&Fp8::one())
+        };
+        Self { real: part(real), imaginary: part(imaginary) }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn splat(element: &blst_fp2) -> Self {
+        Self::from_blst([&element.fp; 8])
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn conjugate(&self) -> Self {
+        Self { real: self.real, imaginary: self.imaginary.negated() }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    fn norm(&self) -> Fp8 {
+        Fp8::dot(&[(&self.real, &self.real), (&self.imaginary, &self.imaginary)], &[])
+    }
+
+    /// None if any lane is zero.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn inverse(&self) -> Option<Self> {
+        Some(self.conjugate().times_real(&self.norm().inverse()?))
+    }
+
+    /// The lanes that hold a square. An element is one if its norm is.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn squares(&self) -> u8 {
+        let norm = self.norm();
+        norm.times(&norm.inverse_root()).squared(1).equals(&norm)
+    }
+
+    /// A square root, and the lanes in which it is one. It may miss the root of a real element.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn square_root(&self) -> (Self, u8) {
+        let [real, imaginary] = square_root(&self.real, &self.imaginary);
+        let root = Self { real, imaginary };
+        (root, root.squared().equals(self))
+    }
+}
