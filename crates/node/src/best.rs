@@ -107,14 +107,16 @@ impl Joined {
     }
 }
 
-/// Most aggregates are nearly complete, so this starts from all ones and clears the absent.
+/// The head's aggregate has nearly every seat, and another value's nearly none. So this visits whichever are fewer.
 pub(crate) fn bits(committee: &Committee, seats: &Seats) -> Bitlist {
-    let size = committee.size();
-    let mut bytes = vec![0xff; size / 8];
+    let (size, all) = (committee.size(), committee.all());
+    let (most, few) =
+        if 2 * seats.len() > size { (0xff, all.difference(seats)) } else { (0, all.intersection(seats)) };
+    let mut bytes = vec![most; size / 8 + 1];
     // SSZ marks the length with one more set bit.
-    bytes.push(0xff >> (7 - size % 8));
-    for position in committee.all().difference(seats).iter().map(|seat| committee.position(seat)) {
-        bytes[position / 8] &= !(1 << (position % 8));
+    bytes[size / 8] = (most | 0x80) >> (7 - size % 8);
+    for position in few.iter().map(|seat| committee.position(seat)) {
+        bytes[position / 8] ^= 1 << (position % 8);
     }
     Bitlist::from_ssz_bytes(&bytes).expect("the length bit is set")
 }
@@ -137,10 +139,13 @@ pub(crate) mod tests {
             ));
             let members: Vec<_> = ValidatorIndex::all(size as u32).rev().collect();
             let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [members]);
-            assert_eq!(
-                bits(&view.committees[0], &Seats::one(Seat(0))),
-                Bitlist::from_positions(size, [size - 1])
-            );
+            for voters in 0..=size {
+                let seats = Seats::from(Seat(0)..Seat::from_index(voters));
+                assert_eq!(
+                    bits(&view.committees[0], &seats),
+                    Bitlist::from_positions(size, size - voters..size)
+                );
+            }
         }
     }
 
