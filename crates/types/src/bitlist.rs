@@ -1,6 +1,7 @@
 //! SSZ's `Bitlist`, with a limit that is known only at run time.
 
-use serde::{Deserialize, Serialize};
+use alloy_primitives::hex::encode_prefixed;
+use serde::{Deserialize, Serialize, Serializer};
 use ssz_derive::{Decode, Encode};
 use ssz_types::typenum::{U16777216, Unsigned};
 use tree_hash::Hash256;
@@ -9,10 +10,17 @@ use tree_hash::Hash256;
 type Ceiling = U16777216;
 
 /// One bit for each position in a committee. In JSON it is the `0x` hex of its SSZ encoding.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize, Encode, Decode)]
 #[serde(transparent)]
 #[ssz(struct_behaviour = "transparent")]
 pub struct Bitlist(ssz_types::BitList<Ceiling>);
+
+/// As the inner type would, which writes one digit at a time.
+impl Serialize for Bitlist {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&encode_prefixed(ssz::Encode::as_ssz_bytes(self)))
+    }
+}
 
 impl Bitlist {
     /// The longest bitlist of any network.
@@ -73,5 +81,18 @@ impl Bitlist {
     pub(crate) fn progressive_root(&self) -> Hash256 {
         let bytes = &self.0.as_slice()[..self.len().div_ceil(8)];
         tree_hash::mix_in_length(&crate::progressive::root(bytes), self.len())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn json_is_that_of_the_ssz_library_at_every_length() {
+        for len in (0..300).chain([6250]) {
+            let bits = Bitlist::from_positions(len, (0..len).filter(|at| at * at % 7 < 3));
+            assert_eq!(serde_json::to_string(&bits).unwrap(), serde_json::to_string(&bits.0).unwrap());
+        }
     }
 }

@@ -46,7 +46,7 @@ macro_rules! compressed_point {
 
         impl std::fmt::Display for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                write!(f, "0x{}", hex::encode(self.0))
+                f.write_str(&alloy_primitives::hex::encode_prefixed(self.0))
             }
         }
 
