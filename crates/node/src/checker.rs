@@ -1,9 +1,12 @@
 //! Runs the core's signature checks off the network thread, one job at a time. A large job is split among idle cores.
+//!
+//! The kernel's count of running threads is the whole machine's, so it hides idle cores that are kept for this node.
+//! During a backlog the checker finds those by trying: it takes one more thread each time that none had to wait.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use bls::Signature;
@@ -17,8 +20,12 @@ use crate::verify::Verifier;
 
 /// Each part of a job pays for its own pairings, so smaller parts would cost more than they save.
 const LEAST_VOTES_PER_THREAD: usize = 24;
+/// So many jobs in a row that are large enough to split are a backlog. A wave has fewer, and keeps all nodes of a
+/// machine busy at once.
+const JOBS_OF_A_BACKLOG: usize = 8;
 
-type Part = (Vec<Claim<Signature>>, oneshot::Sender<Checked>);
+/// With the time at which it was handed over. The reply also says whether it had a core to itself from then on.
+type Part = (Vec<Claim<Signature>>, Instant, oneshot::Sender<(Checked, bool)>);
 
 /// What a job, or a part of one, came to.
 #[derive(Default)]
@@ -35,8 +42,9 @@ pub(crate) struct Checked {
 pub(crate) struct Checker {
     workers: Vec<SyncSender<Part>>,
     /// The parts of the job under way that are still out, last first.
-    awaited: Vec<oneshot::Receiver<Checked>>,
+    awaited: Vec<oneshot::Receiver<(Checked, bool)>>,
     checked: Checked,
+    splitting: Splitting,
 }
 
 impl Checker {
@@ -51,6 +59,7 @@ impl Checker {
             workers: (0..threads).map(spawn).collect::<io::Result<_>>()?,
             awaited: Vec::new(),
             checked: Checked::default(),
+            splitting: Splitting::default(),
         })
     }
 
@@ -58,14 +67,19 @@ impl Checker {
         self.awaited.is_empty()
     }
 
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.splitting.has_backlog()
+    }
+
     pub(crate) fn start(&mut self, mut claims: Vec<Claim<Signature>>) {
         // Nobody waits for memberships that come ahead of their votes.
         let votes = claims.iter().filter(|claim| claim.vote.is_some()).count();
-        let parts = parts_for(votes, self.workers.len(), signer::idle_cores);
+        let parts = self.splitting.parts_for(votes, self.workers.len(), signer::idle_cores);
         for (left, worker) in self.workers[..parts].iter().enumerate().rev() {
             let (reply, outcomes) = oneshot::channel();
             // A worker that has died drops the reply, which `poll` reports.
-            let _ = worker.try_send((claims.split_off(claims.len() * left / (left + 1)), reply));
+            let _ =
+                worker.try_send((claims.split_off(claims.len() * left / (left + 1)), Instant::now(), reply));
             self.awaited.push(outcomes);
         }
     }
@@ -73,7 +87,9 @@ impl Checker {
     /// The job's outcomes, in order, once all are in.
     pub(crate) fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Checked> {
         while let Some(part) = self.awaited.last_mut() {
-            let part = std::task::ready!(part.poll_unpin(cx)).expect("a checker thread has died");
+            let (part, had_a_core) =
+                std::task::ready!(part.poll_unpin(cx)).expect("a checker thread has died");
+            self.splitting.cores_found += usize::from(had_a_core);
             self.checked.outcomes.extend(part.outcomes);
             self.checked.work = self.checked.work.max(part.work);
             self.checked.wasted.extend(part.wasted);
@@ -86,23 +102,39 @@ impl Checker {
     }
 }
 
-/// How many threads a job with so many votes is split among.
-fn parts_for(votes: usize, threads: usize, idle_cores: impl FnOnce() -> usize) -> usize {
-    match (votes / LEAST_VOTES_PER_THREAD).min(threads) {
-        0 | 1 => 1,
-        // The network thread is about to leave its core.
-        most => most.min(1 + idle_cores()),
+#[derive(Default)]
+struct Splitting {
+    large_jobs_in_a_row: usize,
+    /// The parts of the last job that had a core to themselves.
+    cores_found: usize,
+}
+
+impl Splitting {
+    fn has_backlog(&self) -> bool {
+        self.large_jobs_in_a_row >= JOBS_OF_A_BACKLOG
+    }
+
+    /// How many threads the next job, which has so many votes, is split among.
+    fn parts_for(&mut self, votes: usize, threads: usize, idle_cores: impl FnOnce() -> usize) -> usize {
+        let (worth, found) = (votes / LEAST_VOTES_PER_THREAD, std::mem::take(&mut self.cores_found));
+        self.large_jobs_in_a_row = if worth > 1 { self.large_jobs_in_a_row + 1 } else { 0 };
+        match worth.min(threads) {
+            0 | 1 => 1,
+            // The network thread is about to leave its core.
+            most => most.min(1 + idle_cores().max(if self.has_backlog() { found } else { 0 })),
+        }
     }
 }
 
 fn work(parts: &Receiver<Part>, verifier: &Verifier, handle: &Handle) {
-    for (claims, reply) in parts {
+    for (claims, handed_over, reply) in parts {
         let stopwatch = Stopwatch::start();
         let outcomes = verifier.check(&claims);
         let senders = claims.iter().map(|claim| claim.sender);
         let work = stopwatch.cpu_time();
         let wasted = blame(senders.zip(&outcomes), work);
-        let _ = reply.send(Checked { outcomes, work, wasted });
+        let had_a_core = handed_over.elapsed() < work * 5 / 4;
+        let _ = reply.send((Checked { outcomes, work, wasted }, had_a_core));
         let signatures =
             |claim: &Claim<_>| u64::from(claim.vote.is_some()) + 2 * u64::from(claim.seal.is_some());
         handle.metrics().signatures_checked.inc_by(claims.iter().map(signatures).sum());
@@ -131,9 +163,22 @@ mod tests {
     fn only_a_large_job_is_split_and_only_among_idle_cores() {
         let cases = [(47, 4, 8), (48, 4, 8), (160, 4, 8), (160, 4, 1), (160, 4, 0), (160, 1, 8)];
         assert_eq!(
-            cases.map(|(votes, threads, idle)| parts_for(votes, threads, || idle)),
+            cases.map(|(votes, threads, idle)| Splitting::default().parts_for(votes, threads, || idle)),
             [1, 2, 4, 2, 1, 1]
         );
+    }
+
+    #[test]
+    fn a_backlog_finds_cores_that_the_kernel_does_not_show_and_a_wave_tries_for_none() {
+        let mut splitting = Splitting::default();
+        let mut job = |votes, cores: usize| {
+            let parts = splitting.parts_for(votes, 4, || 0);
+            splitting.cores_found = parts.min(cores);
+            parts
+        };
+        assert_eq!([4; JOBS_OF_A_BACKLOG - 1].map(|cores| job(160, cores)), [1; JOBS_OF_A_BACKLOG - 1]);
+        assert_eq!([4, 4, 4, 0, 0, 0, 4, 4].map(|cores| job(160, cores)), [2, 3, 4, 4, 1, 1, 1, 2]);
+        assert_eq!([47, 160].map(|votes| job(votes, 4)), [1, 1]);
     }
 
     #[test]
