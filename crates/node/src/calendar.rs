@@ -19,6 +19,7 @@ use crate::Handle;
 use crate::clock::LONGEST_SLEEP;
 use crate::handle::{Prepared, Request};
 use crate::own_validators::OwnValidators;
+use crate::pages::reusing_pages;
 use crate::stack::{GRID, Stack};
 use crate::upgrade::can_follow;
 use crate::verify::Verifier;
@@ -86,7 +87,7 @@ impl Calendar {
             let wait = (self.start_of(slot) - length.mul_f64(1.0 - PREPARE_AT)).since(self.handle.now());
             if has_begun && !wait.is_zero() {
                 self.rest(wait.min(LONGEST_SLEEP));
-            } else if self.prepare(slot) {
+            } else if reusing_pages(|| self.prepare(slot)) {
                 has_begun = true;
             } else {
                 let can_follow = can_follow(&self.handle, self.handle.chain().spec().epoch_of(slot));

@@ -1,5 +1,7 @@
 //! The allocator of every Sealcast binary.
 
+use std::ffi::c_long;
+
 use mimalloc::{MiMalloc, option_set, sys};
 
 /// Much is freed on another thread than the one that allocated it, which glibc does under a lock.
@@ -15,6 +17,16 @@ pub fn keep_heap_small() {
     option_set(sys::mi_option_allow_thp, 0);
     // After any delay, a large buffer's pages are used again for a few small objects, and all stay resident.
     option_set(sys::mi_option_purge_delay, 0);
+    node::hold_freed_pages_by(hold_freed_pages);
+}
+
+fn hold_freed_pages(holds: bool) {
+    const LONGEST_HOLD_MS: c_long = 1000;
+    if !holds {
+        // With no delay, mimalloc no longer looks for pages that are waiting.
+        mimalloc::collect(true);
+    }
+    option_set(sys::mi_option_purge_delay, if holds { LONGEST_HOLD_MS } else { 0 });
 }
 
 /// For a process that simulates or judges many nodes: tidy the heap seldom, since each time visits all of its pages.
