@@ -1,10 +1,11 @@
 //! A roster entry that its node has signed: an Ethereum Node Record (EIP-778) under the node's Ed25519 identity.
 //!
 //! `docs/guides/roster.md` lists its keys. It says nothing of stake, which is not the node's to claim.
+//! Its host is an IP address. A name could point at another node's, now or later, and no check of the record would show that.
 
 use ed25519_dalek::SigningKey;
 use libp2p_identity::{PublicKey, ed25519};
-use multiaddr::Protocol::{Dns, Dns4, Dns6, Ip4, Ip6, Udp};
+use multiaddr::Protocol::{Ip4, Ip6, Udp};
 use types::Spec;
 
 use crate::RosterNode;
@@ -12,7 +13,6 @@ use crate::RosterNode;
 type Enr = enr::Enr<SigningKey>;
 
 const NETWORK: &str = "sealcast";
-const NAME: &str = "dns";
 const REGION: &str = "region";
 const ACTIVE: &str = "active";
 const REACHABLE: &str = "reachable";
@@ -25,8 +25,13 @@ impl RosterNode {
         match self.address.iter().next() {
             Some(Ip4(ip)) => record.ip4(ip).udp4(port),
             Some(Ip6(ip)) => record.ip6(ip).udp6(port),
-            Some(Dns(name) | Dns4(name) | Dns6(name)) => record.add_value(NAME, &&*name).udp4(port),
-            _ => unreachable!("the address was checked"),
+            _ => {
+                return Err(format!(
+                    "{} has a name, and a signed record takes only an IP address; give that, or have the file's \
+                     keeper or the chain list the name",
+                    self.address
+                ));
+            }
         };
         record.seq(self.seq).add_value(NETWORK, &spec.genesis_validators_root.0);
         record.add_value(ACTIVE, &self.active).add_value(REACHABLE, &self.reachable);
@@ -56,10 +61,9 @@ impl RosterNode {
             Ok(word) if word.iter().all(|it| !it.is_empty() && !it.contains(char::is_control)) => Ok(word),
             _ => Err(malformed(key)),
         };
-        let named = word(NAME)?.map(|name| Dns(name.into())).or(record.ip4().map(Ip4));
-        let (host, port) = (named.zip(record.udp4()))
+        let (host, port) = (record.ip4().map(Ip4).zip(record.udp4()))
             .or(record.ip6().map(Ip6).zip(record.udp6()))
-            .ok_or("it has no host and UDP port")?;
+            .ok_or("it has no IP address and UDP port")?;
         let key = ed25519::PublicKey::try_from_bytes(record.public_key().as_bytes());
         let peer_id = PublicKey::from(key.map_err(|_| malformed("ed25519"))?).to_peer_id();
         Ok(Self {
@@ -83,16 +87,24 @@ mod tests {
     #[test]
     fn a_record_carries_all_of_an_entry_but_its_stake() {
         let (identity, spec) = (ed25519::Keypair::generate(), Spec::larchmont());
-        for (address, active) in [
-            ("/ip4/192.0.2.7/udp/9", true),
-            ("/ip6/2001:db8::7/udp/9", false),
-            ("/dns/a.example/udp/9", true),
-        ] {
+        for (address, active) in [("/ip4/192.0.2.7/udp/9", true), ("/ip6/2001:db8::7/udp/9", false)] {
             let region = active.then(|| "são paulo".into());
             let node = RosterNode { region, active, reachable: !active, seq: 7, ..entry(&identity, address) };
             let record = RosterNode { stake: 5, ..node.clone() }.to_record(&identity, &spec).unwrap();
             assert_eq!(RosterNode::from_record(&record, &spec), Ok(node));
         }
+    }
+
+    #[test]
+    fn a_record_cannot_have_a_name_for_its_host() {
+        let (identity, spec) = (ed25519::Keypair::generate(), Spec::larchmont());
+        let made = entry(&identity, "/dns/localhost/udp/9").to_record(&identity, &spec);
+        assert!(made.unwrap_err().contains("only an IP address"));
+        let (mut record, key) =
+            (Enr::builder(), SigningKey::from_keypair_bytes(&identity.to_bytes()).unwrap());
+        record.add_value("dns", &"localhost").udp4(9).add_value(NETWORK, &spec.genesis_validators_root.0);
+        let read = RosterNode::from_record(&record.build(&key).unwrap().to_base64(), &spec);
+        assert!(read.unwrap_err().contains("no IP address"));
     }
 
     #[test]

@@ -17,7 +17,7 @@ pub(super) struct Record {
     /// The node's identity file
     #[arg(long, value_name = "FILE")]
     identity: PathBuf,
-    /// Where other nodes reach it, such as /ip4/192.0.2.7/udp/9000 or /dns/node7/udp/9000
+    /// The IP address and port at which other nodes reach it, such as /ip4/192.0.2.7/udp/9000
     #[arg(long, value_parser = address)]
     address: Multiaddr,
     /// Nodes of one region are put in rows together
