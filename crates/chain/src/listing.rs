@@ -59,6 +59,11 @@ impl NodeRecord {
         (entries.into_iter().filter(|(at, _)| !refused.contains_key(at)).map(|it| it.1).collect(), refused)
     }
 
+    /// The entry that it asks for, unless every roster would refuse it.
+    pub(crate) fn entry(&self, spec: &Spec) -> Option<RosterNode> {
+        self.checked(&Roster::default(), spec).ok()
+    }
+
     fn checked(&self, roster: &Roster, spec: &Spec) -> Result<RosterNode, String> {
         let held = |node: &RosterNode| roster.get(roster.id_of(&node.peer_id)?);
         let node = match self {

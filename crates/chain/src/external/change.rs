@@ -9,6 +9,7 @@ use tree_hash::Hash256;
 use types::{Epoch, Homes, NodeId, Spec, ValidatorIndex};
 
 use super::error::{FeedError, invalid};
+use super::premises::{Genesis, Premises};
 use super::update::{EpochUpdate, Joiner, Move, StakeChange};
 use crate::upgrade::check_wire;
 use crate::{
@@ -50,9 +51,8 @@ pub(super) struct Change {
     pub(super) upgrade: Option<Upgrade>,
     #[serde(default, skip_serializing_if = "Extensions::is_empty")]
     extensions: Extensions,
-    /// Operators that were left out for not being on the roster. If a later start finds one there, the network file was wrong.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    unlisted: BTreeSet<PeerId>,
+    #[serde(default, skip_serializing_if = "Premises::is_empty")]
+    premises: Premises,
 }
 
 /// Consecutive deposits that differ only in their keys.
@@ -83,10 +83,12 @@ impl Change {
         update: &EpochUpdate,
         digest: Hash256,
         spec: &Spec,
+        genesis: &Genesis,
         before: &EpochInfo,
     ) -> Result<Checked, FeedError> {
         update.upgrade.map_or(Ok(()), |upgrade| check_upgrade(upgrade, update.epoch))?;
         let (nodes, bad_nodes) = NodeRecord::sift(&update.nodes, &before.roster, spec);
+        let well_formed = Vec::from_iter(bad_nodes.keys().filter_map(|at| update.nodes[*at].entry(spec)));
         let refusal = |(at, message)| Refused { field: format!("nodes[{at}]"), message };
         let mut refused = Vec::from_iter(bad_nodes.into_iter().map(refusal));
         let mut roster = before.roster.clone();
@@ -111,7 +113,9 @@ impl Change {
             }
         }
         let moves = update.moves.iter().enumerate().filter(|(at, it)| is_listed("moves", *at, it.operator));
+        let moves = moves.map(|(_, it)| it.clone()).collect();
         let change = Change {
+            premises: Premises::new(genesis, &nodes, &well_formed, left_out),
             epoch: update.epoch,
             seed: update.seed,
             digest,
@@ -119,12 +123,11 @@ impl Change {
             nodes,
             deposits,
             keys: proven_keys(&update.deposits)?,
-            moves: moves.map(|(_, it)| it.clone()).collect(),
+            moves,
             stakes: update.stakes.clone(),
             exits: update.exits.iter().map(|it| it.value).collect(),
             upgrade: update.upgrade,
             extensions: update.extensions.clone(),
-            unlisted: left_out,
         };
         let mut after = before.clone();
         let moved = change.apply(spec, &mut after, Registry::check_new)?;
@@ -135,15 +138,23 @@ impl Change {
     }
 
     /// Makes a saved change again. It fails, perhaps halfway, only if the network file has been edited since.
-    pub(super) fn replay(&self, spec: &Spec, info: &mut EpochInfo) -> Result<Moved, FeedError> {
+    pub(super) fn replay(
+        &self,
+        spec: &Spec,
+        genesis: &Genesis,
+        info: &mut EpochInfo,
+    ) -> Result<Moved, FeedError> {
         if info.registry.count() != self.validators_before {
             return Err(invalid(
                 "deposits",
                 format!("they came after {} validators", self.validators_before),
             ));
         }
-        if let Some(operator) = self.unlisted.iter().find(|it| info.roster.id_of(it).is_some()) {
-            return Err(invalid("operator", format!("{operator} was left out, but is on the roster")));
+        if !self.premises.hold_under(genesis, &self.nodes) {
+            return Err(invalid(
+                "nodes",
+                "they and the operators were checked against other [[node]] entries",
+            ));
         }
         self.apply(spec, info, |_, _| Ok(()))
     }

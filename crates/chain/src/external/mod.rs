@@ -9,6 +9,7 @@ mod epochs;
 mod error;
 mod files;
 mod log;
+mod premises;
 mod present;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ pub use self::error::FeedError;
 use self::error::invalid;
 use self::files::{Files, Recent};
 use self::log::{Log, Position, Record};
+use self::premises::Genesis;
 use self::present::Present;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
 pub use crate::NodeRecord;
@@ -74,6 +76,7 @@ struct State {
 /// See the [module](self).
 pub struct ExternalFeed {
     spec: Spec,
+    genesis: Genesis,
     state: RwLock<State>,
     files: Files,
     log: Log,
@@ -97,6 +100,7 @@ impl ExternalFeed {
         };
         let feed = ExternalFeed {
             spec: network.spec.clone(),
+            genesis: Genesis::new(network.roster.clone()),
             state: RwLock::new(state),
             files: Files::new(&folder).map_err(|error| NetworkError::FeedFolder(dir.into(), error))?,
             log: Log::in_folder(&folder),
@@ -165,7 +169,7 @@ impl ExternalFeed {
         if is_held {
             epochs.before_change.insert(change.epoch, epochs.latest.clone());
         }
-        let moved = change.replay(&self.spec, &mut epochs.latest)?;
+        let moved = change.replay(&self.spec, &self.genesis, &mut epochs.latest)?;
         epochs.note(change, end, moved);
         if is_held {
             let held =
@@ -241,7 +245,8 @@ impl ExternalFeed {
             self.hold(&mut self.write().epochs, epoch, held, current);
             return Ok(());
         }
-        let Checked { change, after, moved, refused } = Change::check(&update, digest, &self.spec, &before)?;
+        let Checked { change, after, moved, refused } =
+            Change::check(&update, digest, &self.spec, &self.genesis, &before)?;
         if let Some(Refused { field, message }) = refused.first() {
             warn!(
                 epoch,

@@ -114,6 +114,36 @@ fn an_operator_that_a_wrong_network_file_left_out_is_back_under_the_right_one() 
     }
 }
 
+/// Each node is its identity's last byte and its port.
+fn nodes(nodes: &[(u8, u16)]) -> Vec<crate::RosterNode> {
+    let node = |&(identity, port): &(u8, u16)| {
+        let address = format!("/ip4/192.0.2.1/udp/{port}").parse().unwrap();
+        crate::RosterNode::new(PeerId::from_bytes(&[0, 1, identity]).unwrap(), address)
+    };
+    nodes.iter().map(node).collect()
+}
+
+#[test]
+fn a_record_is_checked_again_only_if_the_network_file_was_wrong_about_its_node_or_its_address() {
+    // Gives how many changes were left of the last life, and then the roster and the boot hash.
+    let life = |rig: &mut Rig, file: &[(u8, u16)], record| {
+        rig.network.roster = nodes(file).try_into().unwrap();
+        let feed = rig.open();
+        let kept = feed.status().changes;
+        rig.give(&feed, 5, 0, json!({"nodes": nodes(&[record])})).unwrap();
+        (kept, (feed.epoch(5).unwrap().roster, feed.status().boot_hash))
+    };
+    let (right, short, moved) = (&[(1, 1), (2, 2)][..], &[(1, 1)][..], &[(1, 1), (2, 3)][..]);
+    for (wrong, record, kept) in
+        [(short, (9, 2), 0), (moved, (9, 3), 0), (moved, (2, 4), 0), (moved, (9, 4), 1)]
+    {
+        let (mut rig, (_, expected)) = (Rig::new(), life(&mut Rig::new(), right, record));
+        life(&mut rig, wrong, record);
+        assert_eq!(life(&mut rig, right, record), (kept, expected.clone()), "{record:?}");
+        assert_eq!(life(&mut rig, right, record), (1, expected), "{record:?}");
+    }
+}
+
 #[test]
 fn a_bad_roster_record_refuses_only_itself() {
     let rig = Rig::new();
