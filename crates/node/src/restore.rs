@@ -33,8 +33,10 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             left.await
         }
     };
-    let Left { mut votes, slots, served } = left.unwrap_or_default();
+    let Left { mut votes, slots, served, names } = left.unwrap_or_default();
+    // Names are not synced, and these votes may be all that a power cut has left.
     node.0.witness.lock().restore(votes.iter().flat_map(voters));
+    node.0.witness.lock().restore_names(names);
     let confirmed = votes.iter().filter(|vote| !vote.is_refused());
     let (voters, has_served) = (confirmed.flat_map(voters).collect(), !served.is_empty());
     {

@@ -86,11 +86,15 @@ impl Inquiries {
         self.alarm.as_mut().map_or(Poll::Pending, |alarm| alarm.poll_unpin(cx))
     }
 
+    /// Writes down the witness's new names, and sends what is due.
+    ///
     /// The core must have been drained at `now`, so that the witness has all votes of the slots that have ended.
     pub(super) fn send(&mut self, now: Time, publisher: &Publisher, transport: &mut dyn Transport) {
         let (us, steady) = (self.own_name(), self.began.elapsed());
         let (now, uptime) = (now.since(Time(0)), self.handle.0.started.elapsed());
         let node = self.handle.clone();
+        let unwritten = node.0.witness.lock().take_unwritten();
+        unwritten.iter().for_each(|(slot, names)| node.recent().keep_names(*slot, names));
         let answer = |question, peers| {
             // An asker keeps its first answer, which must have the names that are on the disk.
             if node.0.is_restoring.load(Relaxed) {

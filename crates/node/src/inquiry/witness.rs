@@ -25,14 +25,21 @@ pub(crate) struct Witness {
     room: usize,
     /// In the order in which they were run. Their numbers do not give that once the clock has been wrong.
     epochs: VecDeque<(Epoch, RoaringBitmap)>,
-    /// Whose votes earlier lives wrote down, in their last few slots. These say nothing of which epochs are kept whole.
+    /// Those of them that have yet to be given to the disk.
+    unwritten: BTreeMap<Epoch, RoaringBitmap>,
+    /// Whom earlier lives wrote down. These say nothing of which epochs are kept whole.
     earlier: BTreeMap<Epoch, RoaringBitmap>,
 }
 
 impl Witness {
     pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
-        let room = kept_slots.div_ceil(spec.slots_per_epoch as usize) + 2;
-        Self { spec: spec.clone(), room, epochs: VecDeque::new(), earlier: BTreeMap::new() }
+        let (epochs, unwritten, earlier) = Default::default();
+        Self { spec: spec.clone(), room: Self::room(spec, kept_slots), epochs, unwritten, earlier }
+    }
+
+    /// How many epochs it keeps.
+    pub(crate) fn room(spec: &Spec, kept_slots: usize) -> usize {
+        kept_slots.div_ceil(spec.slots_per_epoch as usize) + 2
     }
 
     /// Takes the votes that earlier lives have left on the disk. Nobody waits for a node that has restarted, unless it
@@ -43,17 +50,33 @@ impl Witness {
         }
     }
 
+    /// The same for what they have [written](Self::take_unwritten).
+    pub(crate) fn restore_names(&mut self, names: Vec<(Slot, RoaringBitmap)>) {
+        for (slot, names) in names {
+            *self.earlier.entry(self.spec.epoch_of(slot)).or_default() |= names;
+        }
+    }
+
     /// These have voted in this slot, or may have.
     pub(crate) fn note(&mut self, slot: Slot, validators: impl IntoIterator<Item = ValidatorIndex>) {
         let epoch = self.spec.epoch_of(slot);
-        let validators = validators.into_iter().map(|validator| validator.0);
-        match self.epochs.iter_mut().rfind(|(kept, _)| *kept == epoch) {
-            Some((_, named)) => named.extend(validators),
-            None => self.epochs.push_back((epoch, validators.collect())),
+        let at = self.epochs.iter().rposition(|(kept, _)| *kept == epoch).unwrap_or_else(|| {
+            self.epochs.push_back((epoch, RoaringBitmap::new()));
+            self.epochs.len() - 1
+        });
+        let new = validators.into_iter().map(|it| it.0).filter(|it| self.epochs[at].1.insert(*it));
+        self.unwritten.entry(epoch).or_default().extend(new);
+        if self.epochs.len() > self.room
+            && let Some((oldest, _)) = self.epochs.pop_front()
+        {
+            self.unwritten.remove(&oldest);
         }
-        if self.epochs.len() > self.room {
-            self.epochs.pop_front();
-        }
+    }
+
+    /// Those who have been noted since the last call, by their epoch's first slot. Each comes once in an epoch.
+    pub(crate) fn take_unwritten(&mut self) -> Vec<(Slot, RoaringBitmap)> {
+        let new = std::mem::take(&mut self.unwritten).into_iter().filter(|(_, names)| !names.is_empty());
+        new.map(|(epoch, names)| (self.spec.first_slot(epoch), names)).collect()
     }
 
     /// Their votes for `slot` have come in slot `now`, which may be any other. Askers may have had their answer about

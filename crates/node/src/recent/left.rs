@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use roaring::RoaringBitmap;
 use types::Slot;
 
 use super::files::Files;
@@ -16,17 +17,23 @@ pub(crate) struct Left {
     pub(crate) slots: Vec<(Slot, Ended)>,
     /// What readers were given while the last few ran.
     pub(crate) served: Vec<(Slot, Ended)>,
+    /// Whose votes entered through them, by each epoch's first slot.
+    pub(crate) names: Vec<(Slot, RoaringBitmap)>,
 }
 
 impl Left {
-    pub(super) fn read(votes: &mut Files, slots: &mut Files, served: &mut Files) -> Self {
+    pub(super) fn read([votes, slots, served, names]: [&mut Files; 4]) -> Self {
         let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
-        Self { votes, slots: read_slots(slots), served: read_slots(served) }
+        let decode =
+            |(slot, bytes): (_, Vec<u8>)| Some((slot, RoaringBitmap::deserialize_from(&*bytes).ok()?));
+        let names = names.read().into_iter().filter_map(decode).collect();
+        Self { votes, slots: read_slots(slots), served: read_slots(served), names }
     }
 
     /// Takes in another builder's folder. Of two records of one slot, that with more votes comes first.
     pub(super) fn add(&mut self, other: Left) {
         self.votes.extend(other.votes);
+        self.names.extend(other.names);
         for (ours, others) in [(&mut self.slots, other.slots), (&mut self.served, other.served)] {
             ours.extend(others);
             ours.sort_by_cached_key(|(slot, ended)| {

@@ -1,9 +1,10 @@
 //! What a node writes down so that a restart does not lose it: the votes that its API has confirmed, the aggregates that
-//! it has served of running slots, and the final ones of its last slots. All are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
+//! it has served of running slots, the final ones of its last slots, and whom its [witness](Witness) names.
+//! All are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
 //! without keys may share a `data_dir`, so each identity has a folder of its own there, and a builder with none locks
 //! the first that is free.
 //!
-//! A vote is safe once it is synced, or a peer has it. Aggregates are not synced, and may not outlive the power. Threads
+//! A vote is safe once it is synced, or a peer has it. Nothing else is synced, so it may not outlive the power. Threads
 //! of their own do all the reading, writing and syncing, so that the node counts, forwards and serves whatever the disk
 //! does: what cannot be written, or not soon, is dropped with a warning.
 
@@ -30,6 +31,7 @@ use futures::FutureExt;
 use futures::future::{Shared, maybe_done, select};
 use parking_lot::Mutex;
 use protocol::{CommitteeIndex, Form, Message, SlotView};
+use roaring::RoaringBitmap;
 use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::Encode;
 use tokio::runtime;
@@ -46,6 +48,7 @@ use self::served::{Line, Served};
 use self::syncer::{Syncer, Unsynced};
 use crate::best::Best;
 use crate::history::{self, Ended, KEPT_SLOTS};
+use crate::inquiry::Witness;
 
 /// Only the running slot's are of use, but a wrong clock may take another for it.
 const SLOTS_OF_VOTES: usize = 3;
@@ -53,6 +56,8 @@ const SLOTS_OF_VOTES: usize = 3;
 const WAITING_MESSAGES: usize = 1 << 17;
 /// An ended slot waits as this many of them.
 const MESSAGES_PER_SLOT: usize = WAITING_MESSAGES / KEPT_SLOTS;
+/// So many bytes of names wait as one of them.
+const NAMES_BYTES_PER_MESSAGE: usize = 256;
 /// Messages that add no seat may be the pieces by which others fit. Nothing has checked them, so for each committee and
 /// value they get only so many bytes, and so many more for each seat. One that the core goes on to check and use is
 /// written in any case, since each such makes a new piece, and there are no more pieces than seats.
@@ -78,6 +83,8 @@ enum Job {
     /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
     Votes(Vec<Counted>, oneshot::Sender<oneshot::Receiver<()>>),
     Pieces(Vec<Counted>, Kind),
+    /// A Roaring bitmap, in its portable format.
+    Names(Slot, Vec<u8>),
     /// The sender is dropped once it is written.
     Slot(Slot, Ended, oneshot::Sender<()>),
     /// The same for all that has been served by then.
@@ -155,6 +162,7 @@ pub(crate) struct Writer {
     votes: Files,
     slots: Files,
     served: Files,
+    names: Files,
     aggregates: Arc<Mutex<Aggregates>>,
     /// So that repeats take no room.
     written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Written>),
@@ -196,6 +204,7 @@ impl Recent {
             slots,
             // One more, for a slot that is written whole.
             served: files("served", served::SLOTS + 1),
+            names: files("names", Witness::room(&network.spec, kept)),
             aggregates: recent.aggregates.clone(),
             written: Default::default(),
             is_spoilt: Arc::default(),
@@ -263,6 +272,13 @@ impl Recent {
     /// A message by which the core has cut or added a piece. It is written before any vote that is confirmed later. Never waits.
     pub(crate) fn note_checked(&self, piece: Counted) {
         self.send(1, Job::Pieces(vec![piece], Kind::Checked));
+    }
+
+    /// More validators whose votes have entered here, in the epoch that begins with this slot. Never waits.
+    pub(crate) fn keep_names(&self, slot: Slot, names: &RoaringBitmap) {
+        let mut bytes = Vec::new();
+        names.serialize_into(&mut bytes).expect("a vector takes any bytes");
+        self.send(bytes.len().div_ceil(NAMES_BYTES_PER_MESSAGE), Job::Names(slot, bytes));
     }
 
     /// Never waits.
@@ -344,6 +360,7 @@ impl Writer {
                 Job::Pieces(batches, kind) => batches
                     .chunk_by(|a, b| a.0.slot == b.0.slot)
                     .try_for_each(|batches| self.write_votes(batches[0].0.slot, batches, kind)),
+                Job::Names(slot, bytes) => self.names.append(slot, &bytes),
                 Job::Slot(slot, ended, _done) => self.slots.append(slot, &KeptSlot::from(&ended)),
                 Job::Served(_done) => self.write_served(),
             };
@@ -351,16 +368,19 @@ impl Writer {
         }
     }
 
+    fn files(&mut self) -> [&mut Files; 4] {
+        [&mut self.votes, &mut self.slots, &mut self.served, &mut self.names]
+    }
+
     fn read(&mut self) -> Left {
         // Nothing tells which of the builders' folders was this one's in its last life, so it reads them all.
         let others = if self.has_identity { Vec::new() } else { self.take_a_builders_folder() };
-        let mut left = Left::read(&mut self.votes, &mut self.slots, &mut self.served);
+        let mut left = Left::read(self.files());
         left.served.iter().for_each(|(slot, it)| self.aggregates.lock().served.note_written(*slot, it));
         for folder in others {
-            let mut files = [self.votes.clone(), self.slots.clone(), self.served.clone()];
+            let mut files = self.files().map(|it| it.clone());
             files.iter_mut().for_each(|it| it.move_to(&folder));
-            let [votes, slots, served] = &mut files;
-            left.add(Left::read(votes, slots, served));
+            left.add(Left::read(files.each_mut()));
         }
         left
     }
@@ -387,9 +407,7 @@ impl Writer {
             let lock = chain::disk::make_unsynced(folder, 0o700).and_then(|()| File::open(folder)).ok();
             // Where nothing can be made or locked, no other folder would do better.
             if !lock.as_ref().is_some_and(|it| matches!(it.try_lock(), Err(TryLockError::WouldBlock))) {
-                [&mut self.votes, &mut self.slots, &mut self.served]
-                    .into_iter()
-                    .for_each(|it| it.move_to(folder));
+                self.files().into_iter().for_each(|it| it.move_to(folder));
                 self.lock = lock;
                 break;
             }

@@ -143,6 +143,28 @@ fn a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not
 }
 
 /// What node 1 says of this in its reply with a slot's aggregates, if it serves them.
+#[test]
+fn a_vote_that_only_one_node_saw_is_not_denied_after_its_restart() {
+    // Node 0 is the operator of validators 0 and 1, so nobody waits for node 3.
+    let mut net = without_keys(Shape { nodes: 4, validators: 8, committees: 1, ..Shape::default() });
+    (0..4).for_each(|node| net.start(node));
+    net.wait_for_slot(1);
+    wait_for("a slot in which an idle key is called so", || {
+        net.wait_until_ready(3);
+        let slot = net.slot();
+        // It is too late, so it is in no aggregate and no peer is sent it.
+        post_vote(&net, 3, 0, slot - 1).filter(|(status, _)| *status == 400 && net.slot() == slot)?;
+        net.wait_for_slot(slot + 1);
+        // The disk takes its work in order, so this reply waits for that name too.
+        vote(&net, 3, 7);
+        net.stop(3, Signal::KILL);
+        net.start(3);
+        net.wait_until_ready(3);
+        (has_voted(&net, slot, 1) == [Some(false); 3])
+            .then(|| assert_eq!(has_voted(&net, slot, 0), [None; 3]))
+    });
+}
+
 fn is_witnessed(net: &Testnet, slot: u64) -> Option<bool> {
     let get = |path| {
         let reply = http().get(net.url(1, &format!("/sealcast/v1/{path}/{slot}"))).send().ok()?;
