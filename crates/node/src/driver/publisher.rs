@@ -41,7 +41,7 @@ struct Running {
     sent: BTreeMap<CommitteeIndex, Seats>,
     /// Those that came in such a sum.
     crossed: BTreeMap<CommitteeIndex, Seats>,
-    /// Own votes that a peer has shown that it counts.
+    /// Own votes that a peer has shown that it counts, and guests' votes.
     spread: BTreeMap<CommitteeIndex, Seats>,
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
@@ -247,8 +247,8 @@ impl Publisher {
     }
 
     /// Whether the core's word on what peers have shown will not do for this slot.
-    pub(super) fn reads_digests_in(&self, view: &SlotView) -> bool {
-        self.is_builder_in(view) || self.has_resumed(view)
+    pub(super) fn reads_digests_in(&self, view: &SlotView, is_catching_up: bool) -> bool {
+        self.is_builder_in(view) || (self.gives_receipts && is_catching_up)
     }
 
     pub(super) fn read_digests(&mut self, now: Time, frame: &[u8]) {
@@ -270,15 +270,14 @@ impl Publisher {
         })
     }
 
-    /// Whether a resumed slot lacks votes that peers have shown. The core goes by their number, so confirmed votes that
-    /// only this node has can make it ready without as many of theirs.
+    /// Whether a slot lacks votes that peers have shown. The core goes by their number, so votes that only this node has
+    /// can make it ready without as many of theirs.
     pub(super) fn lacks_some_shown(
         &self,
         view: &SlotView,
         counted: impl FnOnce() -> Vec<Aggregate<Signature>>,
     ) -> bool {
-        let running = self.running.get(&view.slot).filter(|_| self.has_resumed(view));
-        running.is_some_and(|running| running.was_shown_more(view, &counted()))
+        self.running.get(&view.slot).is_some_and(|running| running.was_shown_more(view, &counted()))
     }
 
     pub(super) fn strain(&self, mut strain: Strain) {
@@ -349,6 +348,10 @@ impl Publisher {
         if let Event::Accepted { from: Source::Peer(Peer::Guest(_)), message, .. } = event
             && let Some(running) = self.running.get_mut(&message.slot())
         {
+            // A guest sends to several mergers, and we get no receipt. A resumed slot takes no such chance.
+            if *self.handle.0.resumed.lock() != Some(message.slot()) {
+                running.spread.entry(message.committee).or_default().add(&message.seats);
+            }
             running.has_votes_of_fellows = true;
             self.own_votes.came_from_a_guest(message);
             self.name_voters(message);
@@ -657,6 +660,23 @@ mod tests {
         let point = bls::SecretKey::interop(0).sign(&bls::Message::hash(value.root));
         let own = Aggregate { committee: 0, value, seats: Seats::from(Seat(3)..Seat(5)), point };
         publisher.holds_all_shown(&view, &[own])
+    }
+
+    #[test]
+    fn new_votes_of_its_own_hide_none_that_a_node_lacks_while_it_catches_up() {
+        let (view, (_folder, node)) = (one_committee_of(8), Handle::idle());
+        let mut publisher = Publisher::new(node, mpsc::channel(1).0, true);
+        publisher.slot_prepared(Slot(0), Vec::new());
+        let reply = Item::Digest(1 << 15, vec![Mark { count: 2, hash: 0 }]);
+        publisher.read_digests(view.third(), &Frame { slot: Slot(0), items: vec![reply] }.encode());
+        let (value, seats) = (Value::new(Default::default()), Seats::from(Seat(0)..Seat(2)));
+        let point = bls::SecretKey::interop(0).sign(&bls::Message::hash(value.root));
+        let own =
+            Aggregate { committee: 0, value: value.clone(), seats: Seats::from(Seat(3)..Seat(6)), point };
+        assert!(publisher.lacks_some_shown(&view, || vec![own.clone()]));
+        let message = Arc::new(Message { committee: 0, value, seats, signature: [7; 96], form: Form::Merge });
+        publisher.event(view.third(), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
+        assert!(!publisher.lacks_some_shown(&view, || vec![own]));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What roster peers' digests have shown a builder, or a node that has resumed a slot, up to the slot's very end.
+//! What roster peers' digests have shown a builder, or a node that is catching up, up to the slot's very end.
 //!
 //! The core goes by the replies up to nine tenths, however old the last of them is. But all strangers share a little of
 //! an uplink, so a builder can go without the totals of a slot's last fifth, and without the replies too. Nor does the
