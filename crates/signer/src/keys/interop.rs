@@ -16,6 +16,12 @@ use super::unlock::Key;
 pub struct InteropKeys(Vec<RangeInclusive<u32>>);
 
 impl InteropKeys {
+    /// Adjacent ranges become one, since both ends of each are derived at a start.
+    fn joining(ranges: &[RangeInclusive<u32>]) -> Self {
+        let runs = ranges.chunk_by(|a, b| a.end().checked_add(1) == Some(*b.start()));
+        Self(runs.map(|run| *run[0].start()..=*run[run.len() - 1].end()).collect())
+    }
+
     /// Whether it names no key.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -32,8 +38,8 @@ impl InteropKeys {
         let derived = |index| Key::from(SecretKey::interop(index));
         let mut keys = Vec::new();
         for range in &self.0 {
-            let ends_match =
-                [*range.start(), *range.end()].iter().all(|&i| listed(i) == Some(*derived(i).public()));
+            let ends_match = range.end() - range.start() > 1
+                && [*range.start(), *range.end()].iter().all(|&i| listed(i) == Some(*derived(i).public()));
             keys.extend(range.clone().map(|index| match listed(index).filter(|_| ends_match) {
                 Some(public) => Key::new(SecretKey::interop(index), public),
                 None => derived(index),
@@ -45,9 +51,7 @@ impl InteropKeys {
 
 impl FromIterator<ValidatorIndex> for InteropKeys {
     fn from_iter<I: IntoIterator<Item = ValidatorIndex>>(indices: I) -> Self {
-        let indices: Vec<_> = indices.into_iter().map(u32::from).collect();
-        let runs = indices.chunk_by(|a, b| a.checked_add(1) == Some(*b));
-        InteropKeys(runs.map(|run| run[0]..=run[run.len() - 1]).collect())
+        Self::joining(&Vec::from_iter(indices.into_iter().map(|it| it.0..=it.0)))
     }
 }
 
@@ -62,7 +66,9 @@ impl FromStr for InteropKeys {
         };
         let bad = |part| format!("{part:?} is not a range of validators: write them as in 0-99,250,300-309");
         let parts = text.split(',').filter(|part| !part.is_empty());
-        parts.map(|part| range(part).ok_or_else(|| bad(part))).collect::<Result<_, _>>().map(InteropKeys)
+        let ranges: Vec<_> =
+            parts.map(|part| range(part).ok_or_else(|| bad(part))).collect::<Result<_, _>>()?;
+        Ok(Self::joining(&ranges))
     }
 }
 
@@ -79,5 +85,15 @@ impl From<InteropKeys> for String {
         let ranges: Vec<_> =
             keys.0.iter().map(|range| format!("{}-{}", range.start(), range.end())).collect();
         ranges.join(",")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_neighbours_is_one_range() {
+        assert_eq!("0,1,2-5,6,9".parse::<InteropKeys>(), "0-6,9".parse());
     }
 }
