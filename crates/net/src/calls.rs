@@ -13,6 +13,8 @@ use crate::packet::{Cookie, Kind, Tag};
 /// Finds a restarted node well within the 2 s after which it owes votes, and keeps any NAT's mapping.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 pub(crate) const RETRY: Duration = Duration::from_millis(250);
+/// Hellos to nodes that have never answered are this far apart on average. A guest in a split may call the whole roster.
+const PER_UNHEARD: Duration = Duration::from_millis(2);
 /// A challenge may answer any of this many hellos, which allows a round trip of a second.
 const REMEMBERED_HELLOS: usize = 4;
 /// How long a path is kept for the answers to what we sent.
@@ -62,6 +64,10 @@ struct Call {
 }
 
 impl Call {
+    fn is_unheard(&self) -> bool {
+        !self.challenged && self.path.is_none()
+    }
+
     /// A welcome takes two hellos if the first is challenged.
     fn is_silent(&self) -> bool {
         self.unwelcomed > 1 + usize::from(self.challenged)
@@ -171,8 +177,10 @@ impl Calls {
             self.given_up += call.held.extract_if(.., |(until, _)| *until <= now).count() as u64;
         }
         self.by_node.retain(|_, call| now < call.wanted_until);
+        let unheard = self.by_node.values().filter(|call| call.is_unheard()).count() as u32;
         let due = self.by_node.iter_mut().filter(|(_, call)| call.due <= now).map(|(&node, call)| {
-            (call.last_hello, call.due, call.unwelcomed) = (now, now + RETRY, call.unwelcomed + 1);
+            let rest = if call.is_unheard() { RETRY.max(PER_UNHEARD * unheard) } else { RETRY };
+            (call.last_hello, call.due, call.unwelcomed) = (now, now + rest, call.unwelcomed + 1);
             node
         });
         let due = due.collect();
@@ -243,6 +251,14 @@ mod tests {
     #[test]
     fn a_silent_node_is_called_four_times_a_second() {
         assert_eq!(hellos(&mut calling(), 1000, |_, _| ()), [0, 250, 500, 750]);
+    }
+
+    #[test]
+    fn a_whole_roster_that_is_silent_is_called_about_once_in_a_slot() {
+        let mut calls = Calls::default();
+        (0..2500).for_each(|node| calls.sent_to(Duration::ZERO, NodeId(node)));
+        let hellos: usize = (0..4000).map(|millis| calls.take_due(Duration::from_millis(millis)).len()).sum();
+        assert_eq!(hellos, 2500);
     }
 
     #[test]
