@@ -102,6 +102,11 @@ impl Bridge {
         self.on_roster().count() <= FEW
     }
 
+    /// Whether there are more than attackers could be, so that most of any few are true, or none is needed.
+    pub(crate) fn are_everywhere(&self, scene: &Scene) -> bool {
+        !self.are_few() && 4 * self.on_roster().count() > scene.place.roster.len()
+    }
+
     fn on_roster(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.known.keys().filter_map(|peer| if let Peer::Node(node) = peer { Some(*node) } else { None })
     }

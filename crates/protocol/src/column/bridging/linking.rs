@@ -68,15 +68,17 @@ impl<P: Point> Duty<P> {
     fn make_links(&mut self, bridge: &mut Bridge, is_troubled: bool, scene: &Scene, io: &mut Io<P>) {
         let (place, Effort { has_heads, has_few_rows, .. }) = (&scene.place, scene.effort);
         let mut ranking = bridge.ranking(self.committee, scene, &io.peers);
-        if self.links.is_followed() || ranking.iter().take(FOLLOWED).any(|node| place.is_me(*node)) {
+        // Among many, each would take itself for the first, since it cannot tell which others are true.
+        let is_first = bridge.are_few() && ranking.iter().take(FOLLOWED).any(|node| place.is_me(*node));
+        if self.links.is_followed() || is_first {
             let followers = Vec::from_iter(self.links.followers.keys().copied());
+            // Any node can ask many go-betweens, and each would ask the whole column. Our own totals do for all but a merger.
+            let is_for_column =
+                |it: &Peer| bridge.are_few() || place.merger_for(*it, self.committee).is_some();
+            let is_needed = (is_first && bridge.is_confirmed) || followers.iter().any(is_for_column);
             let mergers = place.column(self.committee).filter(|node| !io.peers.is_silent(*node));
             let mergers = Vec::from_iter(
-                mergers
-                    .filter(|_| {
-                        !has_heads && place.me.is_some() && (bridge.is_confirmed || self.links.is_followed())
-                    })
-                    .map(Peer::Node),
+                mergers.filter(|_| !has_heads && place.me.is_some() && is_needed).map(Peer::Node),
             );
             for peer in mergers.into_iter().chain(followers) {
                 if !self.links.gathered.contains(&peer) {
@@ -146,12 +148,12 @@ impl<P: Point> Duty<P> {
         self.links.renewed_until.map_or(NEVER, due)
     }
 
-    fn renew_links(&mut self, scene: &Scene, io: &mut Io<P>) {
+    fn renew_links(&mut self, may_add: bool, scene: &Scene, io: &mut Io<P>) {
         let (links, is_in_time) = (&mut self.links, io.now < scene.times.deadline);
         let pause =
             (scene.times.trips.far + 2 * SLACK).max(scene.view.length / if is_in_time { 20 } else { 8 });
         links.renewed_until = Some(io.now + pause);
-        if is_in_time && !io.peers.are_busy() {
+        if is_in_time && may_add && !io.peers.are_busy() {
             links.more = (3 * links.more + 2 * FOLLOWED).min(scene.place.roster.len().max(GUESTS));
         }
         let gathered = links.gathered.iter().map(|node| (*node, WantKind::Gather));
@@ -370,7 +372,7 @@ impl<P: Point> SlotState<P> {
                     duty.links.renewed_until =
                         duty.links.renewed_until.map(|at| at.max(now + self.scene.times.round()));
                 } else if duty.renewal_due(&self.scene) <= now {
-                    duty.renew_links(&self.scene, io);
+                    duty.renew_links(!self.bridge.are_everywhere(&self.scene), &self.scene, io);
                     self.bridge.is_stirred = true;
                 }
                 duty.mend_links(&self.scene, io);

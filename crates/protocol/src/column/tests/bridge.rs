@@ -326,3 +326,29 @@ fn requests_for_cover_do_not_drain_what_others_are_answered_from() {
     // More than its own allowance, and far less than the fund holds by the deadline.
     assert!((0..400).all(|nth| ask(1, nth % 64, WantKind::Rest, at(2600)).is_ok()));
 }
+
+#[test]
+fn one_of_many_go_betweens_asks_the_column_only_for_a_merger() {
+    let mut node = Node::without(Small, FOLLOWER, []);
+    node.hear(ONE, [unreached(OTHER)]);
+    (12..24).for_each(|it| node.hear(it, [between(&[])]));
+    node.run_until(1300);
+    assert_eq!(node.asked(Gather), [0u32; 0]);
+    node.hear(ONE, [request(Cover, all())]);
+    node.run_for(50);
+    assert_eq!(node.asked(Gather), [ONE]);
+    node.hear(MERGER, [request(Cover, all())]);
+    node.run_for(50);
+    assert_eq!(BTreeSet::from_iter(node.asked(Gather)), (0..8).collect());
+}
+
+#[test]
+fn a_merger_keeps_to_three_go_betweens_if_they_are_more_than_attackers_could_be() {
+    let followed = |go_betweens: Vec<u32>| {
+        let mut node = cut_off(&go_betweens);
+        node.run_until(2600);
+        BTreeSet::from_iter(node.asked(Cover)).len()
+    };
+    let all = (8..32).filter(|it| it % 4 != 0);
+    assert_eq!([6, 18].map(|count| followed(all.clone().take(count).collect())), [6, 3]);
+}
