@@ -109,13 +109,12 @@ fn a_lost_mergers_cells_are_taken_apart() {
     assert_keeps(Delivered, [4001483, 4002570, 4003357].map(small));
 }
 
-/// This part of bug 52 is mended.
 #[test]
 fn announced_batches_that_overlap_survive_a_split() {
     assert_keeps(Delivered, (1..=6).map(|seed| Scenario { seed, ..case!("52-shared-keys-split") }));
 }
 
-/// It failed by bug 52 at first, and still breaks `late_delivered` (bug 55).
+/// A saved seed, with batches that overlap. It breaks `late_delivered`.
 #[test]
 fn seed_149651_is_delivered() {
     assert_keeps(Delivered, [small(149651)]);
@@ -206,7 +205,6 @@ fn known_issue_55_a_late_vote_is_at_every_node_of_a_random_network() {
     assert_keeps(LateDelivered, (0..100).chain([200115, 200572, 201083, 201662]).map(small));
 }
 
-/// This part of bug 57 is mended.
 #[test]
 #[ignore = "long"]
 fn a_full_network_delivers_as_a_tenth_is_cut_off() {
@@ -220,6 +218,14 @@ fn a_full_network_delivers_as_a_tenth_is_cut_off() {
 fn known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day() {
     let _turn = FULL_SIZE.lock();
     assert_keeps(Delivered, [case!("57-half-split-on-a-day")]);
+}
+
+/// A member's first frame to a far node takes a round trip and a half.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_57_the_votes_of_members_outlive_the_loss_of_their_column() {
+    assert_keeps(Delivered, [case!("57-members-lose-a-column")]);
 }
 
 /// With half a core each, and on one machine of 32 cores.
@@ -246,7 +252,7 @@ fn known_issue_59_small_networks_repair_in_time() {
     assert_keeps(Delivered, seeds.map(small));
 }
 
-/// A saved seed, which used to miss at one node while some clocks were skewed.
+/// A saved seed, with skewed clocks.
 #[test]
 #[ignore = "long"]
 fn thin_links_deliver_on_seed_9() {
@@ -262,7 +268,6 @@ fn known_issue_59_a_realistic_day_is_delivered_under_attack() {
     assert_keeps(Delivered, [Scenario { slots: 1, warmup_slots: 1, ..whole }]);
 }
 
-/// This part of bug 60 is mended.
 #[test]
 #[ignore = "long"]
 fn the_first_three_seeds_of_a_censoring_fifth_are_delivered() {

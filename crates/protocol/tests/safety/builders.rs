@@ -51,7 +51,7 @@ fn misses(plan: Plan, beyond: &[usize], broken: &[(usize, usize)]) -> usize {
     missed
 }
 
-/// Bug 348. They ask again while the answers are on their way.
+/// They ask again while the answers are on their way.
 #[test]
 fn two_nodes_behind_a_builder_get_every_single() {
     for beyond in [[5, 11], [4, 13], [3, 9]] {
@@ -59,7 +59,7 @@ fn two_nodes_behind_a_builder_get_every_single() {
     }
 }
 
-/// Bug 348. A link has one answer less than a committee has seats.
+/// A link has one answer less than a committee has seats.
 #[test]
 fn a_node_behind_a_builder_gets_a_committee_in_which_it_has_no_seat() {
     for beyond in [2, 7, 12] {
@@ -67,7 +67,7 @@ fn a_node_behind_a_builder_gets_a_committee_in_which_it_has_no_seat() {
     }
 }
 
-/// Bug 348. A tiny committee's merger has pushed them.
+/// A tiny committee's merger has pushed them.
 #[test]
 fn a_builder_carries_the_singles_for_which_a_merger_had_no_answers_left() {
     assert_eq!(misses(Plan { seed: 144, ..plan(4, 8) }, &[0, 3], &[]), 0);
@@ -79,7 +79,7 @@ fn known_issue_348_a_merger_of_the_only_row_gets_every_single_through_a_builder(
     assert_eq!(misses(plan(64, 4), &[1], &[]), 0, "the other merger ran out of answers");
 }
 
-/// Bug 349. Two silent nodes of 14 are no trouble.
+/// Two silent nodes of 14 are no trouble.
 #[test]
 fn votes_cross_a_builder_that_has_a_whole_column_behind_it() {
     assert_eq!(misses(plan(64, 2), &[0, 1], &[]), 0);

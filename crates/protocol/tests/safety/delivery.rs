@@ -513,8 +513,7 @@ fn a_vote_by_three_quarters_slot_reaches_everyone_although_it_comes_with_the_las
 }
 
 #[test]
-#[should_panic(expected = "the other rows lack it")]
-fn known_issue_55_a_late_vote_outlives_the_loss_of_both_its_cells() {
+fn a_late_vote_outlives_the_loss_of_both_its_cells() {
     let is_lost = |from, to| [0, 12].contains(&from) && to % 12 != 0;
     assert_eq!(lacking_at_the_end(40, 2991, is_lost), 0);
     assert_eq!(lacking_at_the_end(40, 3150, is_lost), 0, "the other rows lack it");

@@ -243,7 +243,6 @@ impl<P: Point> SlotState<P> {
         }
         let carried = message.seats.first().filter(|_| matches!(route, Route::Carried(_)));
         if carried.is_none() {
-            self.duties[usize::from(committee)].shown(&message.seats, io.now);
             self.confirm(peer, committee, &message.seats, io);
         }
         if route != Route::Answer && matches!(peer, Peer::Node(_)) {
@@ -275,6 +274,10 @@ impl<P: Point> SlotState<P> {
             && !is_gathered
             && !is_carried
             && !duty.requests.covers_piece(peer, &message.seats);
+        // A thin sum that comes early may have been made for us alone, so it shows nothing.
+        if carried.is_none() && !(is_sum && io.now < self.scene.times.third) {
+            duty.shown(&message.seats, io.now);
+        }
         let waiting = Waiting { from, message, route, is_late, ticket: None };
         match route {
             Route::Column => self.take_push(peer, waiting, io),
@@ -332,10 +335,16 @@ impl<P: Point> SlotState<P> {
         );
         let expected = if io.peers.is_troubled() { 0.0 } else { io.turnout * members.size() as f64 };
         let (committee, had_total) = (duty.committee, duty.walk.has_total());
+        if let Source::Peer(Peer::Node(node)) = sum.from {
+            duty.answered_by(node);
+        }
         let mut admitted = duty.walk.admit(sum, expected, io.now);
         duty.wake(duty.walk.next_due(&self.scene.times));
-        if duty.walk.holds_back() && io.now < self.scene.times.third {
-            duty.wake(io.now + TICK);
+        if io.now < self.scene.times.third {
+            admitted.iter().for_each(|it| duty.shown(&it.message.seats, io.now));
+            if duty.walk.holds_back() {
+                duty.wake(io.now + TICK);
+            }
         }
         if !had_total && duty.walk.has_total() && self.timers.supplied_at.is_none() {
             let followed = || self.duties.iter().filter(|duty| !duty.i_merge);

@@ -252,7 +252,8 @@ impl Queue {
         self.held.extract_if(.., |it| is_due(&it.1)).map(|it| it.1).collect()
     }
 
-    /// Offers `take` the entries of the next job, if one is due. While waves are `slow`, spare work must not keep them waiting.
+    /// Offers `take` the entries of the next job, if one is due. While waves are `slow`, and from the last call on, spare
+    /// work must not keep them waiting.
     pub(crate) fn fill_job(&mut self, now: Time, are_slow: bool, mut take: impl FnMut(Entry) -> Taken) {
         let is_due = |queue: &Self, lane| queue.due(lane).is_some_and(|due| due <= now);
         // The unexpected may be owed too, so they never wait for long.
@@ -265,7 +266,7 @@ impl Queue {
         if LANES[..5].iter().any(|lane| is_due(self, *lane)) && self.is_behind() {
             expected.iter().for_each(|lane| self.hurry(*lane, now));
         }
-        let was_long = self.is_long();
+        let (was_long, is_pressed) = (self.is_long(), are_slow || matches!(self.haste, Haste::Totals));
         let groups: [(&[Lane], usize); 4] = [
             (if is_starved { &[Lane::Unexpected] } else { &[] }, JOB / 3),
             (expected, JOB),
@@ -283,7 +284,7 @@ impl Queue {
                 let later =
                     lanes[nth + 1..].iter().filter(|it| !self.lines[**it as usize].entries.is_empty());
                 let room = size.saturating_sub(used + later.count() * size / 8);
-                let room = if are_slow && *lane == Lane::Spare { room.min(size / 4) } else { room };
+                let room = if is_pressed && *lane == Lane::Spare { room.min(size / 4) } else { room };
                 used += self.lines[*lane as usize].fill(room, now, &mut take);
             }
             if used > 0 {

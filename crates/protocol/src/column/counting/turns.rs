@@ -15,7 +15,10 @@ pub(crate) fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene,
     let count = if io.now < scene.times.third { WITNESSES } else { mergers + 2 * WITNESSES };
     let mut gatherers =
         scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(count);
-    io.peers.is_troubled() || scene.times.is_mending || gatherers.any(|node| scene.place.is_me(node))
+    io.peers.is_troubled()
+        || scene.times.is_mending
+        || scene.place.takeovers(committee) > 0
+        || gatherers.any(|node| scene.place.is_me(node))
 }
 
 /// Rule 2: whether a source in our row has sent us an original because its home is in another region.
@@ -62,10 +65,11 @@ impl<P: Point> SlotState<P> {
         let (duty, members) =
             (&self.duties[usize::from(message.committee)], scene.committee(message.committee));
         // A late wave's sums can keep a slow follower busy until the deadline, and its repair would wait for them.
+        // But they may hold owed votes, if a source's clock is ahead.
         let is_repairing = self.timers.calm_rounds == 0 && !scene.minds_late && !scene.effort.is_small;
         let is_followed = waiting.route == Route::Answer && !duty.i_merge && place.me.is_some();
         if waiting.is_late && is_followed && is_repairing {
-            return (io.now + scene.times.round()).min(scene.times.deadline);
+            return (io.now + scene.times.round()).min(scene.times.deadline - 3 * SLACK);
         }
         // Counted first, a stray batch or another's sum could keep out the total that waits for its check.
         let is_stray = match waiting.route {

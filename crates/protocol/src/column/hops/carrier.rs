@@ -67,6 +67,8 @@ struct Parcel {
     overdue_at: Option<Time>,
     /// How often that time has passed.
     times_overdue: u8,
+    /// Whether its first gatherers have failed to show it.
+    is_adrift: bool,
     /// When a guest's last copy should have been acknowledged.
     answered_by: Time,
 }
@@ -90,8 +92,8 @@ pub(crate) struct Carrier {
     others_shown_at: Time,
     /// Whether we are a builder that has been cut off, as those that gave us originals then were.
     was_cut_off: bool,
-    /// A node outside the column that has given us a total, as no merger did. It is a witness too.
-    pub(crate) helper: Option<NodeId>,
+    /// The node that has last answered us. It is a witness of what is adrift.
+    helper: Option<NodeId>,
     /// Whether gatherers must be chosen anew.
     is_stale: bool,
 }
@@ -115,6 +117,7 @@ impl Carrier {
             copies: 1,
             overdue_at: None,
             times_overdue: 0,
+            is_adrift: false,
             answered_by: Time(0),
         });
     }
@@ -145,7 +148,7 @@ impl Carrier {
         for parcel in &mut self.parcels {
             (parcel.waits_until, parcel.is_late, parcel.has_waited) = (start, false, false);
             (parcel.gatherers, parcel.copies, parcel.overdue_at) = (Vec::new(), 1, None);
-            parcel.times_overdue = 0;
+            (parcel.times_overdue, parcel.is_adrift) = (0, false);
         }
     }
 
@@ -153,6 +156,7 @@ impl Carrier {
     pub(crate) fn choose_anew(&mut self) {
         for parcel in self.parcels.iter_mut().filter(|it| it.overdue_at.is_some()) {
             (parcel.waits_until, parcel.has_waited, parcel.times_overdue) = (Time(0), false, 0);
+            parcel.is_adrift = true;
             (parcel.gatherers, parcel.copies, parcel.overdue_at) = (Vec::new(), 1, None);
         }
     }
@@ -227,6 +231,15 @@ impl Carrier {
             parcel.gatherers.iter_mut().for_each(|it| (it.tries, it.due) = (TRIES - 1, now))
         };
         self.parcels.iter_mut().find(is_at_risk).map(again).is_some()
+    }
+
+    /// Returns whether it may have something to be given.
+    pub(crate) fn add_helper(&mut self, node: NodeId) -> bool {
+        let is_needed = self.helper.replace(node) != Some(node)
+            && !self.unshown.is_empty()
+            && self.parcels.iter().any(|it| it.is_adrift);
+        self.is_stale |= is_needed;
+        is_needed
     }
 
     /// Peers have fallen silent or turned up.
@@ -330,7 +343,7 @@ impl Carrier {
                 || (is_overdue && !is_shown)
                 || (is_stale && (!is_shown || now < scene.times.deadline || parcel.is_late))
             {
-                parcel.choose(self.helper, scene, io);
+                parcel.choose(self.helper.filter(|_| !is_shown), scene, io);
             }
             let is_late = parcel.is_late;
             for (rank, node) in parcel.take_due(is_shown, scene, io).into_iter().enumerate() {
@@ -385,7 +398,7 @@ impl Parcel {
                 if [0, last_repeat].contains(&self.times_overdue) {
                     self.repeat(self.is_own && scene.place.me.is_none(), &io.peers, io.now);
                 }
-                self.times_overdue = self.times_overdue.saturating_add(1);
+                (self.times_overdue, self.is_adrift) = (self.times_overdue.saturating_add(1), true);
                 sent + 2 * times.round()
             }
         });
@@ -443,7 +456,9 @@ impl Parcel {
         if is_stranded && is_mending {
             picked.extend(io.pick(place.gatherers(place.row, committee), committee, (1, 2), scene));
         }
-        picked.extend(helper.filter(|_| self.copies > 1));
+        // To find another that can be reached may take too long. A merger's answer tells nothing new while all is well.
+        let is_astray = scene.times.is_mending || place.takeovers(committee) > 0;
+        picked.extend(helper.filter(|node| self.is_adrift && (is_astray || !place.merges(*node, committee))));
         let near = place.mergers(place.row, committee).filter(|_| is_stranded);
         for node in place.mergers(self.home, committee).chain(picked).chain(near) {
             // Witnesses stand in for each other, so each is tried less.

@@ -283,7 +283,9 @@ impl Cells {
             true => (Delivery::LateWave, Turn::Wave),
             false => (Delivery::Wave, Turn::Wave),
         };
-        if let Some(sum) = sum.filter(|_| !is_merge || spend(&mut self.merges, quota)) {
+        if let Some(sum) =
+            sum.filter(|_| !is_merge || !wave.may_push_merges || spend(&mut self.merges, quota))
+        {
             if is_merge && !wave.may_push_merges {
                 return self.for_askers.push(sum);
             }

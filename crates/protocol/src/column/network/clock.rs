@@ -2,12 +2,17 @@
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashSet;
+use types::NodeId;
+
 use crate::Time;
 use crate::column::times::{SKEW, TICK};
 
 /// A fifth of these can lie without moving the median far.
 const SAMPLES: usize = 32;
 const FEWEST: usize = 5;
+/// What was found before counts as so many peers.
+const OLD_SAYS: usize = 3;
 
 /// What a probe and a clock item say of a time: its milliseconds, wrapped.
 pub(crate) fn stamp(now: Time) -> u16 {
@@ -18,28 +23,37 @@ pub(crate) fn stamp(now: Time) -> u16 {
 pub(crate) struct Clock {
     /// By how many milliseconds we were ahead of each of the last peers.
     leads: VecDeque<i16>,
-    median: i16,
+    /// Those who have had their say since we last began anew.
+    heard: FxHashSet<NodeId>,
+    /// Nothing until enough have.
+    median: Option<i16>,
 }
 
 impl Clock {
     /// A peer's clock showed `theirs` as it answered a probe that left at `left`.
-    pub(crate) fn compare(&mut self, left: u16, theirs: u16, now: Time) {
+    pub(crate) fn compare(&mut self, peer: NodeId, left: u16, theirs: u16, now: Time) {
+        if !self.heard.insert(peer) {
+            return;
+        }
         let halfway = left.wrapping_add(stamp(now).wrapping_sub(left) / 2);
         self.leads.truncate(SAMPLES - 1);
         self.leads.push_front(halfway.wrapping_sub(theirs) as i16);
-        let mut sorted = Vec::from(self.leads.clone());
-        self.median = *sorted.select_nth_unstable(self.leads.len() / 2).1;
+        if self.leads.len() >= FEWEST {
+            let mut sorted = Vec::from(self.leads.clone());
+            self.median = Some(*sorted.select_nth_unstable(self.leads.len() / 2).1);
+        }
     }
 
-    /// A clock can be set at any time, so the new slot's samples must soon outnumber the old.
-    pub(crate) fn begin_slot(&mut self) {
-        self.leads = vec![self.median; self.leads.len().min(FEWEST)].into();
+    /// A clock can be set at any time, so the next samples must soon outnumber the old.
+    pub(crate) fn begin_anew(&mut self) {
+        self.leads = self.median.iter().flat_map(|it| [*it; OLD_SAYS]).collect();
+        self.heard.clear();
     }
 
     /// In microseconds. Less than a tick is taken for noise.
     pub(crate) fn lead(&self) -> i64 {
-        let (lead, most) = (i64::from(self.median) * 1000, SKEW.as_micros() as i64);
-        let is_sure = self.leads.len() >= FEWEST && lead.unsigned_abs() >= TICK.as_micros() as u64;
+        let (lead, most) = (i64::from(self.median.unwrap_or(0)) * 1000, SKEW.as_micros() as i64);
+        let is_sure = lead.unsigned_abs() >= TICK.as_micros() as u64;
         if is_sure { lead.clamp(-most, most) } else { 0 }
     }
 }

@@ -20,6 +20,8 @@ const FEW: usize = 6;
 const TROUBLE_ONE_IN: usize = 8;
 /// Under load, more answer too late.
 const LOADED_TROUBLE_ONE_IN: usize = 3;
+/// But the loss of a fifth must be noticed once there is other evidence.
+const ALERT_TROUBLE_ONE_IN: usize = 6;
 /// With a smaller share in reach, to ask everyone once costs less than to keep guessing.
 const SCARCE_ONE_IN: usize = 16;
 /// With this small a share of the most that have been live, guesses fill the uplink.
@@ -145,7 +147,7 @@ impl Peers {
         }
     }
 
-    /// Returns whether this is the peer's first ack of the slot, and was awaited. Each has only that one say in what we measure.
+    /// Returns whether the ack was awaited. Only a peer's first of the slot has a say in the distances.
     pub(crate) fn acked(&mut self, node: NodeId, number: u16, now: Time) -> bool {
         let (was_live, is_troubled) = (self.is_live(node), self.is_troubled());
         let Some(contact) = self.contacts.get_mut(&node) else { return false };
@@ -154,8 +156,8 @@ impl Peers {
         let sample = age.min(waited);
         let trip = contact.trip.map_or(sample, |trip| sample.min((trip * 3 + sample) / 4));
         // Else whoever spoke last would own the medians.
-        let is_first = contact.heard_at.is_none() && contact.probed_at.is_some();
-        if is_first {
+        let is_awaited = contact.probed_at.is_some();
+        if is_awaited && contact.heard_at.is_none() {
             self.regions.entry(contact.region).or_default().add(trip);
         }
         if let Some(region) =
@@ -181,7 +183,7 @@ impl Peers {
             self.forget_silence();
             self.changed(self.changed_at);
         }
-        is_first
+        is_awaited
     }
 
     /// Lets patience run out.
@@ -330,11 +332,10 @@ impl Peers {
     }
 
     fn is_much_silent(&self) -> bool {
-        // By chance, one node in thirty finds under a third of a lost half among its suppliers.
-        let one_in = if self.is_loaded() {
-            LOADED_TROUBLE_ONE_IN + usize::from(self.is_alert)
-        } else {
-            TROUBLE_ONE_IN
+        let one_in = match (self.is_loaded(), self.is_alert) {
+            (false, _) => TROUBLE_ONE_IN,
+            (true, true) => ALERT_TROUBLE_ONE_IN,
+            (true, false) => LOADED_TROUBLE_ONE_IN,
         };
         self.silent * one_in >= self.silent + self.live
     }

@@ -16,7 +16,7 @@ use crate::column::outbox::Turn;
 use crate::column::scene::Scene;
 use crate::column::times::{NEVER, TICK};
 use crate::wire::Item;
-use crate::{Peer, Time};
+use crate::{CommitteeIndex, Peer, Time};
 
 /// Enough to tell a half of the network from a tenth, and all of a small one.
 const SAMPLE: usize = 32;
@@ -116,7 +116,16 @@ impl RollCall {
 /// Many peers may be gone. Our own row answers soonest, and has our suppliers and as a rule our gatherers.
 pub(crate) fn alert<P>(scene: &Scene, io: &mut Io<P>) {
     if !std::mem::replace(&mut io.peers.is_alert, true) {
-        for node in call_row(2 * SAMPLE, scene, io) {
+        // Nobody deals with a node that merges nothing, so it would never be told.
+        let (place, committees) = (&scene.place, 0..scene.view.committees.len() as CommitteeIndex);
+        let is_idle = |node: NodeId| {
+            !committees.clone().take(place.topology.columns()).any(|it| place.merges(node, it))
+        };
+        let row = place.topology.members(place.row).iter().copied().filter(|it| !place.is_me(*it));
+        for node in Vec::from_iter(
+            row.filter(|it| io.peers.is_live(*it) || (is_idle(*it) && !io.peers.is_silent(*it))),
+        ) {
+            io.probe(node, scene.slot(), Turn::Request);
             io.outbox.put(Peer::Node(node), scene.slot(), &Item::Unreached(Vec::new()), Turn::Request);
         }
     }

@@ -13,7 +13,7 @@ use crate::column::scene::Scene;
 use crate::column::state::SlotState;
 use crate::column::times::SLACK;
 use crate::wire::{Mark, WantKind};
-use crate::{CommitteeIndex, Peer, Point, Source};
+use crate::{CommitteeIndex, Output, Peer, Point, Source};
 
 /// A column has failed if it has brought under one in so many of the votes that the others have. A censor leaves more.
 const LACKING: f64 = 3.0;
@@ -49,6 +49,9 @@ impl<P: Point> SlotState<P> {
                 && duty.held() < enough
                 && !duty.takeover.is_under_way(io.now)
                 && place.takeovers(duty.committee) < MOST_TAKEOVERS;
+            if is_suspect && !duty.takeover.is_suspicious() {
+                duty.dial_next_column(scene, io);
+            }
             duty.takeover.suspect(is_suspect.then_some(enough));
         }
         self.replace_failed_columns(io);
@@ -112,6 +115,17 @@ impl<P: Point> SlotState<P> {
 }
 
 impl<P: Point> Duty<P> {
+    /// A node that has to call its peers would else lose a round trip to each new merger.
+    fn dial_next_column(&self, scene: &Scene, io: &mut Io<P>) {
+        let (place, members) = (&scene.place, scene.committee(self.committee));
+        let is_needed =
+            |row: &_| *row == place.row || self.carrier.unshown().count_in(members.subtree(*row)) > 0;
+        for row in place.rows().filter(is_needed) {
+            let next = place.mergers_after(place.takeovers(self.committee) + 1, row, self.committee);
+            io.outputs.extend(next.filter(|node| !place.is_me(*node)).map(Output::Dial));
+        }
+    }
+
     /// Begins anew with the mergers that the scene now names. Returns the sums that were waiting for their turn.
     fn turn_to_new_column(&mut self, scene: &Scene, io: &mut Io<P>) -> Vec<Waiting> {
         // The sources of what we gathered for the old column may be gone.

@@ -194,7 +194,7 @@ impl<P: Point> Duty<P> {
     }
 
     /// Whoever differs may be the only one in reach with what we lack, and may lack what we hold. It is asked once two
-    /// mergers have brought nothing, or from the last call on if it held more, since mergers may be too busy to answer.
+    /// mergers have brought nothing, or at once if it held more and time is short, since mergers may be too busy to answer.
     fn ask_dissenter(&mut self, is_widespread: bool, scene: &Scene, io: &mut Io<P>) {
         // A censor's padding makes all sets differ in all committees, and a follower leaves that to the column.
         let may_be_apart = self.i_merge
@@ -203,8 +203,9 @@ impl<P: Point> Duty<P> {
             || scene.effort.is_small
             || scene.times.is_mending;
         let is_dry = may_be_apart && self.walk.steps >= 2 && io.now >= self.walk.dry_at(&scene.times);
-        let is_pressed = !self.i_merge
-            && scene.times.is_after_last_call(io.now)
+
+        let is_pressed = ((!self.i_merge && scene.times.is_after_last_call(io.now))
+            || scene.times.is_ending(io.now))
             && (may_be_apart || !scene.effort.has_few_rows);
         // A count is only its sender's word, so the highest is no reason.
         let dissenters = &mut self.doubt.dissenters;

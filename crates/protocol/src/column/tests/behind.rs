@@ -41,15 +41,15 @@ fn a_node_that_is_behind_checks_nothing_late() {
 }
 
 #[test]
-fn a_follower_in_doubt_checks_no_late_sum_before_the_deadline() {
+fn a_follower_in_doubt_puts_off_a_late_sum_but_counts_it_by_the_deadline() {
     for (peers_hold, checks_it_at_once) in [(None, true), (Some(Large.seats()), false)] {
         let mut node = Node::without(Large, FOLLOWER, []).with_total();
         node.peers_hold = peers_hold;
         node.run_until(2000);
         node.hear(node.supplier(), [sum(0..8, LateAnswer)]);
-        node.run_until(2600);
+        node.run_until(2480);
         assert_eq!(seats(0..8).is_subset(&node.counted()), checks_it_at_once);
-        node.run_until(2900);
+        node.run_until(2600);
         assert!(seats(0..8).is_subset(&node.counted()));
     }
 }

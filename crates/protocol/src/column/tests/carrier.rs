@@ -107,3 +107,15 @@ fn only_a_gatherer_can_acknowledge_and_a_vote_is_confirmed_once() {
         [None, Some(seats(52..53)), None]
     );
 }
+
+#[test]
+fn after_a_fault_an_overdue_original_goes_to_a_merger_that_has_answered() {
+    let mut source = Sender::new(None, true);
+    source.scene.times.mend(true);
+    source.run(500..1300, true);
+    assert!(!source.carrier.add_helper(NodeId(1)), "its mergers may yet show it");
+    let overdue = source.scene.times.first_round;
+    assert!(source.step(overdue, true).contains(&1));
+    assert!(source.carrier.add_helper(NodeId(2)));
+    assert_eq!(source.step(overdue, true), [2]);
+}

@@ -12,12 +12,22 @@ struct Merger {
     forwards: Forwards,
     held_back: Seats,
     owed: Seats,
+    has_taken_over: bool,
 }
 
 impl Merger {
     fn new() -> Self {
         let ((scene, io), (cells, forwards, held_back)) = (scene(3), Default::default());
-        Merger { scene, io, pool: Pool::new(), cells, forwards, held_back, owed: seats(0..SEATS) }
+        Merger {
+            scene,
+            io,
+            pool: Pool::new(),
+            cells,
+            forwards,
+            held_back,
+            owed: seats(0..SEATS),
+            has_taken_over: false,
+        }
     }
 
     /// Counts these singles, and sends a wave to one other merger.
@@ -34,7 +44,7 @@ impl Merger {
             to: &[NodeId(4)],
             owed: &self.owed,
             is_for_twin: false,
-            may_push_merges: true,
+            may_push_merges: !self.has_taken_over,
         };
         self.cells.send(&wave, &mut self.forwards, &self.scene, &mut self.io);
         &mut self.io
@@ -97,4 +107,15 @@ fn a_contested_original_goes_as_a_piece_unless_a_cell_has_held_it() {
     assert_eq!(sent_votes(merger.wave(48..51)), [seats(48..50), seats(50..51)]);
     merger.cells.contest(&seats(48..49));
     assert_eq!(sent_votes(merger.wave(51..52)), [seats(48..50).union(&seats(51..52))]);
+}
+
+#[test]
+fn the_cells_of_a_column_that_has_taken_over_are_answers_and_use_no_quota_of_pushes() {
+    let mut merger = Merger { has_taken_over: true, ..Merger::new() };
+    merger.io.now = at(2200);
+    for pair in (64..SEATS).step_by(2).map(|seat| seat..seat + 2) {
+        merger.cells.gather(&message(seats(pair.clone())), count(&mut merger.pool, pair));
+    }
+    merger.wave(48..50);
+    assert!(merger.cells.take_for_askers().len() > MERGES_PER_DUTY);
 }

@@ -1,3 +1,5 @@
+use super::scripted::Size::Large;
+use super::scripted::{FOLLOWER, MERGER, Node};
 use super::*;
 use crate::column::network::clock::Clock;
 use crate::column::times::SKEW;
@@ -5,9 +7,9 @@ use crate::column::times::SKEW;
 /// Our lead in milliseconds, once we have probed at `start` peers whose clocks are behind ours by these.
 fn lead(start: u64, behind: impl IntoIterator<Item = i64>) -> i64 {
     let mut clock = Clock::default();
-    for behind in behind {
+    for (peer, behind) in (0..).map(NodeId).zip(behind) {
         let answered_at = at((start + 20).saturating_add_signed(-behind));
-        clock.compare(stamp(at(start)), stamp(answered_at), at(start + 40));
+        clock.compare(peer, stamp(at(start)), stamp(answered_at), at(start + 40));
     }
     clock.lead() / 1000
 }
@@ -38,8 +40,30 @@ fn even_all_peers_move_it_no_further_than_the_promises_allow() {
 fn a_clock_that_is_set_between_slots_is_noticed_from_a_few_peers() {
     let mut clock = Clock::default();
     for (behind, peers) in [(0, 32), (70, 7)] {
-        clock.begin_slot();
-        (0..peers).for_each(|_| clock.compare(stamp(at(5000)), stamp(at(5020 - behind)), at(5040)));
+        clock.begin_anew();
+        NodeId::all(peers)
+            .for_each(|peer| clock.compare(peer, stamp(at(5000)), stamp(at(5020 - behind)), at(5040)));
     }
     assert_eq!(clock.lead(), 70_000);
+}
+
+#[test]
+fn a_peer_that_answers_often_has_one_say() {
+    let mut clock = Clock::default();
+    for (peer, behind) in (0..5).map(|peer| (peer, 0)).chain([(9, 200); 32]) {
+        clock.compare(NodeId(peer), stamp(at(5000)), stamp(at(5020 - behind)), at(5040));
+    }
+    assert_eq!(clock.lead(), 0);
+}
+
+#[test]
+fn an_owed_vote_leaves_at_once_although_our_clock_was_put_forward_in_its_slot() {
+    let mut node = Node::new(Large, FOLLOWER);
+    node.peers_are_behind = Some(0);
+    node.run_until(600);
+    node.peers_are_behind = Some(100);
+    node.run_until(1420);
+    node.submit(200);
+    node.run_for(30);
+    assert!(node.given(200).contains(&MERGER));
 }

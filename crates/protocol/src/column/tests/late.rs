@@ -234,3 +234,11 @@ fn a_total_holds_only_what_is_new_until_its_follower_has_asked_again() {
         assert!(node.who_got(is_it).contains(&FOLLOWER));
     }
 }
+
+#[test]
+fn a_vote_that_comes_by_three_quarters_slot_is_pushed_as_due_to_everyone_whatever_its_mark() {
+    let mut node = followed(Large, 3000);
+    node.hear(15, [sum(200..201, Last)]);
+    node.run_until(3300);
+    assert!(node.who_got(|item| *item == sum(200..201, LateWave)).contains(&0));
+}

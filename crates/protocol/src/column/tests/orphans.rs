@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, batch, request, sum};
 use super::*;
+use crate::wire::Delivery::Answer;
 use crate::wire::Delivery::{Urgent, Wave};
 
 /// Row 3's mergers in the large network, and a seat whose home that is.
@@ -176,4 +177,38 @@ fn a_merger_asks_for_a_silent_row_although_its_own_vote_has_its_home_there() {
     [1, 2].into_iter().for_each(|row| merger.hear(row.into(), [sum(64 * row..64 * row + 64, Wave)]));
     merger.run_until(1750);
     assert!(!merger.asked(WantKind::Rest).is_empty());
+}
+
+#[test]
+fn a_follower_asks_for_a_row_of_which_its_total_has_hardly_any_votes() {
+    for (first, asks) in [(60, true), (50, false)] {
+        let mut node = Node::without(Large, FOLLOWER, []);
+        node.run_until(1400);
+        node.hear(node.supplier(), [sum(first..Large.seats(), Answer)]);
+        node.run_until(2000);
+        assert_eq!(!node.asked(WantKind::Rest).is_empty(), asks, "from seat {first}");
+    }
+}
+
+/// Nodes 24 and 36 are the next in row 0.
+#[test]
+fn a_source_calls_its_homes_next_mergers_before_it_turns_to_them() {
+    let mut node = Node::new(Large, FOLLOWER);
+    node.submit(0);
+    while !(node.dialled.contains(&24) && node.dialled.contains(&36)) {
+        node.run_for(1);
+        assert_eq!(node.scene().place.takeovers(0), 0);
+    }
+}
+
+#[test]
+fn a_vote_goes_to_its_witnesses_although_a_thin_early_total_has_shown_it() {
+    for (total, is_copied) in [(SEAT..SEAT + 4, true), (0..Large.seats(), false)] {
+        let mut source = Node::without(Large, FOLLOWER, []);
+        source.submit(SEAT);
+        source.run_until(800);
+        source.hear(source.supplier(), [sum(total, Answer)]);
+        source.run_until(2100);
+        assert_eq!(source.given(SEAT).contains(&4), is_copied);
+    }
 }

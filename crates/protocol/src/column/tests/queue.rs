@@ -1,5 +1,5 @@
 use super::*;
-use crate::column::counting::queue::{Entry, Lane, Queue, Taken};
+use crate::column::counting::queue::{Entry, Haste, Lane, Queue, Taken};
 
 fn push(queue: &mut Queue, lane: Lane, from: Peer, run: Range<u16>) {
     let waiting = Waiting { from: Source::Peer(from), ..answer_from(0, run) };
@@ -35,4 +35,15 @@ fn a_sum_replaces_only_its_own_senders_older_one() {
     let mut sizes: Vec<_> = seats_of(job(&mut queue)).iter().map(Seats::len).collect();
     sizes.sort_unstable();
     assert_eq!(sizes, [5, 9]);
+}
+
+#[test]
+fn from_the_last_call_on_a_job_of_spare_work_is_short() {
+    let [before, after] = [Haste::Owed, Haste::Totals].map(|haste| {
+        let mut queue = Queue::default();
+        (0..1000).for_each(|seat| push(&mut queue, Lane::Spare, peer(1), seat..seat + 1));
+        queue.press(haste);
+        job(&mut queue).len()
+    });
+    assert_eq!(4 * after, before);
 }

@@ -72,10 +72,13 @@ pub(super) struct Node {
     pub(super) lost: BTreeSet<u32>,
     /// How many votes the peers' digests show, in a set that this node never held. With none, they agree with it.
     pub(super) peers_hold: Option<u16>,
+    /// By how many milliseconds, if their acks tell the time.
+    pub(super) peers_are_behind: Option<u16>,
     pub(super) check_takes: Duration,
     /// What it has sent and traced since the last run began.
     pub(super) sent: Vec<(Time, u32, Item)>,
     pub(super) events: Vec<Event>,
+    pub(super) dialled: Vec<u32>,
 }
 
 pub(super) fn sum(run: Range<u16>, delivery: Delivery) -> Item {
@@ -104,8 +107,34 @@ impl Node {
         let mut core = Column::new(Role::Member(NodeId(me)), 1000.0, 1);
         core.handle(at(0), Input::Slot(Arc::new(view)));
         core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
-        let (now, agenda, made, fellows, lost, peers_hold, check_takes, sent, events) = Default::default();
-        Node { core, size, now, agenda, made, fellows, lost, peers_hold, check_takes, sent, events }
+        let (
+            now,
+            agenda,
+            made,
+            fellows,
+            lost,
+            peers_hold,
+            peers_are_behind,
+            check_takes,
+            dialled,
+            sent,
+            events,
+        ) = Default::default();
+        Node {
+            core,
+            size,
+            now,
+            agenda,
+            made,
+            fellows,
+            lost,
+            peers_hold,
+            peers_are_behind,
+            check_takes,
+            dialled,
+            sent,
+            events,
+        }
     }
 
     /// The same 600 ms later, when it has called everyone, and knows that these are lost.
@@ -245,7 +274,7 @@ impl Node {
     }
 
     pub(super) fn run_until(&mut self, millis: u64) {
-        (self.sent, self.events) = Default::default();
+        (self.sent, self.events, self.dialled) = Default::default();
         for _ in 0..100_000 {
             while let Some(entry) = self.agenda.first_entry().filter(|it| it.key().0 <= self.now) {
                 self.core.handle(self.now, entry.remove());
@@ -260,6 +289,7 @@ impl Node {
                         self.reply(to, Frame::decode(&frame).unwrap())
                     }
                     Output::Event(event) => self.events.push(event),
+                    Output::Dial(node) => self.dialled.push(node.0),
                     _ => {}
                 }
             }
@@ -284,12 +314,15 @@ impl Node {
             }
             _ => None,
         };
-        let replies: Vec<_> = items.iter().filter_map(reply).collect();
+        let (mut replies, trip) =
+            (Vec::from_iter(items.iter().filter_map(reply)), if to < NEAR { TRIP } else { FAR_TRIP });
+        let behind = self.peers_are_behind.filter(|_| !replies.is_empty());
+        replies.extend(behind.map(|it| Item::Clock(stamp(self.now + trip / 2).wrapping_sub(it))));
         self.sent.extend(items.into_iter().map(|item| (self.now, to, item)));
         if !replies.is_empty() && !self.lost.contains(&to) {
             let frame = Frame { slot, items: replies }.encode();
             let from = if self.fellows.contains(&to) { Peer::Guest(to) } else { peer(to) };
-            self.put(self.now + if to < NEAR { TRIP } else { FAR_TRIP }, Input::Frame(from, frame));
+            self.put(self.now + trip, Input::Frame(from, frame));
         }
     }
 

@@ -4,6 +4,7 @@ use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node};
 use super::*;
 use crate::column::network::peers::Peers;
+use crate::column::network::roll_call::alert;
 
 fn peers(roster_size: usize) -> Peers {
     let mut peers = Peers::default();
@@ -85,4 +86,26 @@ fn late_cells_alert_nobody_while_the_row_answers() {
     node.run_until(1560);
     assert!(node.times().near_cells < at(1560));
     assert_eq!(node.who_got(|item| matches!(item, Item::Unreached(_))), [0u32; 0]);
+}
+
+/// With one committee, six of a row's eight merge nothing.
+#[test]
+fn an_alert_reaches_those_of_the_row_with_whom_nobody_deals() {
+    let (scene, mut io) = scene_of(23, |_| None, 1);
+    alert(&scene, &mut io);
+    let is_alert = |(_, item): &(u32, Item)| matches!(item, Item::Unreached(_));
+    let told = Vec::from_iter(sent(&mut io).into_iter().filter(is_alert).map(|(node, _)| node));
+    assert_eq!(told, [33, 43, 53, 63, 73]);
+}
+
+#[test]
+fn under_load_the_loss_of_a_fifth_is_trouble_once_the_node_is_alert() {
+    let mut peers = peers(2500);
+    (0..8).for_each(|mate| peers.lag.hear(NodeId(mate), 4));
+    probe(&mut peers, 0..50, 0);
+    ack(&mut peers, 0..40, 0, 40);
+    peers.advance(at(550));
+    assert!(peers.is_loaded() && peers.is_silent(NodeId(49)) && !peers.is_troubled());
+    peers.is_alert = true;
+    assert!(peers.is_troubled());
 }
