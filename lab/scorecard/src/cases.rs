@@ -28,12 +28,15 @@ macro_rules! case {
 }
 
 /// From the cheapest to simulate to the dearest, roughly.
-pub(crate) static CASES: [Case; 11] = [
+pub(crate) static CASES: [Case; 14] = [
     case!("tidy"),
     case!("day"),
     case!("late-block"),
     case!("column-crash"),
     case!("column-withhold"),
+    case!("day-2s"),
+    case!("small-side"),
+    case!("fifth-crash"),
     case!("half-split"),
     case!("bridges"),
     case!("heal"),

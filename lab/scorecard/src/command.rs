@@ -21,7 +21,7 @@ const CORES_PER_ROW: usize = 3;
 /// The command line.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only these rows: a case (day), a kind of row (ample, short, headroom, random), or one row (day/short)
+    /// Only these rows: a case (day), a kind of row (ample, short, stalled, headroom, random), or one row (day/short)
     rows: Vec<String>,
     /// Save the rows here as they finish. It must not exist yet [default: runs/scorecard-<time>.json]
     #[arg(long, value_name = "FILE")]

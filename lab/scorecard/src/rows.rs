@@ -17,6 +17,9 @@ use crate::run::{Cpu, Run};
 /// misses at any price.
 const WITH_HEADROOM: [&str; 3] = ["tidy", "day", "late-block"];
 
+/// The cases that have missed on real machines, and so are run on stalling ones without being asked for.
+const WITH_STALLS: [&str; 5] = ["day", "day-2s", "small-side", "fifth-crash", "half-split"];
+
 /// A row that is yet to be run. `Display` gives its name.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Task {
@@ -29,6 +32,7 @@ pub(crate) enum Task {
 pub(crate) enum Measure {
     Ample,
     Short,
+    Stalled,
     Headroom,
 }
 
@@ -40,7 +44,7 @@ impl Task {
         for name in names {
             ensure!(
                 all.iter().any(|task| task.is_named(name)),
-                "no row is named `{name}`; give random, a case ({}), ample, short or headroom, or a row such as day/short",
+                "no row is named `{name}`; give random, a case ({}), ample, short, stalled or headroom, or a row such as day/short",
                 Vec::from_iter(CASES.iter().map(|case| case.name)).join(", ")
             );
         }
@@ -57,7 +61,11 @@ impl Task {
     }
 
     fn is_usual(self) -> bool {
-        !matches!(self, Task::Large(case, Measure::Headroom) if !WITH_HEADROOM.contains(&case.name))
+        match self {
+            Task::Large(case, Measure::Stalled) => WITH_STALLS.contains(&case.name),
+            Task::Large(case, Measure::Headroom) => WITH_HEADROOM.contains(&case.name),
+            _ => true,
+        }
     }
 
     /// Runs it on the current thread pool.
@@ -66,6 +74,7 @@ impl Task {
         let (outcome, replays) = match self {
             Task::Large(case, Measure::Ample) => once(&Run::new(case, workload, Cpu::Ample)?)?,
             Task::Large(case, Measure::Short) => once(&Run::new(case, workload, Cpu::Short(1.0))?)?,
+            Task::Large(case, Measure::Stalled) => once(&Run::new(case, workload, Cpu::Stalled)?)?,
             Task::Large(case, Measure::Headroom) => headroom(case, workload)?,
             Task::Random => random(workload),
         };
@@ -123,10 +132,10 @@ mod tests {
 
     #[test]
     fn rows_are_chosen_by_case_by_measure_or_by_their_whole_name() {
-        assert_eq!(chosen("day").unwrap(), "day/ample day/short day/headroom");
+        assert_eq!(chosen("day").unwrap(), "day/ample day/short day/stalled day/headroom");
         assert_eq!(chosen("random heal").unwrap(), "heal/ample heal/short random");
         assert_eq!(chosen("heal/headroom").unwrap(), "heal/headroom");
-        assert_eq!(chosen("").unwrap(), chosen("ample short headroom random").unwrap());
+        assert_eq!(chosen("").unwrap(), chosen("ample short stalled headroom random").unwrap());
         assert!(chosen("day dya").unwrap_err().to_string().contains("late-block"));
     }
 }

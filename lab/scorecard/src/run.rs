@@ -19,6 +19,8 @@ pub(crate) enum Cpu {
     Ample,
     /// Shared machines, with their prices times this factor.
     Short(f64),
+    /// Virtual machines as they were measured, of which some lose over half their time to other tenants.
+    Stalled,
 }
 
 /// Nodes on shared machines.
@@ -31,11 +33,16 @@ struct Crowd {
 impl Crowd {
     /// At full size, the cluster that was measured. A smaller network has less work for each node, and is as short
     /// of CPU with half as many cores for each.
-    fn of(nodes: u32, factor: f64) -> Self {
-        let (prices, per_machine) = if nodes >= FULL_NODES { ("fitted", 20) } else { ("crowded", 40) };
+    fn of(nodes: u32, cpu: Cpu) -> Option<Self> {
+        let (prices, per_machine, factor) = match cpu {
+            Cpu::Ample => return None,
+            Cpu::Short(factor) if nodes >= FULL_NODES => ("fitted", 20, factor),
+            Cpu::Short(factor) => ("crowded", 40, factor),
+            Cpu::Stalled => ("busy-cluster", 20, 1.0),
+        };
         let count = nodes.div_ceil(per_machine);
         let cores = f64::from(nodes * CORES_PER_MACHINE) / f64::from(per_machine * count);
-        Crowd { prices, machines: Machines { count: count as usize, cores }, factor }
+        Some(Crowd { prices, machines: Machines { count: count as usize, cores }, factor })
     }
 }
 
@@ -51,10 +58,7 @@ impl Run {
     pub(crate) fn new(case: &'static Case, workload: Workload, cpu: Cpu) -> Result<Self> {
         let overrides = case.overrides(workload.seed, workload.nodes)?;
         let scenario = case.scenario(&overrides)?;
-        let crowd = match cpu {
-            Cpu::Ample => None,
-            Cpu::Short(factor) => Some(Crowd::of(scenario.operators.nodes, factor)),
-        };
+        let crowd = Crowd::of(scenario.operators.nodes, cpu);
         Ok(Run { case, overrides, scenario, crowd })
     }
 
