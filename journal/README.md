@@ -109,6 +109,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
 | [eight-hundred](eight-hundred.md) | Has the collapse ended on real links, and did the simulator say so? |
 | [full-size](full-size.md) | Do 2,500 real nodes keep the promises on 1,000 cores, and why had the simulator too few frames? |
+| [full-size-again](full-size-again.md) | Are the causes of that run's misses gone on real machines? |
 | [one-core](one-core.md) | What left with the first grid, and what became of each of its tests? |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
 | [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
