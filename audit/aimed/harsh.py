@@ -13,7 +13,6 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 from workload import SINGLES
 
@@ -240,20 +239,12 @@ def a_slow_disk_loses_no_vote(make):
 
 def leap(net: Net, start: Callable[[str], None]) -> Verdicts:
     """`start(before)` runs node 0, whose clock is later a day ahead for 3 s."""
-    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-
-    def set_clock(ahead: int) -> None:
-        (net.folder / "new").write_text(f"+{ahead}")
-        (net.folder / "new").replace(net.folder / "clock")
-
-    set_clock(0)
-    clock = f"FAKETIME_TIMESTAMP_FILE={net.folder}/clock FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1"
-    start(f"env LD_PRELOAD={library} {clock}")
+    start(net.set_clock(0, 0))
     time.sleep(10)
     yield from all_vote(net, 1, "before the leap")
-    set_clock(86400)
+    net.set_clock(0, 86400)
     time.sleep(3)
-    set_clock(0)
+    net.set_clock(0, 0)
 
 
 def a_clock_that_was_ahead_costs_eight_slots(make: Callable) -> Verdicts:

@@ -60,6 +60,14 @@ class Net:
             command = [*before.split(), os.environ["SEALCAST"], *line.split(), "--data-dir", name]
             self.children[name] = subprocess.Popen(command, cwd=self.folder, **{"stdout": log, "stderr": log} | options)
 
+    def set_clock(self, node: int, ahead: float) -> str:
+        """Returns the command under which a process has that clock, and follows its later steps."""
+        library, clock = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), self.folder / f"{node}.clock"
+        clock.with_suffix(".new").write_text(f"{ahead:+}")
+        clock.with_suffix(".new").replace(clock)
+        how = f"FAKETIME_TIMESTAMP_FILE={clock} FAKETIME_NO_CACHE=1 FAKETIME_DONT_FAKE_MONOTONIC=1"
+        return f"env LD_PRELOAD={library} {how}"
+
     def api(self, node):
         return self.port + 20 + node
 

@@ -38,12 +38,16 @@ class Voting(Machines):
             for epoch in due
         ]
 
+    def set_protocol(self, **constants: int) -> None:
+        with (self.folder / "network.toml").open("a") as file:
+            file.writelines(["\n[protocol]\n", *(f"{name} = {value}\n" for name, value in constants.items())])
+
     def launch(self, node: int, more: str = "") -> None:
         self.boot(node, f"--interop-keys {self.keys[node][0]}-{self.keys[node][EMBEDDED - 1]} {more}")
 
-    def agree(self, slot: int, nodes: Collection[int], when: str) -> Verdicts:
-        """Each of these has the votes of all of them by two-thirds slot."""
-        owed = {vote for node in nodes for vote in self.keys[node][:EMBEDDED]}
+    def agree(self, slot: int, nodes: Collection[int], when: str, more: Collection[int] = ()) -> Verdicts:
+        """Each of these has the votes of all of them, and `more`, by two-thirds slot."""
+        owed = {vote for node in nodes for vote in self.keys[node][:EMBEDDED]} | set(more)
         self.until(slot + 2 / 3)
         for node in nodes:
             lack = len(owed - self.held(node, slot))
@@ -88,8 +92,7 @@ def cut_off(net: Voting, nodes: list[int]) -> contextlib.AbstractContextManager:
 def drawn_mergers_are_not_needed(make: Callable) -> Verdicts:
     """The nodes that say that they were drawn are those of the manual's draw. All four mergers then fail before T."""
     net = make(len(STAKES), kind=Voting)
-    with (net.folder / "network.toml").open("a") as file:
-        file.write(f"\n[protocol]\nrow_size = {ROW_SIZE}\nmax_rows = {ROWS}\n")
+    net.set_protocol(row_size=ROW_SIZE, max_rows=ROWS)
     for node, stake in enumerate(STAKES):
         net.add_node(node, f"--stake {stake} --reachable {json.dumps(node < REACHABLE)} --before-start")
     for node in net.honest:
