@@ -1,7 +1,7 @@
 //! Rule 7: a row's next gatherers ask its sources for what its cells left out.
 //!
 //! Both mergers of a row may be hostile, and show each source its own votes. The source would learn of that only from
-//! digests, when few rounds are left.
+//! digests, when few rounds are left. Or both may be lost, and a source that is short of CPU is the last to notice.
 
 use std::collections::BTreeMap;
 
@@ -28,50 +28,70 @@ impl<P: Point> SlotState<P> {
             return NEVER;
         }
         let times = &self.scene.times;
-        let due = if self.timers.was_short { times.first_round + times.round() } else { times.first_total };
+        // After a fault, most sources find a gatherer by themselves in a round.
+        let due = if self.timers.was_short || times.is_mending {
+            times.first_round + times.round()
+        } else {
+            times.first_total
+        };
         if let Some(later) = self.queue.wait_for(&[Lane::Column], due, &mut self.timers.audit, SLACK, io.now)
         {
             return later;
         }
         self.timers.has_audited = true;
-        // A fault or a heavy load leaves votes out too, and requests would only add to either.
-        let is_loaded = self.arrivals.have_streamed() || self.queue.is_behind();
-        if io.peers.has_been_troubled() || is_loaded {
+        // A heavy load leaves votes out too, and requests would only add to it.
+        if self.arrivals.have_streamed() || self.queue.is_behind() {
             return NEVER;
         }
+
+        let (scene, place) = (&self.scene, &self.scene.place);
         for duty in self.duties.iter_mut().filter(|duty| duty.i_merge) {
-            let sources = left_out(duty, &self.scene);
+            let is_audited = |row: &Row| {
+                let mut gatherers = place.gatherers(*row, duty.committee);
+                if place.mergers(*row, duty.committee).any(|node| duty.has_pushed(node)) {
+                    // After a fault, too many sources are out of reach.
+                    let mut auditors = gatherers.skip(place.topology.mergers_per_row()).take(AUDITORS);
+                    !times.is_mending && auditors.any(|node| place.is_me(node))
+                } else {
+                    *row != place.row && gatherers.find(|node| !io.peers.is_silent(*node)) == place.me
+                }
+            };
             // While the network lags, many that are missing are only slow.
-            if self.scene.times.is_lagging() && sources.len() > self.scene.effort.audited {
-                continue;
-            }
-            for (source, wanted) in sources {
-                duty.requests.plan(Ask::LeftOut, Peer::Node(source), &wanted, io.now);
-            }
+            let most = if times.is_lagging() { scene.effort.audited } else { usize::MAX };
+
+            duty.ask_sources(Vec::from_iter(place.rows().filter(is_audited)), most, io.now, scene, io);
         }
         NEVER
     }
 }
 
-/// For each operator on the roster, its unseen seats in the rows that we audit and that have pushed a cell.
-fn left_out<P: Point>(duty: &Duty<P>, scene: &Scene) -> BTreeMap<NodeId, Seats> {
-    let (place, committee, members) = (&scene.place, duty.committee, scene.committee(duty.committee));
-    let is_audited = |row: &Row| {
-        let mut auditors =
-            place.gatherers(*row, committee).skip(place.topology.mergers_per_row()).take(AUDITORS);
-        place.mergers(*row, committee).any(|node| duty.has_pushed(node))
-            && auditors.any(|node| place.is_me(node))
-    };
-    let mut sources: BTreeMap<NodeId, Seats> = BTreeMap::new();
-    for row in place.rows().filter(is_audited) {
-        for seat in Seats::from(members.subtree(row)).difference(duty.pool.seen()).iter() {
-            if let Some(source) = members.operator(seat) {
-                sources.entry(source).or_default().add(&Seats::one(seat));
+impl<P: Point> Duty<P> {
+    /// Has each operator on the roster asked for its unseen votes in these rows, unless over `most` have any.
+    pub(crate) fn ask_sources(
+        &mut self,
+        rows: impl IntoIterator<Item = Row>,
+        most: usize,
+        due: Time,
+        scene: &Scene,
+        io: &Io<P>,
+    ) {
+        let (place, members) = (&scene.place, scene.committee(self.committee));
+        let mut sources: BTreeMap<NodeId, Seats> = BTreeMap::new();
+        for row in rows {
+            for seat in Seats::from(members.subtree(row)).difference(self.pool.seen()).iter() {
+                if let Some(source) = members.operator(seat) {
+                    sources.entry(source).or_default().add(&Seats::one(seat));
+                }
             }
         }
+        sources.retain(|source, seats| {
+            place.topology.row_of(*source).is_some()
+                && !place.is_me(*source)
+                && !io.peers.is_gone(*source)
+                && seats.len() <= MOST_VOTES
+        });
+        for (source, wanted) in sources.iter().take_while(|_| sources.len() <= most) {
+            self.requests.plan(Ask::LeftOut, Peer::Node(*source), wanted, due);
+        }
     }
-    sources.retain(|source, seats| {
-        place.topology.row_of(*source).is_some() && !place.is_me(*source) && seats.len() <= MOST_VOTES
-    });
-    sources
 }

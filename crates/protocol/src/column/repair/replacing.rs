@@ -8,6 +8,7 @@ use std::sync::Arc;
 use crate::column::counting::queue::Waiting;
 use crate::column::duty::Duty;
 use crate::column::io::Io;
+use crate::column::outbox::Turn;
 use crate::column::place::ENOUGH_MERGERS;
 use crate::column::scene::Scene;
 use crate::column::state::SlotState;
@@ -19,6 +20,8 @@ use crate::{CommitteeIndex, Output, Peer, Point, Source};
 const LACKING: f64 = 3.0;
 /// A committee with fewer expected votes may well have none.
 const FEW_VOTES: f64 = 4.0;
+/// A column is out of reach once so many of its silent mergers would have answered, if it were like any other.
+const EXPECTED_ACKS: f64 = 4.0;
 /// No slot has time for more.
 const MOST_TAKEOVERS: u8 = 3;
 
@@ -52,6 +55,19 @@ impl<P: Point> SlotState<P> {
             if is_suspect && !duty.takeover.is_suspicious() {
                 duty.dial_next_column(scene, io);
             }
+            // To try a long column a few at a time would take the rest of the slot. A guest would have to call each.
+            if is_suspect
+                && place.me.is_some()
+                && duty.mergers_in_vain(scene, io) >= place.topology.mergers_per_row()
+            {
+                for node in Vec::from_iter(
+                    place
+                        .column(duty.committee)
+                        .filter(|it| !io.peers.is_silent(*it) && !io.peers.is_probed(*it)),
+                ) {
+                    io.probe(node, scene.slot(), Turn::Request);
+                }
+            }
             duty.takeover.suspect(is_suspect.then_some(enough));
         }
         self.replace_failed_columns(io);
@@ -67,16 +83,21 @@ impl<P: Point> SlotState<P> {
     }
 
     fn replace_failed_columns(&mut self, io: &mut Io<P>) {
-        // A split makes all committees uneven, and differently at each node. Then only a column that is gone has failed.
-        let is_gone = |duty: &Duty<P>| {
-            let mut column = self.scene.place.column(duty.committee);
-            let silent = column.clone().filter(|node| io.peers.is_silent(*node)).count();
-            !duty.i_merge && silent >= ENOUGH_MERGERS && !column.any(|node| io.peers.is_live(node))
-        };
         let has_failed = |duty: &&Duty<P>| {
-            duty.takeover.is_due(|| duty.held()) && (!io.peers.has_been_troubled() || is_gone(duty))
+            let in_vain = if duty.i_merge { 0 } else { duty.mergers_in_vain(&self.scene, io) };
+            let beyond_chance = self
+                .scene
+                .place
+                .column(duty.committee)
+                .take((EXPECTED_ACKS / io.peers.reach()) as usize)
+                .count();
+            // A split makes all committees uneven, so others' lack then needs some silence too.
+            // But they may have taken over before us, and lack nothing.
+            let is_likely = !io.peers.has_been_troubled() || in_vain >= ENOUGH_MERGERS;
+            in_vain >= beyond_chance || (is_likely && duty.takeover.is_shared())
         };
-        let failed = Vec::from_iter(self.duties.iter().filter(has_failed).map(|duty| duty.committee));
+        let lacking = self.duties.iter().filter(|duty| duty.takeover.is_lacking(|| duty.held()));
+        let failed = Vec::from_iter(lacking.filter(has_failed).map(|duty| duty.committee));
         failed.iter().for_each(|committee| self.take_over(*committee, io));
         if !failed.is_empty() {
             self.meet_mates(io);
@@ -98,6 +119,7 @@ impl<P: Point> SlotState<P> {
                 .place
                 .column(committee)
                 .for_each(|node| duty.requests.plan_rest(WantKind::Cells, Peer::Node(node)));
+            duty.ask_sources([scene.place.row], usize::MAX, io.now + 2 * SLACK, scene, io);
         }
         waiting.extend(self.queue.take_held_if(|it| it.message.committee == committee));
         self.enqueue_fullest_first(waiting, io);
@@ -115,6 +137,13 @@ impl<P: Point> SlotState<P> {
 }
 
 impl<P: Point> Duty<P> {
+    /// How many of the mergers are silent, unless one has answered since one-third slot.
+    fn mergers_in_vain(&self, scene: &Scene, io: &Io<P>) -> usize {
+        let column = scene.place.column(self.committee);
+        let is_heard = |node| io.peers.is_live(node) && io.peers.has_answered_since(node, scene.times.third);
+        if column.clone().any(is_heard) { 0 } else { column.filter(|node| io.peers.is_silent(*node)).count() }
+    }
+
     /// A node that has to call its peers would else lose a round trip to each new merger.
     fn dial_next_column(&self, scene: &Scene, io: &mut Io<P>) {
         let (place, members) = (&scene.place, scene.committee(self.committee));

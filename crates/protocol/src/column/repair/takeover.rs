@@ -52,9 +52,15 @@ impl Takeover {
         }
     }
 
-    /// Replies can be lost or false, so each round in which yet more mergers gave nothing counts as one more.
-    pub(crate) fn is_due(&self, held: impl FnOnce() -> usize) -> bool {
-        self.suspicion.is_some_and(|it| it.alike + it.rounds > it.unlike + MAJORITY && held() < it.enough)
+    /// Whether most peers lack them too. Replies can be lost or false, so each round in which yet more mergers gave
+    /// nothing counts as one more.
+    pub(crate) fn is_shared(&self) -> bool {
+        self.suspicion.is_some_and(|it| it.alike + it.rounds > it.unlike + MAJORITY)
+    }
+
+    /// Whether votes have been lacking, and still are.
+    pub(crate) fn is_lacking(&self, held: impl FnOnce() -> usize) -> bool {
+        self.suspicion.is_some_and(|it| held() < it.enough)
     }
 
     /// The next column has taken over, and needs until this time.

@@ -45,3 +45,13 @@ fn nobody_is_audited_in_trouble() {
     censor(&mut node, 2);
     assert!(node.asked(WantKind::Fine).is_empty());
 }
+
+/// Nodes 2 and 14 merge for row 2.
+#[test]
+fn the_first_stand_in_for_a_lost_row_asks_its_sources() {
+    for (me, asks) in [(MERGER, true), (4, false)] {
+        let mut node = Node::troubled(Large, me, &[2, 14]);
+        node.run_until(2000);
+        assert_eq!(node.asked(WantKind::Fine).contains(&last_source(Large, 2)), asks, "node {me}");
+    }
+}

@@ -212,3 +212,16 @@ fn a_vote_goes_to_its_witnesses_although_a_thin_early_total_has_shown_it() {
         assert_eq!(source.given(SEAT).contains(&4), is_copied);
     }
 }
+
+/// Its peers hold the votes, as if they had taken over before it. It is the next merger of row 3, whose last source is 87.
+#[test]
+fn a_node_tries_a_silent_column_all_at_once_takes_over_and_asks_its_rows_sources() {
+    let mut node = Node::new(Large, FOLLOWER);
+    node.submit(SEAT);
+    node.run_until(1330);
+    node.lost.extend((0..128).filter(|it| Large.merges(*it)));
+    node.peers_hold = Some(Large.seats());
+    node.run_until(2300);
+    assert_eq!(node.scene().place.takeovers(0), 1);
+    assert!(node.who_got(|it| matches!(it, Item::Want(it) if it.wanted == seats(248..256))).contains(&87));
+}
