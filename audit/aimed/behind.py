@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections.abc import Callable
 
-import hosts
 from peer import ANSWER, MERGE
 from workload import BATCHES
 
