@@ -19,4 +19,6 @@ def share(honest: list[float], hostile: int, power: float, most: int) -> float:
 random.seed(1)
 for name, stakes in [("equal", [1.0] * HONEST), ("zipf", [max(n, 8) ** -1.1 for n in range(1, HONEST + 1)])]:
     for draw in (1, 1), (0.5, 1), (2, 1), (8, 1), (1, 2), (1, 4):
-        print(name, draw, {hostile: f"{share(stakes, hostile, *draw):.0%}" for hostile in (100, 500, 2000, 8000, 32000)})
+        print(
+            name, draw, {hostile: f"{share(stakes, hostile, *draw):.0%}" for hostile in (100, 500, 2000, 8000, 32000)}
+        )

@@ -118,6 +118,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
 | [bugs](bugs/README.md) | How did each bug show, what caused it, and is it fixed? |
 | [changed-tests](changed-tests.md) | Which tests changed while those bugs were mended, and are they as strict? |
+| [wrong-answers-verdict](wrong-answers-verdict.md) | Did the last fixes of wrong answers hold when somebody else attacked them? |
 | [limits-read-again](limits-read-again.md) | Which arguments for the manual's limits stood, when a second reader tried to break them? |
 | [chance-failures](chance-failures.md) | Which tests failed now and then after those mends, and why? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |

@@ -69,6 +69,16 @@ From [`drawn-share.py`](../experiments/drawn-share.py): the share of 2,560 place
 We expected a fifth throughout. But a node has one place, so most of a large honest operator's stake counts for nothing. **Against few hostile nodes, the draw is worse than fixed places;** it bounds what very many can win.
 Several places for one node would mend that, and multiply its load. So the admitter must ask a minimum stake of each node.
 
+No small change of the draw brings the worst case near a fifth, so it stays. With Zipf 1.1:
+
+| the attacker's nodes | 100 | 500 | 2,000 | 8,000 | 32,000 |
+| --- | --- | --- | --- | --- | --- |
+| by the stake's square root | 4% | 14% | 29% | 47% | 64% |
+| by its square | 4% | 20% | 49% | 33% | 15% |
+| by its eighth power, so nearly the largest | 4% | 20% | 62% | 13% | 0% |
+| up to two places for a node | 8% | 27% | 35% | 37% | 37% |
+| up to four | 15% | 28% | 32% | 33% | 33% |
+
 ## A member calls its mergers ahead
 
 A member's first frame to a node waits for the cookie. From a far region, a single then missed the first wave. A draw makes every vote a first.
