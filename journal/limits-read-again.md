@@ -61,7 +61,7 @@ The page had grown to 1,100 words, most of them behaviour, which is now in the g
 | 1. [A second vote](peers-time.md#what-cannot-be-mended) | Ask peers for the key's last vote, and not the time. But peers that are behind alike have refused those votes as too early. Have a roster of one wait for `confirm-time` too: that stops it after every reboot, and still rests on the operator | **Stood** |
 | 2. [Skipped votes](bugs/no-fix.md#votes-that-the-signing-promise-costs) | Let a majority of clocks overrule one that is ahead. Then the one right clock among restored machines no longer prevents limit 1 | **Stood** |
 | 3. [Copies and lost history](history-with-the-keys.md#what-is-left) | Keep the history inside each keystore. A rollback of that folder takes it just the same. A lease from peers would stop a copy, and also the only signer whenever it is cut off, where its votes are owed | **Stood** |
-| 4. [What a watch misses](asking-who-voted.md#the-argument-for-the-limit) | It also excused a node that "has restarted since". But such a node has its confirmed votes on its disk, and answers | **Fell in part, and is mended.** Three of three nodes denied such a vote (measured). A node now names what `recent` holds, which is the last three slots in which clients voted through it. Older votes, and as a rule its own signer's, are still forgotten. That is a price: to keep them all takes a write in each slot |
+| 4. [What a watch misses](asking-who-voted.md#the-argument-for-the-limit) | It also excused a node that "has restarted since". But such a node has its confirmed votes on its disk, and answers | **Fell in part, and is mended.** Three of three nodes denied such a vote (measured). A node now names what `recent` holds, which is the last three slots in which clients voted through it. Older votes, and as a rule its own signer's, were still forgotten. [That too is now mended](wrong-answers-verdict.md#the-mends) |
 | 4. A hostile node holds up a watch, or `liveness` | Heed no bare name under hand-over. But a node that batches, or hands nothing over, may be the only one to have seen a key's votes on a fork, and the answer would be a false "not live" | **A price, and no impossibility.** Names could be proved if the first hop carried each vote's value, which was not built. Until then two promises conflict, and we keep the one whose breach is slashable. A stock client can ask its beacon node directly |
 | 5. [No proof that there are no others](bugs/no-fix.md#where-no-node-can-know) | A node on the small side of a partition does know that it lacks most of the roster, and `health` said only `ready`. Asking all peers and not 32 would find one honest peer among 98 liars, for 2,500 digests each way at each start (calculated) | **Fell in part, and is mended:** `health` has the `witnessed` mark. The rest **stood,** since even all peers can lie or be cut off |
 | 6. [A lone stuck beacon node](across-a-restart.md#the-limits) | Vote for the value that most peers' votes name. A node knows only its root, and would sign for a chain that nobody of its own has checked | **Stood** |

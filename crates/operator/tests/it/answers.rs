@@ -142,7 +142,6 @@ fn a_node_that_loses_its_peers_is_not_ready_and_says_of_nobody_that_they_did_not
     assert_eq!(has_voted(&net, slot, 1), [None; 3]);
 }
 
-/// What node 1 says of this in its reply with a slot's aggregates, if it serves them.
 #[test]
 fn a_vote_that_only_one_node_saw_is_not_denied_after_its_restart() {
     // Node 0 is the operator of validators 0 and 1, so nobody waits for node 3.
@@ -165,6 +164,7 @@ fn a_vote_that_only_one_node_saw_is_not_denied_after_its_restart() {
     });
 }
 
+/// What node 1 says of this in its reply with a slot's aggregates, if it serves them.
 fn is_witnessed(net: &Testnet, slot: u64) -> Option<bool> {
     let get = |path| {
         let reply = http().get(net.url(1, &format!("/sealcast/v1/{path}/{slot}"))).send().ok()?;
