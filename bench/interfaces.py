@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import json
 import os
+import signal
 import struct
 import subprocess
 import tempfile
@@ -56,7 +57,7 @@ def timed(name: str, *requests: urllib.request.Request) -> None:
 
 
 @contextlib.contextmanager
-def node(binary: str, number: int, chain: str, flags: str) -> Iterator[None]:
+def node(binary: str, number: int, chain: str, flags: str) -> Iterator[subprocess.Popen[bytes]]:
     with tempfile.TemporaryDirectory() as folder:
 
         def run(line: str) -> str:
@@ -74,7 +75,7 @@ def node(binary: str, number: int, chain: str, flags: str) -> Iterator[None]:
                         ask("/eth/v1/beacon/genesis", port=PORT + number)
                         break
                     time.sleep(0.05)
-                yield
+                yield process
             finally:
                 process.kill()
 
@@ -95,10 +96,11 @@ def as_ssz(single: Json) -> bytes:
 
 
 def singles(binary: str) -> None:
-    """Another node of the same chain signs them."""
+    """Another node of the same chain signs them. It stands still during the posts, since it has work of its own."""
     genesis, seconds, counts = int(time.time()) + 10, 14, (1, 1000, 20_000)
     chain, voters = f"--genesis-time {genesis} --slot-ms {seconds}000", [str(it) for it in range(sum(counts))]
-    with node(binary, 0, chain, ""), node(binary, 1, chain, f"--signer-endpoints --interop-keys 0-{voters[-1]}"):
+    flags = f"--signer-endpoints --interop-keys 0-{voters[-1]}"
+    with node(binary, 0, chain, ""), node(binary, 1, chain, flags) as signer:
         for form in ("JSON", "SSZ"):
             slot = next_slot(genesis, seconds)
             data = ask(f"/eth/v1/validator/attestation_data?slot={slot}")["data"]
@@ -113,10 +115,12 @@ def singles(binary: str) -> None:
                 }
                 for duty, answer in zip(duties, signed, strict=True)
             ]
+            signer.send_signal(signal.SIGSTOP)
             for count in counts:
                 some, votes = votes[:count], votes[count:]
                 body = some if form == "JSON" else b"".join(map(as_ssz, some))
                 timed(f"{count} singles, {form}", request("/eth/v2/beacon/pool/attestations", body))
+            signer.send_signal(signal.SIGCONT)
 
 
 def readers(binary: str) -> None:
