@@ -112,6 +112,25 @@ fn assert_failures(request: RequestBuilder, expected: &[(usize, &str, &str)]) {
 }
 
 #[test]
+fn a_failure_names_its_place_in_the_list_in_whatever_order_the_committees_come() {
+    let api = Api::start(|net| {
+        net.network.spec.committees_per_slot = 4;
+        net.network.save(&net.configs[0].network).unwrap();
+    });
+    let (_, listed) = send(api.get("/eth/v1/beacon/states/head/committees"));
+    let mut votes =
+        [(3, 0), (1, 0), (0, 0), (2, 0), (3, 1), (0, 1)].map(|(committee, position): (usize, usize)| {
+            let validator =
+                listed["data"][committee]["validators"][position].as_str().unwrap().parse().unwrap();
+            with(api.vote(validator), "/committee_index", json!(format!("{committee}")))
+        });
+    votes[1]["signature"] = votes[0]["signature"].clone();
+    let (status, reply) = send(api.post_json(SINGLES, &json!(votes)));
+    let failed = Vec::from_iter(reply["failures"].as_array().unwrap().iter().map(|it| &it["index"]));
+    assert_eq!((status, failed, api.counted()), (400, vec![&json!(1)], 5));
+}
+
+#[test]
 fn a_bad_request_gets_a_4xx_that_names_the_input_and_loses_nothing() {
     let api = Api::start(|_| {});
     assert_eq!(send(api.post_json(SINGLES, &json!([api.vote(0)]))).0, 200);
