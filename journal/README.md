@@ -51,6 +51,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
 | [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
 | [cheaper-parts](cheaper-parts.md) | Can cheaper preparation, checks, signing and wakeups halve a node's CPU? |
+| [near-the-floor](near-the-floor.md) | What was still to be had outside the core, and how fast are the interfaces? |
 | [node-memory](node-memory.md) | Why did a node take 168 MB when 35 were in use? |
 | [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
 | [keys-by-operator](keys-by-operator.md) | What can a node save between one-third slot and the deadline, and why is each shortcut sound? |
