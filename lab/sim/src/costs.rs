@@ -159,33 +159,19 @@ impl Costs {
         let scale =
             |(name, price): (String, toml::Value)| (name, (price.as_float().unwrap_or(0.0) * factor).into());
         let scaled = toml::Table::from_iter(table.into_iter().map(scale));
-        let Costs {
-            summing_share,
-            crowding,
-            unfairness,
-            spread,
-            stolen,
-            stall,
-            transit,
-            cooling,
-            read_interval,
-            sync,
-            boot,
-            ..
-        } = *self;
         let scaled = scaled.try_into().expect("it has the same keys");
         Costs {
-            summing_share,
-            crowding,
-            unfairness,
-            spread,
-            stolen,
-            stall,
-            transit,
-            cooling,
-            read_interval,
-            sync,
-            boot,
+            summing_share: self.summing_share,
+            crowding: self.crowding,
+            unfairness: self.unfairness,
+            spread: self.spread,
+            stolen: self.stolen,
+            stall: self.stall,
+            transit: self.transit,
+            cooling: self.cooling,
+            read_interval: self.read_interval,
+            sync: self.sync,
+            boot: self.boot,
             ..scaled
         }
     }
