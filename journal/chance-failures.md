@@ -39,3 +39,24 @@ CI now also calls `sync` between its builds and its tests, so that no vote waits
 - Several stories of `test_faulty_beacon_nodes.py` read a node a fixed 0.3 to 1 s after a fault ends.
 - The planted bug `batch-spans-homes` is caught by one probe, which is posted 360 ms before its slot ends.
 - The operator's tests were not repeated in a release build, which CI also runs.
+
+## The dependency check failed once
+
+CI's step `dependencies` failed in one fresh clone, and passed in every other run. **The cause is not known.** Only the run's last 110 lines were kept, and none was of that step.
+
+| tried since | result |
+| --- | --- |
+| cold caches, and index files that were emptied or cut short | passed |
+| `cargo-deny` 30 times with `--locked` and 30 with `--frozen`, four at once, beside other builds | 60 passed |
+| the new step in a fresh clone with no standard input, and once with no network | passed |
+
+Two guesses remain, and neither has evidence. The old step could reach the registry, which may have failed for a moment. And `cargo-deny` reads Cargo's index with no lock, while `.ci/packages` rewrote 540 of its files, though damaged files did it no harm above.
+The step now runs first, alone and with `--frozen`, which rules out both. If the cause is another, it is still there, and the end of the run will now show it.
+
+| what else can fail for a reason outside the code | now |
+| --- | --- |
+| Cargo reached the registry to package the crates, and could in any test step | offline. The first fetch, a first install of `cargo-deny` and the install from a git URL still need it, and try ten more times |
+| `apt-get` gave up at once on a held lock | it waits, and retries downloads |
+| `pip` and `npm` need their registries in every fresh clone, and Python's indirect dependencies are not pinned | unchanged |
+| A commit in the checkout during a run makes the next Cargo command link `sealcast` again, under the tests that start it | unchanged: do not commit there |
+| Any change to a Rust file gives the property tests a new seed | by design. A run speaks only for the sources that it ran on |

@@ -35,3 +35,19 @@ We expected much from short bitsets, but most sets that stay are of whole commit
 Of the day's live heap of 1,047 MB, about 160 are the histories that digests compare, over 200 other sets that the cores keep, and 150 pools and slot state.
 Scaled by nodes and committees, 10,000 nodes with 64 such committees need 55 GB (calculated), and probably more, since they have more rows. That was not run.
 Only a core that keeps less can change it much. Not tried: sharing equal sets among nodes, which would put a table for the simulator's sake into the product.
+
+## A second look
+
+We hoped that the rebuilt core had a few hot spots. **It has none, and the simulator itself was not made faster.** All figures are measured, in the test profile on a busy machine.
+
+In 25 of the 28 long tests, the allocator has the largest function, with 7% of the samples. Nine tenths of that is one load, from a free block that has left the cache. No other function has 3%.
+By call graph, the cores take two thirds of `half-split`, and the judge with its diaries a ninth. So a simulator and a judge that cost nothing would save a third.
+
+| tried | result |
+| --- | --- |
+| one slot of the scorecard's `day`, 0.1.0's release build and this one in turn | 27, 24, 20 s against 27, 26, 22 s, and 1,476 against 1,467 MB |
+| `larchmont-open`, one slot with no warm-up | **ended by us at 63 GB,** after 970 s of CPU, still growing and with no slot judged |
+| no debug assertions in the six hot crates | 102 → 108 s over four tests, which is noise. Not kept |
+| collecting less often in the tests too | collecting is 1.4% of a full-size test's samples. Not kept |
+
+The tests gained from the allocator and from threads; [test-times](test-times.md#the-long-tests-and-four-lanes) has that.

@@ -70,3 +70,21 @@ The failover stories moved to the lane that this frees, and the planted bugs tak
 
 By that run's times, the second half is free after about 700 s and has caught the planted bugs at 1,000 s, and `long` ends at 1,080 s. So the tests take 18 minutes in place of 35 (calculated).
 The aim of 20 minutes with the builds is missed, and the simulator's long tests, 911 s, are what is left to cut. The failover stories still run in real time, and the rigs are not yet one.
+
+## The long tests, and four lanes
+
+A run in a fresh clone took 1,607 s: about 360 of builds, 303 of planted bugs, and so 940 until either half of the cores was free. We had blamed `long` alone, but the lane of `tests` and `interop` was no shorter.
+Figures are measured once each, on four cores of a busy machine.
+
+| change | gain by itself |
+| --- | --- |
+| the simulator's tests use mimalloc, as the program does | CPU of two tests with small networks 33 → 30 and 44 → 42 s. Of two with 128 nodes 13 → 9 and 38 → 21 s, and in an earlier pair 22 → 15 and 39 → 31 s |
+| networks of 500 nodes or more run on all threads, and smaller ones on one | Not measured by itself. One of 800 nodes and one of 2,500 had one thread, the second while it held the turn that three other tests wait for |
+| the memory test runs beside the other long tests | its 100 s, in which it had 16 cores and used one (calculated) |
+| `interop` has a lane of its own | It takes 559 s and a quarter of a core. `failover` and `operator` take 329 s and half a core each |
+
+Twenty-five of the simulator's long tests now take 3,060 s of CPU and keep four cores full. One of the other three takes 570 s. On 16 cores that makes about 350 s, and 500 s for all of `long` (calculated).
+The planted bugs then end at 800 s, after the lane of `operator` and `tests`, which took 329 and 404 s. With the builds that is 19 to 20 minutes (calculated; the whole was not run for this page).
+
+Not taken: running the simulator's tests on all cores at idle priority, beside those with deadlines. `operator` and `failover` passed beside builds and simulations at that priority, but one run does not show that they always would.
+Nor were the long tests put in order. The full-size ones use every core, so they can come last.
