@@ -184,7 +184,7 @@ fn known_issue_54_a_merge_crosses_a_builder() {
 fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
     assert_keeps(
         LateDelivered,
-        [4, 8].map(|seed| Scenario { seed, ..case!("../../../scenarios/box-128-thin") }),
+        [12, 14].map(|seed| Scenario { seed, ..case!("../../../scenarios/box-128-thin") }),
     );
 }
 

@@ -95,7 +95,8 @@ impl<P: Point> SlotState<P> {
             Route::Column
                 if io.memory.shuns_peer(peer) && message.form == Form::Merge && !io.peers.is_troubled() =>
             {
-                return if duty.cells.has_heard_from(home) {
+                // A split leaves honest cells short too, and troubles no node that reaches both sides.
+                return if duty.cells.has_heard_from(home) && !self.bridge.is_between() {
                     scene.times.deadline
                 } else {
                     scene.times.first_round
