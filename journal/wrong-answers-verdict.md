@@ -42,6 +42,9 @@ So did 117 of 119 cases of other clients and their files. The other two are mean
 The binary of 0.1.0 made keystores, an identity, a network file with a change, an import and a data folder, and was killed or stopped. Both releases exported the same history.
 The new one served the old slots, and voted with all but the barred key, even after the data folder was then deleted.
 
+The audit's `upgraded` 548173482, `asked` 114637557 and `pauses` 61768633 passed with that binary. `restarts` 322543780 **failed** in `every_node_was_read` only, 1 of 541, under a load of up to 74 on 32 cores.
+A head was posted at 0.29 of the slot and answered 268 ms later, after one third. Why it was slow was not traced, and the run was not repeated.
+
 By reading, no code is left that only old programs need. The readers of old data stay.
 
 ## The nine limits
