@@ -24,102 +24,154 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 
 ## All pages
 
+### The protocol
+
 | page | the question |
 | --- | --- |
-| [other-clients](other-clients.md) | What must the signer guard under Gloas, and what do other clients and beacon nodes need? |
-| [stake](stake.md) | Where is stake counted, and what must a root commit to so that no quorum can be faked? |
-| [scheduler](scheduler.md) | Why did repair feed on itself after a fault, and how does a network under load notice a split? |
-| [waves](waves.md) | Where do a healthy slot's frames go, and which could be spared? |
-| [orphans-and-censors](orphans-and-censors.md) | Why did a full network miss in a split, and a censor do more harm in its second slot? |
-| [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |
-| [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
-| [growing-registry](growing-registry.md) | Why did a validator that joined cost 17 kB, and a check at every start? |
-| [boot](boot.md) | How does a newcomer get the network's files from a node that it cannot trust? |
-| [takeover](takeover.md) | Who sums a committee whose whole column is lost? |
-| [api-answers](api-answers.md) | What may the API claim, who waits behind whom, and who learns a builder's address? |
-| [served-not-accepted](served-not-accepted.md) | Why did a node seem to serve votes that it had never accepted? |
 | [naive-merging](naive-merging.md) | Does adding up what you hear, and gossiping the sum, really stall? |
 | [v1](v1.md) | What did the first version, flat gossip, achieve? |
 | [flat-repair](flat-repair.md) | How does flat gossip find the votes that gossipsub did not bring? |
-| [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
-| [core-rules](core-rules.md) | Why are the waves and the repair as they are now? |
-| [owed-first](owed-first.md) | Why did a real day miss, and how are censors remembered? |
 | [grid](grid.md) | What travels in the grid, and in what shape? |
+| [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
+| [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
+| [fair-rival](fair-rival.md) | How much does the first grid gain from waves on a clock, and from no repair while it is behind? |
 | [repair](repair.md) | How is the delivery promise kept when things fail? |
 | [repair-at-scale](repair-at-scale.md) | Why did that repair swamp 2,500 nodes, and what replaced it? |
-| [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
-| [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
-| [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
-| [cheaper-parts](cheaper-parts.md) | Can cheaper preparation, checks, signing and wakeups halve a node's CPU? |
-| [near-the-floor](near-the-floor.md) | What was still to be had outside the core, and how fast are the interfaces? |
-| [node-memory](node-memory.md) | Why did a node take 168 MB when 35 were in use? |
-| [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
-| [keys-by-operator](keys-by-operator.md) | What can a node save between one-third slot and the deadline, and why is each shortcut sound? |
+| [one-core](one-core.md) | What left with the first grid, and what became of each of its tests? |
+| [core-rules](core-rules.md) | Why are the waves and the repair as they are now? |
+| [owed-first](owed-first.md) | Why did a real day miss, and how are censors remembered? |
+| [lag](lag.md) | Why did a network that was short of CPU collapse, and what ends that? |
+| [takeover](takeover.md) | Who sums a committee whose whole column is lost? |
+| [scheduler](scheduler.md) | Why did repair feed on itself after a fault, and how does a network under load notice a split? |
+| [waves](waves.md) | Where do a healthy slot's frames go, and which could be spared? |
+| [orphans-and-censors](orphans-and-censors.md) | Why did a full network miss in a split, and a censor do more harm in its second slot? |
+| [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
+
+### Transport and joining
+
+| page | the question |
+| --- | --- |
+| [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
+| [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
+| [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
+| [members](members.md) | How does a node that is on no list prove that it runs a validator, and what does that earn it? |
+| [boot](boot.md) | How does a newcomer get the network's files from a node that it cannot trust? |
+| [drawn mergers](drawn-mergers.md) | Who merges when the roster outgrows the grid, and how does a node list itself? |
+| [roster-edits](roster-edits.md) | How is a roster edited without handing validators to the wrong node, and while the network runs? |
+| [upgrades](upgrades.md) | How do nodes move to a new wire one at a time, and what does one that is left behind do? |
+
+### Signing and keys
+
+| page | the question |
+| --- | --- |
 | [signing-record](signing-record.md) | How do 20,000 keys sign durably in one sync, and what must a restart bar? |
 | [restart-horizon](restart-horizon.md) | How was a signer made to vote twice, and what bars that whatever its clock said? |
 | [chain-time](chain-time.md) | What can a signer know of the true time, from each source and over each hop? |
 | [peers-time](peers-time.md) | What stops a restored machine whose clock and chain are behind alike, and what is left? |
 | [begun-record](begun-record.md) | How can a signer that missed genesis vote on a chain that waits for it? |
 | [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
-| [asking-who-voted](asking-who-voted.md) | How can a node say that a key has not voted, without inferring that from silence? |
+| [restart-or-reshuffle](restart-or-reshuffle.md) | How does a reorg that moves duties cost no vote, and why must a restart cost some? |
+| [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
 | [history-with-the-keys](history-with-the-keys.md) | Where must imported history and word of an export live, so that losing a data folder loses neither? |
 | [users-files](users-files.md) | How are keystores found and text read, as other clients and Windows leave them? |
-| [plumbing](plumbing.md) | Which repeated or hand-made plumbing was merged, and which libraries were turned down? |
 | [blocks](blocks.md) | How does an operator send sealed batches and still propose blocks? |
-| [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
-| [across-a-restart](across-a-restart.md) | How does what a node confirmed or served outlive it, whose seats does a sum go by, and what can still be lost? |
-| [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
-| [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
+
+### Chains and clients
+
+| page | the question |
+| --- | --- |
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
-| [roster-edits](roster-edits.md) | How is a roster edited without handing validators to the wrong node, and while the network runs? |
-| [own-votes](own-votes.md) | How does a node know that its own votes got out, and how often is it wrong? |
-| [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
-| [restart-or-reshuffle](restart-or-reshuffle.md) | How does a reorg that moves duties cost no vote, and why must a restart cost some? |
+| [growing-registry](growing-registry.md) | Why did a validator that joined cost 17 kB, and a check at every start? |
+| [stake](stake.md) | Where is stake counted, and what must a root commit to so that no quorum can be faked? |
 | [beacon-node](beacon-node.md) | How does a node follow a real beacon chain, and where were votes lost on the way to its blocks? |
+| [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
 | [mainnet](mainnet.md) | What does a chain of a million active validators cost to follow, and what does Gloas change? |
+| [other-clients](other-clients.md) | What must the signer guard under Gloas, and what do other clients and beacon nodes need? |
+
+### What a node answers
+
+| page | the question |
+| --- | --- |
 | [http-api](http-api.md) | How are readers kept from slowing the network thread? |
-| [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |
-| [not-the-nodes-word](not-the-nodes-word.md) | How could a node that lost votes pass, and what is its own account now held against? |
-| [three-verdicts](three-verdicts.md) | Was the node, the laboratory or the checker wrong in three runs on many hosts? |
-| [two-more-verdicts](two-more-verdicts.md) | Why did a small operator seem not to vote, and a node seem to be read only once? |
-| [seeds-traced](seeds-traced.md) | Who was wrong in eight simulated runs that broke other clauses than delivery? |
-| [exact-summaries](exact-summaries.md) | How is a run that goes badly judged exactly from what hosts can hand in? |
-| [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
-| [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
-| [junk-on-real-nodes](junk-on-real-nodes.md) | Why did real nodes miss under forgeries with junk, when simulated ones did not? |
-| [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
-| [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
-| [drawn mergers](drawn-mergers.md) | Who merges when the roster outgrows the grid, and how does a node list itself? |
-| [members](members.md) | How does a node that is on no list prove that it runs a validator, and what does that earn it? |
-| [audit](audit.md) | What did an audit find that had not read the code? |
-| [audit-last](audit-last.md) | What still failed after the last fixes, and were the changed tests as strict? |
-| [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
-| [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
+| [api-answers](api-answers.md) | What may the API claim, who waits behind whom, and who learns a builder's address? |
+| [own-votes](own-votes.md) | How does a node know that its own votes got out, and how often is it wrong? |
+| [asking-who-voted](asking-who-voted.md) | How can a node say that a key has not voted, without inferring that from silence? |
+| [across-a-restart](across-a-restart.md) | How does what a node confirmed or served outlive it, whose seats does a sum go by, and what can still be lost? |
+| [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
+| [limits-read-again](limits-read-again.md) | Which arguments for the manual's limits stood, when a second reader tried to break them? |
+| [wrong-answers-verdict](wrong-answers-verdict.md) | Did the last fixes of wrong answers hold when somebody else attacked them? |
+
+### CPU and memory
+
+| page | the question |
+| --- | --- |
+| [joint-checking](joint-checking.md) | How does a fraction of a core check a thousand signatures and sum 400,000 keys in every slot? |
+| [node-cpu](node-cpu.md) | Where does a real node's CPU go, and what made checking twice as fast? |
+| [preparing-a-slot](preparing-a-slot.md) | Must every node add 400,000 keys in every slot, and how cheap can that be without AVX-512? |
+| [keys-by-operator](keys-by-operator.md) | What can a node save between one-third slot and the deadline, and why is each shortcut sound? |
+| [cheaper-parts](cheaper-parts.md) | Can cheaper preparation, checks, signing and wakeups halve a node's CPU? |
+| [node-memory](node-memory.md) | Why did a node take 168 MB when 35 were in use? |
+| [near-the-floor](near-the-floor.md) | What was still to be had outside the core, and how fast are the interfaces? |
+
+### Measurements
+
+| page | the question |
+| --- | --- |
+| [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
+| [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
+| [scaling](scaling.md) | How far do the network and a shorter slot go? |
+| [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
+| [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
+| [eight-hundred](eight-hundred.md) | Has the collapse ended on real links, and did the simulator say so? |
+| [full-size](full-size.md) | Do 2,500 real nodes keep the promises on 1,000 cores, and why had the simulator too few frames? |
+| [full-size-again](full-size-again.md) | Are the causes of that run's misses gone on real machines? |
+
+### The simulator
+
+| page | the question |
+| --- | --- |
 | [simulator](simulator.md) | How far can the simulator be trusted? |
 | [simulator-rework](simulator-rework.md) | How does it run the shipped signer and charge the core, and why do the saved seeds pass? |
 | [simulator-memory](simulator-memory.md) | What made a full-size slot take 40 GB? |
 | [simulator-speed](simulator-speed.md) | Why can the simulator not be made four times as fast from outside the core? |
 | [true-prices](true-prices.md) | Which prices predict real machines, and how well? |
 | [scorecard](scorecard.md) | How is a change to the core judged by all cases at once, and short of CPU? |
-| [scaling](scaling.md) | How far do the network and a shorter slot go? |
-| [trade-offs](trade-offs.md) | What do early seals, batches, mergers, rows and homes each cost and buy? |
-| [pacing](pacing.md) | When should a merger send, when nobody knows which vote is the last? |
-| [fair-rival](fair-rival.md) | How much does the first grid gain from waves on a clock, and from no repair while it is behind? |
-| [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
-| [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
-| [eight-hundred](eight-hundred.md) | Has the collapse ended on real links, and did the simulator say so? |
-| [full-size](full-size.md) | Do 2,500 real nodes keep the promises on 1,000 cores, and why had the simulator too few frames? |
-| [full-size-again](full-size-again.md) | Are the causes of that run's misses gone on real machines? |
-| [one-core](one-core.md) | What left with the first grid, and what became of each of its tests? |
-| [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
-| [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
-| [packages](packages.md) | How is the program installed under one name, and what made the README's commands quick? |
-| [upgrades](upgrades.md) | How do nodes move to a new wire one at a time, and what does one that is left behind do? |
-| [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
-| [bugs](bugs/README.md) | How did each bug show, what caused it, and is it fixed? |
+
+### Checking the promises
+
+| page | the question |
+| --- | --- |
+| [checking-from-outside](checking-from-outside.md) | How are the promises judged, and were changes to the tests as strict as before? |
+| [not-the-nodes-word](not-the-nodes-word.md) | How could a node that lost votes pass, and what is its own account now held against? |
+| [real-process-lab](real-process-lab.md) | How are a wide-area network and its faults made without root? |
+| [exact-summaries](exact-summaries.md) | How is a run that goes badly judged exactly from what hosts can hand in? |
+| [planted-bugs](planted-bugs.md) | Would a run fail if the node were wrong, and what did the attackers never try? |
+| [audit](audit.md) | What did an audit find that had not read the code? |
+| [audit-last](audit-last.md) | What still failed after the last fixes, and were the changed tests as strict? |
+| [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
 | [changed-tests](changed-tests.md) | Which tests changed while those bugs were mended, and are they as strict? |
-| [wrong-answers-verdict](wrong-answers-verdict.md) | Did the last fixes of wrong answers hold when somebody else attacked them? |
-| [limits-read-again](limits-read-again.md) | Which arguments for the manual's limits stood, when a second reader tried to break them? |
+
+### Failures that were traced
+
+| page | the question |
+| --- | --- |
+| [bugs](bugs/README.md) | How did each bug show, what caused it, and is it fixed? |
+| [served-not-accepted](served-not-accepted.md) | Why did a node seem to serve votes that it had never accepted? |
+| [three-verdicts](three-verdicts.md) | Was the node, the laboratory or the checker wrong in three runs on many hosts? |
+| [two-more-verdicts](two-more-verdicts.md) | Why did a small operator seem not to vote, and a node seem to be read only once? |
+| [seeds-traced](seeds-traced.md) | Who was wrong in eight simulated runs that broke other clauses than delivery? |
+| [junk-on-real-nodes](junk-on-real-nodes.md) | Why did real nodes miss under forgeries with junk, when simulated ones did not? |
+| [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
 | [chance-failures](chance-failures.md) | Which tests failed now and then after those mends, and why? |
+
+### The repository
+
+| page | the question |
+| --- | --- |
+| [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
+| [plumbing](plumbing.md) | Which repeated or hand-made plumbing was merged, and which libraries were turned down? |
+| [packages](packages.md) | How is the program installed under one name, and what made the README's commands quick? |
+| [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
+| [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |

@@ -4,8 +4,8 @@ The promises that are known to break are the [known issues](../docs/known-issues
 
 ## Missed
 
-- **[What 125 real machines showed](full-size.md#why-they-missed):** a fast clock makes owed votes late, a stalled source finds a gatherer too late, a small side with no merger of a column misses, and a builder passes its ceiling in a partition.
-- **The goals for cost and speed.** A tidy slot takes [about 515 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 338 ms and not 200 (simulated), and a node's CPU is [far from halved](cheaper-parts.md#distance-to-the-roofline).
+- **Delivery on 125 real machines.** The first run [missed](full-size.md#why-they-missed) on a realistic day and under faults. The core has been changed for each cause that was traced, and [full-size-again](full-size-again.md) says what is known since.
+- **The goals for cost and speed.** A tidy slot takes [about 515 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 338 ms and not 200 (simulated), and a node's CPU is [far from halved](near-the-floor.md#distance-to-the-roofline).
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
 - **The simulator** predicts frames and bytes, but [not misses](full-size.md#the-simulator-against-them).
 
@@ -16,6 +16,7 @@ In the node:
 - With no block, a signer that hands its votes to a beacon node votes just after one-third slot, so none of them is owed.
 - A restarted node may be ready only in the next slot. `cargo bench -p sealcast-operator --bench restart` asks for 2 s, and failed when it was last run.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).
+- The core compares digests by count, so only the node around it knows when it has caught up. A chain's change in which the last node leaves is not checked again under a corrected network file ([wrong-answers-verdict](wrong-answers-verdict.md#the-mends)).
 - Homes by index count exited validators, so on a real chain the rows would be uneven.
 - A header that no beacon node can give stops the reading of blocks until it is 64 slots old.
 - A remote signer takes a node that answers slowly for a silent one ([bug 313](bugs/313-a-clients-vote-by-an-old-time.md)).
@@ -28,7 +29,7 @@ In the checks:
 - `settle_ms` leaves out a vote that its signer refuses because it has signed another, which its definition does not name ([two-more-verdicts](two-more-verdicts.md)).
 - No test of real nodes needs an orderly stop's wait for the built-in signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
 - The audit hears the pushes of only two mergers, and its peers were ported by a model that had read the node ([one-core](one-core.md)).
-- Three of the audit's findings are not traced: [an answer to no known request](promise-checks.md#the-whole-check-at-fd87f4c) that was counted, six checks of repeated messages ([audit](audit.md), finding 13), and why its run `hostile` [finds no answer to judge](promise-checks.md#fourteen-runs-with-the-cheaper-waves).
+- The audit once saw six checks of repeated messages, which must cost none. The cause was never found ([audit](audit.md), finding 13).
 
 ## Unmeasured
 
