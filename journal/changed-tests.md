@@ -586,3 +586,21 @@ These verdicts are a model's. It wrote none of the changes and ran nothing, so i
 
 **Figures.** All six measured rows under "Full size", and the README's 1 in 10,000, 1 in 300 and two in three, agree with [the run](full-size.md). But the README's "no miss" at 2 s leaves out 3,067 lost late votes, and the worst machine's "half" was 44% to 62%.
 The simulated line (338 ms, 514 frames, 127 kB, 333 ms) is not that run's prediction (340, 515, 132, 449, on `125x8`). It is nearest to [the waves' run](waves.md), which says 515 frames and 332 ms, on the seed that the changes were chosen on.
+
+## A second reading of `581055bf` to `e9304f17`
+
+These verdicts are a model's. It wrote none of these changes, and ran none of these tests. No judge or attacker of the laboratory changed. Its own changes to the audit are [listed apart](promise-checks.md#clauses-and-clients-that-changed).
+
+| what changed | verdict |
+| --- | --- |
+| `known_issue_55_a_late_vote_is_at_every_node_by_the_end` has seeds 12 and 14 for 4 and 8 | It expects a failure, and the old seeds no longer fail, so it needed others. **Thinner** unless 4 and 8 stay as a plain test: it also demanded every other clause of them |
+| `a_follower_in_doubt_...` demands the late sum by 2,600 ms, where it forbade it until then | Reversed, with cause: such a sum can hold owed votes. It must now come 300 ms sooner, and be put off for 120 ms less |
+| `a_late_vote_outlives_the_loss_of_both_its_cells` no longer expects a failure | Stricter, with the same cases |
+| The tests of the clock name a peer for each sample; the scripted peers can tell the time | As strict. The values are the same, and those peers tell no time unless a test asks. No test says that a node with under five peers no longer moves its timetable |
+| The scorecard's test of rows has `stalled` | As strict. The old rows keep their prices and machines |
+| The pinned boot hash of the changes of 0.1.0 | Sound only because no release has that log. The assertions on the registry are the same |
+| A signed record's round trip loses its host name | The product now refuses one, and a new test demands that of both the writer and the reader |
+| The simulator's long tests go through `trials`, with another allocator | As strict: the same cases, seeds and assertions. The test of memory counts bytes that are asked for, whatever the allocator |
+| The tests of the vector code have more sizes | Stricter. All the old sizes are still there |
+| `parts_for` becomes a method; three tests of beacon nodes share a helper | As strict: the same values and moments |
+| CI runs the test of memory beside the other long ones, and `cargo-deny` alone and offline | As strict, since both exit codes count. Two lanes now share a quarter of the cores, which can only cause failures |

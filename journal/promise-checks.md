@@ -6,21 +6,66 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 ## How to repeat it
 
 ```bash
-cargo build --release -p sealcast-operator && cp target/release/sealcast-operator /tmp/checked
-SEALCAST=/tmp/checked JOBS=4 audit/all          # as root; 41 runs on fresh seeds, over 25 minutes on six cores, 2 GB under runs/
+audit/all                                       # as root; a release build, then 43 runs: 13 minutes on 32 cores (calculated), 2 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
 ```
 
-Keep other work off its cores, and play at most three runs for each four of them. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
+Keep other work off its cores. `SEALCAST` and `SEALCAST_LAB` name binaries that are built already. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
+
+## Every run once, and the audit's own faults
+
+A model that wrote none of the product played every run but `simulated`, with two new ones: `rosters` and `behind`. The binaries were of the dev profile. Up to four runs shared four cores, under a load of 12 to 74 on 32.
+No signer signed a conflict, no aggregate was false, and no owed vote missed its deadline.
+
+### What was found in the product
+
+1. **A slow start cost a slot's votes.** `--interop-keys 0,1,2,...` derived each public key twice: 103 ms for 400 keys, where `0-399` took 3. With a fifth of a core that was 670 ms, so a signer that was launched 1.1 s before a slot sat it out. `e2e9093a` mends that.
+2. **P100 stays broken, by choice.** The clause is right: the promise is that votes reach the chain whenever they would have without Sealcast. One `Date` from a fallback that is an hour ahead stops a running signer for that hour.
+   We proposed to set aside a leap from a beacon node's own earlier readings, until a block or another clock bears it out. The signer's owner declined: a fallback whose clock is corrected may be the only true one beside a restored machine, and may not have synced a block yet.
+   `docs/promises.md` excepted only signers that restart, and now names this case too.
+
+### The runs
+
+| binary | run and seed | result |
+| --- | --- | --- |
+| `581055bf` | shared-keys 718779729, beacon 1865238, stops 384960955, crashes 791908794, one-way 172785586, last-holder 498678397, last-follower 697265206, overlaps 761714555, skew 790620223, lab 793326320, members 835705917, quorums 943655316, newcomers 950837819, keys 917185543, beacons 782264783, restored 684127089, asked 331790335, rebooted 180842061, upgraded 583824067, small 128600783, unseen 486811305, harsh 434433221, rosters 814679875 and 119979130 | passed |
+| | spares 244731871 | **failed** in P100 only |
+| | plain 356349619 | **failed** in `every_node_was_read` only, 4 of 1,060, in slots 1 and 2. Three other runs shared its cores. It was not played again |
+| | flood 93983471 | **failed** in that clause only, 3 of 1,058, alone on the cores |
+| | starved 97761909 | **failed:** `no_answer_before_catching_up` had no case, so a plant was not caught either. With one more restart, it **failed** by finding 1 |
+| | hostile 451178647 | **failed** in a new demand of the tester's, that a node shuns a mute merger during a cut |
+| `ca741266` | honest 308418360, operators 433943586, rest 153547372, hostile 605598267, alone 939566875, late 187888764, confirmed 109510081, changes 753211961, leaps 316549984, doubled 247048937 | passed |
+| `0a94ea47` | flood 93983471, starved 97761909, restarts 860527123, pauses 104953261, bridges 821232742, builders 837940443, mergers 170202628, skew 433449105, hostile 359506551 | passed |
+| | behind 244871509 | **failed** by its own fault: it damaged whole lines where it meant to tear a write. Mended, it passed. Its two clauses on restarts fail at `581055bf`, as they should |
+| `e9304f17` | honest 327179872, mergers 52533146 | passed |
+
+### Late readings, traced
+
+In each of the seven cases above, the block came at 0.265 to 0.28 of the slot. The slot's timely posts, and all nodes' signing, then fall into a quarter of a second, and the client ran up to 380 ms late.
+So it had the reply to its post of the head, or sent its reading, only after one-third slot. The seed sets the blocks' times, which is why `plain` 356349619 has twice failed in slot 2.
+The client now has priority over the nodes, and `flood` 93983471 then passed on the same four cores. [Equal marks](#equal-marks-traced), those seeds' other failure, did not recur in 3,106 cases.
+
+### Clauses and clients that changed
+
+No second reader has checked these yet.
+
+| what | why | change |
+| --- | --- | --- |
+| `answers_keep_to_their_quota` | Its merger was heard for three slots before the attack, and supplied nothing. Both of its followers had shunned it by then, as their API showed, and never asked it | Each of two victims hears it only from just before its slot, and each must give a case. The first sum is too large to be thin. Requests that come long after the answers no longer pay for them. A node takes 71 of 144. One built with a quota of 264 takes 263 and is caught, though by the old count 792 were paid for |
+| `a_clock_that_was_ahead_costs_eight_slots` (P97) | **The clause was wrong.** It played on the development chain, whose time is the machine's. The guide has said since 0.1.0 that a *chain* which was ahead costs a restart | The same leap, on an external chain, with one slot less to recover. `a_chain_that_was_ahead_costs_a_restart` keeps the old story, and demands the reason `barred_for_long` and votes after a restart. **It no longer demands votes there without one** |
+| `starved` | Five restarts in six come before any vote has been read at all nodes, so about three runs in five had no case of catching up (calculated) | One more episode, at 0.7 of a slot. The others are the same |
+| the hijacker (P5) | It closed each port as it left, and could miss a request. That was the likely cause of P5's one failure, and is still not proven | It goes on reading them |
+| `a_merger_that_supplies_nothing_is_shown_as_shunned` | The core shuns nobody in a slot with a fault, and the clause of the quota makes one. That is the likely cause of the failure above | The same demand, on a stage with no cut |
+| the client, and `audit/all` | Late readings | The client has priority, and each run has cores of its own |
 
 ## Fourteen runs with the cheaper waves
 
 At `ed8c81a7`, once each on fresh seeds and 32 cores. The core's author started them, and changed no clause. These 13 pass: `plain`, `flood`, `rest`, `pauses`, `mergers`, `bridges`, `builders`, `doubled`, `honest`, `late`, `restarts`, `asked` and `unseen`.
 
-**`hostile` fails** (seed 518783402): `answers_keep_to_their_quota` found no case to judge, as in the check below. That is not traced. Its attacker sends a thin total early, for which a follower now gives it up.
+**`hostile` fails** (seed 518783402): `answers_keep_to_their_quota` found no case to judge, as in the check below. It has since been [traced](#clauses-and-clients-that-changed).
 
 ## Three fixes attacked, and nodes short of CPU
 
@@ -70,7 +115,7 @@ It had counted votes that its digest did not hold yet, and then rightly does not
 | `digests_are_as_documented` | The fourth exchange is excused like the others. In return the next reading must have more votes, and not merely differ, and each node must agree at some time. One more plant | See above |
 | `packed_forms_agree` | If the node's clock is still in the slot, the reply must lie between the readings before and after it | It demanded the final votes of a node whose clock was a slot behind |
 
-On the record of `flood`, both catch all their plants. **No second reader has checked either change.**
+On the record of `flood`, both catch all their plants. A [second reader](changed-tests.md#a-second-reading-of-all-changes-since-32e6b7f3) has checked both.
 
 ## The time, quorums, members and boot
 
