@@ -45,6 +45,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [scheduler](scheduler.md) | Why did repair feed on itself after a fault, and how does a network under load notice a split? |
 | [waves](waves.md) | Where do a healthy slot's frames go, and which could be spared? |
 | [orphans-and-censors](orphans-and-censors.md) | Why did a full network miss in a split, and a censor do more harm in its second slot? |
+| [stalled-nodes](stalled-nodes.md) | Why did one slow source make every node miss, and a few forgers double all frames? |
 | [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
 
 ### Transport and joining
