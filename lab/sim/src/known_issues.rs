@@ -188,6 +188,15 @@ fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
     );
 }
 
+#[test]
+#[ignore = "long"]
+fn thin_links_deliver_late_votes_on_seeds_4_and_8() {
+    assert_keeps(
+        LateDelivered,
+        [4, 8].map(|seed| Scenario { seed, ..case!("../../../scenarios/box-128-thin") }),
+    );
+}
+
 /// The roster's go-betweens would do.
 #[test]
 #[ignore = "long"]

@@ -85,7 +85,7 @@ fn votes_cross_a_builder_that_has_a_whole_column_behind_it() {
     assert_eq!(misses(plan(64, 2), &[0, 1], &[]), 0);
 }
 
-/// What was tried for bug 347 broke this. The broken link makes ten nodes go-betweens, and none of them reaches the two.
+/// The broken link makes ten nodes go-betweens, and none of them reaches the two.
 #[test]
 fn go_betweens_of_another_cut_do_not_make_votes_cross_a_builder_late() {
     for (beyond, broken) in [([5, 11], (6, 9)), ([0, 7], (2, 4))] {

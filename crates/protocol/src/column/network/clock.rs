@@ -25,7 +25,7 @@ pub(crate) struct Clock {
     leads: VecDeque<i16>,
     /// Those who have had their say since we last began anew.
     heard: FxHashSet<NodeId>,
-    /// Nothing until enough have.
+    /// Nothing until there are enough samples.
     median: Option<i16>,
 }
 
@@ -46,7 +46,9 @@ impl Clock {
 
     /// A clock can be set at any time, so the next samples must soon outnumber the old.
     pub(crate) fn begin_anew(&mut self) {
-        self.leads = self.median.iter().flat_map(|it| [*it; OLD_SAYS]).collect();
+        if let Some(median) = self.median {
+            self.leads = [median; OLD_SAYS].into();
+        }
         self.heard.clear();
     }
 

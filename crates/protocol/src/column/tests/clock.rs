@@ -67,3 +67,13 @@ fn an_owed_vote_leaves_at_once_although_our_clock_was_put_forward_in_its_slot() 
     node.run_for(30);
     assert!(node.given(200).contains(&MERGER));
 }
+
+#[test]
+fn three_peers_move_it_once_each_has_answered_twice() {
+    let mut clock = Clock::default();
+    for _ in 0..2 {
+        clock.begin_anew();
+        NodeId::all(3).for_each(|peer| clock.compare(peer, stamp(at(5000)), stamp(at(4950)), at(5040)));
+    }
+    assert_eq!(clock.lead(), 70_000);
+}
