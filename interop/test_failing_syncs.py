@@ -75,7 +75,9 @@ def test_the_keymanager_api_starts_and_changes_nothing_until_its_folder_is_synce
 
     def nothing_is_confirmed(node):
         signer.api_port = node.url.rsplit(":")[-1]
-        assert bool(signer.api.data(PATH)) == has_key
+        # Its port opens after the node's. Only a failed connection is tried again, so its first answer is judged.
+        [keys] = wait_for("the Keymanager API", lambda: [signer.api.data(PATH)], seconds=2)
+        assert bool(keys) == has_key
         assert [signer.add().get("code"), signer.remove().get("code")] == [500, 500]
 
     with started_while_syncs_fail(tmp_path, nothing_is_confirmed, *flags) as (_, synced):
