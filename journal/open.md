@@ -5,7 +5,8 @@ The promises that are known to break are the [known issues](../docs/known-issues
 ## Missed
 
 - **Delivery on 125 real machines.** The first run [missed](full-size.md#why-they-missed) on a realistic day and under faults. The core has been changed for each cause that was traced, and [full-size-again](full-size-again.md) says what is known since.
-- **The goals for cost and speed.** A tidy slot takes [about 515 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 338 ms and not 200 (simulated), and a node's CPU is [far from halved](near-the-floor.md#distance-to-the-roofline).
+- **The goals for cost and speed.** A tidy slot takes [515 to 580 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 290 to 340 ms and not 200 (simulated), and a node's CPU is [far from halved](near-the-floor.md#distance-to-the-roofline).
+- **Overload is gentle only from its second slot.** In the first, a tenth of a core [raises frames](../docs/performance.md#too-little-cpu) by two thirds, where a quarter was the goal.
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
 - **The simulator** predicts frames and bytes, but [not misses](full-size.md#the-simulator-against-them).
 
@@ -34,7 +35,7 @@ In the checks:
 ## Unmeasured
 
 - **On real machines at full size:** attacks, a fifth of a core, slots under 2 s, a million validators, and machines of one core.
-- **`larchmont-open`** has been [simulated](drawn-mergers.md#larchmont-open-still-misses) only at three tenths of its size.
+- **`larchmont-open`** has been [simulated](drawn-mergers.md#larchmont-open-still-misses) only at three tenths of its size. The whole needs over 63 GB.
 - **The attacks `outbid`, `wave` and `turns`** [won on an older core](attacking-the-core.md), and have no figures for this one.
 - **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md#with-real-clients), `real_blocks.py` failed 2 of 24 tests while Lodestar stalled, and `real_chain.py` passed only with one line of Lodestar changed.
 - **Promises** that the latest check did not play are marked in [the audit's list](../audit/checklist.md). It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and most from 300 on.
