@@ -121,6 +121,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | --- | --- |
 | [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
 | [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
+| [final-timings](final-timings.md) | How does the final code compare with earlier versions and with subnets, run by run on one machine? |
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
