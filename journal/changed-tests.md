@@ -593,7 +593,7 @@ These verdicts are a model's. It wrote none of these changes, and ran none of th
 
 | what changed | verdict |
 | --- | --- |
-| `known_issue_55_a_late_vote_is_at_every_node_by_the_end` has seeds 12 and 14 for 4 and 8 | It expects a failure, and the old seeds no longer fail, so it needed others. **Thinner** unless 4 and 8 stay as a plain test: it also demanded every other clause of them |
+| `known_issue_55_a_late_vote_is_at_every_node_by_the_end` had seeds 12 and 14 for 4 and 8 | **Wrong, and undone.** Its author said that the old seeds passed, but seed 4 missed an owed vote. The reader asked to keep them, which [showed that](stalled-nodes.md#what-failed). The core is mended, and the test is as it was |
 | `a_follower_in_doubt_...` demands the late sum by 2,600 ms, where it forbade it until then | Reversed, with cause: such a sum can hold owed votes. It must now come 300 ms sooner, and be put off for 120 ms less |
 | `a_late_vote_outlives_the_loss_of_both_its_cells` no longer expects a failure | Stricter, with the same cases |
 | The tests of the clock name a peer for each sample; the scripted peers can tell the time | As strict. The values are the same, and those peers tell no time unless a test asks. No test says that a node with under five peers no longer moves its timetable |

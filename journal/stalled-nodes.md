@@ -33,7 +33,7 @@ All figures are simulated misses, one for each seed, on the seeds that we tuned 
 | A thin sum from a hostile merger, long before one-third slot, told a source that its vote had spread. | It shows nothing. | Seed 534, with all above: 5 → 2 of 12 |
 | A builder's jobs were 200 ms of batches that it only carried, and its own total waited. | From the last call on, spare work has a quarter of a job. | → 1 of 12 |
 | Near the slot's end a node still walked the column, a merger in each round. | It asks the peer whose digest showed more. | The test of [both cells lost](bugs/55-late-votes.md) passes. 200 random networks: 3 lose a late vote, with or without. |
-| A go-between shunned mergers whose cells a split had left short, and then held their cells until the deadline. | It counts them at the first round. | One seed of bug 347's case: 2 → 0 |
+| A shunned merger's cell waited until the deadline. That merger may be honest, and its twin's cell lost or short. | It waits until 240 ms before. | One seed each of bug 347's case and of `box-128-thin`: 2 → 0. Four seeds of a censor on 128 nodes: 983 → 1,041 |
 
 ## Forgers made every node a go-between
 
@@ -52,6 +52,8 @@ Each ranked itself first, since it could not tell which others were true, and as
 ## What failed
 
 - **We guessed that a stalled node's extra patience made it late.** Without it, the crash had 15 misses for 1. A count showed that it was hardly ever used.
+- **We first mended the shunned merger's cell only at go-betweens,** where we had seen it. The same fault had made seed 4 of `box-128-thin` miss, in a test that is expected to lose late votes.
+  We took that test's failure for a pass without reading it, and changed its seeds. The second reader asked to keep the old ones, and CI then showed the miss. The test has its old seeds again.
 - **Alerts to the whole row** missed no less than alerts that only add the idle nodes, and send twice as many frames.
 - **Members that probe a whole column** did worse: 389, 1,306 misses. Each probe is a new call.
 - **Bridges in a large network.** Each of six go-betweens ends up with about 500 links, and spends its CPU on cutting sums. We tried five changes, and kept none. Before, two seeds had 3,706 and 5,966 misses, and lost 101,800 late votes.
@@ -69,5 +71,6 @@ Each ranked itself first, since it could not tell which others were true, and as
 ## What is left
 
 - A stalled source with a far home still starts about 300 ms after the others, and a member has to call each merger first.
+- [On real machines](full-size-again.md), late sources now cost few misses, but nodes on the worst machines miss by themselves. There, 180 ms was too little to check a late sum.
 - A machine that is saturated in 2 s slots misses all committees: one seed in four at 800 nodes, where the older core had at most 54 misses.
-- Saved seeds still pass partly by chance. Seed 534 and one of bug 347's case failed on the way. Each was traced, and gave a change above.
+- Saved seeds still pass partly by chance. Seed 534, one of bug 347's case and one of `box-128-thin` failed on the way. Each was traced, and gave a change above.

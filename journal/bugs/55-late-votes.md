@@ -37,4 +37,4 @@ A tester of the later rules found late votes complete in 800 of 800 final readin
 
 **Both cells lost.** If both twins' frames to the other rows are lost for 160 ms at three-quarters slot, 43 of 48 nodes end the slot without that wave's vote (simulated). A cell is sent only once. We infer that too few digests then sample the one row that holds more.
 That is mended: near the slot's end, a node [asks the peer that showed more](../stalled-nodes.md#each-change). The test is `a_late_vote_outlives_the_loss_of_both_its_cells`.
-Since then seeds 4 and 8 of `box-128-thin` keep the clause, and two of six fresh seeds break it, 2 and 12 times. The expected failure now has those two.
+Since then, two of six fresh seeds of `box-128-thin` break the clause, 2 and 12 times, and the saved ones still do.

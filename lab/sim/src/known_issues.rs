@@ -184,15 +184,6 @@ fn known_issue_54_a_merge_crosses_a_builder() {
 fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
     assert_keeps(
         LateDelivered,
-        [12, 14].map(|seed| Scenario { seed, ..case!("../../../scenarios/box-128-thin") }),
-    );
-}
-
-#[test]
-#[ignore = "long"]
-fn thin_links_deliver_late_votes_on_seeds_4_and_8() {
-    assert_keeps(
-        LateDelivered,
         [4, 8].map(|seed| Scenario { seed, ..case!("../../../scenarios/box-128-thin") }),
     );
 }

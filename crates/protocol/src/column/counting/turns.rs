@@ -95,9 +95,9 @@ impl<P: Point> SlotState<P> {
             Route::Column
                 if io.memory.shuns_peer(peer) && message.form == Form::Merge && !io.peers.is_troubled() =>
             {
-                // A split leaves honest cells short too, and troubles no node that reaches both sides.
-                return if duty.cells.has_heard_from(home) && !self.bridge.is_between() {
-                    scene.times.deadline
+                // It may be honest, and its twin's cell lost or short. So our followers must still get it in time.
+                return if duty.cells.has_heard_from(home) {
+                    (scene.times.deadline - 4 * SLACK).max(scene.times.first_round)
                 } else {
                     scene.times.first_round
                 };

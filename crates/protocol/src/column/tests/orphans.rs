@@ -225,3 +225,17 @@ fn a_node_tries_a_silent_column_all_at_once_takes_over_and_asks_its_rows_sources
     assert_eq!(node.scene().place.takeovers(0), 1);
     assert!(node.who_got(|it| matches!(it, Item::Want(it) if it.wanted == seats(248..256))).contains(&87));
 }
+
+/// Nodes 0 and 12 merge for row 0.
+#[test]
+fn the_cell_of_a_shunned_merger_waits_but_is_counted_in_time_for_our_followers() {
+    let mut merger = Node::without(Large, MERGER, []);
+    merger.shun(12);
+    merger.run_until(1400);
+    merger.hear(0, [sum(0..60, Wave)]);
+    merger.hear(12, [sum(0..64, Wave)]);
+    merger.run_until(2300);
+    assert_eq!(merger.counted(), seats(0..60));
+    merger.run_until(2500);
+    assert_eq!(merger.counted(), seats(0..64));
+}

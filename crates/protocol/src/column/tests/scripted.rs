@@ -169,6 +169,10 @@ impl Node {
         &mut self.core.slots.get_mut(&Slot(0)).unwrap().scene
     }
 
+    pub(super) fn shun(&mut self, node: u32) {
+        self.core.io.memory.shun(NodeId(node), Slot(0));
+    }
+
     /// As in the slot after an attack.
     pub(super) fn alarm(&mut self) {
         let scene = self.scene();
