@@ -38,6 +38,36 @@ Each commit is judged by its own checker.
 - The day on 128 has 52% fewer frames, 46% fewer bytes and 20% less CPU, and its p99 is 43% lower. **The goal of half the CPU is missed.**
 - This version broke no other clause. On `box-160-day`, 0.1.0 also broke `late_accepted` (232, 2,677, 474) and `late_spread` (91, 4,068, 195), and in round 2 `votes_when_asked` (1) and `complete` (5).
 
+## Against the first version and `subnets`
+
+The first version is `3aba8ec`, with its default strategy `flat`. `subnets` and `grid` are this version's. Each run has six scored slots and a limit of 80 s, which none reached.
+This was another machine of the same kind. The first version's checker does not count lost late votes.
+
+| scenario | strategy | round | misses | late lost | settle p50 | p99 | max | coverage | frames | kB | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `bench-32` | first version | 1 | 0 of 12,672 | | 678 | 1,276 | 1,304 | 1 | 4,153 | 1,791 | 1,552 |
+| | | 2 | 0 | | 658 | 1,098 | 1,189 | 1 | 4,090 | 1,734 | 1,503 |
+| | | 3 | 0 | | 707 | 1,135 | 1,210 | 1 | 4,210 | 1,856 | 1,559 |
+| | `subnets` | 1 | 0 | 2,929 | 811 | 1,097 | 1,122 | 0.922 | 3,191 | 1,334 | 902 |
+| | | 2 | 0 | 381 | 809 | 1,073 | 1,108 | 0.998 | 3,193 | 1,372 | 886 |
+| | | 3 | 0 | 0 | 345 | 950 | 1,009 | 1 | 3,235 | 1,405 | 952 |
+| | `grid` | 1 | 0 | 0 | 239 | 424 | 424 | 1 | 235 | 56 | 196 |
+| | | 2 | 0 | 0 | 254 | 445 | 656 | 1 | 239 | 56 | 187 |
+| | | 3 | 0 | 0 | 218 | 406 | 414 | 1 | 226 | 54 | 179 |
+| `box-128` | first version | 1 | 49,920 of 49,920 | | never | never | never | 0.056 | 3,525 | 1,432 | 950 |
+| | | 2 | 49,920 | | never | never | never | 0.055 | 3,427 | 1,420 | 953 |
+| | | 3 | 49,920 | | never | never | never | 0.052 | 3,551 | 1,443 | 951 |
+| | `subnets` | 1 | 47,139 | 29,913 | never | never | never | 0.076 | 4,413 | 1,703 | 966 |
+| | | 2 | 47,793 | 21,089 | never | never | never | 0.075 | 4,417 | 1,705 | 966 |
+| | | 3 | 46,911 | 21,203 | never | never | never | 0.059 | 4,445 | 1,753 | 965 |
+
+- On `bench-32`, by medians, the first version has 2.7 times the grid's p99, 18 times its frames, 32 times its bytes and 8.3 times its CPU. For `subnets` the factors are 2.5, 14, 25 and 4.8.
+  Committees this small [show little of what subnets save](yardsticks.md).
+- On `box-128` both collapse. They use the whole machine, so their costs show its limit and not their need.
+- **On `bench-32` the grid was once quicker.** At `9b6d9d6` it had [a p99 of 281 ms and 122 frames](quiet-box.md), for 92 kB and 236 ms of CPU. That was another seed and occasion, and the cause was not traced.
+- The first version also broke `over_dropped` on `bench-32` (19, 7, 0). On `box-128` it broke `over_dropped` (192, 192, 448), `late_accepted` (1, 40, 0) and `late_spread` (375, 701, 216).
+- `subnets` broke `merge_from_roster`, `merge_turn` and `forward_adds_vote` in every run. On `box-128` it also broke `late_accepted` (16, 6, 0) and `late_spread` (64, 13, 13).
+
 ## To repeat it
 
 Build a checkout of each commit with `cargo build --release --locked`, and run these in it for each `SEED`. `S` is this version's `scenarios` folder.
@@ -48,4 +78,7 @@ run() { target/release/sealcast devnet "$@" --seed $SEED; }
 run $S/box-128.toml --slots 6
 run $S/box-160-day.toml --set operators.nodes=128 --set chain.validators=20480
 run $S/box-160-day.toml
+run $S/bench-32.toml
+run $S/bench-32.toml --strategy subnets
+run $S/box-128.toml --slots 6 --strategy subnets
 ```
