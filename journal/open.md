@@ -4,7 +4,7 @@ The promises that are known to break are the [known issues](../docs/known-issues
 
 ## Missed
 
-- **Delivery on 125 real machines.** The first run [missed](full-size.md#why-they-missed) on a realistic day and under faults. The core has been changed for each cause that was traced, and [full-size-again](full-size-again.md) says what is known since.
+- **Delivery on 125 real machines.** [All six scenarios missed](full-size-again.md#why-they-missed) in the second run, mostly on stalled machines. Not traced: the votes and late votes that the small side of a partition lost, and a node that reached 98% of its ceiling with no fault.
 - **The goals for cost and speed.** A tidy slot takes [515 to 580 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 290 to 340 ms and not 200 (simulated), and a node's CPU is [far from halved](near-the-floor.md#distance-to-the-roofline).
 - **Overload is gentle only from its second slot.** In the first, a tenth of a core [raises frames](../docs/performance.md#too-little-cpu) by two thirds, where a quarter was the goal.
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
