@@ -604,3 +604,25 @@ These verdicts are a model's. It wrote none of these changes, and ran none of th
 | The tests of the vector code have more sizes | Stricter. All the old sizes are still there |
 | `parts_for` becomes a method; three tests of beacon nodes share a helper | As strict: the same values and moments |
 | CI runs the test of memory beside the other long ones, and `cargo-deny` alone and offline | As strict, since both exit codes count. Two lanes now share a quarter of the cores, which can only cause failures |
+
+## A second reading of the audit's changes, and the last commits
+
+From `581055bf` to `64160c88`. These verdicts are a model's. It wrote none of these changes, and judged them by reading.
+
+| what changed | verdict |
+| --- | --- |
+| `answers_keep_to_their_quota` | Stricter. The quota and the 1,000 pairs are the same, late requests no longer pay, and each of two victims must give a case. **Thinner:** it tries no supplier that is shunned or thought thin, though the old form no longer reached one either |
+| P97 is split in two | **Looser, with cause.** The guide and `SECURITY.md` of 0.1.0 both except the development chain, so the old clause demanded what was not promised. On an external chain it is a slot stricter, with slots of 4 s for 1 s. **P97 went from broken to held by this change, and by no fix:** [the old story](bugs/45-clock-a-day-ahead.md) still needs a restart, and its two expected failures stay |
+| `starved` | Stricter. The seven episodes keep their slots and range of moments, and the eighth comes after them |
+| The hijacker | As strict: the same frames, moments and judge. It drops a case only for a request that the node did send |
+| The shunning stage | It replaced a demand of the same day, after that failed, and **that demand was wrong:** `remember_censors` blames nobody in a troubled slot. The manual left that out, and now says it. Stricter otherwise, with two nodes and the metric. That this caused the failure was not shown |
+| `behind`: the torn write | **Looser, with cause,** by the journal's account of a first form that was never committed: a kill damages no whole record. The fragment follows whole records, so no name that is needed is ever torn |
+| `behind`: the rest | New, and three clauses can pass without having tried anything. `its_own_votes_...` accepts a node that is never ready, and ignores whether the 50 votes were taken. `stepped` drops a client's vote that is refused or late, and demands no least number. `thin_early_totals_...` does not check that any node took a total |
+| The audit's client has priority; `audit/all` gives each run its cores | As strict in every judge, and no run is lost. Both followed failures of `every_node_was_read`, which judges the client. **Thinner:** nodes no longer compete with other runs for CPU |
+| `audit/today` keeps a row that is only reported, if its run is missing | **Looser in what it shows:** unlike the others, that row is not marked `earlier` |
+| `votes_for_two_heads` in `test_faulty_beacon_nodes.py` | As strict: the same faults, order, keys and assertions, at 5.1, 5.1 and 4.67 |
+| `test_failing_syncs.py` waits for the Keymanager API's port | As strict. Only a failed connection is tried again, for 2 s, and the first answer is judged |
+| `real_chain.py` starts both Lodestars side by side | As strict. Before genesis there are no blocks to hand over, and the restart is the same |
+| The test of `bits` in `best.rs` | Stricter: every number of voters, and the old one among them |
+| `known_issue_55_a_late_vote_is_at_every_node_by_the_end` has seeds 4 and 8 again | It is as at `581055bf`. The plain test of those seeds, which is removed, demanded the very clause that this one expects to break |
+| `.ci/packages` installs offline; Cargo and apt retry downloads | As strict. No test is retried |

@@ -40,7 +40,7 @@ and a seal's right half is a hash, so one passes for the other only if SHA-256 i
 
 ## With real clients
 
-These are all the runs (measured), with debug builds on three cores that a build at low priority sometimes shared. Lighthouse 8.2.3 was built as a validator client alone, with a `main` of ours.
+These were the first runs (measured), with debug builds on three cores that a build at low priority sometimes shared. Lighthouse 8.2.3 was built as a validator client alone, with a `main` of ours.
 
 | test | code | result |
 | --- | --- | --- |
@@ -51,8 +51,29 @@ These are all the runs (measured), with debug builds on three cores that a build
 | `real_chain.py` | `1c6ecaa` | **Stopped in slot 40 by its guard,** since the Lodestars had split [as before](beside-a-chain.md#the-failed-run-traced). The second threw block 38 away at 0.26 s, and our copy came at 0.36 s. |
 | `real_chain.py`, with Lodestar's `disableBlockInputSync` | `1c6ecaa` | Passed, 13 of 13. All 12,281 votes were gathered, and are in blocks. That option turns off the code that throws blocks away. It has no flag, so this Lodestar had one line changed. |
 
+### On cores of their own
+
+A model that wrote none of the code then played both once more (measured), with a release build of `c69ac67d` and stock Lodestar. They ran side by side, each on six cores.
+
+| test | result |
+| --- | --- |
+| `real_blocks.py` | Passed, 24 of 24. In each of the three stories all 75 blocks were proposed, all 4,608 votes are in blocks, and 73 blocks have the whole sync committee. No request to sign was refused. |
+| `real_chain.py` | **Stopped in slot 40 by its guard,** so none of its 13 tests was judged, and no beacon node was paused or killed. |
+
+The Lodestars had split again, in the story's reorg, where the taps hold block 36 back for 0.4 s. By their debug logs:
+
+| seconds into slot 36 | what happened |
+| --- | --- |
+| 0.457 | The first gets the block from our node, and gossips it |
+| 0.476 | The second has it without its columns, and asks the first for those |
+| 0.490 | It gets none. The first has stored them 3 ms later |
+| 0.498 | The second throws the block away |
+| 0.833 | Our copy comes, after the tap's 0.4 s. The second refuses it and its repeats with `BLOCK_INPUT_ERROR_INVALID_CONSTRUCTION` |
+
+So busy cores were not the cause. There was no time left to play it with `disableBlockInputSync`.
+
 ## Still open
 
-- The change to the setup of `real_chain.py` awaits a check by somebody else.
+- `real_chain.py` has not passed with stock Lodestar since these changes.
 - No real client or beacon node has been run under Gloas. Prysm, Teku and Nimbus have only been read.
 - A header that no beacon node can give still stops the reading of blocks until it is 64 slots old.

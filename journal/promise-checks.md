@@ -50,7 +50,7 @@ The client now has priority over the nodes, and `flood` 93983471 then passed on 
 
 ### Clauses and clients that changed
 
-No second reader has checked these yet.
+A [second reader](changed-tests.md#a-second-reading-of-the-audits-changes-and-the-last-commits) has checked these.
 
 | what | why | change |
 | --- | --- | --- |
