@@ -68,6 +68,37 @@ This was another machine of the same kind. The first version's checker does not 
 - The first version also broke `over_dropped` on `bench-32` (19, 7, 0). On `box-128` it broke `over_dropped` (192, 192, 448), `late_accepted` (1, 40, 0) and `late_spread` (375, 701, 216).
 - `subnets` broke `merge_from_roster`, `merge_turn` and `forward_adds_vote` in every run. On `box-128` it also broke `late_accepted` (16, 6, 0) and `late_spread` (64, 13, 13).
 
+## Under attacks and faults
+
+This was a third machine of the same kind. For lack of time, `box-128-attacks` was not run, and 0.1.0 did not run `box-128-faults`.
+*Attackers' own* counts misses of the votes of attackers' own validators, which *misses* leaves out.
+
+| scenario | version | round | misses | attackers' own | late lost | settle p50 | p99 | max | coverage | frames | kB | CPU |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `box-128-day-attacks` | 0.1.0 | 1 | 87,181 of 133,120 | 1,994 | 126,397 | never | never | never | 0.027 | 4,214 | 1,509 | 879 |
+| | | 2 | 95,084 | 3,405 | 128,825 | never | never | never | 0.033 | 4,391 | 1,608 | 887 |
+| | | 3 | 71,496 | 3,879 | 123,434 | 1,826 | never | never | 0.027 | 4,692 | 1,672 | 871 |
+| | this | 1 | **1,053** | 9,741 | 1,204 | 657 | 1,302 | never | 0.990 | 1,218 | 372 | 539 |
+| | | 2 | **3,577** | 9,081 | 1,426 | 646 | 1,601 | never | 0.985 | 1,321 | 410 | 531 |
+| | | 3 | **610** | 8,091 | 177 | 626 | 1,275 | never | 0.992 | 1,182 | 370 | 512 |
+| `box-128-faults` | this | 1 | 0 of 223,232 | | 0 | 294 | 713 | 1,162 | 1 | 615 | 105 | 264 |
+| | | 2 | 0 of 223,104 | | 0 | 278 | 698 | 1,227 | 1 | 601 | 99 | 251 |
+| | | 3 | 0 of 223,104 | | 0 | 293 | 780 | 1,307 | 1 | 611 | 101 | 255 |
+
+- **The goal of no miss is met under faults, and missed under attacks.** The network no longer collapses, as 0.1.0 does.
+- **These misses are far more than the 100, 144 and 310 of `0cc6a6a3`,** a few rules earlier, which also had 8,573 to 10,646 of attackers' own, a p99 of 1,112 to 1,190 ms and 466 to 512 ms of CPU.
+  Those three runs had the seed 771903 and another occasion, so we cannot tell a regression from a difference of seeds or machines.
+- In round 1 of this version the cores waited 91 s in all for their host, against 8 and 3 s in the others. So such waiting does not explain the worst round.
+- This version broke no other clause. 0.1.0 also broke `late_accepted` (2,211, 1,667, 5,663) and `late_spread` (2,963, 3,281, 1,395).
+
+This version's misses of both kinds, by the attack of their slot:
+
+| round | censor | harvest | overlap | equivocate | replay | withhold | sybil | forge, junk |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 632 | 1,155 | 8,699 | 0 | 0 | 0 | 1 | 307 |
+| 2 | 1,554 | 276 | 8,389 | 14 | 25 | 1,369 | 0 | 1,031 |
+| 3 | 872 | 253 | 7,276 | 0 | 0 | 14 | 0 | 286 |
+
 ## To repeat it
 
 Build a checkout of each commit with `cargo build --release --locked`, and run these in it for each `SEED`. `S` is this version's `scenarios` folder.
@@ -81,4 +112,6 @@ run $S/box-160-day.toml
 run $S/bench-32.toml
 run $S/bench-32.toml --strategy subnets
 run $S/box-128.toml --slots 6 --strategy subnets
+run $S/box-128-day-attacks.toml
+run $S/box-128-faults.toml
 ```
