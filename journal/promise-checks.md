@@ -15,6 +15,61 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores. `SEALCAST` and `SEALCAST_LAB` name binaries that are built already. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
 
+## The last check, at `64160c88`
+
+A model that wrote none of the product or the audit started `audit/all` once, on fresh seeds, with a release build of the laboratory's `sealcast` and all 32 cores. The reports name `0c927bcb`, which has the same code. No clause was changed, and no run was played again.
+
+Of the 43 runs, 37 passed and `spares` failed. **Five were ended when the machine's time ran out, after 12 minutes, and count as not played:** alone 315456061, behind 67061739, honest 100711403, late 511149141 and skew 789143627. `simulated` was not started.
+In the runs that finished, no signer signed a conflict, no aggregate was false, nothing confirmed was lost, no owed vote missed its deadline, and every plant was caught.
+
+Of 173 promises, 149 hold, P100 is broken, P80 is [undecided](other-clients.md#on-cores-of-their-own), and 6 have no clause in the audit.
+These 16 keep an earlier result, by which P31 and P32 are broken: P28, P31, P32, P36, P47, P48, P116, P117, P118, P119, P120, P121, P170, P171, P172, P173.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| asked | 475925367 | PASS |  |
+| beacon | 944196822 | PASS |  |
+| beacons | 43459970 | PASS |  |
+| bridges | 497665724 | PASS |  |
+| builders | 916136239 | PASS |  |
+| changes | 505108021 | PASS |  |
+| confirmed | 298639396 | PASS |  |
+| crashes | 960563890 | PASS |  |
+| doubled | 218878861 | PASS |  |
+| flood | 872537686 | PASS |  |
+| harsh | 888722818 | PASS |  |
+| hostile | 310669246 | PASS |  |
+| keys | 728236329 | PASS |  |
+| lab | 689672025 | PASS |  |
+| last-follower | 218103682 | PASS |  |
+| last-holder | 824199960 | PASS |  |
+| leaps | 670052994 | PASS |  |
+| members | 671351746 | PASS |  |
+| mergers | 656987424 | PASS |  |
+| newcomers | 289494243 | PASS |  |
+| one-way | 780920861 | PASS |  |
+| operators | 100034068 | PASS |  |
+| overlaps | 733925860 | PASS |  |
+| pauses | 50032824 | PASS |  |
+| plain | 79929117 | PASS |  |
+| quorums | 294904425 | PASS |  |
+| rebooted | 184176691 | PASS |  |
+| rest | 591685663 | PASS |  |
+| restarts | 693904399 | PASS |  |
+| restored | 931269046 | PASS |  |
+| rosters | 770289739 | PASS |  |
+| shared-keys | 45006548 | PASS |  |
+| small | 698729442 | PASS |  |
+| spares | 338972138 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| starved | 400544624 | PASS |  |
+| stops | 566589667 | PASS |  |
+| unseen | 935345895 | PASS |  |
+| upgraded | 382731551 | PASS |  |
+
+- **P100** is broken by [bug 32](bugs/32-spare-whose-clock-is-ahead.md), as before. With a fallback whose `Date` is an hour ahead, none of the 48 votes came in slots 9 to 12. It [stays so by choice](#what-was-found-in-the-product).
+- **P97** holds since [its clause changed](changed-tests.md#a-second-reading-of-the-audits-changes-and-the-last-commits), and not by a fix.
+- These networks are small, and their links have no delay. So they lift no [known issue](../docs/known-issues.md), and say nothing of [the misses at full size](full-size-again.md#why-they-missed).
+
 ## Every run once, and the audit's own faults
 
 A model that wrote none of the product played every run but `simulated`, with two new ones: `rosters` and `behind`. The binaries were of the dev profile. Up to four runs shared four cores, under a load of 12 to 74 on 32.
@@ -232,7 +287,7 @@ There, too, a folder that 0.1.0 had written was taken over in mid-slot: it serve
 
 ## The whole check at `fd87f4c`
 
-This is the last whole check, and that is the code of 0.1.0. The release build, eight runs at a time on eight cores of their own, under a load of 10 to 28 on 32. The reports name `c744655`, which adds only tests and prose.
+That is the code of 0.1.0. The release build, eight runs at a time on eight cores of their own, under a load of 10 to 28 on 32. The reports name `c744655`, which adds only tests and prose.
 Each of the 33 runs was played once, on a fresh seed, and all finished. No clause was changed. 30 passed and 3 failed.
 In these runs no aggregate was false, no signer signed a conflict, no clause found a confirmed vote lost or a vote falsely denied, no process died or hung, and every plant was caught.
 
