@@ -115,3 +115,7 @@ run $S/box-128.toml --slots 6 --strategy subnets
 run $S/box-128-day-attacks.toml
 run $S/box-128-faults.toml
 ```
+
+## Seed or regression?
+
+`box-128-day-attacks` at `0cc6a6a3` and at `64160c88`, in turn on one machine of 32 cores, once each (measured). Seed 771903 had 76 and 22 misses, and seed 907412 had 992 and 1,287. So the seed explains most of the difference from the earlier figures.
