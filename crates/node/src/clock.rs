@@ -61,6 +61,6 @@ impl BootTime {
 }
 
 /// It counts on while the machine is suspended, and cannot be set.
-fn since_boot() -> Duration {
+pub(crate) fn since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }

@@ -13,7 +13,7 @@ use protocol::{
     Aggregate, CommitteeIndex, Membership, PeerHealth, Refusal, SlotView, Source, Strain, Time, Value,
     Verdict,
 };
-use signer::PeersTime;
+use signer::{PeersClocks, PeersTime};
 use strum::IntoEnumIterator;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tracing::warn;
@@ -294,11 +294,14 @@ impl Handle {
     }
 
     /// The time by its roster peers' clocks, or while they are silent, by what is [known](crate::known_time) from before.
+    pub(crate) fn peers_clocks(&self) -> PeersTime<PeersClocks> {
+        let noted = *self.0.booted_at.lock();
+        self.0.peers_time.lock().with_note(noted, self.clock().unix_time())
+    }
+
+    /// The latest that the time can be by those.
     pub(crate) fn peers_time(&self) -> PeersTime {
-        match (self.0.peers_time.lock().at(Instant::now()), *self.0.booted_at.lock()) {
-            (PeersTime::Silent, Some(booted_at)) => PeersTime::Told(booted_at.now()),
-            (told, _) => told,
-        }
+        self.peers_clocks().map(|clocks| clocks.latest)
     }
 
     /// The node's identity.

@@ -5,11 +5,11 @@
 //! the last, and after a reboot or on another machine it says nothing. So a restored machine must be told anew.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use signer::PeersTime;
+use signer::{Backing, PeersClocks};
 use tokio::task::spawn_blocking;
 use tracing::warn;
 
@@ -37,6 +37,11 @@ pub fn confirm(data_dir: &Path, now: Duration) -> Result<()> {
     write(data_dir, BootTime::if_it_is(now))
 }
 
+/// The Unix time by the note in `data_dir`, if that is of this boot.
+pub fn noted(data_dir: &Path) -> Option<Duration> {
+    read(data_dir).map(BootTime::now)
+}
+
 /// It is not synced, since it is worth nothing after a power cut.
 fn write(data_dir: &Path, booted_at: BootTime) -> Result<()> {
     let (file, note) = (data_dir.join(FILE), serde_json::to_vec(&Note { boot_id: boot_id()?, booted_at })?);
@@ -49,17 +54,16 @@ fn read(data_dir: &Path) -> Option<BootTime> {
     (note.boot_id == boot_id().ok()?).then_some(note.booted_at)
 }
 
-/// Writes the note while the node has the time, and reads it while it has not.
+/// Writes the note while enough peers tell the time, and else reads it. A node's own clock never goes into it.
 pub(crate) async fn keep(node: Handle, data_dir: PathBuf) {
     let mut written: Option<BootTime> = None;
+    let dir = data_dir.clone();
+    let noted = spawn_blocking(move || read(&dir)).await;
+    *node.0.booted_at.lock() = noted.ok().flatten();
     loop {
-        let (told, dir) = (node.0.peers_time.lock().at(Instant::now()), data_dir.clone());
-        let learnt = match told {
-            PeersTime::Told(time) => Some(time),
-            // So that its signers go on when the roster gains a node that is not up yet.
-            PeersTime::Alone => Some(node.clock().unix_time()),
-            PeersTime::Asking | PeersTime::Silent => None,
-        };
+        let (told, dir) = (node.peers_clocks().told(), data_dir.clone());
+        let is_from_peers = |it: &PeersClocks| it.backing > Backing::Few && it.age.is_some();
+        let learnt = told.filter(is_from_peers).map(|clocks| clocks.latest);
         match learnt.map(BootTime::if_it_is) {
             Some(new) if written.is_some_and(|old| old.now().abs_diff(new.now()) < GRAIN) => {}
             Some(new) => {

@@ -5,9 +5,12 @@
 //!
 //! | | ceiling | floor, where `H` is the last slot that had begun when this life did |
 //! | --- | --- | --- |
-//! | vote, membership, block | the slot has come by clock and feed | slot `H + 1` |
+//! | vote, membership, block | the slot has come by clock, feed and peers | slot `H + 1` |
 //! | seal | the slot before has come | slot `H + 2` |
 //! | a vote's source | the highest that the feed has shown, or on a [client's word](Basis) the epoch before the target | the highest that a vote in slot `H` can have had |
+//!
+//! [`Horizon::time`] gives the earliest and the latest that the time can be. The ceiling goes by the first and `H` by the
+//! second, and so do exported history and the watch for keys that vote elsewhere.
 //!
 //! `H` is never settled, because clock and feed can both be wrong at the start. Each reading of either, less
 //! the time that this life has run, says when it began, and the latest answer counts. One that the clock has since gone
@@ -18,8 +21,8 @@
 //! A feed's slot may be a guess that leans on a wrong clock, so a feed also gives bounds on the time. The ceiling keeps
 //! within 250 ms of the earlier, and `H` is at least what the [later](Latest) allows for that.
 //!
-//! Clock and feed can be behind alike, as on a restored machine. So `H` is also at least what the node's [peers](Reached)
-//! say, and nothing new is signed while their word is awaited. Their word only adds a floor, and never moves the ceiling.
+//! On one machine, clock and feed can be wrong alike. So `H` is also at least what the node's [peers](PeersWord) allow, the
+//! ceiling keeps within 250 ms of their time, and nothing new is signed while their word is awaited. They can only bar more.
 //!
 //! On a real chain `H` is the last slot of that epoch, but for blocks. A reorg can give a validator a second duty in one
 //! epoch, and two votes for one target are slashable. The development chain's committees never change. Nor is it needed
@@ -35,12 +38,12 @@ use std::time::Duration;
 use chain::{Clock, Monotonic};
 use types::{Epoch, FeedKind, Slot, Spec};
 
-use crate::{Reached, Refusal};
+use crate::{PeersWord, Refusal};
 
 /// An earlier life's clock may have been 250 ms fast, and this one's may be 250 ms slow.
 pub const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 
-/// How long before the feed can show that a slot has begun it may be signed for, if our clock says so.
+/// How long before the feed and the peers can show that a slot has begun it may be signed for, if our clock says so.
 const LEAD: Duration = Duration::from_millis(250);
 
 /// A beacon node tells the time in whole seconds, so a later bound may be lower by this much in the ordinary way.
@@ -66,8 +69,14 @@ pub struct Progress {
 impl Progress {
     /// Leaves in doubt the slots that the feed's `bounds` on the time do not show to have begun.
     pub fn within(self, spec: &Spec, bounds: Option<&Range<Duration>>) -> Self {
-        let Some((guess, bounds)) = self.slot.zip(bounds) else { return self };
-        let slot = spec.slot_at(bounds.start.saturating_add(LEAD)).unwrap_or(Slot(0)).min(guess);
+        let Some(bounds) = bounds else { return self };
+        self.up_to(spec.slot_at(bounds.start.saturating_add(LEAD)).unwrap_or(Slot(0)))
+    }
+
+    /// Leaves in doubt the slots after `last`.
+    pub(crate) fn up_to(self, last: Slot) -> Self {
+        let Some(guess) = self.slot else { return self };
+        let slot = last.min(guess);
         let unsure_by = self.unsure_by.saturating_add(guess.since(slot).unwrap_or(0));
         Progress { slot: Some(slot), unsure_by, ..self }
     }
@@ -114,6 +123,18 @@ impl Ceiling {
     }
 }
 
+/// What the time can be at one moment, since the Unix epoch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TimeRange {
+    /// A slot that begins by then has come by clock, feed and peers. None until the signer has caught up.
+    pub earliest: Option<Duration>,
+    /// No signer can have taken a later time to have come, if the clock, one feed or the peers are right.
+    pub latest: Duration,
+    /// The same by the clock alone, without its margin.
+    clock: Duration,
+    at: Monotonic,
+}
+
 #[derive(Clone)]
 pub(crate) struct Horizon {
     spec: Spec,
@@ -123,10 +144,10 @@ pub(crate) struct Horizon {
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
-    /// The floor by the feeds' present bounds on the time. It falls as they become tighter.
-    floor_by_bounds: Slot,
-    /// The floor by what the peers now say. Only they can take it back, so one wrong clock bars nothing for good.
-    floor_by_peers: Slot,
+    /// The feeds' present bounds on the time. Their floor falls as they become tighter.
+    bounds: Vec<Latest>,
+    /// What each node's peers now say. Only they can take it back, so one wrong clock bars nothing for good.
+    peers: Vec<PeersWord>,
     /// Whether the peers have yet to be heard, or given up on.
     awaits_peers: bool,
     /// The floor that those make, and that of votes.
@@ -136,7 +157,7 @@ pub(crate) struct Horizon {
     resumes_at: Option<Slot>,
     /// That life's floor for sources, if its note has it.
     source_before: Option<Epoch>,
-    /// None until the feed has been heard.
+    /// By the feed's last report, so that one which was ahead opens nothing later. None until the feed has been heard.
     begun_by_feed: Option<Slot>,
     /// The highest source that the feed has shown.
     highest_source: Option<Epoch>,
@@ -152,8 +173,8 @@ impl Horizon {
             monotonic,
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
-            floor_by_bounds: Slot(0),
-            floor_by_peers: Slot(0),
+            bounds: Vec::new(),
+            peers: Vec::new(),
             awaits_peers: false,
             first_slot: Slot(0),
             first_vote: Slot(0),
@@ -183,29 +204,59 @@ impl Horizon {
             };
             self.floor_by_feed = self.floor_by_feed.max(floor.min(next));
         }
-        self.begun_by_feed = self.begun_by_feed.max(Some(begun));
+        // A report from before this life began is as old as our clock is slow. It can bar, and cannot open.
+        if asked_at >= self.started || self.begun_by_feed.is_some() {
+            self.begun_by_feed = Some(begun);
+        }
         self.highest_source = self.highest_source.max(progress.source);
         self.read_clock();
     }
 
     /// Takes the last word of each feed. Any one of them may be the only true one.
     pub(crate) fn bound(&mut self, words: &[Latest]) {
+        let words = Vec::from_iter(words.iter().copied().filter(|it| it.heard_at >= self.started));
         let floor = |time, at| self.slot_after_start(time, at);
-        let present = words.iter().map(|it| floor(it.time.saturating_add(LEAD), it.asked_at)).max();
         // A bound also falls when the one beacon node whose clock is right stops answering.
         let lasting = words.iter().map(|it| floor(it.time.saturating_sub(GRAIN), it.heard_at)).max();
-        self.floor_by_bounds = present.unwrap_or(self.floor_by_bounds);
+        if !words.is_empty() {
+            self.bounds = words;
+        }
         self.floor_by_feed = self.floor_by_feed.max(lasting.unwrap_or(Slot(0)));
         self.read_clock();
     }
 
     /// Takes the last word of each node's peers, or none while no node has done asking them.
-    pub(crate) fn hear_peers(&mut self, words: Option<&[Reached]>) {
-        // An earlier life may have signed that long before a slot began.
-        let floor = |it: &Reached| self.slot_after_start(it.time.saturating_add(LEAD), it.by);
-        self.floor_by_peers = words.into_iter().flatten().map(floor).max().unwrap_or(self.floor_by_peers);
+    pub(crate) fn hear_peers(&mut self, words: Option<&[PeersWord]>) {
+        if let Some(words @ [_, ..]) = words {
+            words.clone_into(&mut self.peers);
+        }
         self.awaits_peers = words.is_none();
         self.read_clock();
+    }
+
+    /// The earliest and the latest that the time can be now. Nothing else weighs clock, feeds and peers.
+    pub(crate) fn time(&self) -> TimeRange {
+        // In this order, a pause between the two readings can only raise the floor.
+        let at = (self.monotonic)();
+        let clock = (self.clock)();
+
+        let feeds = self.bounds.iter().map(|it| at.unix_time(it.time.saturating_add(LEAD), it.asked_at));
+        // An earlier life kept within `LEAD` of its peers. Where they take the place of our clock, they need its margin.
+        let margin =
+            |time: Duration| if time.saturating_sub(clock) > CLOCK_MARGIN { CLOCK_MARGIN } else { LEAD };
+        let peers =
+            self.peers.iter().map(|it| it.latest.at(at)).map(|time| time.saturating_add(margin(time)));
+        let latest = feeds.chain(peers).fold(clock.saturating_add(CLOCK_MARGIN), Duration::max);
+
+        let unbegun = self.begun_by_feed.filter(|_| self.has_caught_up());
+        let feed = unbegun.map(|slot| self.spec.slot_start(slot).saturating_sub(Duration::from_nanos(1)));
+        let earliest = feed.map(|feed| feed.min(clock).min(self.allowed_by_peers(at)));
+        TimeRange { earliest, latest, clock, at }
+    }
+
+    fn allowed_by_peers(&self, at: Monotonic) -> Duration {
+        let limits = self.peers.iter().filter_map(|it| it.earliest);
+        limits.map(|it| it.at(at).saturating_add(LEAD)).min().unwrap_or(Duration::MAX)
     }
 
     /// The first slot in which this life may cast a new vote, as of the last reading of the clock.
@@ -218,14 +269,13 @@ impl Horizon {
         self.first_slot
     }
 
-    /// Moves the floors to where the clock and the feed now put them.
+    /// Moves the floors to where the time now puts them.
     pub(crate) fn read_clock(&mut self) {
-        // In this order, a pause between the two readings can only raise the floor.
-        let uptime = self.uptime();
-        let by_clock = self.floor_if((self.clock)(), uptime);
+        let TimeRange { latest, clock, at, .. } = self.time();
+        let by_clock = self.floor_if(clock, at.since(self.started));
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
-        let first = first.max(self.floor_by_bounds).max(self.floor_by_peers);
+        let first = first.max(self.slot_after_start(latest, at));
         let first_vote = self.resumes_at.filter(|slot| *slot == first).unwrap_or(self.with_a_new_duty(first));
         (self.first_slot, self.first_vote) = (first, first_vote);
     }
@@ -251,15 +301,18 @@ impl Horizon {
         self.begun_by_feed.is_some() && !self.awaits_peers
     }
 
-    /// Whether only the peers' word is missing for that.
-    pub(crate) fn lacks_only_peers(&self) -> bool {
-        self.begun_by_feed.is_some() && self.awaits_peers
+    /// Why the peers' word, or the lack of it, keeps a slot shut.
+    pub(crate) fn held_up_by_peers(&self, slot: Slot) -> Option<Refusal> {
+        if self.begun_by_feed.is_some() && self.awaits_peers {
+            return Some(Refusal::TimeUnconfirmed);
+        }
+        (self.allowed_by_peers((self.monotonic)()) < self.spec.slot_start(slot))
+            .then_some(Refusal::AheadOfPeers)
     }
 
-    /// The latest slot that has come by both clock and feed. None until it has caught up.
+    /// The latest slot that has surely come. None until it has caught up.
     pub(crate) fn current(&self) -> Option<Slot> {
-        let begun = self.begun_by_feed.filter(|_| self.has_caught_up())?;
-        slot_after(self.spec.slot_at((self.clock)())).min(begun).checked_sub(1)
+        self.spec.slot_at(self.time().earliest?)
     }
 
     pub(crate) fn bars_membership(&mut self, slot: Slot) -> Option<Refusal> {

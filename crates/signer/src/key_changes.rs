@@ -1,6 +1,6 @@
 //! Adding and removing a running signer's keys, and moving their history.
 
-use types::PublicKeyBytes;
+use types::{Epoch, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
 use crate::record::{KeySet, Row};
@@ -82,13 +82,21 @@ impl<S: Scheme> Signer<S> {
             }
             unrecorded.extend(horizon.earlier_lives().map(|ceiling| (ceiling, lot.clone())));
         }
+        self.drop_keys(keys);
+        Ok(self.record.export_of(&leaving, &unrecorded, &self.vouched))
+    }
+
+    /// Signs no more with these keys. Returns those that it had.
+    pub(crate) fn drop_keys(&mut self, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
+        let leaving = self.ids_of(keys);
+        let held = &leaving & self.keyring.ids();
         self.plans.values_mut().for_each(|plan| plan.remove(&leaving));
         self.keyring.remove(&leaving);
         self.shared -= &leaving;
-        self.keys_changed = true;
+        self.keys_changed |= !held.is_empty();
         // Keys must be able to leave a signer whose disk has failed. The next sync then carries this.
         let _ = self.strike_from_note(&leaving);
-        Ok(self.record.export_of(&leaving, &unrecorded, &self.vouched))
+        held.iter().filter_map(|key| self.record.name_of(key)).collect()
     }
 
     /// Whether removing these keys now would turn many votes that are sealed, and yet to be cast, into singles.
@@ -102,6 +110,17 @@ impl<S: Scheme> Signer<S> {
             broken.filter(move |batch| !is_cast(batch)).map(|batch| batch.difference_len(&leaving))
         });
         singles.sum::<u64>() > FEW_SINGLES as u64
+    }
+
+    /// Those of these keys that it holds, and whose history has no vote or block from this epoch on.
+    pub(crate) fn idle_since(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
+        let held = self.ids_of(keys) & self.keyring.ids();
+        let signed = self.record.export_of(&held, &[], &KeySet::new()).floors(None);
+        let is_idle = |key: &PublicKeyBytes| {
+            let last = signed.of(key);
+            last.target().max(last.block.map(|slot| self.spec.epoch_of(slot))) < Some(epoch)
+        };
+        held.iter().filter_map(|key| self.record.name_of(key)).filter(is_idle).collect()
     }
 
     fn ids_of(&self, keys: &[PublicKeyBytes]) -> KeySet {

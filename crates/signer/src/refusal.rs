@@ -22,10 +22,16 @@ pub enum Refusal {
     NotYet,
     /// Nothing shows that the clock and the chain are not both behind, as on a restored machine.
     #[error(
-        "no roster peer has told the node the time since its machine booted, so the signer cannot tell which slots are \
-         over; let it reach a peer, or check the clock and run `sealcast keys confirm-time` on the node's data folder"
+        "too few roster peers have told the node the time since its machine booted, so the signer cannot tell which slots \
+         are over; let it reach half of them, or check the clock and run `sealcast keys confirm-time` on the node's data folder"
     )]
     TimeUnconfirmed,
+    /// Clock and chain may both be ahead. A later life with the right time would not know to bar the slot.
+    #[error(
+        "the slot has not come by the time that the node's peers, or `sealcast keys confirm-time`, have told it; \
+         correct this machine's clock, or theirs if they are behind"
+    )]
+    AheadOfPeers,
     /// The slot is before the restart horizon.
     #[error(
         "the key may have signed for the slot before this signer started, or got it; it signs anew from slot {first}"

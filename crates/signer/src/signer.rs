@@ -16,7 +16,7 @@ use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
 use crate::{
-    Bls, Clock, Duty, Key, Latest, Observer, Progress, Reached, Record, RecordError, Refusal, Scheme,
+    Bls, Clock, Duty, Key, Latest, Observer, PeersWord, Progress, Record, RecordError, Refusal, Scheme,
     Statement, Step, Store,
 };
 
@@ -221,7 +221,7 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// Tells it what each node's peers say of the time. With none, because they are still being asked, it signs nothing new.
-    pub fn hear_peers(&mut self, words: Option<&[Reached]>) {
+    pub fn hear_peers(&mut self, words: Option<&[PeersWord]>) {
         self.horizon.hear_peers(words);
         self.arrivals.lots().for_each(|(_, horizon)| horizon.hear_peers(words));
     }

@@ -390,7 +390,9 @@ fn a_slow_clock_that_every_beacon_node_shares_reopens_no_slot_if_the_peers_are_r
     world.set_errors(-7000);
     world.go_to(28_000);
     let (feed, mut signer) = (world.feed(), world.signer());
-    signer.hear_peers(Some(&[signer::Reached { time: MS(world.now()), by: Monotonic(MS(world.now())) }]));
+    signer.hear_peers(Some(&[
+        signer::Reached { time: MS(world.now()), by: Monotonic(MS(world.now())) }.into()
+    ]));
     for at in [28_000, 32_000] {
         world.go_to(at);
         (0..2).for_each(|rank| world.answer(&feed, rank, slow, 0, 0));

@@ -103,7 +103,7 @@ pub(super) async fn syncing(State(api): State<Api>) -> Response {
     // Of a feed that tells only its slot, no more is known than that this has begun.
     let slot_start = told.map(|(slot, _)| api.spec().slot_start(slot));
     let bounds = feed.time_bounds(now).or(slot_start.map(|start| start..start));
-    let times = time_headers(bounds, api.node.peers_time());
+    let times = time_headers(bounds, api.node.peers_clocks());
     // Clients rank their beacon nodes by it. The head stays the chain's present slot, which a signer apart relies on.
     let lag = api.node.beacon_nodes().map_or(0, |pool| pool.sync_distance(head));
     let status = data(json!({

@@ -1,17 +1,20 @@
 //! Asks roster peers the time, for this node's signers. It is outside the core, and has no socket or clock of its own.
 //!
-//! A restored machine's clock and chain client can be behind alike, and then only other machines know better. The result
-//! is the latest time that over half of the answers show to have come. Each answer is kept as an offset from the steady
-//! clock, so it never goes stale, and silence takes none away. Only newer answers do.
+//! One machine's clock and chain client can be wrong alike, and then only other machines know better. The result is the
+//! [two ends](PeersClocks) of what most answers show. Each answer is kept as an offset from the steady clock, so it never
+//! goes stale, and silence takes none away. Only newer answers do.
 //!
 //! There is one round of questions at the start. More follow, one a slot, only while most peers have not answered or our
-//! clock seems behind theirs. See `journal/peers-time.md`.
+//! clock seems to differ from theirs. See `journal/peers-time.md`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use chain::Monotonic;
 use rand::seq::IndexedRandom;
-use signer::PeersTime;
+use signer::{Backing, PeersClocks, PeersTime, Reached};
 use types::NodeId;
+
+use crate::clock::{BootTime, since_boot};
 
 /// If a fifth of a large roster lies, the liars are half of such a sample about once in 7,000.
 const SAMPLE: usize = 32;
@@ -20,39 +23,75 @@ const TRIES: u32 = 4;
 const TRY_EVERY: Duration = Duration::from_millis(125);
 /// An answer that took longer still shows that its time has come, but the time may be much later.
 const PROMPT: Duration = Duration::from_millis(500);
-/// Peers that are ahead of our clock by less than this bar nothing that our clock does not.
+/// A clock that is out by no more than this is good enough.
 const HARMLESS: Duration = Duration::from_millis(250);
+/// Packets that seem older than this were not only under way: our clock may be ahead.
+const OLD_PACKET: Duration = Duration::from_secs(1);
 /// The pause between rounds while nobody has answered, as when the machine's network is not up yet.
 const UNANSWERED_PAUSE: Duration = Duration::from_millis(500);
 
-/// What the peers have said, as any thread can read it.
+/// It runs on while the machine is suspended, as the peers' clocks do.
+pub(super) fn steady_time() -> Monotonic {
+    Monotonic(since_boot())
+}
+
+/// What the peers have said, as any thread can read it. Its age is as of the moment of its times.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Tally(pub(crate) PeersTime<Reading>);
+pub(crate) struct Tally(pub(crate) PeersTime<PeersClocks<Reached>>);
 
 impl Tally {
-    /// As a time since the Unix epoch.
-    pub(crate) fn at(self, now: Instant) -> PeersTime {
-        self.0.map(|reading| reading.at(now))
+    /// As of now, together with what was `noted` earlier in this boot. `clock` is ours.
+    pub(crate) fn with_note(self, noted: Option<BootTime>, clock: Duration) -> PeersTime<PeersClocks> {
+        weigh(self.at(steady_time()), noted.map(BootTime::now), clock)
+    }
+
+    fn at(self, now: Monotonic) -> PeersTime<PeersClocks> {
+        self.0.map(|clocks| {
+            let age = clocks.age.map(|age| age + now.since(clocks.latest.by));
+            PeersClocks { age, ..clocks.map(|it| it.at(now)) }
+        })
     }
 }
 
-/// Another machine's clock had come to `time` by `heard_at`.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Reading {
-    time: Duration,
-    heard_at: Instant,
-}
-
-impl Reading {
-    fn at(self, now: Instant) -> Duration {
-        self.time.saturating_add(now.saturating_duration_since(self.heard_at))
-    }
+fn weigh(told: PeersTime<PeersClocks>, noted: Option<Duration>, clock: Duration) -> PeersTime<PeersClocks> {
+    let Some(noted) = noted else { return told };
+    let latest = match told {
+        PeersTime::Alone | PeersTime::Silent => noted,
+        PeersTime::Told(PeersClocks { backing: Backing::Few, latest, .. }) => latest.max(noted),
+        // One peer that has fallen behind does not outweigh both our clock and an earlier word.
+        PeersTime::Told(PeersClocks { backing: Backing::Weak, latest, .. })
+            if noted.abs_diff(clock) <= HARMLESS && latest.saturating_add(HARMLESS) < noted =>
+        {
+            noted
+        }
+        PeersTime::Asking | PeersTime::Told(_) => return told,
+    };
+    PeersTime::Told(PeersClocks { earliest: noted, latest, backing: Backing::Weak, age: None })
 }
 
 struct Answer {
     node: NodeId,
-    reading: Reading,
-    is_prompt: bool,
+    /// What its clock showed at some moment between the other two.
+    time: Duration,
+    asked_at: Monotonic,
+    heard_at: Monotonic,
+}
+
+impl Answer {
+    fn is_prompt(&self) -> bool {
+        self.heard_at.since(self.asked_at) <= PROMPT
+    }
+
+    /// It may have been given as soon as it was asked for.
+    fn latest(&self, now: Monotonic) -> Duration {
+        now.unix_time(self.time, self.asked_at)
+    }
+
+    /// As if it was given half-way, which errs by no more than a signer's margin allows.
+    fn earliest(&self, now: Monotonic) -> Duration {
+        let way_back = self.heard_at.since(self.asked_at).min(PROMPT) / 2;
+        now.unix_time(self.time.saturating_add(way_back), self.heard_at)
+    }
 }
 
 pub(super) struct TimePoll {
@@ -65,14 +104,14 @@ pub(super) struct TimePoll {
     awaited: Vec<NodeId>,
     tries_left: u32,
     /// When the next try, the end of the round or the next round is due.
-    due: Instant,
+    due: Monotonic,
     is_round_open: bool,
     /// Whether signers have waited for the first answers as long as they will.
     has_waited: bool,
 }
 
 impl TimePoll {
-    pub(super) fn new(slot: Duration, now: Instant) -> Self {
+    pub(super) fn new(slot: Duration, now: Monotonic) -> Self {
         let (peers, answers, awaited) = Default::default();
         Self {
             slot,
@@ -92,16 +131,15 @@ impl TimePoll {
         self.peers = peers;
     }
 
-    pub(super) fn answered(&mut self, now: Instant, node: NodeId, time: Duration, round_trip: Duration) {
-        let is_prompt = round_trip <= PROMPT;
-        // An answer that was held up may have been given as soon as it was asked for.
-        let age = if is_prompt { Duration::ZERO } else { round_trip };
-        let reading = Reading { time: time.saturating_add(age), heard_at: now };
+    pub(super) fn answered(&mut self, now: Monotonic, node: NodeId, time: Duration, round_trip: Duration) {
+        let answer =
+            Answer { node, time, asked_at: Monotonic(now.0.saturating_sub(round_trip)), heard_at: now };
+        let is_prompt = answer.is_prompt();
         // A slow answer that gives an earlier time does not show that the last one was wrong.
-        let stands = |old: &Answer| old.node == node && !is_prompt && old.reading.at(now) >= time;
+        let stands = |old: &Answer| old.node == node && !is_prompt && old.latest(now) >= time;
         if !self.answers.iter().any(stands) {
             self.answers.retain(|old| old.node != node);
-            self.answers.push(Answer { node, reading, is_prompt });
+            self.answers.push(answer);
             self.answers.drain(..self.answers.len().saturating_sub(SAMPLE));
         }
         self.awaited.retain(|awaited| *awaited != node || !is_prompt);
@@ -109,12 +147,14 @@ impl TimePoll {
     }
 
     /// The nodes to ask now. `clock` is ours, and `seems_ahead_s` how far ahead that is by the stamps of ordinary packets.
-    pub(super) fn take_due(&mut self, now: Instant, clock: Duration, seems_ahead_s: f64) -> Vec<NodeId> {
-        let Some(overdue) = now.checked_duration_since(self.due) else { return Vec::new() };
+    pub(super) fn take_due(&mut self, now: Monotonic, clock: Duration, seems_ahead_s: f64) -> Vec<NodeId> {
+        let Some(overdue) = now.0.checked_sub(self.due.0) else { return Vec::new() };
         if !self.is_round_open {
-            let is_behind = self.latest(now).is_some_and(|it| it.at(now) > clock.saturating_add(HARMLESS))
-                || seems_ahead_s < -HARMLESS.as_secs_f64();
-            if self.peers.is_empty() || (2 * self.prompt_answers() > self.sample_size() && !is_behind) {
+            let is_off = |time: Duration| time.abs_diff(clock) > HARMLESS;
+            let differs =
+                self.clocks(now).is_some_and(|it| is_off(it.earliest) || is_off(it.latest.max(clock)))
+                    || !(-HARMLESS.as_secs_f64()..=OLD_PACKET.as_secs_f64()).contains(&seems_ahead_s);
+            if self.peers.is_empty() || (2 * self.prompt_answers() > self.sample_size() && !differs) {
                 self.due = now + self.slot;
                 return Vec::new();
             }
@@ -134,28 +174,41 @@ impl TimePoll {
         self.awaited.clone()
     }
 
-    pub(super) fn next_due(&self) -> Instant {
+    pub(super) fn next_due(&self) -> Monotonic {
         self.due
     }
 
-    pub(super) fn tally(&self, now: Instant) -> Tally {
-        Tally(match self.latest(now) {
+    pub(super) fn tally(&self, now: Monotonic) -> Tally {
+        Tally(match self.clocks(now) {
             _ if !self.has_waited => PeersTime::Asking,
-            Some(reading) => PeersTime::Told(reading),
+            Some(clocks) => PeersTime::Told(clocks.map(|time| Reached { time, by: now })),
             None if self.peers.is_empty() => PeersTime::Alone,
             None => PeersTime::Silent,
         })
     }
 
-    /// The latest that over half of the answers have reached.
-    fn latest(&self, now: Instant) -> Option<Reading> {
-        let mut readings = Vec::from_iter(self.answers.iter().map(|answer| answer.reading));
-        readings.sort_by_key(|reading| reading.at(now));
-        readings.get(readings.len().checked_sub(1)? / 2).copied()
+    /// It takes over half of the answers to hold a signer back, at either end. In a tie our own clock decides.
+    fn clocks(&self, now: Monotonic) -> Option<PeersClocks> {
+        let (lower, upper) = (self.answers.len().checked_sub(1)? / 2, self.answers.len() / 2);
+        let nth = |place, of: &dyn Fn(&Answer) -> Duration| {
+            *Vec::from_iter(self.answers.iter().map(of)).select_nth_unstable(place).1
+        };
+        let half = self.sample_size().div_ceil(2);
+        let backing = match (self.prompt_answers() >= half.max(2), self.answers.len() >= half) {
+            (true, _) => Backing::Firm,
+            (false, true) => Backing::Weak,
+            (false, false) => Backing::Few,
+        };
+        Some(PeersClocks {
+            earliest: nth(upper, &|it| it.earliest(now)),
+            latest: nth(lower, &|it| it.latest(now)),
+            backing,
+            age: Some(nth(lower, &|it| now.since(it.asked_at))),
+        })
     }
 
     fn prompt_answers(&self) -> usize {
-        self.answers.iter().filter(|answer| answer.is_prompt).count()
+        self.answers.iter().filter(|answer| answer.is_prompt()).count()
     }
 
     fn sample_size(&self) -> usize {
@@ -174,20 +227,20 @@ mod tests {
     /// A poll whose own clock showed `TODAY` as it began.
     struct Rig {
         poll: TimePoll,
-        began: Instant,
-        now: Instant,
+        began: Monotonic,
+        now: Monotonic,
     }
 
     impl Rig {
         fn new(peers: u32) -> Self {
-            let now = Instant::now();
+            let now = Monotonic(100 * SLOT);
             let mut poll = TimePoll::new(SLOT, now);
             poll.set_peers((0..peers).map(NodeId).collect());
             Rig { poll, began: now, now }
         }
 
         fn clock(&self) -> Duration {
-            TODAY + (self.now - self.began)
+            TODAY + self.now.since(self.began)
         }
 
         /// Peers answer at once, with a clock that is so many seconds ahead. Returns how many questions there were.
@@ -207,7 +260,7 @@ mod tests {
         }
 
         fn peers_ahead_s(&self) -> PeersTime<u64> {
-            self.poll.tally(self.now).at(self.now).map(|time| time.saturating_sub(self.clock()).as_secs())
+            self.poll.tally(self.now).at(self.now).map(|it| it.latest.saturating_sub(self.clock()).as_secs())
         }
     }
 
@@ -264,16 +317,76 @@ mod tests {
     fn answers_that_waited_out_our_own_pause_are_asked_for_again() {
         let mut rig = Rig::new(1);
         rig.run((TRIES - 1) * TRY_EVERY, |_| None);
-        rig.now += 14_000 * MS;
+        rig.now = rig.now + 14_000 * MS;
         rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS);
         assert_eq!(rig.poll.take_due(rig.now, rig.clock(), 0.0), [NodeId(0)]);
         assert_eq!(rig.peers_ahead_s(), PeersTime::Asking);
     }
 
     #[test]
-    fn packets_from_later_clocks_bring_a_new_round() {
-        let mut rig = Rig::new(3);
-        rig.run(3 * SLOT, |_| Some(0));
-        assert_eq!(rig.poll.take_due(rig.poll.next_due(), rig.clock() + SLOT, -14.0).len(), 3);
+    fn packets_from_later_or_earlier_clocks_bring_a_new_round() {
+        for (seems_ahead_s, questions) in [(-14.0, 3), (14.0, 3), (0.7, 0)] {
+            let mut rig = Rig::new(3);
+            rig.run(3 * SLOT, |_| Some(0));
+            rig.now = rig.poll.next_due();
+            assert_eq!(rig.poll.take_due(rig.now, rig.clock(), seems_ahead_s).len(), questions);
+        }
+    }
+
+    /// After a round in which the first peers answer, with clocks that are so many milliseconds behind.
+    fn answered_by(peers: u32, behind_ms: &[u32], round_trip: Duration) -> (Rig, PeersClocks) {
+        let mut rig = Rig::new(peers);
+        rig.run(SLOT, |_| None);
+        for (node, behind) in (0..).zip(behind_ms) {
+            rig.poll.answered(rig.now, NodeId(node), rig.clock() - *behind * MS, round_trip);
+        }
+        let clocks = rig.poll.clocks(rig.now).unwrap();
+        (rig, clocks)
+    }
+
+    #[test]
+    fn only_over_half_of_the_answers_call_our_clock_fast_and_they_are_asked_until_they_agree() {
+        for (behind_ms, told) in [(&[9000, 0][..], 0), (&[9000, 9000], 9), (&[9000, 0, 7000], 7)] {
+            let (mut rig, clocks) = answered_by(behind_ms.len() as u32, behind_ms, Duration::ZERO);
+            assert_eq!((rig.clock() - clocks.earliest).as_secs(), told);
+            rig.run(2 * SLOT, |_| None);
+            assert_eq!(rig.run(2 * SLOT, |_| Some(0)) > 0, told > 0);
+            assert!(rig.poll.clocks(rig.now).unwrap().earliest >= rig.clock());
+        }
+    }
+
+    #[test]
+    fn it_takes_half_of_the_peers_to_confirm_the_time() {
+        use Backing::*;
+        for (peers, answers, backing) in [
+            (4, 1, Few),
+            (3, 1, Few),
+            (99, 15, Few),
+            (1, 1, Weak),
+            (2, 1, Weak),
+            (4, 2, Firm),
+            (99, 16, Firm),
+        ] {
+            assert_eq!(answered_by(peers, &vec![0; answers], MS).1.backing, backing, "{answers} of {peers}");
+        }
+    }
+
+    #[test]
+    fn an_answer_that_was_long_on_its_way_back_does_not_put_the_latest_time_back() {
+        let (rig, clocks) = answered_by(1, &[450], 450 * MS);
+        assert_eq!(clocks.latest, rig.clock());
+    }
+
+    #[test]
+    fn a_word_from_earlier_in_this_boot_yields_only_to_enough_peers() {
+        let slow =
+            |peers, answers| PeersTime::Told(answered_by(peers, &vec![9000; answers], Duration::ZERO).1);
+        let (now, then) = (TODAY + SLOT, TODAY + SLOT - 9000 * MS);
+        let latest = |told, clock| weigh(told, Some(now), clock).told().map(|it| it.latest);
+        assert_eq!(latest(PeersTime::Alone, then), Some(now));
+        assert_eq!(latest(slow(4, 1), then), Some(now));
+        assert_eq!(latest(slow(1, 1), now), Some(now));
+        assert_eq!(latest(slow(1, 1), then), Some(then), "the only peer cannot take back a wrong word");
+        assert_eq!(latest(slow(2, 2), now), Some(then));
     }
 }

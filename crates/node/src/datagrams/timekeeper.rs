@@ -8,7 +8,7 @@ use net::Socket;
 use tokio::time::{Sleep, sleep};
 use types::{FeedKind, NodeId};
 
-use super::time_poll::TimePoll;
+use super::time_poll::{TimePoll, steady_time};
 use crate::{Contact, Handle};
 
 pub(super) struct Timekeeper {
@@ -21,7 +21,7 @@ pub(super) struct Timekeeper {
 impl Timekeeper {
     /// From now on, signers wait for it.
     pub(super) fn new(node: Handle) -> Self {
-        let mut poll = TimePoll::new(node.chain().spec().slot_duration(), Instant::now());
+        let mut poll = TimePoll::new(node.chain().spec().slot_duration(), steady_time());
         // The roster comes with the first slot's committees, and a lone node's signer need not wait for those.
         let network = node.network();
         let may_grow = network.spec.feed == FeedKind::External || !network.changes.is_empty();
@@ -41,21 +41,22 @@ impl Timekeeper {
     }
 
     pub(super) fn answered(&mut self, node: NodeId, time: Duration, round_trip: Duration) {
-        self.poll.answered(Instant::now(), node, time, round_trip);
+        self.poll.answered(steady_time(), node, time, round_trip);
         self.publish();
     }
 
     /// Asks what is due, and sees to it that the task is woken when more is.
     pub(super) fn poll(&mut self, socket: &mut Socket, seems_ahead_s: f64, cx: &mut Context<'_>) {
         while self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
-            let due = self.poll.take_due(Instant::now(), self.node.clock().unix_time(), seems_ahead_s);
+            let due = self.poll.take_due(steady_time(), self.node.clock().unix_time(), seems_ahead_s);
             due.into_iter().for_each(|node| socket.ask_time(node));
-            self.timer.iter_mut().for_each(|timer| timer.as_mut().reset(self.poll.next_due().into()));
+            let next = Instant::now() + self.poll.next_due().since(steady_time());
+            self.timer.iter_mut().for_each(|timer| timer.as_mut().reset(next.into()));
             self.publish();
         }
     }
 
     fn publish(&self) {
-        *self.node.0.peers_time.lock() = self.poll.tally(Instant::now());
+        *self.node.0.peers_time.lock() = self.poll.tally(steady_time());
     }
 }

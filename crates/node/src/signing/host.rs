@@ -7,7 +7,7 @@ use chain::{Feed, Monotonic, Registry};
 use protocol::{Origin, SlotView, Source, Time, Value, Verdict};
 use signer::service::Mailbox;
 use signer::worker::Host;
-use signer::{Ballot, Duty, Latest, Progress, Reached, Refusal, Signer};
+use signer::{Ballot, Duty, Latest, PeersWord, Progress, Refusal, Signer};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
@@ -31,6 +31,8 @@ pub(super) struct NodeHost {
     runtime: tokio::runtime::Handle,
     tap: Option<Tap>,
     has_keystores: bool,
+    /// Whether the node has done asking its peers the time.
+    is_time_told: bool,
     /// The registry in which our keys were last looked for, and the validators found so far.
     registry: Weak<Registry>,
     validators: Vec<ValidatorIndex>,
@@ -56,6 +58,7 @@ impl NodeHost {
             runtime,
             tap,
             has_keystores,
+            is_time_told: false,
             registry: Weak::new(),
             validators: Vec::new(),
             sending,
@@ -124,11 +127,12 @@ impl Host for NodeHost {
         Vec::from_iter(bounds.map(|bounds| Latest { time: bounds.end, asked_at, heard_at: monotonic() }))
     }
 
-    fn peers_time(&mut self, monotonic: &signer::Clock<Monotonic>) -> Option<Vec<Reached>> {
-        // In this order, a pause in between can only raise the floor.
-        let by = monotonic();
-        let word = self.node.peers_time().map(|time| Reached { time, by });
-        (!word.holds_up(self.has_keystores)).then(|| Vec::from_iter(word.told()))
+    fn peers_time(&mut self, monotonic: &signer::Clock<Monotonic>) -> Option<Vec<PeersWord>> {
+        let (asked_at, told) = (monotonic(), self.node.peers_clocks());
+        let word = told.told().map(|clocks| clocks.word(asked_at..monotonic(), self.has_keystores));
+        // A signer that began on a roster of one goes on when that gains a node which is not up yet.
+        self.is_time_told |= !told.holds_up(self.has_keystores);
+        self.is_time_told.then(|| Vec::from_iter(word))
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

@@ -1,4 +1,4 @@
-//! A machine that is restored without its disk, with its clock and its chain client behind alike. Only its peers know.
+//! A machine that loses its disk, with its clock and its chain client wrong alike. Only its peers know.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,12 +13,12 @@ use types::{AttestationData, Slot, ValidatorIndex};
 
 use crate::keymanager::{stored, with_keystores};
 use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell_epochs};
-use crate::support::{http, refuses, sealcast, unix_time, wait_for};
+use crate::support::{http, refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
 /// The first key of the node's own signer, and of the remote one.
 const KEYS: [ValidatorIndex; 2] = [ValidatorIndex(0), ValidatorIndex(8)];
-const SLOTS_BEHIND: u32 = 4;
+const SLOTS_BEHIND: i64 = 4;
 
 /// Each key's votes, over all lives.
 #[derive(Clone, Default)]
@@ -54,7 +54,7 @@ struct Life<'a> {
     votes: &'a Votes,
     remote: &'a signer::Settings,
     head: u32,
-    slots_behind: u32,
+    slots_behind: i64,
 }
 
 impl Life<'_> {
@@ -66,10 +66,14 @@ impl Life<'_> {
 
     /// Runs until each has said that it let a slot pass for want of the time.
     fn waits_for_the_time(&self) {
+        self.lets_a_slot_pass("time_unconfirmed");
+    }
+
+    fn lets_a_slot_pass(&self, reason: &str) {
         let cast = || KEYS.map(|key| self.votes.of(key));
         let says_so = |url: &String| {
             let metrics = http().get(url).send().and_then(|reply| reply.text()).unwrap_or_default();
-            metrics.lines().any(|line| line.contains("time_unconfirmed") && !line.ends_with(" 0"))
+            metrics.lines().any(|line| line.contains(reason) && !line.ends_with(" 0"))
         };
         let before = cast();
         run(self, |metrics| cast() != before || metrics.iter().all(says_so));
@@ -79,7 +83,9 @@ impl Life<'_> {
 
 /// `is_over` is given the URLs of both signers' metrics.
 fn run(&Life { net, votes, remote, head, slots_behind }: &Life, is_over: impl Fn(&[String]) -> bool) {
-    let (behind, address) = (net.network.spec.slot_duration() * slots_behind, free_address());
+    let behind_us = net.network.spec.slot_duration().as_micros() as i64 * slots_behind;
+    let (clock, address) = (Clock::skewed(move || -behind_us), free_address());
+    let remote_clock = clock.clone();
     let metrics = [net.url(0, "/metrics"), format!("http://{address}/metrics")];
     let apart = signer::remote::Config {
         network: net.configs[0].network.clone(),
@@ -93,13 +99,13 @@ fn run(&Life { net, votes, remote, head, slots_behind }: &Life, is_over: impl Fn
     let ((stop_node, node_stopped), (stop_signer, signer_stopped)) =
         (oneshot::channel::<()>(), oneshot::channel::<()>());
     let mut hooks = Hooks {
-        clock: Clock::skewed(move || -(behind.as_micros() as i64)),
+        clock: clock.clone(),
         shutdown: Some(Box::pin(async { drop(node_stopped.await) })),
         ..Hooks::default()
     };
     hooks.signer.observer = Some(votes.observer());
     let remote_hooks = signer::remote::Hooks {
-        clock: Some(Arc::new(move || unix_time() - behind)),
+        clock: Some(Arc::new(move || remote_clock.unix_time())),
         observer: Some(votes.observer()),
         ..Default::default()
     };
@@ -111,7 +117,7 @@ fn run(&Life { net, votes, remote, head, slots_behind }: &Life, is_over: impl Fn
             Runtime::new().unwrap().block_on(running).unwrap();
         });
         wait_for("votes", || {
-            let Slot(slot) = net.network.spec.slot_at(unix_time() - behind).unwrap();
+            let Slot(slot) = net.network.spec.slot_at(clock.unix_time()).unwrap();
             tell_epochs(net, &[0], Some(slot), &[]);
             let value = CHAIN.value(&net.network.spec, Slot(slot), head);
             post_slot(net, 0, &json!({"slot": slot.to_string(), "values": [value]}));
@@ -190,5 +196,17 @@ fn a_restart_needs_no_peer_and_goes_by_their_time_though_the_clock_is_put_back_a
     fs::create_dir(net.path("node-1")).unwrap();
     fs::copy(net.path("node-0/known-time"), net.path("node-1/known-time")).unwrap();
     Life { net: &net, votes, remote, head: 1, slots_behind: SLOTS_BEHIND }.votes_in(1);
+    votes.assert_one_a_slot();
+}
+
+#[test]
+fn neither_kind_of_signer_votes_in_slots_that_have_not_come_for_the_peer_and_both_do_once_the_clock_is_right()
+{
+    let (mut net, votes) = (network(), &Votes::default());
+    let remote = &keystores(&mut net);
+    start_the_peer(&mut net);
+    let fast = Life { net: &net, votes, remote, head: 0, slots_behind: -60 };
+    fast.lets_a_slot_pass("ahead_of_peers");
+    Life { head: 1, slots_behind: 0, ..fast }.votes_in(1);
     votes.assert_one_a_slot();
 }

@@ -229,7 +229,7 @@ async fn import(State(api): State<Api>, request: Request) -> Reply {
         stream::iter(keystores.into_iter().zip(passwords)).map(begin).buffered(at_once).collect().await;
     let mut keys = api.keys.lock_owned().await;
     let statuses =
-        blocking(move || keys.import(&api.signer, newcomers, history, || api.watch.first_epoch())).await??;
+        blocking(move || keys.import(&api.signer, newcomers, history, || api.watch.begin())).await??;
     Ok(Json(json!({"data": listed(&statuses)})))
 }
 

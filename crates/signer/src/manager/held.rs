@@ -9,7 +9,7 @@
 //!
 //! Calls wait for the disk and for the signer's thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,11 +38,11 @@ pub type KeyCounts = Family<[(&'static str, &'static str); 1], Gauge>;
 #[strum(serialize_all = "snake_case")]
 enum State {
     Signing,
-    /// It has not been seen in `quiet` epochs, from `since` on.
+    /// It has been here `since` then, and was not seen in the `quiet` epochs.
     Watching {
         key: Box<Key>,
-        since: Epoch,
-        quiet: u64,
+        since: Instant,
+        quiet: BTreeSet<Epoch>,
     },
     /// It does not sign: it was seen elsewhere, it has left with an export, or storing or removing it failed.
     Withheld,
@@ -106,7 +106,7 @@ impl HeldKeys {
         folder: Option<Folder>,
         network: Hash256,
         data_dir: &Path,
-        watch_from: Option<Epoch>,
+        watch_from: Option<Instant>,
     ) -> (Self, Vec<Key>) {
         let mut retired = FxHashSet::from_iter(beside_record.retired(network, data_dir));
         folder.iter().flat_map(Folder::opened).for_each(|it| _ = retired.remove(&it.key.name()));
@@ -173,7 +173,7 @@ impl HeldKeys {
         signer: &Mailbox,
         newcomers: Vec<Result<Newcomer, String>>,
         history: Option<Interchange>,
-        watch_from: impl FnOnce() -> Option<Epoch>,
+        watch_from: impl FnOnce() -> Option<Instant>,
     ) -> Result<Vec<Status>, Failure> {
         let _lock = self.folder.as_ref().and_then(Folder::keep_locked);
         self.folder.iter().try_for_each(Folder::check_password).map_err(Failure::Password)?;
@@ -294,28 +294,34 @@ impl HeldKeys {
         Ok((statuses, history))
     }
 
-    /// The keys that are being watched for in this epoch.
-    pub(super) fn watched_in(&self, epoch: Epoch) -> Vec<PublicKeyBytes> {
+    /// The keys that are being watched for, and came at a moment that `counts`.
+    pub(super) fn watched(&self, counts: impl Fn(Instant) -> bool) -> Vec<PublicKeyBytes> {
         let watched = self
             .held
             .iter()
-            .filter(|(_, it)| matches!(it.state, State::Watching { since, .. } if since <= epoch));
+            .filter(|(_, it)| matches!(it.state, State::Watching { since, .. } if counts(since)));
         watched.map(|(key, _)| PublicKeyBytes(*key)).collect()
     }
 
-    /// None of the watched keys voted in this epoch. Starts those that have now been quiet for `enough`.
-    pub(super) fn note_quiet(&mut self, signer: &Mailbox, epoch: Epoch, enough: u64) -> Result<(), Failure> {
+    /// None of the watched keys voted in this epoch. Starts and returns those that have now been quiet for `enough`, from
+    /// the `first_epoch` that began after they came.
+    pub(super) fn note_quiet(
+        &mut self,
+        signer: &Mailbox,
+        epoch: Epoch,
+        enough: u64,
+        first_epoch: impl Fn(Instant) -> Epoch,
+    ) -> Result<Vec<PublicKeyBytes>, Failure> {
         let mut ready = Vec::new();
         for held in self.held.values_mut() {
-            if let State::Watching { key, since, quiet } = &mut held.state
-                && *since <= epoch
-            {
-                (*since, *quiet) = (epoch + 1, *quiet + 1);
-                ready.extend((*quiet >= enough).then(|| Key::clone(key)));
+            if let State::Watching { key, since, quiet } = &mut held.state {
+                quiet.insert(epoch);
+                quiet.retain(|it| (first_epoch(*since)..=epoch).contains(it));
+                ready.extend((quiet.len() as u64 >= enough).then(|| Key::clone(key)));
             }
         }
+        let names: Vec<_> = ready.iter().map(Key::name).collect();
         if !ready.is_empty() {
-            let names: Vec<_> = ready.iter().map(Key::name).collect();
             signer.call(move |signer| signer.add_keys(ready))??;
             names
                 .iter()
@@ -323,13 +329,13 @@ impl HeldKeys {
             info!(keys = names.len(), "these keys were not seen elsewhere, and begin to sign");
             self.count();
         }
-        Ok(())
+        Ok(names)
     }
 
     /// Some watched keys voted. Whoever has those may have the others too, so no key that is waiting starts,
-    /// whenever it came.
-    pub(super) fn note_seen(&mut self, epoch: Epoch, seen: &[PublicKeyBytes]) {
-        let watched = self.watched_in(Epoch::MAX);
+    /// whenever it came. The `stopped` had passed, and were taken from the signer again.
+    pub(super) fn note_seen(&mut self, epoch: Epoch, seen: &[PublicKeyBytes], stopped: Vec<PublicKeyBytes>) {
+        let watched = [self.watched(|_| true), stopped].concat();
         watched
             .iter()
             .for_each(|key| _ = self.held.entry(key.0).and_modify(|held| held.state = State::Withheld));
@@ -377,10 +383,10 @@ fn stop_signing(signer: &Mailbox, keys: Arc<[PublicKeyBytes]>) -> Result<Interch
 }
 
 /// A new key's state. If it may sign, it goes into `ready`.
-fn admit(key: Key, watch_from: Option<Epoch>, ready: &mut Vec<Key>) -> State {
+fn admit(key: Key, watch_from: Option<Instant>, ready: &mut Vec<Key>) -> State {
     let Some(since) = watch_from else {
         ready.push(key);
         return State::Signing;
     };
-    State::Watching { key: key.into(), since, quiet: 0 }
+    State::Watching { key: key.into(), since, quiet: BTreeSet::new() }
 }

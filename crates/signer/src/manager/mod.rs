@@ -60,7 +60,7 @@ impl KeyManager {
             folder,
             spec.genesis_validators_root,
             data_dir,
-            watch.first_epoch(),
+            watch.begin(),
         );
         Ok((KeyManager { keys, ready, server, watch, vouches }, lock.flatten()))
     }

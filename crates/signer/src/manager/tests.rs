@@ -1,6 +1,7 @@
 //! What the Keymanager API says, against what the next start finds.
 
 mod kept;
+mod watched;
 
 use std::fs;
 use std::path::PathBuf;
@@ -112,7 +113,7 @@ impl Machine {
 
     fn import(&self, life: &mut Life, is_watched: bool) -> Status {
         let newcomer = life.keys.folder().unwrap().opener()(&self.keystore, Password::new("hush")).unwrap();
-        let watch_from = || is_watched.then_some(self.slot.load(Relaxed) + 1);
+        let watch_from = || is_watched.then(std::time::Instant::now);
         life.keys.import(life.service.mailbox(), vec![Ok(newcomer)], None, watch_from).unwrap().remove(0)
     }
 
@@ -246,8 +247,8 @@ fn a_key_that_came_in_a_later_lot_is_withheld_with_one_that_is_seen() {
     let machine = Machine::new();
     let mut life = machine.start("data").unwrap();
     assert_eq!(machine.import(&mut life, true), Status::Imported);
-    life.keys.note_seen(5, &[PublicKeyBytes([7; 48])]);
-    life.keys.note_quiet(life.service.mailbox(), 6, 1).unwrap();
+    life.keys.note_seen(5, &[PublicKeyBytes([7; 48])], Vec::new());
+    life.keys.note_quiet(life.service.mailbox(), 6, 1, |_| 6).unwrap();
     assert_eq!(life.holds(), (1, 0));
 }
 

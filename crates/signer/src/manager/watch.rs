@@ -1,12 +1,15 @@
 //! Watching for a signer's keys elsewhere before they sign: doppelganger protection.
 //!
 //! Only whole epochs count that began after the key came, so a signer never takes its own earlier votes for
-//! another's. An epoch that the node could not see does not count either. A quiet watch proves nothing of a signer
+//! another's. That moment is worked out at each look, from the latest that the signer's time can be, since its clock may
+//! have been wrong when the key came. An epoch that the node could not see does not count either. A quiet watch proves nothing of a signer
 //! that is down or cut off, or that is watching at the same time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -33,6 +36,9 @@ pub trait Lookout: Send + Sync {
     ) -> impl Future<Output = Result<Vec<PublicKeyBytes>>> + Send;
 }
 
+/// The keys that have passed the watch, by the epoch in which they did, until they have signed.
+type Passed = BTreeMap<Epoch, Vec<PublicKeyBytes>>;
+
 #[derive(Clone)]
 pub(super) struct Watch {
     pub(super) spec: Spec,
@@ -42,13 +48,12 @@ pub(super) struct Watch {
 }
 
 impl Watch {
-    /// The first epoch in which to watch for a key that comes now, if there is a watch.
-    pub(super) fn first_epoch(&self) -> Option<Epoch> {
-        let latest = self.spec.slot_at((self.clock)() + CLOCK_MARGIN);
-        (self.epochs > 0).then(|| latest.map_or(0, |slot| self.spec.epoch_of(slot) + 1))
+    /// The moment from which to watch for a key that comes now, if there is a watch.
+    pub(super) fn begin(&self) -> Option<Instant> {
+        (self.epochs > 0).then(Instant::now)
     }
 
-    /// The latest epoch that has ended, by the node's clock too if that is not far behind.
+    /// The epoch to look at. By our clock it has ended, and by the node's too if that is not far behind.
     fn last_ended(&self) -> Option<Epoch> {
         let margin = CLOCK_MARGIN.min(self.spec.slot_duration() / 4);
         self.spec
@@ -58,23 +63,30 @@ impl Watch {
 
     /// Looks at each epoch as it ends. It returns only if there is no watch.
     pub(super) async fn keep(&self, keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox, lookout: impl Lookout) {
-        let Some(first_epoch) = self.first_epoch() else { return };
-        info!(first_epoch, epochs = self.epochs, "watching for the keys elsewhere before they sign");
-        let mut looked_at = None;
+        if self.epochs == 0 {
+            return;
+        }
+        info!(epochs = self.epochs, "watching for the keys elsewhere before they sign");
+        let (mut looked_at, mut passed) = (None, Passed::new());
         loop {
             sleep(self.spec.slot_duration() / 16).await;
             let Some(epoch) = self.last_ended().filter(|epoch| looked_at.replace(*epoch) != Some(*epoch))
             else {
                 continue;
             };
-            let mut looked = self.look(epoch, keys, signer, &lookout).await;
+            let mut look = async || {
+                let again = look_again(epoch, keys, signer, &lookout, &mut passed).await;
+                passed.entry(epoch + 1).or_default().extend(self.look(epoch, keys, signer, &lookout).await?);
+                again
+            };
+            let mut looked = look().await;
             // A doubt may pass: a node's clock may be behind, or a beacon chain's next blocks may yet hold the votes.
             while looked.is_err() {
                 sleep(self.spec.slot_duration() / 2).await;
                 if self.last_ended() != Some(epoch) {
                     break;
                 }
-                looked = self.look(epoch, keys, signer, &lookout).await;
+                looked = look().await;
             }
             if let Err(error) = looked {
                 warn!(
@@ -86,24 +98,64 @@ impl Watch {
         }
     }
 
+    /// Returns the keys that have now passed.
     async fn look(
         &self,
         epoch: Epoch,
         keys: &Arc<Mutex<HeldKeys>>,
         signer: &Mailbox,
         lookout: &impl Lookout,
-    ) -> Result<()> {
-        let watched = keys.lock().await.watched_in(epoch);
+    ) -> Result<Vec<PublicKeyBytes>> {
+        if keys.lock().await.watched(|_| true).is_empty() {
+            return Ok(Vec::new());
+        }
+        // In this order, a pause in between can only make the keys seem younger.
+        let (now, time, first_slot) =
+            signer.ask(|signer| (Instant::now(), signer.horizon.time(), signer.horizon.first_slot())).await?;
+        let spec = self.spec.clone();
+        let first_epoch = move |came: Instant| {
+            let came_in = spec.slot_at(time.latest.saturating_sub(now.duration_since(came)));
+            came_in.max(first_slot.checked_sub(1)).map_or(0, |slot| spec.epoch_of(slot) + 1)
+        };
+        let watched = keys.lock().await.watched(|came| first_epoch(came) <= epoch);
         if watched.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let seen = lookout.voters(epoch, &watched).await?;
+        let earliest = time.earliest.context("the chain or the node's peers have not told the time yet")?;
         let (mut keys, signer, enough) = (keys.clone().lock_owned().await, signer.clone(), self.epochs);
-        if seen.is_empty() {
-            spawn_blocking(move || keys.note_quiet(&signer, epoch, enough)).await??;
-        } else {
-            keys.note_seen(epoch, &seen);
+        if !seen.is_empty() {
+            keys.note_seen(epoch, &seen, Vec::new());
+            return Ok(Vec::new());
         }
-        Ok(())
+        let has_ended = self.spec.slot_at(earliest) >= Some(self.spec.first_slot(epoch + 1));
+        ensure!(has_ended, "it has not ended by the time that the chain and the node's peers tell");
+        Ok(spawn_blocking(move || keys.note_quiet(&signer, epoch, enough, first_epoch)).await??)
     }
+}
+
+/// Looks for the keys that have passed and still wait, as for the next epoch or a vouch.
+async fn look_again(
+    epoch: Epoch,
+    keys: &Arc<Mutex<HeldKeys>>,
+    signer: &Mailbox,
+    lookout: &impl Lookout,
+    passed: &mut Passed,
+) -> Result<()> {
+    passed.retain(|_, lot| !lot.is_empty());
+    for (&since, lot) in passed.iter_mut() {
+        let all = lot.clone();
+        *lot = signer.ask(move |signer| signer.idle_since(since, &all)).await?;
+    }
+    let waiting = Vec::from_iter(passed.range(..=epoch).flat_map(|(_, lot)| lot).copied());
+    if waiting.is_empty() {
+        return Ok(());
+    }
+    let seen = lookout.voters(epoch, &waiting).await?;
+    if !seen.is_empty() {
+        let mut keys = keys.lock().await;
+        let stopped = signer.ask(move |signer| signer.drop_keys(&waiting)).await?;
+        keys.note_seen(epoch, &seen, stopped);
+    }
+    Ok(())
 }

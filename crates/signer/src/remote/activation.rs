@@ -46,7 +46,8 @@ pub async fn not_yet_active(
         // A beacon chain's head state lists an activation four epochs ahead, but may itself be old.
         let has_head = node.sync_distance().await?.is_some_and(|slots| slots <= spec.slots_per_epoch);
         let listed = node.validators::<Listed>(keys).await?.filter(|_| has_head);
-        let peers = (!status.peers.holds_up(true)).then(|| status.peers.told().unwrap_or_default());
+        let peers = (!status.peers.holds_up(true))
+            .then(|| status.peers.told().map(|it| it.latest).unwrap_or_default());
         let latest = status.bounds.zip(peers).map(|(bounds, peers)| clock().max(bounds.end).max(peers));
         let latest = latest.and_then(|time| spec.slot_at(time.saturating_add(CLOCK_MARGIN)));
         let epoch = spec.epoch_of(status.slot);

@@ -25,7 +25,7 @@ use types::{
 
 use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, SINGLES};
 use super::gateway::{Gateways, Way};
-use super::host::{Duties, Knowledge, Parcel};
+use super::host::{Duties, Knowledge, Parcel, Question};
 use super::metrics::Metrics;
 use super::status::Status;
 use super::witness::{TIME_KEEPS, Witness};
@@ -182,11 +182,11 @@ impl Follower {
 
     async fn read_heads(&self) -> Result<Infallible> {
         loop {
-            let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
+            let asked = Question { key_changes: self.knowledge.key_changes(), at: (self.monotonic)() };
             let Some(slot) = self.current_slot() else {
                 // The development chain is nothing but the clock. Any other must speak for itself.
                 if self.spec.feed == FeedKind::Development {
-                    self.knowledge.hear(Progress::default(), None, key_changes, asked_at);
+                    self.hear(Progress::default(), None, asked);
                 }
                 self.sleep_towards(self.spec.slot_start(Slot(0))).await;
                 continue;
@@ -201,14 +201,14 @@ impl Follower {
                     || status.slot.saturating_add(status.unsure_by) <= slot + 1
             };
             if let Some(status) = self.node.status().await?.filter(is_credible) {
-                self.witness().note(&status, key_changes, asked_at);
+                self.witness().note(&status, asked.at);
                 let progress =
                     Progress { slot: Some(status.slot), unsure_by: status.unsure_by, source: None };
                 let progress = progress.within(&self.spec, status.bounds.as_ref());
                 let chain_slot = progress.slot.unwrap_or(status.slot);
                 // At once, since the head waits for the slot's block, and that may be waiting for our signature.
                 if chain_slot > Slot(0) {
-                    self.knowledge.hear(progress, None, key_changes, asked_at);
+                    self.hear(progress, None, asked);
                 }
                 // With the head we stop asking for this slot, so what the signer needs besides must be known by then.
                 let knows_time = status.bounds.is_some() && self.knowledge.peers_time().is_some();
@@ -223,12 +223,16 @@ impl Follower {
                 let source = head.as_ref().map(|head| head.source.epoch);
                 // A node whose feed has said nothing yet answers 0, which must not pass for catching up.
                 if chain_slot > Slot(0) || head.is_some() {
-                    self.knowledge.hear(Progress { source, ..progress }, head, key_changes, asked_at);
+                    self.hear(Progress { source, ..progress }, head, asked);
                     self.signer.wake();
                 }
             }
             sleep(RETRY_EVERY).await;
         }
+    }
+
+    fn hear(&self, progress: Progress, head: Option<AttestationData>, asked: Question) {
+        self.knowledge.hear(progress, head, asked, || self.current_slot().unwrap_or_default());
     }
 
     /// This node's, unless that lacks the slot's block and another node has come further on the same fork.

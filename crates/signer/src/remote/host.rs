@@ -1,5 +1,6 @@
 //! What the nodes have told us, as the signer's thread reads it.
 
+use std::cmp::{Reverse, max_by_key};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
@@ -19,7 +20,10 @@ use types::{
 use super::client::Announcement;
 use super::metrics::Metrics;
 use crate::worker::Host;
-use crate::{Ballot, Clock, Duty, Key, Latest, Membership, PeersTime, Progress, Reached, Refusal, Signer};
+use crate::{
+    Backing, Ballot, Clock, Duty, Key, Latest, Membership, PeersClocks, PeersTime, PeersWord, Progress,
+    Reached, Refusal, Signer,
+};
 
 /// What the signer has released, on its way to a node.
 #[derive(Default)]
@@ -34,6 +38,8 @@ pub(super) struct Parcel {
 const EPOCHS_KEPT: usize = 3;
 /// The running slot's, and one that a slow node gives after its slot has ended.
 const HEADS_KEPT: usize = 2;
+/// A node that runs tells the time eight times a slot, so one that has not for this long has gone.
+const GONE_AFTER: Duration = Duration::from_secs(4);
 
 /// An epoch's duties.
 pub(super) struct Duties {
@@ -53,14 +59,31 @@ pub(super) struct Knowledge {
     pub has_keystores: bool,
 }
 
+/// When a node was asked.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Question {
+    /// How often the keys had changed.
+    pub key_changes: u64,
+    pub at: Monotonic,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
+    word: PeersWord,
+    /// Whether more than a [few](Backing::Few) peers have had a say in it.
+    is_enough: bool,
+    at: Monotonic,
+}
+
 struct Known {
-    progress: Option<Progress>,
-    /// When the oldest report in it was asked for.
-    asked_at: Option<Monotonic>,
+    /// All reports in one, and the first question that was answered after the latest change of keys that has had one.
+    progress: Option<(Progress, Question)>,
     /// Each node's last word on how late it can be, by its place in the list.
     latest: BTreeMap<usize, Latest>,
-    /// The last word of each node's peers, once any node has done asking them.
-    peers_time: Option<BTreeMap<usize, Reached>>,
+    /// The last word of each node's peers.
+    peers_time: BTreeMap<usize, Heard>,
+    /// Whether any node has done asking its peers.
+    is_time_told: bool,
     heads: BTreeMap<Slot, AttestationData>,
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How many of the keys have one.
@@ -78,9 +101,9 @@ impl Knowledge {
         let indices = keys.iter().map(|key| (key.public().into(), None)).collect();
         let known = Mutex::new(Known {
             progress: None,
-            asked_at: None,
             latest: BTreeMap::new(),
-            peers_time: None,
+            peers_time: BTreeMap::new(),
+            is_time_told: false,
             heads: BTreeMap::new(),
             indices,
             validators: 0,
@@ -99,25 +122,25 @@ impl Knowledge {
         self.known.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// `key_changes` is that count as it was when the node was asked, and `asked_at` the monotonic time.
+    /// Takes a report. `now` gives our clock's slot. An answer to a question from before the keys changed
+    /// serves the keys that were there, and only new ones wait for the next.
     pub(super) fn hear(
         &self,
         progress: Progress,
         head: Option<AttestationData>,
-        key_changes: u64,
-        asked_at: Monotonic,
+        asked: Question,
+        now: impl FnOnce() -> Slot,
     ) {
         let mut known = self.lock();
-        if key_changes != known.key_changes {
-            return;
-        }
         // The signer may not have read the last report yet, and goes by the highest of all.
-        let old = known.progress.unwrap_or(progress);
-        known.asked_at = Some(known.progress.and(known.asked_at).map_or(asked_at, |old| old.min(asked_at)));
+        let (old, first) = known.progress.unwrap_or((progress, asked));
+        let asked = max_by_key(first, asked, |it| (it.key_changes, Reverse(it.at)));
         let latest = |it: Progress| it.slot.map(|slot| slot.saturating_add(it.unsure_by));
         let slot = old.slot.max(progress.slot);
         let unsure_by = latest(old).max(latest(progress)).and_then(|latest| latest.since(slot?)).unwrap_or(0);
-        known.progress = Some(Progress { slot, unsure_by, source: old.source.max(progress.source) });
+        // A report that was ahead must not open those slots when our clock leaps too. Nodes are asked in every slot.
+        let all = Progress { slot, unsure_by, source: old.source.max(progress.source) }.up_to(now());
+        known.progress = Some((all, asked));
         if let Some(head) = head {
             let slot = head.slot;
             known.heads.entry(slot).or_insert(head);
@@ -125,36 +148,56 @@ impl Knowledge {
         }
     }
 
+    /// The reports, for the signer. Slots in doubt are given once: it keeps what they bar, and they say nothing of later keys.
+    fn read_progress(&self) -> Option<(Progress, Monotonic)> {
+        let mut known = self.lock();
+        let (progress, asked) = known.progress.as_mut()?;
+        Some((Progress { unsure_by: std::mem::take(&mut progress.unsure_by), ..*progress }, asked.at))
+    }
+
     /// Call it before [`Self::hear`] with the rest of that answer. Two questions can be under way, and the earlier one's
     /// answer must not lower the bound that the later one's gave.
-    pub(super) fn bound(&self, rank: usize, latest: Latest, key_changes: u64) {
+    pub(super) fn bound(&self, rank: usize, latest: Latest) {
         let mut known = self.lock();
         let is_overtaken = known
             .latest
             .get(&rank)
             .is_some_and(|held| held.asked_at > latest.asked_at && held.time >= latest.time);
-        if key_changes == known.key_changes && !is_overtaken {
+        if !is_overtaken {
             known.latest.insert(rank, latest);
         }
     }
 
     /// Takes a word that was given within the monotonic times `given`. A node that has restarted, or has lost its peers,
     /// takes back nothing that they said.
-    pub(super) fn hear_peers(&self, rank: usize, word: PeersTime, given: Range<Monotonic>) {
-        if !word.holds_up(self.has_keystores) {
-            let mut known = self.lock();
-            let words = known.peers_time.get_or_insert_default();
-            if let Some(time) = word.told() {
-                // It moves the last word no further than it must, so a slow answer neither bars more nor less.
-                let expected = words.get(&rank).map(|last| last.by.when(last.time, time));
-                let by = expected.unwrap_or_default().min(given.end).max(given.start);
-                words.insert(rank, Reached { time, by });
-            }
+    pub(super) fn hear_peers(&self, rank: usize, told: PeersTime<PeersClocks>, given: Range<Monotonic>) {
+        let mut known = self.lock();
+        known.is_time_told |= !told.holds_up(self.has_keystores);
+        let Some(clocks) = told.told() else { return };
+        let (last, was_enough) =
+            known.peers_time.get(&rank).map_or((None, false), |it| (Some(it.word), it.is_enough));
+        // It moves the last word no further than it must, so a slow answer neither bars more nor less.
+        let near = |new: Reached, last: Option<Reached>| {
+            let expected = last.map_or(new.by, |last| last.by.when(last.time, new.time));
+            Reached { by: expected.min(given.end).max(given.start), ..new }
+        };
+        let is_enough = clocks.backing > Backing::Few;
+        let PeersWord { earliest, latest } = clocks.word(given.clone(), self.has_keystores);
+        let earliest = earliest.map(|it| near(it, last.and_then(|last| last.earliest)));
+        let mut word = PeersWord { earliest, latest: near(latest, last.map(|last| last.latest)) };
+        if let Some(last) = last.filter(|_| was_enough && !is_enough) {
+            word = PeersWord { latest: max_by_key(word.latest, last.latest, |it| it.at(given.end)), ..last };
         }
+        // What the peers have said since replaces what they told a node that has gone, as it would have there.
+        if let Some(age) = clocks.age.filter(|_| clocks.backing == Backing::Firm) {
+            known.peers_time.retain(|_, heard| given.start.since(heard.at) <= age.max(GONE_AFTER));
+        }
+        known.peers_time.insert(rank, Heard { word, is_enough: is_enough || was_enough, at: given.end });
     }
 
-    pub(super) fn peers_time(&self) -> Option<Vec<Reached>> {
-        Some(self.lock().peers_time.as_ref()?.values().copied().collect())
+    pub(super) fn peers_time(&self) -> Option<Vec<PeersWord>> {
+        let known = self.lock();
+        known.is_time_told.then(|| known.peers_time.values().map(|it| it.word).collect())
     }
 
     pub(super) fn latest(&self) -> Vec<Latest> {
@@ -171,7 +214,10 @@ impl Knowledge {
 
     pub(super) fn has_head(&self, slot: Slot) -> bool {
         let known = self.lock();
-        known.progress.is_some() && known.heads.contains_key(&slot)
+        let is_current = |(progress, asked): (Progress, Question)| {
+            progress.slot >= Some(slot) && asked.key_changes == known.key_changes
+        };
+        known.progress.is_some_and(is_current) && known.heads.contains_key(&slot)
     }
 
     pub(super) fn has_duties(&self, epoch: Epoch) -> bool {
@@ -207,9 +253,6 @@ impl Knowledge {
             keys.into_iter().map(|key| (key, known.indices.get(&key).copied().flatten())).collect();
         known.validators = known.indices.values().flatten().count();
         known.key_changes += 1;
-        // A new key takes its first report for the present. Ours is as old as our clock is slow.
-        known.progress = None;
-        known.latest.clear();
         self.keys_changed.notify_waiters();
     }
 
@@ -257,6 +300,8 @@ pub(super) struct RemoteHost {
     pub slot_length: Duration,
     /// Votes sent since the last log line.
     pub sent: usize,
+    /// When the progress that the signer last read was asked for.
+    pub asked_at: Option<Monotonic>,
     /// Dropped when the signer's thread ends.
     pub _running: oneshot::Sender<()>,
 }
@@ -274,18 +319,20 @@ impl RemoteHost {
 
 impl Host for RemoteHost {
     fn progress(&mut self) -> Option<Progress> {
-        self.knowledge.lock().progress
+        let (progress, asked_at) = self.knowledge.read_progress()?;
+        self.asked_at = Some(asked_at);
+        Some(progress)
     }
 
     fn progress_asked_at(&mut self) -> Option<Monotonic> {
-        self.knowledge.lock().asked_at
+        self.asked_at
     }
 
     fn latest(&mut self, _: &Clock<Monotonic>) -> Vec<Latest> {
         self.knowledge.latest()
     }
 
-    fn peers_time(&mut self, _: &Clock<Monotonic>) -> Option<Vec<Reached>> {
+    fn peers_time(&mut self, _: &Clock<Monotonic>) -> Option<Vec<PeersWord>> {
         self.knowledge.peers_time()
     }
 
@@ -352,6 +399,26 @@ impl Host for RemoteHost {
 mod tests {
     use super::*;
 
+    fn at(second: u64) -> Monotonic {
+        Monotonic(Duration::from_secs(second))
+    }
+
+    fn clocks(time: u64, backing: Backing, age: Option<u64>) -> PeersClocks {
+        let time = Duration::from_secs(time);
+        PeersClocks { earliest: time, latest: time, backing, age: age.map(Duration::from_secs) }
+    }
+
+    /// A report with its head, in the slot that our clock shows too.
+    fn report(knowledge: &Knowledge, slot: u64, key_changes: u64, asked_at: u64) -> Progress {
+        let (slot, source) = (Slot(slot), Some(slot - 1));
+        let (progress, head) = (
+            Progress { slot: Some(slot), unsure_by: 0, source },
+            AttestationData { slot, ..AttestationData::default() },
+        );
+        knowledge.hear(progress, Some(head), Question { key_changes, at: at(asked_at) }, || slot);
+        progress
+    }
+
     #[test]
     fn what_waits_for_a_node_that_is_away_holds_up_nothing_after_its_slot() {
         let (knowledge, parcel) = (Knowledge::new(&[]), Arc::new(Parcel::default()));
@@ -364,11 +431,7 @@ mod tests {
         let knowledge = Knowledge::new(&[]);
         let answers = [[100, 2, 3], [50, 1, 4], [60, 6, 7], [90, 5, 8]].map(|seconds| {
             let [time, asked_at, heard_at] = seconds.map(Duration::from_secs);
-            knowledge.bound(
-                0,
-                Latest { time, asked_at: Monotonic(asked_at), heard_at: Monotonic(heard_at) },
-                0,
-            );
+            knowledge.bound(0, Latest { time, asked_at: Monotonic(asked_at), heard_at: Monotonic(heard_at) });
             knowledge.latest()[0].time.as_secs()
         });
         assert_eq!(answers, [100, 100, 60, 90]);
@@ -380,10 +443,10 @@ mod tests {
         let ahead_after = |word: PeersTime<u64>, asked_at, heard_at| {
             knowledge.hear_peers(
                 0,
-                word.map(second),
+                word.map(|time| clocks(time, Backing::Firm, None)),
                 Monotonic(second(asked_at))..Monotonic(second(heard_at)),
             );
-            knowledge.peers_time().map(|words| (words[0].time - words[0].by.0).as_secs())
+            knowledge.peers_time().map(|words| words[0].latest.at(Monotonic::default()).as_secs())
         };
         assert_eq!(ahead_after(PeersTime::Asking, 0, 0), None);
         assert_eq!(ahead_after(PeersTime::Told(103), 1, 5), Some(102));
@@ -395,46 +458,51 @@ mod tests {
     }
 
     #[test]
-    fn a_new_key_is_told_nothing_that_was_asked_before_it_came() {
-        let (knowledge, at) =
-            (Knowledge::new(&[]), |slot| Progress { slot: Some(Slot(slot)), unsure_by: 0, source: None });
-        knowledge.hear(
-            at(5),
-            Some(AttestationData { slot: Slot(5), ..AttestationData::default() }),
-            0,
-            Monotonic::default(),
-        );
+    fn the_last_word_of_a_node_that_has_gone_yields_only_to_what_enough_peers_have_said_since() {
+        let knowledge = Knowledge::new(&[]).with_keystores(true);
+        let ahead_after = |rank, now, ahead, backing, age| {
+            knowledge.hear_peers(rank, PeersTime::Told(clocks(now + ahead, backing, age)), at(now)..at(now));
+            knowledge.peers_time().unwrap().iter().map(|it| it.latest.at(at(0)).as_secs()).max().unwrap()
+        };
+        assert_eq!(ahead_after(0, 10, 3600, Backing::Firm, Some(0)), 3600);
+        assert_eq!(ahead_after(0, 10, 0, Backing::Few, Some(0)), 3600, "a few have lifted the bar");
+        assert_eq!(ahead_after(1, 11, 0, Backing::Firm, Some(0)), 3600, "that node may still run");
+        assert_eq!(ahead_after(1, 60, 0, Backing::Firm, Some(55)), 3600, "older answers have lifted it");
+        assert_eq!(ahead_after(1, 60, 0, Backing::Weak, None), 3600, "the operator's word has lifted it");
+        assert_eq!(ahead_after(1, 60, 0, Backing::Few, Some(0)), 3600);
+        assert_eq!(ahead_after(1, 60, 0, Backing::Firm, Some(30)), 0);
+    }
+
+    #[test]
+    fn a_change_of_keys_drops_no_head_or_source_and_has_the_nodes_asked_again() {
+        let knowledge = Knowledge::new(&[]);
+        let unread = report(&knowledge, 5, 0, 1);
         knowledge.set_keys(Vec::new());
-        knowledge.hear(at(6), None, 0, Monotonic::default());
-        assert_eq!(knowledge.lock().progress, None);
-        assert!(!knowledge.has_head(Slot(5)), "the nodes must be asked again");
-        knowledge.hear(at(7), None, 1, Monotonic::default());
-        assert_eq!(knowledge.lock().progress, Some(at(7)));
+        assert_eq!(knowledge.read_progress(), Some((unread, at(1))));
+        let under_way = report(&knowledge, 6, 0, 2);
+        assert_eq!(knowledge.read_progress(), Some((under_way, at(1))), "new keys must see that it is old");
+        assert!(knowledge.lock().heads.contains_key(&Slot(6)));
+        assert!(!knowledge.has_head(Slot(6)), "the nodes must be asked again");
+        let fresh = report(&knowledge, 6, 1, 3);
+        assert_eq!(knowledge.read_progress(), Some((fresh, at(3))));
+        assert!(knowledge.has_head(Slot(6)));
     }
 
     #[test]
     fn what_was_heard_under_a_clock_that_was_ahead_does_not_hide_the_present() {
         let knowledge = Knowledge::new(&[]);
-        for slot in [900, 901, 902, 5, 6].map(Slot) {
-            assert!(!knowledge.has_head(slot), "the nodes must be asked");
-            let head = AttestationData { slot, ..AttestationData::default() };
-            knowledge.hear(
-                Progress { slot: Some(slot), unsure_by: 0, source: None },
-                Some(head),
-                0,
-                Monotonic::default(),
-            );
+        for slot in [900, 901, 902, 5, 6] {
+            assert!(!knowledge.has_head(Slot(slot)), "the nodes must be asked");
+            report(&knowledge, slot, 0, 0);
             knowledge.learn_duties(
-                slot.0,
+                slot,
                 Duties { listed: Vec::new(), key_changes: 0, validators: 0, dependent_root: None },
             );
-            assert!(knowledge.has_head(slot) && knowledge.has_duties(slot.0));
+            assert!(knowledge.has_head(Slot(slot)) && knowledge.has_duties(slot));
         }
-        assert_eq!(
-            knowledge.lock().progress.unwrap().slot,
-            Some(Slot(902)),
-            "it may have been the true time"
-        );
+        let Progress { slot, unsure_by, .. } = knowledge.read_progress().unwrap().0;
+        assert_eq!(slot, Some(Slot(6)), "a later leap of the clock would find those slots open");
+        assert_eq!(6 + unsure_by, 902, "it may have been the true time");
     }
 
     #[test]
@@ -444,21 +512,21 @@ mod tests {
             knowledge.hear(
                 Progress { slot: Some(Slot(slot)), unsure_by, source },
                 None,
-                0,
-                Monotonic::default(),
+                Question::default(),
+                || Slot(6),
             );
         }
         let all = Progress { slot: Some(Slot(6)), unsure_by: 2, source: Some(2) };
-        assert_eq!(knowledge.lock().progress, Some(all));
+        assert_eq!(knowledge.read_progress().unwrap().0, all);
     }
 
     #[test]
     fn reports_are_as_old_as_the_first_question_since_the_keys_changed() {
-        let (knowledge, second) = (Knowledge::new(&[]), |at| Monotonic(Duration::from_secs(at)));
-        [5, 3, 7].into_iter().for_each(|at| knowledge.hear(Progress::default(), None, 0, second(at)));
-        assert_eq!(knowledge.lock().asked_at, Some(second(3)));
-        knowledge.set_keys(Vec::new());
-        knowledge.hear(Progress::default(), None, 1, second(9));
-        assert_eq!(knowledge.lock().asked_at, Some(second(9)));
+        let knowledge = Knowledge::new(&[]);
+        let as_of = [(0, 5), (0, 3), (0, 7), (1, 9), (0, 8)].map(|(key_changes, asked_at)| {
+            report(&knowledge, 5, key_changes, asked_at);
+            knowledge.read_progress().unwrap().1
+        });
+        assert_eq!(as_of, [5, 3, 3, 9, 9].map(at));
     }
 }

@@ -45,7 +45,7 @@ use self::gateway::Way;
 use self::host::{Knowledge, RemoteHost};
 use self::lookout::Nodes;
 use self::metrics::Metrics;
-pub use self::status::{PEERS_TIME, ROUGH_SLOT, TIME_BOUNDS, time_headers};
+pub use self::status::{PEERS_LIMIT, PEERS_TIME, ROUGH_SLOT, TIME_BOUNDS, time_headers};
 use self::witness::Witnesses;
 use crate::manager::KeyManager;
 use crate::service::Service;
@@ -176,6 +176,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         outboxes: outboxes.clone(),
         slot_length,
         sent: 0,
+        asked_at: None,
         _running: running,
     };
     let mut service =

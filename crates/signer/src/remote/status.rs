@@ -7,29 +7,38 @@ use anyhow::{Context, Result};
 use reqwest::header::HeaderMap;
 use types::Slot;
 
-use crate::PeersTime;
+use crate::{Backing, PeersClocks, PeersTime};
 
 /// The header in which a node that is unsure of the chain's slot says one that has begun, and how many more may have: `41+1`.
 pub const ROUGH_SLOT: &str = "sealcast-rough-slot";
 /// The header in which it gives its feed's bounds on the time, in milliseconds since the Unix epoch: `9950-10120`, or `none`.
 pub const TIME_BOUNDS: &str = "sealcast-time-bounds";
-/// The header in which it gives the time by its peers' clocks: `10040`, `none`, `silent` or `asking`.
+/// The header in which it gives the latest that it can be by its peers' clocks: `10040`, `none`, `silent` or `asking`.
 pub const PEERS_TIME: &str = "sealcast-peers-time";
+/// The header with the rest of their word: the earliest time, its backing, and its age if it has one, as in `10020 firm 950`.
+pub const PEERS_LIMIT: &str = "sealcast-peers-limit";
 const NONE: &str = "none";
 const SILENT: &str = "silent";
 const ASKING: &str = "asking";
 
-/// The two headers that every reply must have.
-pub fn time_headers(bounds: Option<Range<Duration>>, peers: PeersTime) -> [(&'static str, String); 2] {
+/// The headers on the time. Every reply must have the first two.
+pub fn time_headers(
+    bounds: Option<Range<Duration>>,
+    peers: PeersTime<PeersClocks>,
+) -> [(&'static str, String); 3] {
     let rounded_up = |time: Duration| time.as_nanos().div_ceil(1_000_000);
     let bounds = bounds.map_or(NONE.into(), |it| format!("{}-{}", it.start.as_millis(), rounded_up(it.end)));
+    let limit = peers.told().map_or(NONE.into(), |PeersClocks { earliest, backing, age, .. }| {
+        let age = age.map(|age| format!(" {}", rounded_up(age))).unwrap_or_default();
+        format!("{} {backing}{age}", earliest.as_millis())
+    });
     let peers = match peers {
         PeersTime::Asking => ASKING.into(),
         PeersTime::Alone => NONE.into(),
         PeersTime::Silent => SILENT.into(),
-        PeersTime::Told(time) => time.as_millis().to_string(),
+        PeersTime::Told(clocks) => rounded_up(clocks.latest).to_string(),
     };
-    [(TIME_BOUNDS, bounds), (PEERS_TIME, peers)]
+    [(TIME_BOUNDS, bounds), (PEERS_TIME, peers), (PEERS_LIMIT, limit)]
 }
 
 /// One reply.
@@ -40,7 +49,7 @@ pub(super) struct Status {
     pub unsure_by: u64,
     /// None until the feed has spoken.
     pub bounds: Option<Range<Duration>>,
-    pub peers: PeersTime,
+    pub peers: PeersTime<PeersClocks>,
 }
 
 impl Status {
@@ -62,6 +71,18 @@ impl Status {
             SILENT => Some(PeersTime::Silent),
             time => millis(time).map(PeersTime::Told),
         })?;
+        let limit = || {
+            header(headers, PEERS_LIMIT, |text| {
+                let mut words = text.split(' ');
+                Some((millis(words.next()?)?, words.next()?.parse().ok()?, words.next().and_then(millis)))
+            })
+        };
+        let limit = (peers.told().is_some() && headers.contains_key(PEERS_LIMIT)).then(limit).transpose()?;
+        let peers = peers.map(|latest| {
+            // Without it, the one time serves for both ends.
+            let (earliest, backing, age) = limit.unwrap_or((latest, Backing::Weak, None));
+            PeersClocks { earliest, latest, backing, age }
+        });
         Ok(Status { slot, unsure_by, bounds, peers })
     }
 }
@@ -86,11 +107,17 @@ mod tests {
     #[test]
     fn what_a_node_writes_is_read_and_a_reply_that_lacks_a_header_is_refused() {
         let ms = Duration::from_millis;
+        let told = |from, backing, age| {
+            PeersTime::Told(PeersClocks { earliest: ms(from), latest: ms(7), backing, age })
+        };
+        let without_limit = read(&time_headers(None, told(6, Backing::Firm, None))[..2]);
+        assert_eq!(without_limit.unwrap().peers, told(7, Backing::Weak, None));
         for (bounds, peers) in [
             (None, PeersTime::Asking),
             (None, PeersTime::Alone),
             (None, PeersTime::Silent),
-            (Some(ms(5)..ms(9)), PeersTime::Told(ms(7))),
+            (Some(ms(5)..ms(9)), told(6, Backing::Few, None)),
+            (None, told(6, Backing::Firm, Some(ms(2)))),
         ] {
             let headers = time_headers(bounds.clone(), peers);
             assert_eq!(read(&headers).unwrap(), Status { slot: Slot(3), unsure_by: 0, bounds, peers });

@@ -80,19 +80,19 @@ impl Witness<'_> {
 
     /// False if the node gives no bounds yet, or still waits for its peers.
     pub(super) async fn ask(&self) -> Result<bool> {
-        let (key_changes, asked_at) = (self.knowledge.key_changes(), (self.monotonic)());
+        let asked_at = (self.monotonic)();
         let status = self.node.status().await?.context("it is busy")?;
-        self.note(&status, key_changes, asked_at);
+        self.note(&status, asked_at);
         Ok(status.bounds.is_some() && !status.peers.holds_up(self.knowledge.has_keystores))
     }
 
-    /// Takes an answer that has just come. `key_changes` and `asked_at` are as of its question.
-    pub(super) fn note(&self, status: &Status, key_changes: u64, asked_at: Monotonic) {
+    /// Takes an answer that has just come. Its question left at `asked_at`.
+    pub(super) fn note(&self, status: &Status, asked_at: Monotonic) {
         let heard_at = (self.monotonic)();
         self.knowledge.hear_peers(self.rank, status.peers, asked_at..heard_at);
         if let Some(bounds) = &status.bounds {
             let latest = Latest { time: bounds.end, asked_at, heard_at };
-            self.knowledge.bound(self.rank, latest, key_changes);
+            self.knowledge.bound(self.rank, latest);
         }
     }
 }

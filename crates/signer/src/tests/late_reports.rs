@@ -96,6 +96,22 @@ fn a_request_straight_after_an_import_gives_the_new_key_no_report_from_before_it
     assert!(!is_told, "it takes the last slot for the one in which it came");
 }
 
+#[test]
+fn a_report_from_before_a_key_came_serves_only_the_other_keys() {
+    let rig = Rig::new();
+    let mut signer = rig.start_in(LAST - 2, 0);
+    rig.set_clock(LAST, 1000);
+    let asked_at = (signer.horizon.monotonic)();
+    rig.set_clock(LAST, 1001);
+    signer.add_keys(vec![SecretKey::interop(99).into()]).unwrap();
+    let progress = Progress { slot: Some(LAST), unsure_by: 0, source: Some(LAST.0 - 1) };
+    for (asked_at, is_fresh) in [(asked_at, false), ((signer.horizon.monotonic)(), true)] {
+        signer.follow_report(progress, asked_at);
+        assert_eq!(signer.horizon.current(), Some(LAST));
+        assert_eq!(signer.arrivals.lots().any(|(_, horizon)| horizon.has_caught_up()), is_fresh);
+    }
+}
+
 /// The last life voted in `LAST`. This one's clock and feed are two slots behind, and it has an empty disk.
 fn restored() -> (Rig, Signer, Reached) {
     let rig = Rig::new();
@@ -113,7 +129,7 @@ fn restored() -> (Rig, Signer, Reached) {
 #[test]
 fn peers_bar_what_a_slow_clock_and_a_slow_feed_would_reopen() {
     let (rig, mut signer, truth) = restored();
-    for words in [None, Some(&[truth][..]), Some(&[])] {
+    for words in [None, Some(&[truth.into()][..]), Some(&[])] {
         signer.hear_peers(words);
         tempt(&rig, &mut signer, LAST..=LAST);
         assert!(signer.horizon.bars_block(LAST).is_some() && signer.horizon.bars_seal(LAST + 1).is_some());
@@ -125,8 +141,38 @@ fn peers_bar_what_a_slow_clock_and_a_slow_feed_would_reopen() {
 fn peers_lift_no_bar_but_their_own_and_open_no_slot() {
     let (_rig, mut signer, truth) = restored();
     let (own, hour) = (signer.first_slot(), Duration::from_secs(3600));
-    signer.hear_peers(Some(&[Reached { time: truth.time + hour, ..truth }]));
+    signer.hear_peers(Some(&[Reached { time: truth.time + hour, ..truth }.into()]));
     assert_eq!((signer.first_slot(), signer.horizon.current()), (LAST + 901, Some(LAST)));
-    signer.hear_peers(Some(&[Reached { time: Duration::ZERO, ..truth }]));
-    assert_eq!((signer.first_slot(), signer.horizon.current()), (own, Some(LAST)));
+    signer.hear_peers(Some(&[Reached { time: Duration::ZERO, ..truth }.into()]));
+    assert_eq!((signer.first_slot(), signer.horizon.current()), (own, None));
+}
+
+#[test]
+fn nothing_is_signed_for_a_slot_that_clock_and_feed_have_reached_and_the_peers_have_not() {
+    let rig = Rig::new();
+    let mut signer = rig.start_in(LAST - 9, 0);
+    rig.set_clock(LAST - 3, 1000);
+    rig.clock_error_ms.store(12_000, Relaxed);
+    rig.tell(&mut signer, LAST);
+    signer.hear_peers(Some(&[rig.true_peers()]));
+    assert_eq!(refusal(signer.vote(&ALL[..1], &rig.value(LAST, 0))), Some(Refusal::NotYet));
+    assert_eq!(
+        [LAST - 3, LAST - 2].map(|slot| signer.horizon.bars_block(slot)),
+        [None, Some(Refusal::NotYet)]
+    );
+    assert_eq!(
+        [LAST - 2, LAST - 1].map(|slot| signer.horizon.bars_seal(slot)),
+        [None, Some(Refusal::NotYet)]
+    );
+    assert_eq!(signer.horizon.held_up_by_peers(LAST), Some(Refusal::AheadOfPeers));
+}
+
+#[test]
+fn a_report_that_was_ahead_opens_no_slot_to_a_later_leap_of_the_clock() {
+    let rig = Rig::new();
+    let mut signer = rig.start_in(Slot(1), 0);
+    rig.set_clock(LAST, 0);
+    [LAST + 10, LAST].into_iter().for_each(|slot| rig.tell(&mut signer, slot));
+    rig.clock_error_ms.store(20_000, Relaxed);
+    assert_eq!([LAST, LAST + 5].map(|slot| signer.horizon.bars_block(slot)), [None, Some(Refusal::NotYet)]);
 }

@@ -125,3 +125,56 @@ fn no_mix_of_kills_old_disks_reorgs_late_clients_and_moves_ends_in_a_conflict_or
         assert!(resumed > 0, "no life made use of a note");
     }
 }
+
+/// Lives on one machine, whose clock and feed are wrong alike, by another amount now and then. Its peers are right.
+/// Returns how many votes there were under a clock that was behind, right and ahead.
+fn play_with_wrong_clocks(feed: FeedKind, seed: u64) -> [usize; 3] {
+    let (rig, random) =
+        (Rig::on(feed, if feed == FeedKind::Beacon { 2 } else { 1 }), &mut StdRng::seed_from_u64(seed));
+    rig.set_clock(Slot(90), 0);
+    let (mut signer, mut votes, mut blocks) = (start(&rig), [0; 3], HashMap::new());
+    for step in 0..200 {
+        if random.random_ratio(1, 12) {
+            let slots = [-9, -2, 0, 0, 2, 9][random.random_range(..6usize)];
+            rig.clock_error_ms.store(slots * random.random_range(2000..4000), Relaxed);
+        }
+        if random.random_ratio(1, 20) {
+            rig.kill(signer);
+            fs::remove_file(rig.file()).unwrap();
+            signer = start(&rig);
+        }
+        rig.now_ms.fetch_add(random.random_range(0..4000), Relaxed);
+        let error = rig.clock_error_ms.load(Relaxed);
+        let shown = Duration::from_millis(rig.now_ms.load(Relaxed).saturating_add_signed(error));
+        let slot = rig.spec.slot_at(shown).unwrap();
+        signer.follow(Progress { slot: Some(slot), unsure_by: 0, source: Some(rig.spec.epoch_of(slot)) });
+        signer.hear_peers(Some(&[rig.true_peers()]));
+
+        let at = slot - [0, 0, 1, 3][random.random_range(..4usize)];
+        let data = rig.value(at, step % 4);
+        signer.assign(at, duties(KEYS, 30));
+        votes[(error.signum() + 1) as usize] += usize::from(signer.vote(&KEYS[..1], &data)[0].is_ok());
+        signer.seal(&KEYS[..1], at + 1, 0, KEYS[step as usize % KEYS.len()]);
+        if signer.sign_block(&key(KEYS[0]).name(), at, data.beacon_block_root).is_ok() {
+            assert_eq!(
+                *blocks.entry(at).or_insert(data.beacon_block_root),
+                data.beacon_block_root,
+                "two blocks"
+            );
+        }
+    }
+    assert_covers(&rig, &signer.remove_keys(&[key(KEYS[0]).name()]).unwrap(), KEYS[0]);
+    votes
+}
+
+/// The ledger fails the test at the first conflict.
+#[test]
+fn no_clock_and_feed_that_are_behind_or_ahead_end_in_a_conflict_while_the_peers_are_right() {
+    for feed in [FeedKind::Development, FeedKind::Beacon, FeedKind::External] {
+        let runs = Vec::from_iter((0..4).map(|seed| play_with_wrong_clocks(feed, seed)));
+        assert!(
+            (0..3).all(|clock| runs.iter().any(|votes| votes[clock] > 0)),
+            "it is safe by silence: {runs:?}"
+        );
+    }
+}

@@ -197,7 +197,7 @@ impl Host for Asking {
         Some(Progress { slot: Some(Slot(5)), unsure_by: 0, source: Some(self.0.source.epoch) })
     }
 
-    fn peers_time(&mut self, _: &Clock<Monotonic>) -> Option<Vec<Reached>> {
+    fn peers_time(&mut self, _: &Clock<Monotonic>) -> Option<Vec<PeersWord>> {
         None
     }
 

@@ -1,0 +1,106 @@
+//! The watch in real time, under a clock that is wrong at the start. The chain and the peers are right.
+
+use std::ops::Range;
+use std::sync::atomic::AtomicI64;
+use std::time::{Instant, SystemTime};
+
+use tokio::time::{sleep, timeout};
+use types::Epoch;
+
+use super::*;
+use crate::{PeersWord, Reached};
+
+const SLOT_MS: u64 = 200;
+
+fn true_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap()
+}
+
+/// A node that has seen the keys vote in these epochs.
+struct Saw(Range<Epoch>);
+
+impl Lookout for Saw {
+    async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        Ok(if self.0.contains(&epoch) { keys.into() } else { Vec::new() })
+    }
+}
+
+/// A node that sees them once they have passed.
+struct SeesLater(KeyCounts);
+
+impl Lookout for SeesLater {
+    async fn voters(&self, _: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        Ok(if is_in(&self.0, "signing") { keys.into() } else { Vec::new() })
+    }
+}
+
+fn is_in(counts: &KeyCounts, state: &'static str) -> bool {
+    counts.get_or_create(&[("state", state)]).get() == 1
+}
+
+/// Watches for one key, until it is in one of the states `ends`. The clock is put right after ten slots. `lookout` is given
+/// the true slot of the start. Returns whether the signer then has the key.
+async fn signs<L: Lookout>(
+    slots_ahead: i64,
+    ends: &[&'static str],
+    lookout: impl FnOnce(u64, KeyCounts) -> L,
+) -> bool {
+    let spec = Spec { genesis_time: true_time().as_secs() - 600, slot_ms: SLOT_MS, ..Spec::larchmont() };
+    let (dir, error_ms) = (TempDir::new().unwrap(), Arc::new(AtomicI64::new(slots_ahead * SLOT_MS as i64)));
+    let error = error_ms.clone();
+    let clock: Clock = Arc::new(move || {
+        Duration::from_millis((true_time().as_millis() as u64).saturating_add_signed(error.load(Relaxed)))
+    });
+    let settings = Settings { interop_keys: "0".parse().unwrap(), watch_epochs: 2, ..Settings::default() };
+    let (store, slot) =
+        (FileStore::lock(&record_dir(dir.path())).unwrap(), spec.slot_at(true_time()).unwrap().0);
+    let (manager, _) = KeyManager::open(&settings, dir.path(), &spec, clock.clone(), None).unwrap();
+    let signer =
+        Signer::unread(Bls, spec.clone(), Vec::new(), store, Options { clock, ..Options::default() });
+    let (chain, counts) = (Arc::new(AtomicU64::new(slot)), manager.counts());
+    let service =
+        Service::start(signer, Routine { batches: false, script: None }, |_| Idle(chain.clone())).unwrap();
+    let tell_the_time = |signer: &mut Signer| {
+        let by = (signer.horizon.monotonic)();
+        signer.hear_peers(Some(&[PeersWord::from(Reached { time: true_time(), by })]));
+    };
+    service.mailbox().ask(tell_the_time).await.unwrap();
+
+    let story = async {
+        let put_right_at = Instant::now() + 10 * spec.slot_duration();
+        while !ends.iter().any(|state| is_in(&counts, state)) {
+            chain.store(spec.slot_at(true_time()).unwrap().0, Relaxed);
+            if Instant::now() > put_right_at {
+                error_ms.store(0, Relaxed);
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        never = manager.run(service.mailbox().clone(), lookout(slot, counts.clone())) => match never {},
+        ended = timeout(Duration::from_secs(60), story) => ended.expect("the watch did not end"),
+    }
+    service.mailbox().ask(|signer| signer.public_keys().count() == 1).await.unwrap()
+}
+
+const EITHER: &[&str] = &["signing", "withheld"];
+
+#[tokio::test]
+async fn a_slow_clock_does_not_let_epochs_from_before_the_start_count() {
+    assert!(!signs(-50, EITHER, |start, _| Saw(start - 3..Epoch::MAX)).await);
+}
+
+#[tokio::test]
+async fn a_slow_clock_does_not_make_the_last_lifes_votes_anothers() {
+    assert!(signs(-50, EITHER, |start, _| Saw(0..start + 1)).await);
+}
+
+#[tokio::test]
+async fn a_clock_that_was_far_ahead_does_not_hold_up_the_watch_for_as_long() {
+    assert!(signs(18_000, EITHER, |_, _| Saw(0..0)).await);
+}
+
+#[tokio::test]
+async fn a_key_that_has_passed_is_watched_for_until_it_has_signed() {
+    assert!(!signs(0, &["withheld"], |_, counts| SeesLater(counts)).await);
+}
