@@ -291,13 +291,16 @@ impl Peers {
     }
 
     pub(crate) fn find(&self, key: &PublicKey) -> Option<Peer> {
-        self.hinted(key.hint()).into_iter().find(|peer| self.entries[peer].key == *key)
+        self.hinted(key.hint()).into_iter().find(|peer| self.has_key(*peer, key))
+    }
+
+    fn has_key(&self, peer: Peer, key: &PublicKey) -> bool {
+        self.get(peer).is_some_and(|entry| entry.key == *key)
     }
 
     /// A stranger may not share a hint, or strangers could multiply what a forgery costs us.
     pub(crate) fn has_room_for(&self, key: &PublicKey, max_strangers: usize) -> bool {
-        self.strangers < max_strangers
-            && self.hinted(key.hint()).iter().all(|peer| self.entries[peer].key == *key)
+        self.strangers < max_strangers && self.hinted(key.hint()).iter().all(|peer| self.has_key(*peer, key))
     }
 
     /// One that shows a credential may share a hint with a few, so that a stranger cannot keep it out by taking its hint.
@@ -368,7 +371,7 @@ impl Peers {
             return None;
         }
         self.members.rotate_left(EVICTION_SAMPLE);
-        self.members().take(EVICTION_SAMPLE).min_by_key(|member| self.entries[member].called_at)
+        self.members().take(EVICTION_SAMPLE).min_by_key(|member| self.get(*member).map(|it| it.called_at))
     }
 
     /// Remembers a new key as gone. Only [`open_path`](Self::open_path) gives it a place.
@@ -442,7 +445,7 @@ impl Peers {
     /// Derives up to `count` peers' keys, and says whether more are left.
     pub(crate) fn prepare_keys(&mut self, own: &Identity, count: usize) -> bool {
         for peer in self.unprepared.drain(self.unprepared.len().saturating_sub(count)..) {
-            self.entries[&peer].keys(own);
+            self.entries.get(&peer).and_then(|entry| entry.keys(own));
         }
         !self.unprepared.is_empty()
     }

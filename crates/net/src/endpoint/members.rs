@@ -36,24 +36,28 @@ impl Endpoint {
             self.admission.failed(now.steady, caller.address);
         }
         let Some(peer) = self.peers.find(&identity) else { return };
-        match verdict.and_then(|()| self.place_for(now, peer, &credential)) {
+        let heard_as = match verdict.and_then(|()| self.place_for(now, peer, &credential)) {
+            // It has joined the roster meanwhile, and needs no credential.
+            _ if !peer.is_stranger() => peer,
             Ok(place) => {
                 for closed in self.peers.seat(now.steady, peer, place, credential) {
                     self.report(Event::Left(closed));
                 }
-                if place != peer {
-                    // One with other constants is not welcomed, but its proofs are taken.
-                    let _ = self.let_in(now, place, &caller);
-                    waiting.datagrams.iter().for_each(|it| self.receive(now, caller.address, it, payloads));
+                if place == peer {
+                    return;
                 }
+                place
             }
             Err(why) => {
                 if let Some(entry) = self.peers.get_mut(peer) {
                     entry.failure = Some(Box::new((credential, why, now.steady + REMEMBER_FAILURE)));
                 }
-                self.tell_refusal(now, &caller, why);
+                return self.tell_refusal(now, &caller, why);
             }
-        }
+        };
+        // One with other constants is not welcomed, but its proofs are taken.
+        let _ = self.let_in(now, heard_as, &caller);
+        waiting.datagrams.iter().for_each(|it| self.receive(now, caller.address, it, payloads));
     }
 
     /// Makes strangers of the members whose validators are no longer active.

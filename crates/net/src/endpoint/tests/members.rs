@@ -259,3 +259,20 @@ fn a_reason_of_a_later_release_is_still_told_as_a_refusal() {
     network.deliver(&refusal);
     assert_eq!(network.refusals(stranger), [Refusal::Other]);
 }
+
+#[test]
+fn a_caller_that_joins_the_roster_during_its_check_stays_a_roster_node_and_its_vote_is_taken() {
+    for verdict in [Ok(()), Err(Refusal::NotActive)] {
+        let mut network = with_places(0);
+        let host = network.start_member(7);
+        network.send(host, node(0), b"vote").unwrap();
+        network.run(3 * DELAY);
+        let application = network.hosts[0].endpoint.next_application().unwrap();
+        [0, host].into_iter().for_each(|it| network.set_roster(it, &[listed(0), listed(host)]));
+        let (now, Host { endpoint, payloads, .. }) = (network.now(0), &mut network.hosts[0]);
+        endpoint.judge(now, application, verdict, payloads);
+        while endpoint.prepare_keys(1) {}
+        assert_eq!(network.received(0), [(node(host), b"vote".to_vec())]);
+        network.assert_joined(0, host);
+    }
+}
