@@ -52,24 +52,26 @@ pub(super) struct Follower {
     node: Handle,
     /// What the last constants were made from. Making them takes milliseconds for a large roster.
     last: Option<(ForkVersion, u8, Vec<RosterChange>)>,
+    /// The slot from which they were said to hold. A clock that was ahead comes back to before it.
+    since: Slot,
 }
 
 impl Follower {
     pub(super) fn new(node: Handle) -> Self {
-        Self { node, last: None }
+        Self { node, last: None, since: Slot(0) }
     }
 
-    /// The constants in this slot and its start, unless they are those of the slot last asked for.
+    /// The constants in this slot and its start, unless the last that were given hold in it.
     pub(super) fn change_at(&mut self, slot: Slot) -> anyhow::Result<Option<(Duration, Constants)>> {
         let (network, spec) = (self.node.schedule().network(), self.node.chain().spec());
         let epoch = spec.epoch_of(slot);
         let wire = upgrade::spoken_in(&self.node, epoch);
         let from =
             Some((spec.version_at(epoch), wire, RosterChange::in_force(&network.changes, epoch).to_vec()));
-        if from == self.last {
+        if from == self.last && self.since <= slot {
             return Ok(None);
         }
-        self.last = from;
+        (self.last, self.since) = (from, slot);
         Ok(Some((spec.slot_start(slot), constants(&network, spec, epoch, wire)?)))
     }
 }
@@ -155,6 +157,15 @@ mod tests {
         ] {
             assert!(!bears(text, edit), "{edit}");
         }
+    }
+
+    #[test]
+    fn constants_that_a_fast_clock_has_dated_are_dated_again_when_it_comes_back() {
+        let (_folder, node) = Handle::idle();
+        let mut follower = Follower::new(node.clone());
+        let dates = [3600, 3601, 7, 8].map(|slot| follower.change_at(Slot(slot)).unwrap().map(|it| it.0));
+        let start = |slot| Some(node.chain().spec().slot_start(Slot(slot)));
+        assert_eq!(dates, [start(3600), None, start(7), None]);
     }
 
     #[test]
