@@ -9,7 +9,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::datagrams::every_interface;
+use crate::datagrams::{every_interface, roster_port};
 use crate::{Handle, api};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -22,14 +22,16 @@ const BACKLOG: i32 = 128;
 pub(crate) async fn serve(node: Handle, listen: Option<SocketAddr>, uplink_mbit_s: f64) {
     let routes = api::boot_routes(node.clone(), uplink_mbit_s);
     let address_for = |port: Option<u16>| port.map(|port| listen.unwrap_or_else(|| every_interface(port)));
-    let (mut port, mut has_warned) = (own_port(&node).unwrap_or_else(|| node.own_entry()?.port()), false);
+    let own_port = || roster_port(&node, node.current_slot().unwrap_or_default());
+    let mut has_warned = false;
     loop {
+        let port = own_port();
         match address_for(port).map(|address| (address, bind(address))) {
             Some((address, Ok(listener))) => {
                 info!(tcp = %address, "serving newcomers as a boot node");
                 let server = https::Server { listener, tls: None, places: CONNECTIONS };
                 let moved = async {
-                    while own_port(&node).is_none_or(|now| now == port) {
+                    while own_port() == port {
                         sleep(LOOK_EVERY).await;
                     }
                 };
@@ -43,21 +45,7 @@ pub(crate) async fn serve(node: Handle, listen: Option<SocketAddr>, uplink_mbit_
             }
             _ => sleep(LOOK_EVERY).await,
         }
-        port = own_port(&node).unwrap_or(port);
     }
-}
-
-/// Its port on the roster, if it has one. None while the chain has not given the running epoch.
-fn own_port(node: &Handle) -> Option<Option<u16>> {
-    let epoch = node.chain().spec().epoch_of(node.current_slot().unwrap_or_default());
-    let entry = match node.network().spec.feed {
-        types::FeedKind::External => {
-            let roster = node.chain().feed().epoch(epoch)?.roster;
-            roster.id_of(&node.peer_id()).and_then(|id| roster.get(id).cloned())
-        }
-        _ => node.schedule().network().entry_of(&node.peer_id(), epoch),
-    };
-    Some(entry.filter(|entry| entry.active).and_then(|entry| entry.port()))
 }
 
 fn bind(address: SocketAddr) -> io::Result<TcpListener> {

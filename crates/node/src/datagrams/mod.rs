@@ -37,6 +37,7 @@ use self::credentials::Credentials;
 use self::heard::Heard;
 use self::metrics::DatagramMetrics;
 use self::port::OwnPort;
+pub(crate) use self::port::roster_port;
 use self::reader::Reader;
 pub use self::setup::Setup;
 pub(crate) use self::setup::every_interface;

@@ -1,5 +1,6 @@
 //! A node with no `listen` follows the port that the roster gives it, and moves when its peers do.
 //!
+//! - While the roster gives it none, it has one that the system chose, so it keeps no other node from its own.
 //! - The port that it leaves is read until the next slot is prepared, since its peers' clocks differ. If it has called
 //!   from there, it is read until those return paths have lapsed.
 //! - One that goes to another node of this machine is closed at once, or as soon as that node's name has resolved.
@@ -15,13 +16,25 @@ use chain::PeerId;
 use net::{Peer, Socket};
 use tokio::time::{Sleep, sleep};
 use tracing::{error, info};
-use types::NodeId;
+use types::{FeedKind, NodeId, Slot};
 
 use super::reader::Reader;
-use crate::Contact;
+use crate::{Contact, Handle};
 
 /// Far less than the third of a slot between a move and the first vote.
 const TRY_EVERY: Duration = Duration::from_millis(20);
+/// Has the system choose a port.
+const ANY: u16 = 0;
+
+/// The port that the roster gives this node in a slot. For an epoch that the chain has yet to tell, its latest counts.
+pub(crate) fn roster_port(node: &Handle, slot: Slot) -> Option<u16> {
+    let (epoch, feed, network) =
+        (node.chain().spec().epoch_of(slot), node.chain().feed(), node.schedule().network());
+    let told = || feed.epoch(epoch).or_else(|| feed.epoch(node.external_feed()?.status().epoch?));
+    let told = (network.spec.feed == FeedKind::External).then(told).flatten();
+    let roster = told.map_or_else(|| network.roster_at(epoch).into(), |info| info.roster);
+    roster.get(roster.id_of(&node.peer_id())?).filter(|entry| entry.active)?.port()
+}
 
 pub(super) struct OwnPort {
     identity: PeerId,
@@ -34,6 +47,9 @@ pub(super) struct OwnPort {
     /// The other nodes that have the number of the port that we leave, until it is known on which machine they are.
     heirs: Vec<NodeId>,
     own_node: Option<NodeId>,
+    /// Whether the port that we hold came from a roster, and the host that the roster last gave us.
+    has_rosters_port: bool,
+    host: Option<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +62,7 @@ struct Move {
 }
 
 impl OwnPort {
-    pub(super) fn new(identity: PeerId, inbound_port: bool) -> Self {
+    pub(super) fn new(identity: PeerId, inbound_port: bool, has_rosters_port: bool) -> Self {
         Self {
             identity,
             inbound_port,
@@ -55,6 +71,8 @@ impl OwnPort {
             keeps_former_until: Instant::now(),
             heirs: Vec::new(),
             own_node: None,
+            has_rosters_port,
+            host: None,
         }
     }
 
@@ -63,9 +81,11 @@ impl OwnPort {
         self.own_node = own.map(|contact| contact.node);
         let own = own.and_then(host_and_port);
         let heirs = || contacts.iter().filter_map(host_and_port).filter(|(_, port)| *port == bound);
-        self.due = own.filter(|(_, port)| *port != bound).map(|(host, to)| Move {
+        self.host = own.map(|(host, _)| host.to_owned()).or(self.host.take());
+        let to = own.map(|(_, port)| port).or(self.has_rosters_port.then_some(ANY));
+        self.due = to.filter(|to| *to != bound).map(|to| Move {
             to,
-            is_awaited: heirs().any(|(theirs, _)| theirs == host),
+            is_awaited: heirs().any(|(theirs, _)| Some(theirs) == self.host.as_deref()),
             may_be_awaited: heirs().next().is_some(),
         });
         let is_heir = |contact: &&Contact| {
@@ -102,7 +122,7 @@ impl OwnPort {
             return Ok(());
         };
         if let Err(error) = socket.move_to(due.to) {
-            if due.may_be_awaited && socket.move_to(0).is_ok() {
+            if due.may_be_awaited && socket.move_to(ANY).is_ok() {
                 socket.leave_former_port();
                 reader.port_changed();
                 (due.is_awaited, due.may_be_awaited) = (false, false);
@@ -116,8 +136,13 @@ impl OwnPort {
         } else if !socket.endpoint().is_reachable() {
             self.keeps_former_until = Instant::now() + net::LEASE;
         }
-        socket.set_inbound_port(self.inbound_port);
-        info!(port = due.to, "listening on the port that the roster now gives");
+        self.has_rosters_port = due.to != ANY;
+        socket.set_inbound_port(self.inbound_port && self.has_rosters_port);
+        if self.has_rosters_port {
+            info!(port = due.to, "listening on the port that the roster now gives");
+        } else {
+            info!("leaving the port that the roster no longer gives");
+        }
         self.due = None;
         self.make_way(socket);
         Ok(())

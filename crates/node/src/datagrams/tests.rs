@@ -182,7 +182,7 @@ impl Net {
             address: format!("{}:{port}", names[usize::from(number)]),
         };
         for (number, host) in (0..).zip(&mut self.hosts) {
-            host.own_port = Some(OwnPort::new(identity::peer_id(&key(number)), true));
+            host.own_port = Some(OwnPort::new(identity::peer_id(&key(number)), true, true));
             host.set_roster((0..).zip(ports).map(contact).collect());
             host.slot_prepared(Slot(1));
         }

@@ -1,6 +1,6 @@
 //! The slots that the core has been given: their values, their rosters, and our own place on those.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -151,7 +151,8 @@ impl Slots {
     }
 
     /// The nodes that are active in either slot, at their latest addresses, if that has changed. So a node that
-    /// joins can link before its first slot, and one that leaves can finish its last.
+    /// joins can link before its first slot, and one that leaves can finish its last. If its address has gone to
+    /// another node, it has none, and calls its peers.
     pub(super) fn changed_contacts(&mut self) -> Option<Vec<Contact>> {
         let mut rosters: Vec<_> = self.rosters().cloned().collect();
         rosters.dedup_by(|one, other| Arc::ptr_eq(one, other));
@@ -160,11 +161,18 @@ impl Slots {
         }
         self.told = rosters;
         let latest: BTreeMap<_, _> = self.told.iter().flat_map(|roster| roster.active()).collect();
+        let next = self.told.last().into_iter().flat_map(|roster| roster.active());
+        let (staying, taken): (BTreeSet<_>, BTreeSet<_>) =
+            next.map(|(node, entry)| (node, Contact::new(node, entry).address)).unzip();
         let contacts = latest.into_iter().map(|(node, entry)| {
             if let Err(problem) = entry.check() {
                 warn!(node = node.0, problem, "this roster address cannot be used");
             }
-            Contact::new(node, entry)
+            let mut contact = Contact::new(node, entry);
+            if !staying.contains(&node) && taken.contains(&contact.address) {
+                contact.address.clear();
+            }
+            contact
         });
         Some(contacts.collect())
     }

@@ -24,6 +24,7 @@ mod outlets;
 mod own_chain;
 mod own_votes;
 mod pools;
+mod ports;
 mod posts;
 mod process;
 mod released;

@@ -10,7 +10,7 @@ use types::{Bitlist, Slot};
 use crate::support::{sealcast, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
-fn edit(net: &Testnet, action: &str, rest: &str) {
+pub(crate) fn edit(net: &Testnet, action: &str, rest: &str) {
     let mut command = sealcast();
     command.args(["network", action]).arg(&net.configs[0].network).args(rest.split(' '));
     let output = command.output().unwrap();

@@ -1,0 +1,15 @@
+# 622. A node held or wanted a port that the roster no longer gave it
+
+**Fixed.** Found by a model that tested the open network.
+
+**How it showed.** A node that its chain had moved, or that had left the roster, bound its former port at each start. If another node of the machine had that port by then, it exited with 75, and its validators did not vote.
+A running node that left kept the port, so its heir could not be reached. While writing the test we found a third form: an heir that was started before its turn exited too.
+
+**Cause.** Three places worked out a node's port, and that of the start read only the network file, where it also took entries that were past or to come.
+
+**Fix.** One function, `roster_port`, serves the start and the boot service. A node holds a roster's port only while the roster gives it that one, and else has one that the system chose.
+A busy port stops a start only if the node is sure that it is its own in this slot and the next. A leaver whose address has gone to another node gives it up as that node's first slot is prepared, and calls its peers from then on.
+
+**Tests.** Both in `crates/operator/tests/it/ports.rs` failed with "Address already in use" without the fix.
+
+**Cost.** A node that has yet to join learns that its port is busy only when it joins, from an error in each slot. It votes as a member until then.
