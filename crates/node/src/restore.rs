@@ -33,7 +33,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             left.await
         }
     };
-    let Left { mut votes, slots, served, names } = left.unwrap_or_default();
+    let Left { mut votes, slots, served, quorums, names } = left.unwrap_or_default();
     // Names are not synced, and these votes may be all that a power cut has left.
     node.0.witness.lock().restore(votes.iter().flat_map(voters));
     node.0.witness.lock().restore_names(names);
@@ -44,6 +44,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         (history.taken_before, history.served_before) = (voters, served.into_iter().collect());
         history.restore(slots);
     }
+    node.0.weighing.restore(quorums);
     // A single keeps no batch out, and two batches that share a key fit only if its single is there before them.
     // A batch that was refused may be what lets a confirmed one fit, but must not take its place.
     votes.sort_by_key(|vote| (!vote.is_single(), vote.is_refused()));

@@ -498,6 +498,8 @@ impl Publisher {
             let is_witnessed = is_witnessed && estranged.is_none();
             let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed };
             self.handle.recent().keep_slot(view.slot, ended);
+        } else {
+            self.handle.recent().keep_partial(view.slot, committees, held.all());
         }
         // Only now, so that a reader of the result waits for that write.
         let aggregates = held.all().cloned().collect();

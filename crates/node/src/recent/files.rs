@@ -4,7 +4,7 @@
 //! also covers whose file it is, and its kind. So a line that is torn, damaged or another network's is passed
 //! over, and spoils no other.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
@@ -35,13 +35,23 @@ pub(super) struct Files {
     pub(super) serial: u64,
     /// Set for each new file, and at first, since an earlier life may not have synced its names.
     pub(super) has_new_names: Arc<AtomicBool>,
+    /// Those that were written since this was last emptied.
+    pub(super) touched: BTreeSet<PathBuf>,
 }
 
 impl Files {
     pub(super) fn new(folder: PathBuf, kind: &'static str, kept: usize, owner: &[u8]) -> Self {
         let owner = Sha256::new_with_prefix("sealcast recent 2").chain_update(owner).chain_update(kind);
         let files = (0..kept).map(|number| (number, None)).collect();
-        Self { folder, kind, owner, files, serial: 0, has_new_names: Arc::new(true.into()) }
+        Self {
+            folder,
+            kind,
+            owner,
+            files,
+            serial: 0,
+            has_new_names: Arc::new(true.into()),
+            touched: BTreeSet::new(),
+        }
     }
 
     pub(super) fn folder(&self) -> &Path {
@@ -153,6 +163,7 @@ impl Files {
         if file.metadata()?.len() + line.len() as u64 > LONGEST_FILE {
             return Err(ErrorKind::FileTooLarge.into());
         }
+        self.touched.insert(self.path(number));
         file.write_all(line.as_bytes())
     }
 

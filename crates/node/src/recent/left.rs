@@ -6,7 +6,8 @@ use roaring::RoaringBitmap;
 use types::Slot;
 
 use super::files::Files;
-use super::records::{KeptSlot, KeptVote};
+use super::records::{KeptQuorum, KeptSlot, KeptVote};
+use crate::best::holds_all;
 use crate::history::Ended;
 
 /// What earlier lives have left.
@@ -15,19 +16,38 @@ pub(crate) struct Left {
     pub(crate) votes: Vec<KeptVote>,
     /// Oldest first.
     pub(crate) slots: Vec<(Slot, Ended)>,
-    /// What readers were given while the last few ran.
+    /// What they had of slots with no final result, and what readers were given while the last few ran.
     pub(crate) served: Vec<(Slot, Ended)>,
+    /// Oldest first.
+    pub(crate) quorums: Vec<KeptQuorum>,
     /// Whose votes entered through them, by each epoch's first slot.
     pub(crate) names: Vec<(Slot, RoaringBitmap)>,
 }
 
 impl Left {
-    pub(super) fn read([votes, slots, served, names]: [&mut Files; 4]) -> Self {
+    /// Also gives what readers got of running slots, which is yet to be [added](Self::add_served).
+    pub(super) fn read(
+        [votes, slots, partial, served, quorums, names]: [&mut Files; 6],
+    ) -> (Self, Vec<(Slot, Ended)>) {
         let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
         let decode =
             |(slot, bytes): (_, Vec<u8>)| Some((slot, RoaringBitmap::deserialize_from(&*bytes).ok()?));
         let names = names.read().into_iter().filter_map(decode).collect();
-        Self { votes, slots: read_slots(slots), served: read_slots(served), names }
+        let quorums = quorums.read().into_iter().map(|(_, quorum)| quorum).collect();
+        (
+            Self { votes, slots: read_slots(slots), served: read_slots(partial), quorums, names },
+            read_slots(served),
+        )
+    }
+
+    /// Tells whether that has a vote which no other record of the slot has.
+    pub(super) fn add_served(&mut self, slot: Slot, served: &Ended) -> bool {
+        let holds_it = |(of, it): &(Slot, Ended)| {
+            (*of, it.committees) == (slot, served.committees) && holds_all(&it.aggregates, &served.aggregates)
+        };
+        let is_new = !self.slots.iter().chain(&self.served).any(holds_it);
+        add_line(&mut self.served, slot, served.clone());
+        is_new
     }
 
     /// Takes in another builder's folder. Of two records of one slot, that with more votes comes first.
@@ -48,11 +68,13 @@ impl Left {
 
 /// Each slot once, with the votes of all its lines, in the order in which they were last written.
 fn read_slots(files: &mut Files) -> Vec<(Slot, Ended)> {
-    let mut slots = Vec::<(Slot, Ended)>::new();
-    for (slot, line) in files.read::<KeptSlot>() {
-        let older = slots.extract_if(.., |(of, _)| *of == slot).map(|(_, older)| older);
-        let all = older.fold(Ended::from(line), Ended::and);
-        slots.push((slot, all));
-    }
+    let mut slots = Vec::new();
+    files.read::<KeptSlot>().into_iter().for_each(|(slot, line)| add_line(&mut slots, slot, line.into()));
     slots
+}
+
+fn add_line(slots: &mut Vec<(Slot, Ended)>, slot: Slot, line: Ended) {
+    let older = slots.extract_if(.., |(of, _)| *of == slot).map(|(_, older)| older);
+    let all = older.fold(line, Ended::and);
+    slots.push((slot, all));
 }

@@ -110,6 +110,16 @@ impl KeptVote {
     }
 }
 
+/// A quorum as it was found, for when the chain no longer tells the stakes that it was weighed by.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct KeptQuorum {
+    pub(crate) data: AttestationData,
+    pub(crate) stake: u128,
+    pub(crate) total_stake: u128,
+    /// What decided the committees, and the stakes.
+    pub(crate) basis: (Hash256, Hash256),
+}
+
 #[derive(Encode)]
 pub(super) struct KeptSlot {
     aggregates: Vec<KeptAggregate>,

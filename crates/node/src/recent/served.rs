@@ -37,19 +37,22 @@ pub(super) struct Line {
 }
 
 impl Served {
-    /// Takes aggregates whose bits are of the `committees` with that digest.
+    /// Takes aggregates whose bits are of the `committees` with that digest, and tells whether any was new.
     pub(super) fn note<'a>(
         &mut self,
         slot: Slot,
         committees: Option<Hash256>,
         aggregates: impl IntoIterator<Item = &'a Best>,
-    ) {
+    ) -> bool {
+        let mut is_any_new = false;
         for best in aggregates {
             let of_slot = self.of_slot(slot, committees);
             if enter(&mut of_slot.list, best) {
                 of_slot.unwritten.insert(best.committee);
+                is_any_new = true;
             }
         }
+        is_any_new
     }
 
     /// Takes what is in the files already, so that a list which is written whole has that too.
@@ -69,10 +72,6 @@ impl Served {
             self.0.len() - 1
         });
         &mut self.0[at]
-    }
-
-    pub(super) fn has_unwritten(&self) -> bool {
-        self.0.iter().any(|it| !it.unwritten.is_empty())
     }
 
     pub(super) fn take_unwritten(&mut self) -> Vec<Line> {

@@ -1,4 +1,4 @@
-//! Syncs the files of votes, on a thread of its own so that a slow sync holds up no write. One sync serves all who wait.
+//! Syncs files, on a thread of its own so that a slow sync holds up no write. One sync serves all who wait.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -10,9 +10,9 @@ use std::sync::{Arc, mpsc};
 use tokio::sync::oneshot;
 use tracing::{info, warn};
 
-/// One request's votes, which are written.
+/// Files that are written, and who waits for them.
 pub(super) struct Unsynced {
-    pub(super) files: Vec<PathBuf>,
+    pub(super) files: BTreeSet<PathBuf>,
     /// Set if a sync fails. The system may then have dropped those lines, and a later sync would not say so.
     pub(super) is_spoilt: Arc<AtomicBool>,
     pub(super) synced: oneshot::Sender<()>,
@@ -27,11 +27,14 @@ pub(super) struct Syncer {
     pub(super) has_new_names: Arc<AtomicBool>,
     /// Cleared whenever the disk has answered.
     pub(super) is_stuck: Arc<AtomicBool>,
+    /// What a failure costs, for the log.
+    cost: &'static str,
 }
 
 impl Syncer {
-    pub(super) fn new(has_new_names: Arc<AtomicBool>, is_stuck: Arc<AtomicBool>) -> Self {
-        Self { sync: Box::new(|path| File::open(path)?.sync_all()), has_new_names, is_stuck }
+    pub(super) fn new(cost: &'static str) -> Self {
+        let sync = Box::new(|path: &Path| File::open(path)?.sync_all());
+        Self { sync, has_new_names: Arc::new(true.into()), is_stuck: Arc::default(), cost }
     }
 
     pub(super) fn run(mut self, waiting: mpsc::Receiver<Unsynced>) {
@@ -48,9 +51,9 @@ impl Syncer {
             }
             match (&outcome, std::mem::replace(&mut is_failing, outcome.is_err())) {
                 (Err(error), false) => {
-                    warn!(%error, "cannot sync, so clients' votes are confirmed only once a peer has them; check data_dir")
+                    warn!(%error, "cannot sync, so {}; check data_dir", self.cost)
                 }
-                (Ok(()), true) => info!("recent votes are synced again"),
+                (Ok(()), true) => info!("recent votes and slots are synced again"),
                 _ => {}
             }
         }

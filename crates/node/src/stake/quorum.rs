@@ -2,64 +2,142 @@
 //!
 //! Every vote that a node holds is verified, so a quorum is true even where the node is catching up or cut off.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use certificate::Stake;
 use protocol::CommitteeIndex;
 use tokio::sync::broadcast::error::TryRecvError;
 use tokio::time::{sleep, timeout};
 use types::Slot;
 
+use super::electorate::Basis;
+use super::source::Source;
 use super::state::Tallies;
 use super::tally::{Quorum, Tally};
 use crate::handle::{Busy, Handle};
+use crate::recent::KeptQuorum;
 
 /// The least time between two looks of one reader, so that a burst of growth is one question to the network thread.
 const REST: Duration = Duration::from_millis(4);
 /// The most, since nothing tells when stakes or an earlier life's slots have been read.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// In each slot.
+const LOOKS_WITH_NO_READER: u32 = 4;
+
+/// What a look at a slot shows.
+enum Finding {
+    Quorum(Quorum),
+    /// This node will never hold one.
+    Nothing,
+    /// Votes or stakes may still come, so a reader must not go past this slot.
+    Undecided,
+}
 
 impl Handle {
     /// The slot's quorum, if this node holds one now. None does not say that there is none elsewhere.
     pub async fn quorum(&self, slot: Slot) -> Result<Option<Quorum>, Busy> {
-        self.in_task(async move |node| node.count(slot).await).await?
+        let finding = self.in_task(async move |node| node.look_at(slot).await).await??;
+        Ok(if let Finding::Quorum(quorum) = finding { Some(quorum) } else { None })
     }
 
     /// Waits for a quorum in `from` or a later slot, and gives the earliest that the node keeps. To be told of each once,
     /// go on from the slot after it. Fails only once the node has stopped.
     pub async fn next_quorum(&self, from: Slot) -> Result<Quorum, Busy> {
         while !self.has_stopped() {
-            if let Some(quorum) = self.in_task(async move |node| node.look_or_wait(from).await).await? {
+            let look = async move |node: Handle| {
+                node.follow_for_a_while();
+                node.look_or_wait(from).await
+            };
+            if let Some(quorum) = self.in_task(look).await? {
                 return Ok(quorum);
             }
         }
         Err(Busy)
     }
 
+    /// A beacon node soon forgets an epoch's stakes. So slots are weighed for as long as a reader that is away may ask for them.
+    fn follow_for_a_while(&self) {
+        let now = |node: &Handle| node.current_slot().unwrap_or_default();
+        let (first, kept) = (now(self), self.0.history.lock().room() as u64);
+        if self.beacon_chain().is_none()
+            || self.0.weighing.follows_until.lock().replace(first + kept).is_some()
+        {
+            return;
+        }
+        let node = self.clone();
+        self.spawn("quorums", async move {
+            let is_over =
+                || node.0.weighing.follows_until.lock().take_if(|until| *until < now(&node)).is_some();
+            while !node.has_stopped() && !is_over() {
+                sleep(node.chain().spec().slot_duration() / LOOKS_WITH_NO_READER).await;
+                for slot in Slot::range(first.max(now(&node).saturating_sub(2))..now(&node) + 1) {
+                    _ = node.look_at(slot).await;
+                }
+            }
+        });
+    }
+
     /// If it finds none, it returns once another look is worth it.
-    async fn look_or_wait(&self, from: Slot) -> Option<Quorum> {
+    pub(super) async fn look_or_wait(&self, from: Slot) -> Option<Quorum> {
         let (mut growth, now) = (self.growth(), self.current_slot().unwrap_or_default());
         let oldest = now.saturating_sub(self.0.history.lock().room() as u64);
-        let is_restoring = self.0.is_restoring.load(Ordering::Relaxed);
         // Clocks differ, so the next slot can have votes before it begins here.
-        for slot in Slot::range(from.max(oldest)..now + 2) {
-            match self.count(slot).await {
-                // It must not be passed over while it may still be on the disk.
-                Ok(None) if slot < now && is_restoring => break,
-                Ok(None) => {}
-                Ok(quorum) => return quorum,
-                Err(Busy) => break,
+        let mut slots = Slot::range(from.max(oldest)..now + 2);
+        for slot in slots.by_ref() {
+            match self.look_at(slot).await {
+                Ok(Finding::Quorum(quorum)) => return Some(quorum),
+                Ok(Finding::Nothing) => {}
+                Ok(Finding::Undecided) | Err(Busy) => break,
             }
         }
+        // This has the stakes of the later slots read meanwhile.
+        slots.for_each(|slot| _ = self.source(slot));
         sleep(REST).await;
         _ = timeout(LOOK_EVERY, async { while growth.recv().await.is_ok_and(|(slot, _)| slot < from) {} })
             .await;
         None
     }
 
-    async fn count(&self, slot: Slot) -> Result<Option<Quorum>, Busy> {
+    async fn look_at(&self, slot: Slot) -> Result<Finding, Busy> {
+        // Asked first, so that a vote which comes during the look is not missed.
+        let may_grow = self.may_grow(slot);
+        let (quorum, is_weighed) = match self.source(slot) {
+            Some(source) => (self.count(slot, source.clone()).await?, self.is_current(&source)),
+            None => (self.found_before(slot), !self.awaits_stakes(slot)),
+        };
+        Ok(match quorum {
+            Some(quorum) => {
+                self.recent().aggregates_written().await;
+                Finding::Quorum(quorum)
+            }
+            None if is_weighed && !may_grow => Finding::Nothing,
+            None => Finding::Undecided,
+        })
+    }
+
+    /// Whether the slot is still to end in the core, or an earlier life's votes of it may still be on the disk.
+    fn may_grow(&self, slot: Slot) -> bool {
+        let now = self.current_slot().unwrap_or_default();
+        let is_running = self.view(slot).is_some() && self.0.history.lock().get(slot).is_none();
+        slot >= now || is_running || self.may_be_unread(slot)
+    }
+
+    fn may_be_unread(&self, slot: Slot) -> bool {
+        let is_restored = self.0.weighing.found.lock().is_restored;
+        !is_restored && slot <= self.0.history.lock().began_in
+    }
+
+    /// Whether it holds votes of the slot that it may yet be able to weigh.
+    fn awaits_stakes(&self, slot: Slot) -> bool {
+        self.may_learn_stakes(slot) && {
+            let history = self.0.history.lock();
+            history.get(slot).is_some_and(|it| !it.aggregates.is_empty())
+                || history.earlier(slot).is_some_and(|it| !it.aggregates.is_empty())
+        }
+    }
+
+    async fn count(&self, slot: Slot, source: Source) -> Result<Option<Quorum>, Busy> {
         let mut tallies = self.0.weighing.tallies.lock().await;
-        let Some(source) = self.source(slot) else { return Ok(None) };
         self.note_growth(&mut tallies);
         let mut tally = tallies
             .slots
@@ -69,8 +147,10 @@ impl Handle {
         let all = 0..self.chain().spec().committees_per_slot as CommitteeIndex;
         let grown = Vec::from_iter(all.filter(|it| tally.quorum.is_none() && !tally.weighed.contains(it)));
         if !grown.is_empty() {
+            // Nothing tells of the growth by what is read from the disk.
+            let is_lasting = !self.may_be_unread(slot);
             let Some(held) = self.votes_of(&source, grown.clone()).await? else { return Ok(None) };
-            tally.weighed.extend(grown);
+            tally.weighed.extend(grown.into_iter().filter(|_| is_lasting));
             if !held.aggregates.is_empty() {
                 let weigh = move |node: &Handle| {
                     tally.update(&source.electorate(node), held.all());
@@ -78,10 +158,39 @@ impl Handle {
                 };
                 tally = self.on_thread(weigh).await?;
             }
+            self.note_found(slot, tally.basis, tally.quorum.clone());
         }
         let kept = self.0.history.lock().room() as u64 + 1;
         tallies.slots.retain(|other, _| other.0.abs_diff(slot.0) <= kept);
         Ok(tallies.slots.entry(slot).or_insert(tally).quorum.clone())
+    }
+
+    /// Keeps a slot's quorum, and forgets one that was weighed by committees or stakes which a reorg has replaced.
+    fn note_found(&self, slot: Slot, basis: Basis, quorum: Option<Quorum>) {
+        let room = self.0.history.lock().room() + 2;
+        let found = &mut self.0.weighing.found.lock().quorums;
+        found.retain(|it| it.data.slot != slot || it.basis == basis);
+        if let Some(Quorum { data, stake, total_stake }) = quorum
+            && found.iter().all(|it| it.data.slot != slot)
+        {
+            let kept = KeptQuorum { data, stake: stake.0, total_stake: total_stake.0, basis };
+            self.recent().keep_quorum(kept.clone());
+            found.push_back(kept);
+            found.drain(..found.len().saturating_sub(room));
+        }
+    }
+
+    /// The quorum that was found while the slot's stakes were known, unless the chain has had other committees since.
+    fn found_before(&self, slot: Slot) -> Option<Quorum> {
+        let KeptQuorum { data, stake, total_stake, basis } =
+            self.0.weighing.found.lock().quorums.iter().rfind(|it| it.data.slot == slot)?.clone();
+        let epoch = self.chain().spec().epoch_of(slot);
+        let is_outdated = self.chain().feed().epoch(epoch).is_some_and(|it| it.seed != basis.0)
+            || self.beacon_chain().is_some_and(|chain| {
+                chain.is_reshuffled(slot)
+                    || chain.feed.dependent_root(epoch + 1).is_some_and(|it| it != basis.1)
+            });
+        (!is_outdated).then_some(Quorum { data, stake: Stake(stake), total_stake: Stake(total_stake) })
     }
 
     fn note_growth(&self, Tallies { growth, slots }: &mut Tallies) {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use beacon::Balances;
 use chain::{Committees, EpochInfo, Stakes};
 use protocol::CommitteeIndex;
 use tokio::time::sleep;
@@ -18,6 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// What the chain says of a slot.
+#[derive(Clone)]
 pub(crate) struct Source {
     slot: Slot,
     info: EpochInfo,
@@ -60,12 +60,18 @@ impl Handle {
         Some(Source { slot, basis: (info.seed, decider), info, stakes })
     }
 
+    /// Whether the chain may still tell the committees and stakes of a slot that has begun.
+    pub(super) fn may_learn_stakes(&self, slot: Slot) -> bool {
+        let Some(chain) = self.beacon_chain() else { return self.external_feed().is_some() };
+        let epoch_of = |slot| self.chain().spec().epoch_of(slot);
+        let age = self.current_slot().and_then(|now| epoch_of(now).checked_sub(epoch_of(slot)));
+        age.is_some_and(|epochs| epochs <= 1) && !chain.is_reshuffled(slot)
+    }
+
     /// Gives a beacon node a moment to tell a slot's stakes, if it can.
     pub(crate) async fn wait_for_stakes(&self, slot: Slot) -> Result<(), Busy> {
         let lacks_them = move |node: &Handle| {
-            node.beacon_chain()
-                .is_some_and(|chain| Balances::can_read(&chain.feed, slot) && !chain.is_reshuffled(slot))
-                && node.source(slot).is_none()
+            node.beacon_chain().is_some() && node.may_learn_stakes(slot) && node.source(slot).is_none()
         };
         if !lacks_them(self) {
             return Ok(());
@@ -99,7 +105,11 @@ impl Handle {
         };
         let held = is_missed.then(cut_short).flatten().or(held);
         // A reorg may have come while the core was asked.
-        Ok(held.filter(|_| self.source(slot).is_some_and(|now| now.basis == source.basis)))
+        Ok(held.filter(|_| self.is_current(source)))
+    }
+
+    pub(super) fn is_current(&self, source: &Source) -> bool {
+        self.source(source.slot).is_some_and(|now| now.basis == source.basis)
     }
 
     /// Runs `work` on the node's runtime. It goes on if the caller stops polling.

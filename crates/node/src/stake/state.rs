@@ -1,6 +1,6 @@
 //! What all readers of quorums and certificates share, so that many cost little more than one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use certificate::ValidatorSet;
@@ -10,11 +10,15 @@ use tokio::sync::{Mutex, broadcast};
 use types::Slot;
 
 use super::tally::Tally;
+use crate::recent::KeptQuorum;
 
 pub(crate) struct Weighing {
     /// The node's. Work that holds a lock runs there, since a reader may stop polling, or have no runtime.
     pub(super) runtime: Option<runtime::Handle>,
     pub(super) tallies: Mutex<Tallies>,
+    pub(super) found: parking_lot::Mutex<Found>,
+    /// Until which slot it looks for quorums with no reader, if it does.
+    pub(super) follows_until: parking_lot::Mutex<Option<Slot>>,
     /// The last that was asked for.
     pub(super) validator_set: parking_lot::Mutex<Arc<ValidatorSet>>,
 }
@@ -26,9 +30,26 @@ pub(super) struct Tallies {
     pub(super) slots: BTreeMap<Slot, Tally>,
 }
 
+/// The quorums of the kept slots, as this life and earlier ones found them.
+#[derive(Default)]
+pub(super) struct Found {
+    /// In the order of their finding.
+    pub(super) quorums: VecDeque<KeptQuorum>,
+    /// Whether what earlier lives have left is back.
+    pub(super) is_restored: bool,
+}
+
 impl Weighing {
     pub(crate) fn new() -> Self {
         let runtime = runtime::Handle::try_current().ok();
-        Self { runtime, tallies: Mutex::default(), validator_set: Default::default() }
+        let (tallies, found, follows_until, validator_set) = Default::default();
+        Self { runtime, tallies, found, follows_until, validator_set }
+    }
+
+    /// Takes the quorums of earlier lives, once their aggregates are in the history.
+    pub(crate) fn restore(&self, quorums: Vec<KeptQuorum>) {
+        let mut found = self.found.lock();
+        quorums.into_iter().rev().for_each(|quorum| found.quorums.push_front(quorum));
+        found.is_restored = true;
     }
 }

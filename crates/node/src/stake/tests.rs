@@ -13,11 +13,18 @@ use crate::{Best, Handle};
 
 /// Two committees of 32, in slots of an hour. Validators 0 and 1 have a third of the stake each. The slot has ended.
 fn node() -> (TempDir, Handle, Slot) {
+    let (folder, node, slot) = node_that_reads_its_disk();
+    node.0.weighing.restore(Vec::new());
+    (folder, node, slot)
+}
+
+fn node_that_reads_its_disk() -> (TempDir, Handle, Slot) {
     let (folder, node) = Handle::idle_with(|network| {
         (network.spec.committees_per_slot, network.spec.slot_ms) = (2, 3_600_000);
         network.registry.stake = vec![(ValidatorIndex(0), 2, 62).into()];
     });
     node.0.is_restoring.store(false, Ordering::Relaxed);
+    node.0.history.lock().began_in = node.current_slot().unwrap();
     let slot = node.current_slot().unwrap() - 9;
     (folder, node, slot)
 }
@@ -109,4 +116,25 @@ async fn committees_that_cancel_give_no_certificate_with_the_identity() {
         (certificate.signers.count(), certificate.signature.decode().unwrap().is_identity()),
         (32, false)
     );
+}
+
+#[tokio::test]
+async fn a_reader_does_not_go_past_a_slot_that_a_slow_disk_may_still_hold() {
+    let (_folder, node, slot) = node_that_reads_its_disk();
+    hold(&node, slot, Standing::Missed, &[]);
+    hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
+    assert_eq!(node.look_or_wait(slot).await, None);
+
+    let served =
+        Ended { aggregates: votes(&node, slot, 0, 0..2).into(), committees: None, is_witnessed: false };
+    node.0.history.lock().served_before.insert(slot, served);
+    node.0.weighing.restore(Vec::new());
+    assert_eq!(node.look_or_wait(slot).await.unwrap().data.slot, slot);
+}
+
+#[tokio::test]
+async fn where_it_holds_two_quorums_it_certifies_both() {
+    let (_folder, node, slot) = node();
+    hold(&node, slot, Standing::Missed, &[votes(&node, slot, 0, 0..3), votes(&node, slot, 1, 1..64)]);
+    assert_eq!(weighed(&node, slot).await.1, [125, 124]);
 }

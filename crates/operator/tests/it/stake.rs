@@ -109,3 +109,21 @@ fn a_new_network_takes_the_stake_of_its_deposits() {
     let validators = Network::load(&folder.path().join("network.toml")).unwrap().validators();
     assert!(ValidatorIndex::all(4).map(|it| validators.stakes().of(it)).eq([1, 2048, 1, 32]));
 }
+
+#[test]
+fn the_quorums_of_slots_in_which_a_node_started_or_stopped_outlast_later_restarts() {
+    let mut net = Testnet::new(Shape { nodes: 1, builders: 1, slot_ms: 1500, ..Shape::default() });
+    net.begin_in(3);
+    net.start(0);
+    net.wait_for_slot(1);
+    let mut told = Vec::new();
+    for events in [2, 6] {
+        net.start(1);
+        told.extend(subscribe(&net, 1, told.last().copied()).take(events));
+        net.stop(1, Signal::TERM);
+    }
+    net.start(1);
+    let again = Vec::from_iter(subscribe(&net, 1, Some(0)).take_while(|slot| Some(slot) <= told.last()));
+    assert!(told.iter().all(|slot| again.contains(slot)), "first {told:?}, and then {again:?}");
+    assert!(told.iter().all(|slot| certificate(&net, 1, *slot).is_quorum()));
+}

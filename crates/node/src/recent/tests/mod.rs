@@ -1,12 +1,19 @@
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
+use std::path::PathBuf;
 use std::time::SystemTime;
+use std::{io, thread};
 
-use protocol::{BatchProof, Homes, Shape, Time, Topology, Value};
-use types::{AttestationData, Bitlist, NodeId, Seat, ValidatorIndex};
+use protocol::{BatchProof, CommitteeIndex, Form, Homes, Message, Shape, SlotView, Time, Topology, Value};
+use types::{AttestationData, Bitlist, NodeId, Seat, Seats, ValidatorIndex};
 
+use super::files::Files;
+use super::records::KeptSlot;
+use super::writer::SLOTS_OF_VOTES;
 use super::*;
-use crate::{Handle, identity};
+use crate::{Handle, KEPT_SLOTS, identity};
+
+mod faults;
 
 fn counted(slot: u64, seats: std::ops::Range<u16>) -> Counted {
     let topology = Topology::new([(NodeId(0), None)], Shape { row_size: 1, mergers: 1 });
@@ -169,7 +176,14 @@ async fn a_disk_that_hangs_holds_up_a_reply_only_briefly_and_fills_no_memory() {
     let (recent, never_run) = Recent::new(folder.path(), node.network(), None);
     assert!(recent.keep_votes_or(vec![counted(7, 0..1)], async { true }).await);
     (0..1000).for_each(|slot| recent.keep_slot(Slot(slot), no_aggregates()));
-    assert_eq!(never_run.jobs.try_iter().count(), KEPT_SLOTS);
+    assert_eq!(never_run.jobs.try_iter().count(), 2);
+    let mut waiting = Vec::new();
+    let note = |slot: Slot, _: &Ended| {
+        waiting.push(slot.0);
+        Ok(())
+    };
+    never_run.desk.backlog.slots.write(note).unwrap();
+    assert_eq!(waiting, Vec::from_iter(1000 - KEPT_SLOTS as u64..1000));
 }
 
 #[tokio::test]
@@ -266,23 +280,29 @@ impl Platter {
         Ok(())
     }
 
-    /// How many votes a node finds that starts on it.
     fn votes(&self, network: &Network) -> usize {
+        self.left(network).votes.len()
+    }
+
+    /// What a node finds that starts on it.
+    fn left(&self, network: &Network) -> Left {
         let copy = tempfile::tempdir().unwrap();
         let folder = copy.path().join("recent/builder");
         fs::create_dir_all(&folder).unwrap();
         for (path, bytes) in self.files.iter().filter(|(path, _)| self.names.contains(path)) {
             fs::write(folder.join(path.file_name().unwrap()), bytes).unwrap();
         }
-        life(copy.path(), network, &[], &[]).votes.len()
+        life(copy.path(), network, &[], &[])
     }
 }
 
 fn on_a_platter(folder: &Path, network: &Network) -> (Recent, Arc<Mutex<Platter>>) {
     let ((recent, mut writer), platter) =
         (Recent::new(folder, network, None), Arc::<Mutex<Platter>>::default());
-    let disk = platter.clone();
-    writer.syncer.as_mut().unwrap().sync = Box::new(move |path| disk.lock().sync(path));
+    for syncer in writer.syncers.iter_mut().flatten() {
+        let disk = platter.clone();
+        syncer.sync = Box::new(move |path| disk.lock().sync(path));
+    }
     thread::spawn(move || writer.run(oneshot::channel().0));
     (recent, platter)
 }

@@ -1,0 +1,78 @@
+//! All but votes that is still to be written. It stays here until a write succeeds, or it is too old to be kept.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+use types::Slot;
+
+use super::records::KeptQuorum;
+use crate::history::Ended;
+
+pub(super) struct Backlog {
+    pub(super) slots: Queue<Ended>,
+    /// Of slots that ended with no final result.
+    pub(super) partial: Queue<Ended>,
+    pub(super) quorums: Queue<KeptQuorum>,
+    pub(super) names: Queue<RoaringBitmap>,
+}
+
+impl Backlog {
+    /// With room for so many slots, and the names of so many epochs.
+    pub(super) fn new(slots: usize, epochs: usize) -> Self {
+        Self {
+            slots: Queue::new(slots),
+            partial: Queue::new(slots),
+            quorums: Queue::new(slots),
+            names: Queue::new(epochs),
+        }
+    }
+}
+
+/// Oldest first. Its lock is never held while the disk works.
+pub(super) struct Queue<T> {
+    room: usize,
+    items: Mutex<VecDeque<(Slot, T)>>,
+}
+
+impl<T> Queue<T> {
+    fn new(room: usize) -> Self {
+        Self { room, items: Mutex::default() }
+    }
+
+    pub(super) fn push(&self, slot: Slot, item: T) {
+        self.edit(|items| items.push_back((slot, item)));
+    }
+
+    /// Stops at the first that fails, and keeps it for the next try unless its file can take no more.
+    pub(super) fn write(&self, mut write: impl FnMut(Slot, &T) -> io::Result<()>) -> io::Result<()> {
+        while let Some((slot, item)) = self.edit(VecDeque::pop_front) {
+            write(slot, &item).inspect_err(|error| {
+                if error.kind() != ErrorKind::FileTooLarge {
+                    self.edit(|items| items.push_front((slot, item)));
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    fn edit<R>(&self, edit: impl FnOnce(&mut VecDeque<(Slot, T)>) -> R) -> R {
+        let mut items = self.items.lock();
+        let outcome = edit(&mut items);
+        if items.len() > self.room {
+            items.pop_front();
+        }
+        outcome
+    }
+}
+
+impl Queue<RoaringBitmap> {
+    /// Each epoch takes one place, however many lots its names come in.
+    pub(super) fn add(&self, slot: Slot, names: &RoaringBitmap) {
+        self.edit(|items| match items.iter_mut().find(|(of, _)| *of == slot) {
+            Some((_, waiting)) => *waiting |= names,
+            None => items.push_back((slot, names.clone())),
+        });
+    }
+}
