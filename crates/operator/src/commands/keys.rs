@@ -175,8 +175,11 @@ enum Action {
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     match args.action {
         Action::New { folder, count, kdf } => {
-            let password = folder.password()?;
-            let lock = |_: &u32| Keystore::encrypt(&SecretKey::random(), &password, kdf);
+            let passwords = folder.passwords()?;
+            let lock = |_: &u32| {
+                let password = passwords.for_a_new_key();
+                (Keystore::encrypt(&SecretKey::random(), &password, kdf), password)
+            };
             folder.add(&Vec::from_iter(0..count), lock)?;
         }
         Action::Import { from, folder, old_password_file } => {

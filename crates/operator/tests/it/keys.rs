@@ -1,5 +1,8 @@
 //! `sealcast keys`.
 
+mod retired;
+mod stored;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
@@ -133,8 +136,9 @@ fn exported_keys_sign_in_no_data_folder_until_a_history_as_late_is_imported_into
     let path = |name: &str| desk.dir.path().join(name);
     let root = chain::Network::load(&path("network.toml")).unwrap().spec.genesis_validators_root;
     let kept = |folder| signer::keys::KeptHistory::read(&path(folder)).unwrap();
+    let folder = |name| signer::keys::DataFolder::at(&path(name)).unwrap();
     let may_sign =
-        || ["data", "new"].map(|data_dir| kept("keystores").retired(root, &path(data_dir)).is_empty());
+        || ["data", "new"].map(|data_dir| kept("keystores").retired(root, &folder(data_dir)).is_empty());
     for (name, target) in [("old.json", "4"), ("in.json", "9000")] {
         let metadata = json!({"interchange_format_version": "5", "genesis_validators_root": root});
         let votes = json!([{"source_epoch": "3", "target_epoch": target}]);

@@ -38,12 +38,15 @@ pub(super) fn set_aside(path: &Path) -> io::Result<()> {
         let is_free = |name: &PathBuf| {
             name.symlink_metadata().is_err() || content.is_some() && fs::read(name).ok() == content
         };
-        let numbered = (2..u32::MAX).map(|number| format!("deleted-{number}"));
-        let mut names =
-            ["deleted".into()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));
-        fs::rename(path, names.find(is_free).ok_or(io::ErrorKind::AlreadyExists)?)?;
+        fs::rename(path, aside_names(path).find(is_free).ok_or(io::ErrorKind::AlreadyExists)?)?;
     }
     remove(path)
+}
+
+/// The names under which a file is set aside, in the order in which they are used.
+pub(super) fn aside_names(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let numbered = (2..u32::MAX).map(|number| format!("deleted-{number}"));
+    ["deleted".into()].into_iter().chain(numbered).map(|it| path.with_added_extension(it))
 }
 
 fn draft_of(path: &Path) -> PathBuf {

@@ -9,6 +9,7 @@ use serde_json::Value;
 
 use super::cache::CACHE_FILE;
 use super::error::{KeyError, blame};
+use super::history::GUARD_FILE;
 use crate::keystore::Keystore;
 
 /// A keystore has under a thousand, and a database beside it may have gigabytes, in thousands of files.
@@ -108,6 +109,7 @@ fn entries_of(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     let unreadable =
         |error| format!("{error}; name a folder of keystores, or make one with `sealcast keys new`");
     let mut paths: Vec<PathBuf> = entries.map_err(unreadable).map_err(blame(dir))?;
+    paths.retain(|path| !path.ends_with(GUARD_FILE));
     paths.sort();
     Ok(paths)
 }
@@ -136,6 +138,13 @@ pub fn keystores_in(dir: &Path) -> Result<Vec<(PathBuf, Keystore)>, KeyError> {
 /// The files that [`find_own`] looks into.
 pub(super) fn keystore_paths(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     Ok(entries_of(dir)?.into_iter().filter(|path| is_json(path)).collect())
+}
+
+/// The drafts that commands have left, which were killed before they could give a keystore its name.
+pub(super) fn drafts_in(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    let is_draft =
+        |path: &PathBuf| name_of(path).strip_prefix(".tmp").is_some_and(|random| random.len() == 6);
+    entries_of(dir).into_iter().flatten().filter(is_draft)
 }
 
 /// The keystore in a file.

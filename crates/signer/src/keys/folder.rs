@@ -10,7 +10,7 @@ use tracing::{info, warn};
 use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
-use super::finding::{Found, find_own, keystore_paths, read_keystore};
+use super::finding::{Found, drafts_in, find_own, keystore_paths, read_keystore};
 use super::history::KeptHistory;
 use super::passwords::Passwords;
 use super::unlock::{Key, OPENED_AT_ONCE, unlock_with};
@@ -69,7 +69,7 @@ pub(crate) struct Newcomer {
 /// Why a keystore was not added.
 #[derive(Debug)]
 pub(crate) enum NotAdded {
-    /// No later start will find it.
+    /// A later start will find no keystore that it would not have found anyway.
     Absent(KeyError),
     /// A later start may find it, so the folder counts it as its own until it is removed.
     MayStay(KeyError),
@@ -106,6 +106,8 @@ impl Folder {
         let password_file = passwords.to_owned();
         let (began, passwords) = (Instant::now(), Passwords::at(passwords)?);
         let (Found { keystores, passed_over }, history) = (find_own(dir)?, KeptHistory::read(dir)?);
+        // An earlier release wrote none. The folder may be read-only.
+        let _ = history.guard();
         for (path, why) in passed_over {
             info!(path = %path.display(), why, "passed over among the keystores");
         }
@@ -233,11 +235,8 @@ impl Folder {
             let keystore = Keystore::parse(json.as_bytes())?;
             let contents = keystore.open(&password)?;
             let key = Key::from(contents.only_key()?);
-            let kept_under = match &*passwords {
-                Passwords::Shared(ours) => ours.clone(),
-                // As it will be read from its file.
-                Passwords::Folder(_) => Password::new(password.as_str()),
-            };
+            // Its own is taken as it will be read from its file. If that file cannot be read, `add` says so.
+            let kept_under = passwords.of(&key.name()).unwrap_or_else(|_| Password::new(password.as_str()));
             let keystore = match kept_under == password && contents.is_standard {
                 true => keystore,
                 false => {
@@ -253,11 +252,9 @@ impl Folder {
         let (path, password_file) =
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
         let was_there = path.exists() || self.names.contains(&key.name());
-        let mut write = || {
-            self.sync_surroundings()?;
-            if let Some(file) = &password_file {
-                files::replace(file, password.as_str().as_bytes()).map_err(blame(file))?;
-            }
+        let ready = self.sync_surroundings().and_then(|()| self.passwords.keep(&key.name(), &password));
+        ready.map_err(NotAdded::Absent)?;
+        let write = || {
             let json = serde_json::to_vec_pretty(&keystore).map_err(blame(&path))?;
             files::replace(&path, &json).map_err(blame(&path))
         };
@@ -281,8 +278,17 @@ impl Folder {
 
     /// Each key that the next start may find, with its file: those that were copied in by hand since this one too.
     pub(crate) fn keystores(&self) -> Vec<(PublicKeyBytes, PathBuf)> {
-        let stated = |path: PathBuf| Some((read_keystore(&path).ok()?.public_key()?, path));
-        let found = keystore_paths(&self.dir).into_iter().flatten().filter_map(stated);
+        let unnamed = self.opened.iter().filter(|it| it.keystore.public_key().is_none());
+        let unnamed = FxHashMap::from_iter(unnamed.map(|it| (it.keystore.fingerprint(), it.key.name())));
+        let key_in = |keystore: Keystore| {
+            keystore.public_key().or_else(|| unnamed.get(&keystore.fingerprint()).copied()).or_else(|| {
+                // With a folder of passwords, no start opens one that states no key.
+                let Passwords::Shared(password) = &*self.passwords else { return None };
+                Some(keystore.decrypt(password).ok()?.public_key().into())
+            })
+        };
+        let named = |path: PathBuf| Some((key_in(read_keystore(&path).ok()?)?, path));
+        let found = keystore_paths(&self.dir).into_iter().flatten().filter_map(named);
         found.chain(self.opened.iter().map(|it| (it.key.name(), it.path.clone()))).collect()
     }
 
@@ -304,6 +310,13 @@ impl Folder {
             self.names.retain(|key| !gone.contains(key));
             self.own_passwords.retain(|key, _| !gone.contains(key));
             self.refresh_cache();
+        }
+        for draft in drafts_in(&self.dir) {
+            if read_keystore(&draft).is_ok_and(|it| it.public_key().is_some_and(|key| gone.contains(&key)))
+                && let Err(error) = files::remove(&draft)
+            {
+                warn!(file = %draft.display(), %error, "cannot remove a spare copy of a deleted key");
+            }
         }
         for file in gone.into_iter().filter_map(|key| self.passwords.file_of(key)) {
             if let Err(error) = files::set_aside(&file) {

@@ -1,7 +1,7 @@
 //! What must stay with a folder's keys whatever becomes of a data folder: the history that was imported for them, and
 //! which of them have left with an export.
 //!
-//! It is one file beside the keystores. Development keys have none, so a second, beside the record, says which have left.
+//! It is one file beside the keystores. Development keys may have no such folder, so a second, beside the record, says which have left.
 //! Change it only under the folder's [lock](super::KeystoresLock). A signing record
 //! can be replaced by an empty one and this cannot, so a file that is damaged is refused and never set aside.
 
@@ -11,15 +11,22 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use types::{Epoch, Hash256, PublicKeyBytes};
+use types::{Hash256, PublicKeyBytes};
 
 use super::error::{KeyError, blame};
 use super::files;
+use super::retirement::{DataFolder, Retirement};
 use crate::record::{Floor, Floors};
 
 /// Its name in the folder of keystores. Tools take every `.json` file there for a keystore.
 pub const HISTORY_FILE: &str = "sealcast-history";
-const VERSION: u64 = 1;
+/// Sealcast 0.1.0 knows nothing of the history, but stops at this file, which it takes for a broken keystore. It is hidden
+/// from other tools.
+pub(super) const GUARD_FILE: &str = ".needs-a-newer-sealcast.json";
+const GUARD_TEXT: &str =
+    "\"Sealcast 0.1.0 must not use these keystores: it would ignore sealcast-history.\"\n";
+/// The latest. A file that tells of no export is still written as version 1, which is the same.
+const VERSION: u64 = 2;
 const DAMAGED: &str = "it is damaged, and without it these keys could sign below their imported history or after \
                        their export; restore it from a backup, or else move it away and import their history again";
 
@@ -27,16 +34,20 @@ const DAMAGED: &str = "it is damaged, and without it these keys could sign below
 pub struct KeptHistory {
     path: PathBuf,
     entries: BTreeMap<([u8; 32], [u8; 48]), Entry>,
+    /// The digest of each history that was exported from here.
+    exports: BTreeSet<Hash256>,
     /// Whether the file may lack a change.
     is_changed: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct File {
     version: u64,
-    /// SHA-256 of `keys`, as compact JSON.
+    /// SHA-256 of `keys`, as compact JSON, and then of the bytes of `exports`.
     checksum: Hash256,
     keys: Vec<Entry>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    exports: BTreeSet<Hash256>,
 }
 
 /// One key on one network.
@@ -45,29 +56,24 @@ struct Entry {
     genesis_validators_root: Hash256,
     pubkey: PublicKeyBytes,
     imported: Floor,
-    exported: Option<Export>,
+    exported: Option<Retirement>,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Export {
-    /// The highest target that it gave the key. A history that ends sooner is an older one, and brings no key back.
-    target: Option<Epoch>,
-    /// The data folders of the signers that the key has left, and not come back to.
-    from: BTreeSet<String>,
-    /// Whether it has since been imported for these keystores and another data folder.
-    has_moved: bool,
+fn checksum(keys: &[Entry], exports: &BTreeSet<Hash256>) -> Hash256 {
+    Hash256::new(exports.iter().fold(hash_of(&keys), Sha256::chain_update).finalize().into())
 }
 
-fn checksum(keys: &[Entry]) -> Hash256 {
-    Hash256::new(Sha256::digest(serde_json::to_vec(keys).expect("it is plain data")).into())
+/// Tells one history from another, however its file is laid out, and with or without its seals.
+fn digest(network: Hash256, history: &Floors) -> Hash256 {
+    let marks = Vec::from_iter(history.iter().map(|(key, floor)| (key, floor.vote, floor.block)));
+    Hash256::new(hash_of(&(network, marks)).finalize().into())
 }
 
-/// The same for each way to spell it.
-fn name_of(data_dir: &Path) -> String {
-    data_dir.canonicalize().as_deref().unwrap_or(data_dir).to_string_lossy().into()
+fn hash_of(data: &impl Serialize) -> Sha256 {
+    Sha256::new_with_prefix(serde_json::to_vec(data).expect("it is plain data"))
 }
 
-fn parse(json: &str) -> Result<Vec<Entry>, String> {
+fn parse(json: &str) -> Result<File, String> {
     #[derive(Deserialize)]
     struct Versioned {
         version: u64,
@@ -79,29 +85,41 @@ fn parse(json: &str) -> Result<Vec<Entry>, String> {
         ));
     }
     let file: File = serde_json::from_str(json).map_err(|_| DAMAGED)?;
-    (file.checksum == checksum(&file.keys)).then_some(file.keys).ok_or(DAMAGED.into())
+    (file.checksum == checksum(&file.keys, &file.exports)).then_some(file).ok_or(DAMAGED.into())
 }
 
 impl KeptHistory {
     /// That of the keystores in `dir`. It is empty if they have none.
     pub fn read(dir: &Path) -> Result<Self, KeyError> {
         let path = dir.join(HISTORY_FILE);
-        let entries = match text::read(&path) {
+        let file = match text::read(&path) {
             Ok(json) => parse(&json),
-            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(Vec::new()),
+            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(File::default()),
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(DAMAGED.into()),
             Err(error) => Err(error.to_string()),
         };
         let keyed = |entry: Entry| ((entry.genesis_validators_root.0, entry.pubkey.0), entry);
-        let entries = entries.map_err(blame(&path))?.into_iter().map(keyed).collect();
-        Ok(KeptHistory { path, entries, is_changed: false })
+        let File { keys, exports, .. } = file.map_err(blame(&path))?;
+        Ok(KeptHistory { path, entries: keys.into_iter().map(keyed).collect(), exports, is_changed: false })
+    }
+
+    /// Puts the [`GUARD_FILE`] beside a history that binds any key. It works even if a power cut leaves it empty.
+    pub(super) fn guard(&self) -> Result<(), KeyError> {
+        let guard = self.path.with_file_name(GUARD_FILE);
+        if self.entries.is_empty() || guard.exists() {
+            return Ok(());
+        }
+        std::fs::write(&guard, GUARD_TEXT).map_err(blame(&self.path))
     }
 
     /// Makes every change durable. With none, it does nothing.
     pub fn save(&mut self) -> Result<(), KeyError> {
         if self.is_changed {
-            let keys = Vec::from_iter(self.entries.values().cloned());
-            let json = serde_json::to_vec(&File { version: VERSION, checksum: checksum(&keys), keys });
+            self.guard()?;
+            let (keys, exports) = (Vec::from_iter(self.entries.values().cloned()), self.exports.clone());
+            let is_plain = exports.is_empty() && keys.iter().all(|it| it.exported.is_none());
+            let (version, checksum) = (if is_plain { 1 } else { VERSION }, checksum(&keys, &exports));
+            let json = serde_json::to_vec(&File { version, checksum, keys, exports });
             // It holds no secret, and the signer may run as another user than the command that wrote it.
             files::replace_readable(&self.path, &json.expect("it is plain data"))
                 .map_err(blame(&self.path))?;
@@ -130,36 +148,36 @@ impl KeptHistory {
         }
     }
 
-    /// Notes that these keys leave the signer on `data_dir`, with the history `exported`.
-    pub fn retire(&mut self, network: Hash256, keys: &[PublicKeyBytes], exported: &Floors, data_dir: &Path) {
-        let from = name_of(data_dir);
+    /// Notes that these keys leave the signer on `folder`, with the history `exported`. [Stamp](DataFolder::stamp) it first.
+    pub fn retire(
+        &mut self,
+        network: Hash256,
+        keys: &[PublicKeyBytes],
+        exported: &Floors,
+        folder: &DataFolder,
+    ) {
+        let digest = digest(network, exported);
         for key in keys {
-            let (export, target) = (&mut self.entry(network, *key).exported, exported.of(key).target());
-            let export = export.get_or_insert(Export { target, ..Export::default() });
-            // Otherwise it has signed nothing since an earlier export, so that one is as good.
-            if std::mem::take(&mut export.has_moved) {
-                export.target = target;
-            }
-            export.from.insert(from.clone());
+            self.exports.insert(digest);
+            let retirement = &mut self.entry(network, *key).exported;
+            *retirement = Some(Retirement::after(retirement.take(), folder, exported.of(key), digest));
         }
     }
 
-    /// The keys that a signer on `data_dir` must not sign with.
-    pub fn retired(&self, network: Hash256, data_dir: &Path) -> Vec<PublicKeyBytes> {
-        let name = name_of(data_dir);
-        let bars = |export: &Export| !export.has_moved || export.from.contains(&name);
-        self.on(network).filter(|it| it.exported.as_ref().is_some_and(bars)).map(|it| it.pubkey).collect()
+    /// The keys that a signer on `folder` must not sign with.
+    pub fn retired(&self, network: Hash256, folder: &DataFolder) -> Vec<PublicKeyBytes> {
+        let is_barred = |entry: &&Entry| entry.exported.as_ref().is_some_and(|it| it.bars(folder));
+        self.on(network).filter(is_barred).map(|it| it.pubkey).collect()
     }
 
-    /// Lets a signer on `data_dir` have the retired keys whose history has come back. The others that they have
-    /// left stay barred.
-    pub fn take_back(&mut self, network: Hash256, imported: &Floors, data_dir: &Path) {
-        let name = name_of(data_dir);
+    /// Lets a signer on `folder`, and no other, have the retired keys whose history has come back.
+    /// [Stamp](DataFolder::stamp) it first.
+    pub fn take_back(&mut self, network: Hash256, imported: &Floors, folder: &DataFolder) {
+        let own_export = self.exports.get(&digest(network, imported)).copied();
         for (key, floor) in imported.iter() {
             let Some(entry) = self.entries.get_mut(&(network.0, key.0)) else { continue };
-            if let Some(mut export) = entry.exported.take_if(|export| floor.target() >= export.target) {
-                export.from.remove(&name);
-                entry.exported = (!export.from.is_empty()).then_some(Export { has_moved: true, ..export });
+            if let Some(retirement) = entry.exported.take_if(|it| it.ends_with(floor, own_export, folder)) {
+                entry.exported = retirement.arrive(folder);
                 self.is_changed = true;
             }
         }

@@ -9,6 +9,7 @@ mod foreign;
 mod history;
 mod interop;
 mod passwords;
+mod retirement;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -27,7 +28,9 @@ pub(crate) use folder::{Folder, Newcomer, NotAdded};
 pub use foreign::{Foreign, Incoming};
 pub use history::{HISTORY_FILE, KeptHistory};
 pub use interop::InteropKeys;
-pub(crate) use survey::digest;
+pub use passwords::Passwords;
+pub use retirement::DataFolder;
 pub use survey::{Surveyed, survey};
+pub(crate) use survey::{digest, keeps_only_history};
 pub(crate) use unlock::OPENED_AT_ONCE;
 pub use unlock::{Key, stretch_each, unlock};

@@ -36,8 +36,18 @@ pub(crate) fn digest(keys: impl IntoIterator<Item = PublicKeyBytes>) -> i64 {
     FxHashSet::from_iter(keys).into_iter().map(tail).fold(0, |all, one| all ^ one)
 }
 
+/// Whether `dir` is there only for the history of development keys, and so needs no keystore and no password.
+pub(crate) fn keeps_only_history(dir: &Path, settings: &Settings) -> bool {
+    !settings.interop_keys.is_empty()
+        && settings.keymanager_api.is_none()
+        && keystores_in(dir).is_ok_and(|keystores| keystores.is_empty())
+}
+
 /// Fails as a start would on the keystores in `dir`, as far as it tries them.
 pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Surveyed, KeyError> {
+    if keeps_only_history(dir, settings) {
+        return KeptHistory::read(dir).map(|_| Surveyed::default());
+    }
     let has_api = settings.keymanager_api.is_some();
     let file = settings.password_file.as_deref();
     let file = file.ok_or_else(|| blame(dir)("these keystores need a --password-file"))?;

@@ -177,3 +177,29 @@ fn a_start_passes_over_what_is_no_keystore_and_stops_at_a_broken_one() {
         assert!(keystores_in(dir.path()).is_err_and(|error| error.to_string().contains("2.json")));
     }
 }
+
+#[test]
+fn a_key_that_comes_again_under_another_password_leaves_its_first_keystore_readable() {
+    let dispatcher = Dispatcher::new(true);
+    let mut folder = dispatcher.open(false).unwrap();
+    // One was there at the start, and one has been copied in since.
+    dispatcher.put(6);
+    for index in [0, 6] {
+        let newcomer = folder.opener()(&keystore(index, "theirs"), Password::new("theirs")).unwrap();
+        folder.add(newcomer).unwrap();
+    }
+    assert_eq!(held(&dispatcher.open(false).unwrap()), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn a_removal_finds_a_keystore_that_states_no_key_and_the_draft_of_a_killed_command() {
+    let dispatcher = Dispatcher::new(false);
+    let mut folder = dispatcher.open(false).unwrap();
+    let mut unnamed: Value = serde_json::from_str(&keystore(6, "ours")).unwrap();
+    fs::write(dispatcher.path("keystores/.tmpAb12Cd"), unnamed.to_string()).unwrap();
+    unnamed.as_object_mut().unwrap().remove("pubkey");
+    fs::write(dispatcher.path("keystores/6.json"), unnamed.to_string()).unwrap();
+    assert!(matches!(folder.remove(&[public(6)])[..], [Ok(true)]));
+    assert_eq!(held(&dispatcher.open(false).unwrap()), [0, 1, 2, 3, 4, 5]);
+    assert!(!dispatcher.path("keystores/.tmpAb12Cd").exists());
+}

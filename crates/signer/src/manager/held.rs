@@ -10,7 +10,6 @@
 //! Calls wait for the disk and for the signer's thread.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,7 +21,7 @@ use tracing::{error, info, warn};
 use types::{Epoch, Hash256, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
-use crate::keys::{Folder, KeptHistory, KeyError, Newcomer, NotAdded, digest};
+use crate::keys::{DataFolder, Folder, KeptHistory, KeyError, Newcomer, NotAdded, digest};
 use crate::service::{Busy, Mailbox};
 use crate::{Floors, Key, RecordError, RemovalError};
 
@@ -99,16 +98,16 @@ pub(super) struct HeldKeys {
 }
 
 impl HeldKeys {
-    /// Also returns the keys that may sign at once. With `watch_from`, there are none. `beside_record` says which of the
+    /// Also returns the keys that may sign at once. With `watch_from`, there are none. `elsewhere` says which of the
     /// `fixed` have left, unless they have a keystore too.
     pub(super) fn new(
-        (fixed, beside_record): (Vec<Key>, &KeptHistory),
+        (fixed, elsewhere): (Vec<Key>, &[KeptHistory]),
         folder: Option<Folder>,
         network: Hash256,
-        data_dir: &Path,
+        data_dir: &DataFolder,
         watch_from: Option<Instant>,
     ) -> (Self, Vec<Key>) {
-        let mut retired = FxHashSet::from_iter(beside_record.retired(network, data_dir));
+        let mut retired = FxHashSet::from_iter(elsewhere.iter().flat_map(|it| it.retired(network, data_dir)));
         folder.iter().flat_map(Folder::opened).for_each(|it| _ = retired.remove(&it.key.name()));
         retired.extend(folder.iter().flat_map(|it| it.history.retired(network, data_dir)));
         let stored =

@@ -22,7 +22,9 @@ use self::held::HeldKeys;
 pub use self::held::{KEY_COUNTS_HELP, KeyCounts};
 use self::watch::Watch;
 pub use self::watch::{Blind, Lookout};
-use crate::keys::{CACHE_FILE, Folder, KeptHistory, KeystoresLock, blame};
+use crate::keys::{
+    CACHE_FILE, DataFolder, Folder, HISTORY_FILE, KeptHistory, KeystoresLock, blame, keeps_only_history,
+};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
 use crate::{Clock, Floors, Key, Settings, Signer, record_dir};
@@ -31,6 +33,8 @@ use crate::{Clock, Floors, Key, Settings, Signer, record_dir};
 pub struct KeyManager {
     keys: HeldKeys,
     ready: Vec<Key>,
+    /// What is kept for development keys, outside an open folder of keystores.
+    fixed_floors: Floors,
     server: Option<Server>,
     watch: Watch,
     vouches: Inbox,
@@ -51,18 +55,28 @@ impl KeyManager {
         let (folder, lock) = settings
             .keystores
             .as_deref()
+            .filter(|dir| !keeps_only_history(dir, settings))
             .map(|dir| open_folder(dir, settings, data_dir))
             .transpose()?
             .unzip();
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
+        let mut histories = vec![KeptHistory::read(&record_dir(data_dir))?];
+        // The commands that write it have the same default. Several signers may share it, so it is only read.
+        let dir = settings.keystores.as_deref().unwrap_or(Path::new("keystores"));
+        let mut fixed_floors = Floors::default();
+        if folder.is_none() && dir.join(HISTORY_FILE).exists() {
+            let history = KeptHistory::read(dir)?;
+            fixed_floors = history.floors(spec.genesis_validators_root);
+            histories.push(history);
+        }
         let (keys, ready) = HeldKeys::new(
-            (settings.interop_keys.keys(registry), &KeptHistory::read(&record_dir(data_dir))?),
+            (settings.interop_keys.keys(registry), &histories),
             folder,
             spec.genesis_validators_root,
-            data_dir,
+            &DataFolder::at(data_dir)?,
             watch.begin(),
         );
-        Ok((KeyManager { keys, ready, server, watch, vouches }, lock.flatten()))
+        Ok((KeyManager { keys, ready, fixed_floors, server, watch, vouches }, lock.flatten()))
     }
 
     /// The keys to start the signer with: all of them, unless they are to be watched for first.
@@ -72,7 +86,7 @@ impl KeyManager {
 
     /// The history that the signer must be [held to](crate::Signer::held_to).
     pub fn floors(&self) -> Floors {
-        self.keys.floors()
+        self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
     }
 
     /// How many keys are in each state, as a metric.

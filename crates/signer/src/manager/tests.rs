@@ -93,13 +93,8 @@ impl Machine {
             (Spec { genesis_time: 1000, ..Spec::larchmont() }, self.dir.path().join(data_dir));
         let store = FileStore::lock(&record_dir(&data_dir))?;
         let (folder, _lock) = open_folder(self.folder(), &self.settings, &data_dir)?;
-        let (keys, ready) = HeldKeys::new(
-            (Vec::new(), &crate::keys::KeptHistory::read(&data_dir).unwrap()),
-            Some(folder),
-            network(),
-            &data_dir,
-            None,
-        );
+        let (keys, ready) =
+            HeldKeys::new((Vec::new(), &[]), Some(folder), network(), &DataFolder::at(&data_dir)?, None);
         let (slot, of) = (self.slot.clone(), spec.clone());
         let clock: Clock = Arc::new(move || of.slot_start(Slot(slot.load(Relaxed))));
         let options =

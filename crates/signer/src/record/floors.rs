@@ -27,6 +27,10 @@ impl Floor {
         }
     }
 
+    pub(crate) fn source(self) -> Option<Epoch> {
+        self.vote.map(|span| span.source)
+    }
+
     pub(crate) fn target(self) -> Option<Epoch> {
         self.vote.map(|span| span.target)
     }

@@ -108,8 +108,9 @@ impl Record {
             use postcard::from_bytes;
             match *row {
                 Row::Keys => from_bytes(bytes).map(|row| owner = row),
-                Row::Marks => rows::read_marks(bytes)
-                    .map(|row| (history.marks, (history.only_imported, history.begun)) = row),
+                Row::Marks => rows::read_marks(bytes).map(|row| {
+                    (history.marks, [history.only_imported, history.begun, history.reimported]) = row
+                }),
                 Row::Stop => rows::read_stop(bytes).map(|row| last_stop = row),
                 Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
@@ -170,6 +171,7 @@ impl Record {
         if !self.history.only_imported.is_disjoint(&verdict.new) {
             self.unsynced.insert(Row::Marks);
             self.history.only_imported -= &verdict.new;
+            self.history.reimported -= &verdict.new;
         }
         verdict
     }
@@ -238,7 +240,11 @@ impl Record {
 
     /// The keys that can be vouched for. In the place of a damaged record, an import may be older than what was lost.
     pub(crate) fn vouchable(&self) -> KeySet {
-        if self.store.keeps_damaged() { KeySet::new() } else { self.voters() | &self.history.begun }
+        if self.store.keeps_damaged() {
+            KeySet::new()
+        } else {
+            (self.voters() - &self.history.reimported) | &self.history.begun
+        }
     }
 
     /// The keys of which it holds any vote, their own or an imported one.
@@ -311,7 +317,7 @@ impl Record {
     }
 
     fn changes(&self) -> Changes {
-        let History { marks, only_imported, begun, kept: _, votes, seals, memberships, blocks } =
+        let History { marks, only_imported, reimported, begun, kept: _, votes, seals, memberships, blocks } =
             &self.history;
         let mut rows = self.unsynced.clone();
         if self.rewrite {
@@ -326,7 +332,7 @@ impl Record {
                 let keys: Vec<u8> = self.keys.iter().flat_map(|key| key.0).collect();
                 postcard::to_stdvec(&(self.genesis_validators_root.0, keys))
             }
-            Row::Marks => postcard::to_stdvec(&(marks, only_imported, begun)),
+            Row::Marks => postcard::to_stdvec(&(marks, only_imported, begun, reimported)),
             Row::Stop => rows::write_stop(self.last_stop.as_ref()),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),

@@ -14,9 +14,15 @@ fn read_both<A: DeserializeOwned, B: DeserializeOwned + Default>(bytes: &[u8]) -
     Ok((first, if rest.is_empty() { B::default() } else { postcard::from_bytes(rest)? }))
 }
 
-/// The marks, the keys of which all votes are imported ones, and those that were entered before they could have voted.
-pub(super) fn read_marks(bytes: &[u8]) -> postcard::Result<(Marks, (KeySet, KeySet))> {
-    read_both(bytes)
+/// The marks, and the sets `only_imported`, `begun` and `reimported` of the history. Older rows end sooner.
+pub(super) fn read_marks(bytes: &[u8]) -> postcard::Result<(Marks, [KeySet; 3])> {
+    let ((marks, mut rest), mut sets) = (postcard::take_from_bytes(bytes)?, <[KeySet; 3]>::default());
+    for set in &mut sets {
+        if !rest.is_empty() {
+            (*set, rest) = postcard::take_from_bytes(rest)?;
+        }
+    }
+    Ok((marks, sets))
 }
 
 pub(super) fn read_memberships(bytes: &[u8]) -> postcard::Result<Memberships> {

@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use signer::keys::{keystores_in, stretch_each};
+use signer::keys::{Passwords, keystores_in, stretch_each};
 use signer::keystore::{Keystore, Password};
+use types::PublicKeyBytes;
 
 use crate::commands::files::write_new;
 
@@ -13,14 +14,49 @@ pub(super) struct Folder {
     /// The folder of keystores
     #[arg(long, value_name = "DIR", default_value = "keystores")]
     pub(super) keystores: PathBuf,
-    /// A file with their password
-    #[arg(long, value_name = "FILE")]
+    /// A file with their password, or a folder with a file `0xPUBLIC_KEY` for each
+    #[arg(long, value_name = "PATH")]
     pub(super) password_file: PathBuf,
 }
 
 impl Folder {
-    /// The password for new keystores, which must be that of the ones already there.
-    pub(super) fn password(&self) -> Result<Password> {
+    /// The passwords for new keystores.
+    pub(super) fn passwords(&self) -> Result<Passwords> {
+        Ok(match self.password_file.is_dir() {
+            true => self.password_folder()?,
+            false => Passwords::Shared(self.password()?),
+        })
+    }
+
+    /// The folder in which a signer will look for each key's own password: the one that was given, or the one that
+    /// holds the given file, if that is the own password of a key that is here or was deleted.
+    pub(super) fn own_passwords(&self) -> Result<Option<Passwords>> {
+        let given = &self.password_file;
+        if given.is_dir() {
+            return Ok(Some(Passwords::Folder(given.clone())));
+        }
+        let owner = given.file_stem().and_then(|stem| serde_json::from_value(stem.to_str()?.into()).ok());
+        let Some::<PublicKeyBytes>(owner) = owner else { return Ok(None) };
+        let is_ours = given.extension().is_some_and(|it| it.to_string_lossy().starts_with("deleted"))
+            || self.held()?.iter().any(|(_, it)| it.public_key() == Some(owner));
+        Ok(is_ours.then(|| Passwords::Folder(chain::disk::folder_of(given).into())))
+    }
+
+    /// It must be the folder of the keystores already there, or no start could open both those and the new ones.
+    fn password_folder(&self) -> Result<Passwords> {
+        let (passwords, held) = (Passwords::at(&self.password_file)?, self.held()?);
+        let mut keys = held.iter().filter_map(|(_, it)| it.public_key());
+        ensure!(
+            held.is_empty() || keys.any(|key| passwords.has_had(&key)),
+            "{} holds no password of the keystores in {}; give their signer's --password-file",
+            self.password_file.display(),
+            self.keystores.display()
+        );
+        Ok(passwords)
+    }
+
+    /// The one for all, which must be that of the keystores already there.
+    fn password(&self) -> Result<Password> {
         let file = self.password_file.display();
         let password = Password::read(&self.password_file)
             .with_context(|| format!("cannot read password file {file}"))?;
@@ -51,12 +87,18 @@ impl Folder {
         Ok(if self.keystores.exists() { keystores_in(&self.keystores)? } else { Vec::new() })
     }
 
-    /// Adds the keystore that `lock` makes of each item.
-    pub(super) fn add<T: Sync>(&self, items: &[T], lock: impl Fn(&T) -> Keystore + Sync) -> Result<()> {
+    /// Adds the keystore that `lock` makes of each item. Its password goes first, or a crash would stop the next start.
+    pub(super) fn add<T: Sync>(
+        &self,
+        items: &[T],
+        lock: impl Fn(&T) -> (Keystore, Password) + Sync,
+    ) -> Result<()> {
         let made = chain::disk::make_private_folder(&self.keystores);
         made.with_context(|| format!("cannot make folder {}", self.keystores.display()))?;
-        for keystore in stretch_each(items, lock) {
+        let own_passwords = self.own_passwords()?;
+        for (keystore, password) in stretch_each(items, lock) {
             let public = keystore.public_key().expect("only keystores that state their key are kept");
+            own_passwords.iter().try_for_each(|it| it.keep(&public, &password))?;
             write_new(&self.keystores.join(format!("{public}.json")), &keystore)?;
             println!("{public}");
         }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
-use signer::keys::{KeptHistory, KeystoresLock, keystores_in};
+use signer::keys::{DataFolder, KeptHistory, KeystoresLock, keystores_in};
 use signer::{RECORD_FILE, Record, record_dir};
 use types::{PublicKeyBytes, Spec};
 
@@ -117,10 +117,14 @@ impl History {
         let sealed = record.export_seals();
         let (publish, publish_seals) = (draft(&self.file, &history)?, draft(&seals, &sealed)?);
         let stored = HashSet::<&PublicKeyBytes>::from_iter(&held);
-        let others =
-            Vec::from_iter(history.data.iter().map(|it| it.pubkey).filter(|key| !stored.contains(key)));
-        for (mut kept, keys) in [(self.beside_record()?, &others), (kept, &held)] {
-            kept.retire(network, keys, &history.floors(None), self.data_dir());
+        let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
+        let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
+        let mut data_folder = DataFolder::at(self.data_dir())?;
+        let retired = kept.retired(network, &data_folder).len();
+        // Keys must be able to leave a full disk. The folder is then known by its path.
+        let _ = data_folder.stamp();
+        for (mut kept, keys) in [(kept, &all), (self.beside_record()?, &others)] {
+            kept.retire(network, keys, &history.floors(None), &data_folder);
             kept.save()
                 .context("cannot note that the keys have left, so a restart would sign with them again")?;
         }
@@ -131,6 +135,11 @@ impl History {
             eprintln!(
                 "The keys in {} sign no more until this history, or a later one, is imported.",
                 keystores.display()
+            );
+        }
+        if retired > 0 {
+            eprintln!(
+                "{retired} keys had left with an earlier export, and this file does not bring them back here."
             );
         }
         let others = others.len();
@@ -168,25 +177,27 @@ impl History {
         };
         let (mut folder, network) = (keystores.map(open).transpose()?, spec.genesis_validators_root);
         folder.iter().for_each(|(kept, ..)| record.hold_to(kept.floors(network)));
-        // The record goes first, since it takes no votes that the folder has already.
+        // The record goes first, since it lets nobody vouch for votes that the folder has already.
         record
             .import(&history, seals.as_ref())
             .with_context(|| format!("cannot import {}", self.file.display()))?;
         let (floors, mut beside_record) = (history.floors(seals.as_ref()), self.beside_record()?);
-        beside_record.take_back(network, &floors, self.data_dir());
+        let mut data_folder = DataFolder::at(self.data_dir())?;
+        data_folder.stamp()?;
+        beside_record.take_back(network, &floors, &data_folder);
         beside_record.save()?;
         let mut reach =
             "it protects only a signer with that --data-dir, until that has started and copied it \
                          beside its keystores"
                 .into();
         if let Some((kept, dir, _)) = &mut folder {
-            let retired = kept.retired(network, self.data_dir()).len();
+            let retired = kept.retired(network, &data_folder).len();
             kept.raise(network, &floors);
-            kept.take_back(network, &floors, self.data_dir());
+            kept.take_back(network, &floors, &data_folder);
             kept.save().context(
                 "cannot keep the history with the keys; make their folder writable, and try again",
             )?;
-            tell_of_retired(retired, kept.retired(network, self.data_dir()).len());
+            tell_of_retired(retired, kept.retired(network, &data_folder).len());
             reach = format!("it is also kept with the keys in {}", std::path::absolute(dir)?.display());
         }
         println!(
@@ -209,7 +220,9 @@ fn tell_of_retired(before: usize, after: usize) {
     }
     if after > 0 {
         eprintln!(
-            "{after} keys have left with an export, and this file has no history of them since; they do not sign here."
+            "{after} keys have left with an export, and this file has no history of them since; they do not sign here. \
+             Once no other signer has them, import the file that they left with, or their last signer's history, or give \
+             their keystores to `sealcast keys import`."
         );
     }
 }

@@ -13,28 +13,38 @@ use super::folder::Folder;
 use crate::commands::files::refuse_to_replace;
 
 pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&Path>) -> Result<()> {
-    let password = folder.password()?;
+    let passwords = folder.passwords()?;
     let foreign = Foreign::find(from, old_passwords)?;
     let Found { keystores, passed_over } = &foreign.found;
     passed_over.iter().for_each(|(path, why)| eprintln!("Passed over {}: {why}.", path.display()));
     // All are opened before any is copied, so that a bad one changes nothing.
-    let keys = foreign.open(&folder.password_file, &password)?;
+    let (keys, switched_off) = foreign.open(&folder.password_file, &passwords)?;
+    for path in switched_off {
+        eprintln!("Passed over {}: Lighthouse has it switched off; name it, to import it.", path.display());
+    }
     ensure!(!keys.is_empty(), "found no keystore to import");
     let coming = HashSet::from_iter(keys.iter().map(|it| it.key.public().into()));
-    let sources = HashSet::from_iter(keystores.iter().map(|(path, _)| chain::disk::folder_of(path)));
+    // The history of a keystore that is a link may lie beside either end.
+    let files = Vec::from_iter(
+        keystores.iter().flat_map(|(path, _)| path.canonicalize().into_iter().chain([path.clone()])),
+    );
+    let sources = HashSet::from_iter(files.iter().map(|path| chain::disk::folder_of(path)));
     let _lock = bring_history(&folder.keystores, sources, &coming)?;
 
     let (mut held, mut imported) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
     for (path, keystore) in folder.held()? {
         held.entry(keystore.public_key()).or_default().push((path, keystore));
     }
-    let mut new = Vec::new();
+    let (mut new, own_passwords) = (Vec::new(), folder.own_passwords()?);
     for incoming in keys {
         let public: PublicKeyBytes = incoming.key.public().into();
         let mut is_there = !imported.insert(public);
         for (path, old) in held.remove(&Some(public)).unwrap_or_default() {
-            match old.decrypt(&password) {
-                Ok(_) => is_there = true,
+            match old.decrypt(&incoming.password) {
+                Ok(_) => {
+                    own_passwords.iter().try_for_each(|it| it.keep(&public, &incoming.password))?;
+                    is_there = true;
+                }
                 Err(_) => set_aside(&path)?,
             }
         }
@@ -44,8 +54,9 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
             new.push(incoming);
         }
     }
-    folder.add(&new, |Incoming { key, keystore }| {
-        keystore.cloned().unwrap_or_else(|| Keystore::encrypt(key.secret(), &password, Stretch::default()))
+    folder.add(&new, |Incoming { key, password, keystore }| {
+        let encrypt = || Keystore::encrypt(key.secret(), password, Stretch::default());
+        (keystore.cloned().unwrap_or_else(encrypt), password.clone())
     })?;
     eprintln!(
         "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."

@@ -29,6 +29,11 @@ pub(super) struct Definition {
 }
 
 impl Definition {
+    /// Whether Lighthouse leaves the key's keystore unused.
+    pub(super) fn is_switched_off(&self) -> bool {
+        !self.enabled || self.voting_keystore_path.is_none()
+    }
+
     pub(super) fn password_file(&self) -> Option<PathBuf> {
         self.locate(self.voting_keystore_password_path.as_ref()?)
     }

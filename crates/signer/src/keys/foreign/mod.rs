@@ -15,11 +15,17 @@ use walkdir::WalkDir;
 
 use self::lighthouse::{DEFINITIONS_FILE, Definition};
 use super::error::{KeyError, blame};
-use super::finding::{A_CACHE, Content, Found, content_of, is_hidden, is_json, name_of, read_keystore};
-use super::history::HISTORY_FILE;
+use super::files::aside_names;
+use super::finding::{A_CACHE, Content, Found, content_of, is_hidden, name_of, read_keystore};
+use super::history::{GUARD_FILE, HISTORY_FILE};
 use super::passwords::Passwords;
 use super::unlock::{Key, stretch_each};
 use crate::keystore::{Contents, Keystore, KeystoreError, Password};
+
+const SET_ASIDE: &str = "its name says that it was set aside; name it, to import it";
+/// Endings by which people switch off a folder, or a file that had none.
+const SET_ASIDE_ENDINGS: [&str; 8] =
+    ["bak", "backup", "deleted", "disable", "disabled", "off", "old", "orig"];
 
 /// Other clients' keystores, and what is known of their passwords.
 #[derive(Default)]
@@ -27,6 +33,8 @@ pub struct Foreign {
     /// The keystores, and all else that was met.
     pub found: Found,
     defined: FxHashMap<PublicKeyBytes, Definition>,
+    /// The keystores that the user has named, which are taken even if they are switched off.
+    named: FxHashSet<PathBuf>,
     /// What the user has named for their passwords.
     given: Option<(PathBuf, Passwords)>,
 }
@@ -35,6 +43,8 @@ pub struct Foreign {
 pub struct Incoming<'a> {
     /// The key.
     pub key: Key,
+    /// The password to keep it under.
+    pub password: Password,
     /// Its keystore, if that can be kept as it is.
     pub keystore: Option<&'a Keystore>,
 }
@@ -57,9 +67,13 @@ impl Foreign {
             }
         }
         let definitions = lists.iter().map(|list| lighthouse::read(list));
-        let definitions = definitions.collect::<Result<Vec<_>, _>>()?.concat();
+        let mut definitions = definitions.collect::<Result<Vec<_>, _>>()?.concat();
+        // A list that was given for its passwords adds no keystore, but still says which are switched off.
+        let given = foreign.found.keystores.iter().filter_map(|(_, it)| foreign.definition(it));
+        definitions.extend(given.filter(|it| it.is_switched_off() && !lists.contains(&it.list)).cloned());
         lighthouse::apply(&definitions, &mut foreign.found)?;
         foreign.define(definitions);
+        foreign.named.extend(named.iter().map(|(path, _)| path.clone()));
         foreign.found.keystores.extend(named);
         let used = foreign.found.keystores.iter().flat_map(|(path, it)| foreign.password_files(path, it));
         let used = FxHashSet::from_iter(used.filter_map(|file| absolute(file).ok()));
@@ -67,16 +81,32 @@ impl Foreign {
         Ok(foreign)
     }
 
-    /// All their keys. `ours` is the password under which they will be kept, and is tried last.
-    pub fn open(&self, our_file: &Path, ours: &Password) -> Result<Vec<Incoming<'_>>, KeyError> {
-        let (keystores, mut keys) = (&self.found.keystores, Vec::new());
-        let opened = stretch_each(keystores, |(path, it)| self.open_one(path, it, (our_file, ours)));
-        for (opened, (_, keystore)) in opened.zip(keystores) {
-            let (Contents { secrets, is_standard }, password) = opened?;
-            let keystore = (is_standard && password == *ours && self.given.is_none()).then_some(keystore);
-            keys.extend(secrets.into_iter().map(|secret| Incoming { key: secret.into(), keystore }));
+    /// All their keys, and the keystores that turn out to be switched off. `ours`, which were read from `our_path`, are
+    /// the passwords under which they will be kept, and are tried last.
+    pub fn open(
+        &self,
+        our_path: &Path,
+        ours: &Passwords,
+    ) -> Result<(Vec<Incoming<'_>>, Vec<&Path>), KeyError> {
+        let (keystores, mut keys, mut switched_off) = (&self.found.keystores, Vec::new(), Vec::new());
+        let opened = stretch_each(keystores, |(path, it)| self.open_one(path, it, (our_path, ours)));
+        for (opened, (path, keystore)) in opened.zip(keystores) {
+            let (Contents { secrets, is_standard }, theirs) = opened?;
+            for key in secrets.into_iter().map(Key::from) {
+                // A keystore need not state its key.
+                if self.defined.get(&key.name()).is_some_and(Definition::is_switched_off)
+                    && !self.named.contains(path)
+                {
+                    switched_off.push(path.as_path());
+                    continue;
+                }
+                let password = ours.settled(&key.name())?.unwrap_or_else(|| Password::new(theirs.as_str()));
+                let keystore =
+                    (is_standard && password == theirs && self.given.is_none()).then_some(keystore);
+                keys.push(Incoming { key, password, keystore });
+            }
         }
-        Ok(keys)
+        Ok((keys, switched_off))
     }
 
     fn define(&mut self, definitions: Vec<Definition>) {
@@ -99,7 +129,7 @@ impl Foreign {
         &self,
         path: &Path,
         keystore: &Keystore,
-        ours: (&Path, &Password),
+        (our_path, ours): (&Path, &Passwords),
     ) -> Result<(Contents, Password), KeyError> {
         let mut sources = Vec::new();
         if let Some((file, Passwords::Shared(password))) = &self.given {
@@ -109,7 +139,15 @@ impl Foreign {
             sources.push((list.clone(), Ok(it.clone())));
         }
         sources.extend(self.password_files(path, keystore).iter().map(|it| (it.clone(), Password::read(it))));
-        sources.push((ours.0.into(), Ok(ours.1.clone())));
+        if let Passwords::Shared(password) = ours {
+            sources.push((our_path.into(), Ok(password.clone())));
+        }
+        // A deleted key's own password was set aside with it.
+        let folders = self.given.iter().map(|(_, given)| given).chain([ours]);
+        for own in folders.filter_map(|it| it.file_of(&keystore.public_key()?)) {
+            let files = aside_names(&own).take_while(|it| it.exists()).chain([own.clone()]);
+            sources.extend(files.map(|it| (it.clone(), Password::read(&it))));
+        }
 
         let (mut wrong, mut tried) = (Vec::new(), Vec::new());
         for (file, password) in sources {
@@ -154,12 +192,27 @@ fn walk(dir: &Path, found: &mut Found, lists: &mut Vec<PathBuf>) -> Result<(), K
             found.add(path, Content::Other(why));
         } else if name_of(&path) == DEFINITIONS_FILE {
             lists.push(path);
-        } else if !is_dir && name_of(&path) != HISTORY_FILE {
-            let content = content_of(&path)?;
+        } else if !is_dir && ![HISTORY_FILE, GUARD_FILE].contains(&name_of(&path).as_str()) {
+            let content = match content_of(&path) {
+                Ok(Content::Keystore(_)) | Err(_) if !has_a_live_name(&path) => Content::Other(SET_ASIDE),
+                content => content?,
+            };
             found.add(path, content);
         }
     }
     Ok(())
+}
+
+/// Whether a client would load a keystore of this name. Any change to a name can be meant to prevent that.
+fn has_a_live_name(path: &Path) -> bool {
+    let is_usual = |ending: &std::ffi::OsStr| ending.eq_ignore_ascii_case("json");
+    !is_hidden(path) && path.extension().map_or(!ends_as_set_aside(path, &['_', '-']), is_usual)
+}
+
+fn ends_as_set_aside(path: &Path, separators: &[char]) -> bool {
+    let name = name_of(path).to_lowercase();
+    name.ends_with('~')
+        || name.rsplit_once(separators).is_some_and(|(_, last)| SET_ASIDE_ENDINGS.contains(&last))
 }
 
 fn why_not_to_read(path: &Path, is_dir: bool) -> Option<&'static str> {
@@ -167,14 +220,12 @@ fn why_not_to_read(path: &Path, is_dir: bool) -> Option<&'static str> {
         name if name.ends_with(".lock") => "it is a client's lock; make sure that this client has stopped",
         _ if is_dir && is_hidden(path) => "it is a hidden folder; name it, to import what is in it",
         _ if is_dir && path.join(".disable").exists() => "Nimbus has it switched off; name it, to import it",
+        _ if is_dir && ends_as_set_aside(path, &['.']) => SET_ASIDE,
         _ if is_dir => return None,
         "withdrawal-keystore.json" => "it is a withdrawal key, which no signer needs",
         // Lodestar's. With one key it is a keystore like any other, but that key may have been deleted since.
         "local_keystores.cache" => A_CACHE,
         name if name.ends_with(".zip") => "it is an archive; unpack it, to import what is in it",
-        name if name.contains(".json.") && !is_json(path) => {
-            "its name says that it was set aside; name it, to import it"
-        }
         _ => return None,
     })
 }

@@ -45,7 +45,7 @@ impl Disk {
     /// The keys, and what is said of all else.
     fn import(&self, from: &str, passwords: Option<&str>) -> Result<(Vec<u32>, String), KeyError> {
         let foreign = Foreign::find(&[self.path(from)], passwords.map(|it| self.path(it)).as_deref())?;
-        let keys = foreign.open("ours.txt".as_ref(), &Password::new("ours"))?;
+        let (keys, _) = foreign.open("ours.txt".as_ref(), &Passwords::Shared(Password::new("ours")))?;
         assert!(keys.iter().all(|it| it.keystore.is_none()), "one would be kept under another's password");
         let indices = (0..9).filter(|index| keys.iter().any(|it| it.key.name() == public(*index)));
         let said = foreign.found.passed_over.iter().map(|(path, why)| format!("{}: {why}\n", path.display()));

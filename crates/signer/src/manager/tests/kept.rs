@@ -122,7 +122,7 @@ fn no_signer_starts_on_a_kept_history_that_is_damaged_or_newer() {
     for (text, words) in [
         (String::new(), "damaged"),
         (whole.replace(":1000", ":1"), "damaged"),
-        (whole.replace("\"version\":1", "\"version\":2"), "newer"),
+        (whole.replace("\"version\":1", "\"version\":3"), "newer"),
     ] {
         fs::write(&path, text).unwrap();
         assert!(machine.start("data").is_err_and(|error| error.to_string().contains(words)), "{words}");
@@ -138,7 +138,7 @@ fn a_key_that_has_left_with_an_export_is_listed_and_signs_once_it_is_imported_ag
         network(),
         &[machine.key],
         &history(&machine, 5).floors(None),
-        &machine.dir.path().join("data"),
+        &DataFolder::at(&machine.dir.path().join("data")).unwrap(),
     );
     kept.save().unwrap();
     let mut life = machine.start("data").unwrap();

@@ -1,0 +1,158 @@
+//! Which keys a real node takes up, and what binds them, after exports and imports of history.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+
+use super::Desk;
+use crate::support::{http, wait_for};
+use crate::testnet::free_address;
+
+const STORED: &str = "--keystores keystores --password-file password";
+
+impl Desk {
+    /// Starts a node with these flags, and counts the keys that it signs with.
+    pub(super) fn signing(&self, flags: &str) -> u32 {
+        let api = free_address();
+        let line = format!("node --api {api} --listen {} {flags}", free_address());
+        let mut node = self.command(&line).stderr(Stdio::null()).spawn().unwrap();
+        let count = wait_for("the keys", || {
+            assert_eq!(node.try_wait().unwrap(), None, "it does not start: {line}");
+            let page = http().get(format!("http://{api}/metrics")).send().ok()?.text().ok()?;
+            page.lines()
+                .find_map(|it| it.strip_prefix("sealcast_signer_keys{state=\"signing\"} ")?.parse().ok())
+        });
+        node.kill().and_then(|()| node.wait()).unwrap();
+        count
+    }
+
+    pub(super) fn rename(&self, from: &str, to: &str) {
+        fs::rename(self.dir.path().join(from), self.dir.path().join(to)).unwrap();
+    }
+
+    pub(super) fn json(&self, name: &str) -> Value {
+        serde_json::from_slice(&fs::read(self.dir.path().join(name)).unwrap()).unwrap()
+    }
+
+    /// Writes `in.json`, with a vote of `key` for epoch 9000.
+    pub(super) fn write_history(&self, key: &str) {
+        let root =
+            chain::Network::load(&self.dir.path().join("network.toml")).unwrap().spec.genesis_validators_root;
+        let votes = json!([{"source_epoch": "3", "target_epoch": "9000"}]);
+        let history = json!({
+            "metadata": {"interchange_format_version": "5", "genesis_validators_root": root},
+            "data": [{"pubkey": key, "signed_blocks": [], "signed_attestations": votes}],
+        });
+        self.write("in.json", history.to_string());
+    }
+
+    fn signs_on(&self, data_dir: &str) -> bool {
+        self.signing(&format!("{STORED} --data-dir {data_dir}")) > 0
+    }
+
+    /// As if 100 s had passed.
+    fn age(&self) {
+        let file = self.dir.path().join("network.toml");
+        let mut network = chain::Network::load(&file).unwrap();
+        network.spec.genesis_time -= 100;
+        network.save(&file).unwrap();
+    }
+
+    /// With a key that came with `in.json`, and has left `data` with `out.json`.
+    fn exported() -> Desk {
+        let (desk, key) = Desk::new();
+        (0..10).for_each(|_| desk.age());
+        desk.write_history(&key);
+        desk.run("keys import-history in.json");
+        desk.run("keys export-history out.json");
+        desk
+    }
+}
+
+#[test]
+fn moved_keys_sign_only_on_the_folder_that_got_their_history_whatever_its_path() {
+    let desk = Desk::exported();
+    let mut copy = Command::new("cp");
+    assert!(copy.current_dir(&desk.dir).args(["-R", "data", "new"]).status().unwrap().success());
+    desk.run("keys import-history out.json --data-dir new");
+    desk.rename("data", "old");
+    desk.rename("new", "mounted");
+    assert_eq!(["old", "unnamed", "mounted"].map(|it| desk.signs_on(it)), [false, false, true]);
+    assert!(desk.signs_on("new"), "an empty disk in its place needs no operator");
+    desk.rename("new", "empty");
+    desk.rename("old", "new");
+    assert!(!desk.signs_on("new"), "the folder that they left passes for the one whose path it has");
+}
+
+#[test]
+fn a_backup_brings_back_only_the_keys_that_it_retired() {
+    let desk = Desk::exported();
+    desk.run("keys new --kdf pbkdf2 --password-file password");
+    for night in ["first", "second"] {
+        desk.age();
+        desk.run(&format!("keys export-history {night}.json"));
+        desk.run(&format!("keys import-history {night}.json"));
+        assert_eq!(desk.signing(STORED), 1);
+    }
+    desk.run("keys import-history first.json");
+    assert_eq!(desk.signing(STORED), 1);
+    desk.run("keys import-history out.json");
+    assert_eq!(desk.signing(STORED), 2);
+}
+
+#[test]
+fn an_export_that_was_repeated_still_moves_the_keys() {
+    let desk = Desk::exported();
+    desk.age();
+    desk.run("keys export-history again.json");
+    desk.run("keys import-history again.json --data-dir new");
+    assert_eq!(["data", "new"].map(|it| desk.signs_on(it)), [false, true]);
+}
+
+#[test]
+fn an_older_history_with_the_same_target_brings_no_key_back_and_a_later_one_needs_no_block() {
+    let desk = Desk::exported();
+    desk.run("keys import-history in.json");
+    assert!(!desk.signs_on("data"));
+    desk.write("later.json", desk.json("in.json").to_string().replace("\"9000\"", "\"9001\""));
+    desk.run("keys import-history later.json");
+    assert!(desk.signs_on("data"));
+}
+
+/// That release parses each `.json` file but the deposit tool's, and stops at the first that is no keystore.
+#[test]
+fn release_0_1_0_cannot_open_a_folder_with_retired_keys() {
+    let desk = Desk::exported();
+    let files = desk.dir.path().join("keystores").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let mut read = files.filter(|path| path.extension().is_some_and(|it| it == "json"));
+    assert!(read.any(|path| signer::keys::read_keystore(&path).is_err()));
+}
+
+#[test]
+fn history_that_is_imported_a_second_time_enters_the_new_record() {
+    let (desk, key) = Desk::new();
+    desk.write_history(&key);
+    desk.run("keys import-history in.json");
+    desk.run("keys import-history in.json --data-dir new");
+    desk.rename("keystores/sealcast-history", "lost");
+    desk.run("keys export-history out.json --data-dir new");
+    assert_eq!(desk.json("out.json")["data"][0]["signed_attestations"][0]["target_epoch"], "9000");
+}
+
+#[test]
+fn development_keys_stay_retired_when_their_data_folder_is_lost() {
+    for (folder, flags) in [("keystores", "--interop-keys 0"), ("kept", "--interop-keys 0 --keystores kept")]
+    {
+        let (desk, _) = Desk::new();
+        desk.rename("keystores", "unused");
+        fs::create_dir(desk.dir.path().join(folder)).unwrap();
+        desk.write_history(&types::PublicKeyBytes::from(bls::SecretKey::interop(0).public_key()).to_string());
+        desk.run(&format!("keys import-history in.json --data-dir data --keystores {folder}"));
+        desk.run(&format!("keys export-history out.json --keystores {folder}"));
+        desk.rename("data", "lost");
+        assert_eq!(desk.signing(flags), 0);
+        desk.run(&format!("keys import-history out.json --data-dir data --keystores {folder}"));
+        assert_eq!(desk.signing(flags), 1);
+    }
+}

@@ -1,0 +1,160 @@
+//! Where a key may sign after an export: only on the data folders that its history has since been imported into.
+//!
+//! A path does not identify a data folder, which can be moved, copied, or mounted elsewhere in a container. So each export
+//! and each return leaves a random stamp in the folder. The path stands in for a stamp that went with a lost or restored disk.
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use types::{Epoch, Hash256, Slot};
+
+use super::error::{KeyError, blame};
+use super::files;
+use crate::record::Floor;
+use crate::record_dir;
+
+/// Beside the signing record, with one stamp on each line.
+const STAMPS_FILE: &str = "stamps";
+
+/// A signer's data folder, as exports and imports of history know it.
+pub struct DataFolder {
+    /// The same for each way to spell it.
+    path: String,
+    stamps_file: PathBuf,
+    stamps: Vec<String>,
+    /// The one that this process has added.
+    new_stamp: Option<String>,
+}
+
+impl DataFolder {
+    /// It need not exist.
+    pub fn at(data_dir: &Path) -> Result<Self, KeyError> {
+        let stamps_file = record_dir(data_dir).join(STAMPS_FILE);
+        let text = match std::fs::read(&stamps_file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read.map_err(blame(&stamps_file))?,
+        };
+        Ok(DataFolder {
+            path: data_dir.canonicalize().as_deref().unwrap_or(data_dir).to_string_lossy().into(),
+            stamps_file,
+            stamps: String::from_utf8_lossy(&text).split_whitespace().map(Into::into).collect(),
+            new_stamp: None,
+        })
+    }
+
+    /// Durably sets it apart from all copies that were made until now. Call it with its record locked.
+    pub fn stamp(&mut self) -> Result<(), KeyError> {
+        let stamp = hex::encode(rand::random::<[u8; 8]>());
+        self.stamps.push(stamp.clone());
+        files::replace_readable(&self.stamps_file, (self.stamps.join("\n") + "\n").as_bytes())
+            .map_err(blame(&self.stamps_file))?;
+        self.new_stamp = Some(stamp);
+        Ok(())
+    }
+
+    fn visit(&self) -> Option<Visit> {
+        Some(Visit { path: self.path.clone(), stamp: self.new_stamp.clone()? })
+    }
+
+    fn has_had(&self, visit: &Visit) -> bool {
+        self.stamps.contains(&visit.stamp)
+    }
+}
+
+/// An export from a data folder, or an import into one.
+#[derive(Clone, Serialize, Deserialize)]
+struct Visit {
+    path: String,
+    stamp: String,
+}
+
+/// That a key has left with an export. It is stored under a checksum, so the fields keep their names and order.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Retirement {
+    /// The highest target that the export gave the key.
+    target: Option<Epoch>,
+    /// The paths of the data folders that the key has left, and not come back to.
+    from: BTreeSet<String>,
+    /// Whether it has since been imported for these keystores and another data folder.
+    has_moved: bool,
+    /// Version 1 of the file lacks them. A key that it says has moved may sign on any path that it has not left.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    details: Option<Details>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Details {
+    /// The rest of what the export gave the key.
+    source: Option<Epoch>,
+    block: Option<Slot>,
+    /// The digest of the export that stopped the key. None if one that found it retired has the same.
+    export: Option<Hash256>,
+    departures: Vec<Visit>,
+    /// Since the last export.
+    arrivals: Vec<Visit>,
+}
+
+impl Retirement {
+    /// What follows `earlier` once the key is exported from `folder` with this `floor`, in a file with this digest.
+    pub(super) fn after(earlier: Option<Self>, folder: &DataFolder, floor: Floor, digest: Hash256) -> Self {
+        let could_sign_here = earlier.as_ref().is_none_or(|it| !it.bars(folder));
+        let could_sign = earlier.as_ref().is_none_or(|it| it.has_moved);
+        let mut this = earlier.unwrap_or_default();
+        this.forget_departure(folder);
+        let details = this.details.get_or_insert_default();
+        // Otherwise it has signed nothing since an earlier export, so that one is as good.
+        if could_sign {
+            (this.target, details.source, details.block) = (floor.target(), floor.source(), floor.block);
+        }
+        details.export =
+            if could_sign_here { Some(digest) } else { details.export.filter(|it| *it != digest) };
+        details.departures.extend(folder.visit());
+        details.arrivals.clear();
+        this.from.insert(folder.path.clone());
+        Retirement { has_moved: false, ..this }
+    }
+
+    pub(super) fn bars(&self, folder: &DataFolder) -> bool {
+        let Some(Details { arrivals, .. }) = &self.details else {
+            return !self.has_moved || self.from.contains(&folder.path);
+        };
+        let is_in_its_place = |it: &Visit| it.path == folder.path && !self.has_stamped(folder);
+        !arrivals.iter().any(|it| folder.has_had(it) || is_in_its_place(it))
+    }
+
+    /// Whether importing this `floor` brings the key to `folder`. `own_export` is the file's digest, if it was exported
+    /// from these very keystores. One that found the key retired, as a backup's does, shows nothing of where it went.
+    pub(super) fn ends_with(&self, floor: Floor, own_export: Option<Hash256>, folder: &DataFolder) -> bool {
+        let Details { source, block, export, .. } = self.details.clone().unwrap_or_default();
+        let is_as_late = floor.target() > self.target
+            || floor.target() == self.target && floor.source() >= source && floor.block >= block;
+        let has_left = self.from.contains(&folder.path) || self.has_stamped(folder);
+        is_as_late && !(has_left && own_export.is_some() && own_export != export)
+    }
+
+    /// What remains once the key has come to `folder`. Nothing, if it is back in all that it has left.
+    pub(super) fn arrive(mut self, folder: &DataFolder) -> Option<Self> {
+        self.forget_departure(folder);
+        let arrivals = &mut self.details.get_or_insert_default().arrivals;
+        // A start script may import at every boot.
+        if !arrivals.iter().any(|it| it.path == folder.path && folder.has_had(it)) {
+            arrivals.extend(folder.visit());
+        }
+        (!self.from.is_empty()).then_some(Retirement { has_moved: true, ..self })
+    }
+
+    /// Whether the key has left `folder`, or the one that it is a copy of.
+    fn has_stamped(&self, folder: &DataFolder) -> bool {
+        self.details.iter().flat_map(|it| &it.departures).any(|it| folder.has_had(it))
+    }
+
+    fn forget_departure(&mut self, folder: &DataFolder) {
+        let departures = &mut self.details.get_or_insert_default().departures;
+        departures.retain(|it| !(it.path == folder.path && folder.has_had(it)));
+        if departures.iter().all(|it| it.path != folder.path) {
+            self.from.remove(&folder.path);
+        }
+    }
+}
