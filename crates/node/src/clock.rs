@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use protocol::Time;
-use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
+pub(crate) use signer::known_time::{BootTime, since_boot};
 
 /// No thread sleeps longer than this towards a time of day, so that a step of the clock is noticed.
 pub(crate) const LONGEST_SLEEP: Duration = Duration::from_millis(250);
@@ -43,24 +42,4 @@ impl Clock {
     pub fn unix_time(&self) -> Duration {
         self.now().since(Time(0))
     }
-}
-
-/// When this machine booted, since the Unix epoch.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct BootTime(Duration);
-
-impl BootTime {
-    pub(crate) fn if_it_is(now: Duration) -> Self {
-        Self(now.saturating_sub(since_boot()))
-    }
-
-    /// The time now, since the Unix epoch.
-    pub(crate) fn now(self) -> Duration {
-        self.0.saturating_add(since_boot())
-    }
-}
-
-/// It counts on while the machine is suspended, and cannot be set.
-pub(crate) fn since_boot() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }

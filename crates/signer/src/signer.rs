@@ -203,6 +203,19 @@ impl<S: Scheme> Signer<S> {
         validators
     }
 
+    /// Each value in the record for a slot, with those of its validators that voted for it. None while it knows none of them.
+    pub(crate) fn recorded_voters(
+        &mut self,
+        slot: Slot,
+    ) -> Option<Vec<(AttestationData, Vec<ValidatorIndex>)>> {
+        let recorded = self.recorded(slot).ok()?;
+        let voters =
+            |keys: &KeySet| Vec::from_iter(keys.iter().filter_map(|key| self.keyring.validator(key)));
+        let known = recorded.iter().map(|(data, keys)| (data.clone(), voters(keys)));
+        let known = Vec::from_iter(known.filter(|(_, voters)| !voters.is_empty()));
+        (known.is_empty() == recorded.is_empty()).then_some(known)
+    }
+
     /// Tells it how far the chain has come at this very moment. It signs nothing new before the first call.
     pub fn follow(&mut self, progress: Progress) {
         self.follow_report(progress, (self.horizon.monotonic)());
@@ -331,10 +344,12 @@ impl<S: Scheme> Signer<S> {
         })
     }
 
-    /// Refuses the new seals for this slot that a horizon bars.
+    /// Refuses the new seals for this slot that a horizon bars, or that another signer may have made: history has no seals.
     pub(crate) fn seal_restriction(&mut self, slot: Slot) -> impl Fn(&mut Verdict) + use<S> {
         let barred = self.horizon.bars_seal(slot);
-        let too_new = self.arrivals.barred(|horizon| horizon.bars_seal(slot));
+        let mut too_new = self.arrivals.barred(|horizon| horizon.bars_seal(slot));
+        let sealed_in = self.spec.epoch_of(slot.saturating_sub(1));
+        too_new.push((Refusal::BelowMarks, self.record.imported_from(&self.spec, sealed_in)));
         move |verdict| match &barred {
             Some(why) => verdict.refuse_new(why.clone()),
             None => verdict.refuse_each(&too_new),

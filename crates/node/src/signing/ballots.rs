@@ -17,7 +17,7 @@ pub(super) fn duty_in(committees: &Committees, slot: Slot, validator: ValidatorI
 fn seats(view: &SlotView, duties: &[Duty]) -> Option<(CommitteeIndex, Seats)> {
     let index = CommitteeIndex::try_from(duties.first()?.committee).ok()?;
     let committee = view.committee(index)?;
-    // After a reorg the chain's committees may not be the view's, and our own votes are counted unchecked.
+    // After a reorg the chain's committees may not be the view's, and the core does not check our own votes.
     let seat = |duty: &Duty| {
         let seat = committee.seat_at(duty.position as usize)?;
         (committee.size() == duty.committee_size as usize && committee.validator(seat) == duty.validator)

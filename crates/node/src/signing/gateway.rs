@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use signer::service::Mailbox;
 use signer::{Aggregator, CommitteeAggregate, Duty, Gateway, Subscription};
 use tree_hash::TreeHash;
-use types::{AttestationData, SignedAggregateAndProof, Slot, ValidatorIndex};
+use types::{AttestationData, SignedAggregateAndProof, SingleAttestation, Slot, ValidatorIndex};
 
 use super::ballots::duty_in;
 use crate::beacon_chain::BeaconChain;
@@ -61,6 +61,14 @@ impl Gateway for NodeGateway {
         let duty = (data.slot, committee.try_into().ok()?);
         let chosen = aggregate_choice::for_aggregator(&self.node, &self.chain, duty, data.tree_hash_root());
         Some(CommitteeAggregate::of(committee, chosen.await?))
+    }
+
+    async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {
+        // The node goes on offering them by itself, and the chain may well have them already.
+        if self.chain.hands_over {
+            drop(self.chain.hand_over(singles).answer().await);
+        }
+        Ok(())
     }
 
     async fn publish(&self, slot: Slot, aggregates: &[SignedAggregateAndProof]) -> Result<()> {

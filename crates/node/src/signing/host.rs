@@ -1,5 +1,6 @@
 //! What the embedded signer reads from its node, and how its ballots become the core's messages.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,10 +11,11 @@ use signer::worker::Host;
 use signer::{Ballot, Duty, Latest, PeersWord, Progress, Refusal, Signer};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::oneshot;
-use tracing::{debug, info, warn};
+use tracing::{debug, error, info, warn};
 use types::{AttestationData, Epoch, FeedKind, Hash256, Slot, ValidatorIndex, WireAttestation};
 
 use super::ballots::{duty_in, membership_by_seat, message_of};
+use super::checking::Checker;
 use crate::handle::Submission;
 use crate::ledger::Fate;
 use crate::{Busy, Clock, Handle, hand_over, report};
@@ -36,6 +38,10 @@ pub(super) struct NodeHost {
     /// The registry in which our keys were last looked for, and the validators found so far.
     registry: Weak<Registry>,
     validators: Vec<ValidatorIndex>,
+    /// The memberships that were last announced, and so need no second check.
+    announced: Vec<Arc<signer::Membership>>,
+    /// The votes of recent slots that have been asked for again because they were spoilt.
+    asked_again: BTreeSet<(Slot, ValidatorIndex)>,
     /// Each submission holds a clone until the core has judged it.
     sending: Arc<()>,
     /// Dropped when the signer's thread ends.
@@ -61,6 +67,8 @@ impl NodeHost {
             is_time_told: false,
             registry: Weak::new(),
             validators: Vec::new(),
+            announced: Vec::new(),
+            asked_again: BTreeSet::new(),
             sending,
             _running: running,
         }
@@ -92,6 +100,41 @@ impl NodeHost {
         let singles = Vec::from_iter(ballots.iter().filter_map(single));
         let node = self.node.clone();
         self.spawn(async move { hand_over::note_outcome(node, chain.hand_over(&singles), &singles).await });
+    }
+
+    fn registry_of(&self, slot: Slot) -> Option<Arc<Registry>> {
+        let chain = self.node.chain();
+        chain
+            .feed()
+            .epoch(chain.spec().epoch_of(slot))
+            .map(|it| it.registry)
+            .or_else(|| self.registry.upgrade())
+    }
+
+    /// Drops the ballots that do not verify, and asks once for their votes again, as singles.
+    fn drop_spoilt(&mut self, data: &AttestationData, ballots: &mut Vec<Ballot>) {
+        // Without one the node has no committees, and only a beacon node gets the votes.
+        let Some(registry) = self.registry_of(data.slot) else { return };
+        let checker = Checker { spec: self.node.chain().spec(), keys: registry.keys() };
+        let announced = BTreeSet::from_iter(self.announced.iter().map(Arc::as_ptr));
+        let mut spoilt = checker.spoilt_votes(data, ballots);
+        spoilt.extend(checker.spoilt_memberships(ballots, |ballot| match ballot {
+            Ballot::Batch(membership, _) if !announced.contains(&Arc::as_ptr(membership)) => Some(membership),
+            _ => None,
+        }));
+        if spoilt.is_empty() {
+            return;
+        }
+        error!(
+            slot = data.slot.0,
+            ballots = spoilt.len(),
+            "our signer's signatures do not verify; check this machine's memory"
+        );
+        self.asked_again.retain(|(slot, _)| slot.0.abs_diff(data.slot.0) <= 2);
+        let voters = spoilt.iter().flat_map(Ballot::voters).map(|duty| duty.validator);
+        let _ = self
+            .signer
+            .split(data.slot, voters.filter(|it| self.asked_again.insert((data.slot, *it))).collect());
     }
 
     fn look_for_keys(&mut self, registry: &Arc<Registry>, signer: &mut Signer) {
@@ -159,15 +202,19 @@ impl Host for NodeHost {
         head.filter(|_| !self.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot)))
     }
 
-    fn announce(&mut self, slot: Slot, memberships: Vec<Arc<signer::Membership>>) {
-        let Some(view) = self.node.view(slot) else { return };
+    fn announce(&mut self, slot: Slot, mut memberships: Vec<Arc<signer::Membership>>) {
+        let Some((view, registry)) = self.node.view(slot).zip(self.registry_of(slot)) else { return };
+        let checker = Checker { spec: self.node.chain().spec(), keys: registry.keys() };
+        checker.spoilt_memberships(&mut memberships, |membership| Some(membership));
+        self.announced.clone_from(&memberships);
         let memberships =
             memberships.iter().filter_map(|membership| membership_by_seat(&view, membership)).collect();
         // Without it the batches still count, and are only checked later.
         let _ = self.node.announce(slot, memberships, Source::Signer);
     }
 
-    fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, asked_at: Duration) {
+    fn submit(&mut self, data: &AttestationData, mut ballots: Vec<Ballot>, asked_at: Duration) {
+        self.drop_spoilt(data, &mut ballots);
         self.hand_over(data, &ballots);
         let Some(view) = self.node.view(data.slot) else { return };
         let (value, asked_at) = (Value::new(data.clone()), Time(0) + asked_at);

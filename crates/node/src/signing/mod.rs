@@ -1,6 +1,7 @@
-//! The signer inside a node. It has a thread of its own, and hands its votes to the core unchecked.
+//! The signer inside a node. It has a thread of its own, on which its votes are verified for the core.
 
 mod ballots;
+mod checking;
 mod gateway;
 mod handle;
 mod host;

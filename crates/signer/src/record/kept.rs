@@ -1,8 +1,10 @@
 //! How [floors](super::floors) bind a record, and what in a record must become one.
 
-use types::{Slot, Spec};
+use roaring::MultiOps;
+use types::{Epoch, Slot, Spec};
 
-use super::{Floor, Floors, KeyId, Record};
+use super::history::History;
+use super::{Floor, Floors, KeyId, KeySet, Record};
 
 impl Record {
     /// Makes it refuse and export as if it held these too, for as long as it is open.
@@ -15,6 +17,14 @@ impl Record {
             seal.inspect(|slot| _ = kept.seals.entry(*slot).or_default().insert(key));
         }
         self.floors = floors;
+    }
+
+    /// The keys whose imported history has a vote for this target or a later one.
+    pub(crate) fn imported_from(&self, spec: &Spec, target: Epoch) -> KeySet {
+        let History { marks, kept, .. } = &self.history;
+        // Lower marks may be of its own votes.
+        let imported = marks.votes.iter().filter(|(span, _)| span.target > spec.epoch_of(marks.first_slot));
+        imported.chain(&kept.votes).filter(|(span, _)| span.target >= target).map(|(_, keys)| keys).union()
     }
 
     /// The marks beyond the slot `now`. The restart horizon would not make up for their loss.

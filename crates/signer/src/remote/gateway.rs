@@ -13,9 +13,12 @@ use futures::future::{OptionFuture, join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
-use types::{AttestationData, FeedKind, Hash256, SignedAggregateAndProof, Slot, Spec, ValidatorIndex};
+use types::{
+    AttestationData, FeedKind, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec,
+    ValidatorIndex,
+};
 
-use super::client::{AGGREGATES, Client, Head, SUBSCRIPTIONS};
+use super::client::{AGGREGATES, Client, Head, SINGLES, SUBSCRIPTIONS};
 use crate::{CommitteeAggregate, Duty, Gateway, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
@@ -211,6 +214,14 @@ impl Gateway for Gateways<'_> {
         let found =
             self.ask(|node| async move { node.aggregate(committee, data).await?.context("it is busy") });
         Some(CommitteeAggregate::of(committee, found.await.ok()?))
+    }
+
+    async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {
+        // A node lists late votes as failures, and hands them over all the same.
+        self.ask(
+            |node| async move { node.submit(SINGLES, singles).await?.map(drop).context("the node is busy") },
+        )
+        .await
     }
 
     async fn publish(&self, slot: Slot, aggregates: &[SignedAggregateAndProof]) -> Result<()> {

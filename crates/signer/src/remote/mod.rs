@@ -188,12 +188,12 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         nodes: if spec.feed == FeedKind::Development { Vec::new() } else { nodes.clone() },
         knowledge: knowledge.clone(),
         monotonic: monotonic.clone(),
-        patience: slot_length / 4,
-        asked: Default::default(),
+        slot_length,
+        last: Default::default(),
     });
-    let signing_api = signing_api.asking_the_time(Box::new(move || {
+    let signing_api = signing_api.asking_the_time(Box::new(move |arrived| {
         let witnesses = witnesses.clone();
-        async move { witnesses.ask().await }.boxed()
+        async move { witnesses.ask(arrived).await }.boxed()
     }));
     let mut followers = JoinSet::new();
     for (rank, (node, outbox)) in nodes.into_iter().zip(parcels).enumerate() {
@@ -215,9 +215,11 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         };
         followers.spawn(follower.run(outbox));
     }
+    let note = witness::keep_note(knowledge.clone(), monotonic, record_dir(&config.data_dir));
     let is_sending = move || knowledge.is_sending(spec.slot_at(clock()));
     tokio::select! {
         () = shutdown => {}
+        never = note => match never {},
         never = manager.run(service.mailbox().clone(), lookout) => match never {},
         never = signing_api.run(service.mailbox().clone(), is_sending.clone()) => match never {},
         Some(()) = OptionFuture::from(metrics_port.map(|port| metrics.serve(port))) => bail!(Crashed("metrics")),

@@ -2,6 +2,7 @@
 //! gives every head first.
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,16 +10,18 @@ use anyhow::{Context, Result};
 use chain::Monotonic;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::client::Client;
 use super::host::Knowledge;
 use super::status::Status;
+use crate::known_time::{BootTime, LOOK_EVERY};
 use crate::{Clock, Latest};
 
 /// How soon a node that has given no bounds is asked again.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
-/// After longer than this, the time is asked again before a head is voted for, or a client's vote or block is signed.
+/// After longer than this, the time is asked again before a head is voted for, or a request that has waited is signed.
 pub(super) const TIME_KEEPS: Duration = Duration::from_millis(100);
 
 /// All of a signer's nodes, for a client's requests, which come at any moment and need no head.
@@ -26,34 +29,78 @@ pub(super) struct Witnesses {
     pub nodes: Vec<Client>,
     pub knowledge: Arc<Knowledge>,
     pub monotonic: Clock<Monotonic>,
-    /// How long to wait for the first answer.
-    pub patience: Duration,
-    /// When they had last been asked, and whether any answered.
-    pub asked: Mutex<Option<(Instant, bool)>>,
+    pub slot_length: Duration,
+    pub last: Mutex<Option<Round>>,
+}
+
+/// One question to all nodes.
+pub(super) struct Round {
+    began: Instant,
+    ended: Instant,
+    /// The places in the list of the nodes that gave bounds.
+    answered: Vec<usize>,
+    has_answer: bool,
+    /// When a round last waited for the others too.
+    waited_for_all: Instant,
 }
 
 impl Witnesses {
-    /// Asks all, unless that has just been done. Once one has answered, one that hangs holds up a block only briefly.
-    /// False if none answers: they may have learnt of a later time since they last did.
-    pub(super) async fn ask(&self) -> bool {
-        let mut asked = self.asked.lock().await;
-        if let Some((_, has_answer)) = asked.filter(|(at, _)| at.elapsed() < TIME_KEEPS) {
-            return has_answer;
+    /// Asks all, unless that has just been done, and after the request `arrived`. So whatever a node that answers had learnt
+    /// by then counts. Once one has answered, one that hangs holds up a block only briefly.
+    /// False if none answers while a signature is of use: they may have learnt of a later time since they last did.
+    pub(super) async fn ask(&self, arrived: Instant) -> bool {
+        let mut last = self.last.lock().await;
+        match &*last {
+            Some(round) if !round.has_answer && arrived < round.ended + TIME_KEEPS => return false,
+            Some(round) if round.began > arrived && round.ended.elapsed() < TIME_KEEPS => return true,
+            _ => {}
         }
         let (knowledge, monotonic) = (&*self.knowledge, &self.monotonic);
         let mut answers = FuturesUnordered::new();
         for (rank, node) in self.nodes.iter().enumerate() {
-            answers.push(async move { Witness { node, rank, knowledge, monotonic }.ask().await });
+            answers.push(async move { (rank, Witness { node, rank, knowledge, monotonic }.ask().await) });
         }
-        let (mut until, mut has_answer) = (Instant::now() + self.patience, self.nodes.is_empty());
-        while let Ok(Some(answer)) = timeout_at(until, answers.next()).await {
+        // A client that asks for one signature after another must not wait for a hung spare each time.
+        let brief =
+            last.take().filter(|it| it.waited_for_all.elapsed() < TIME_KEEPS && !it.answered.is_empty());
+        let (began, mut answered) = (Instant::now(), Vec::new());
+        let (mut until, mut has_answer) = (began + self.slot_length * 2 / 3, self.nodes.is_empty());
+        while !brief.as_ref().is_some_and(|last| last.answered.iter().all(|rank| answered.contains(rank)))
+            && let Ok(Some((rank, answer))) = timeout_at(until, answers.next()).await
+        {
             has_answer |= answer.is_ok();
-            if let Ok(true) = answer {
-                until = until.min(Instant::now() + TIME_KEEPS);
+            match answer {
+                Ok(true) => {
+                    answered.push(rank);
+                    until = until.min(Instant::now() + TIME_KEEPS);
+                }
+                Ok(false) => until = until.min(began + self.slot_length / 4),
+                Err(_) => {}
             }
         }
-        *asked = Some((Instant::now(), has_answer));
+        let ended = Instant::now();
+        let waited_for_all = brief.map_or(ended, |last| last.waited_for_all);
+        *last = Some(Round { began, ended, answered, has_answer, waited_for_all });
         has_answer
+    }
+}
+
+/// Keeps a [note](crate::known_time) of the peers' time in `folder`, for an export once the signer has stopped.
+pub(super) async fn keep_note(
+    knowledge: Arc<Knowledge>,
+    monotonic: Clock<Monotonic>,
+    folder: PathBuf,
+) -> Infallible {
+    let mut written = None;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let words = knowledge.peers_time().unwrap_or_default();
+        let told = words.iter().map(|it| it.latest.at(monotonic())).max().map(BootTime::if_it_is);
+        if let Some(told) = told.filter(|it| it.differs_from(written)) {
+            let folder = folder.clone();
+            // A disk that fails is reported with the next vote.
+            written = matches!(spawn_blocking(move || told.write(&folder)).await, Ok(Ok(()))).then_some(told);
+        }
     }
 }
 
@@ -107,7 +154,6 @@ mod tests {
     use serde_json::json;
     use tokio::net::TcpListener;
     use tokio::sync::watch;
-    use tokio::time::sleep;
 
     use super::super::status::time_headers;
     use super::*;
@@ -160,8 +206,8 @@ mod tests {
             nodes: vec![Client::new(&url, None, None, Duration::from_secs(600)).unwrap()],
             knowledge: Arc::new(Knowledge::new(&[])),
             monotonic: Arc::new(move || Monotonic(began.elapsed())),
-            patience: PATIENCE,
-            asked: Mutex::default(),
+            slot_length: PATIENCE * 3 / 2,
+            last: Mutex::default(),
         };
         (node, witnesses)
     }
@@ -169,9 +215,9 @@ mod tests {
     /// The same, after a client's request has waited for it in vain. From then on no load can use up the patience.
     async fn lone_node_that_hung() -> (watch::Sender<Option<u64>>, Witnesses) {
         let (node, witnesses) = lone_node().await;
-        witnesses.ask().await;
+        witnesses.ask(Instant::now()).await;
         sleep(2 * TIME_KEEPS).await;
-        (node, Witnesses { patience: 60 * PATIENCE, ..witnesses })
+        (node, Witnesses { slot_length: 90 * PATIENCE, ..witnesses })
     }
 
     fn own_witness(witnesses: &Witnesses) -> Witness<'_> {
@@ -190,21 +236,20 @@ mod tests {
         node.send_replace(Some(1000));
         own_witness(&witnesses).ask().await.unwrap();
         node.send_replace(Some(9000));
-        witnesses.ask().await;
+        witnesses.ask(Instant::now()).await;
         assert_has_heard(&witnesses, 9000);
     }
 
     #[tokio::test]
-    #[should_panic(expected = "it is taken for silent")]
-    async fn known_issue_313_a_node_that_is_slow_is_not_taken_for_silent() {
+    async fn a_node_that_takes_over_a_quarter_of_a_slot_is_not_taken_for_silent() {
         let (node, witnesses) = lone_node().await;
-        // It answers only once the wait has outlasted the patience, however busy this machine is.
+        let witnesses = Witnesses { slot_length: 8 * PATIENCE, ..witnesses };
         let late = async {
             sleep(2 * PATIENCE).await;
             sleep(PATIENCE / 4).await;
             node.send_replace(Some(9000));
         };
-        assert!(tokio::join!(witnesses.ask(), late).0, "it is taken for silent");
+        assert!(tokio::join!(witnesses.ask(Instant::now()), late).0, "it is taken for silent");
     }
 
     /// No rule passes both this and the next. Not to wait is to sign by an old time, or to refuse.
@@ -215,7 +260,7 @@ mod tests {
             sleep(PATIENCE * 3 / 4).await;
             node.send_replace(Some(9000));
         });
-        witnesses.ask().await;
+        witnesses.ask(Instant::now()).await;
         assert_has_heard(&witnesses, 9000);
     }
 
@@ -223,21 +268,20 @@ mod tests {
     #[should_panic(expected = "it waits again")]
     async fn known_issue_313_a_lone_node_that_hangs_is_not_waited_for_again_and_again() {
         let (_node, witnesses) = lone_node().await;
-        witnesses.ask().await;
+        witnesses.ask(Instant::now()).await;
         sleep(2 * TIME_KEEPS).await;
         // Not `timeout`, which a stalled machine would let an overdue wait pass.
         let began = Instant::now();
-        witnesses.ask().await;
+        witnesses.ask(Instant::now()).await;
         assert!(began.elapsed() < PATIENCE / 2, "it waits again");
     }
 
     #[tokio::test]
-    #[should_panic(expected = "it would sign by an old time")]
-    async fn known_issue_313_what_a_node_has_only_just_learnt_of_the_time_counts() {
+    async fn what_a_node_has_only_just_learnt_of_the_time_counts() {
         let (node, witnesses) = lone_node_that_hung().await;
         for ms in 1..100 {
             node.send_replace(Some(ms));
-            witnesses.ask().await;
+            witnesses.ask(Instant::now()).await;
             assert_has_heard(&witnesses, ms);
         }
     }
@@ -248,7 +292,16 @@ mod tests {
         let ((_silent, first), (slow, second)) = (lone_node().await, lone_node_that_hung().await);
         slow.send_replace(Some(1000));
         let witnesses = Witnesses { nodes: [first.nodes, second.nodes].concat(), ..second };
-        assert!(!witnesses.ask().await, "it would sign by an old time");
+        assert!(!witnesses.ask(Instant::now()).await, "it would sign by an old time");
+    }
+
+    #[tokio::test]
+    async fn requests_that_have_waited_in_vain_together_are_refused_together() {
+        let ((node, witnesses), arrived) = (lone_node().await, Instant::now());
+        assert!(!witnesses.ask(arrived).await);
+        sleep(2 * TIME_KEEPS).await;
+        node.send_replace(Some(9000));
+        assert_eq!([witnesses.ask(arrived).await, witnesses.ask(Instant::now()).await], [false, true]);
     }
 
     #[tokio::test]

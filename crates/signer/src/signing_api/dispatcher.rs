@@ -2,7 +2,7 @@
 //!
 //! A client posts the vote that it is given as a single. If that reached the node first it would overlap the sealed
 //! batch and break it up. So a client's vote waits until the signer has voted and the node has the batch, and is then
-//! a repeat that travels no further. Only if the signer has no value by half the slot is the client's signed anew.
+//! a repeat that travels no further. Only if the signer has no value well after votes are due is the client's signed anew.
 //!
 //! The chain takes one aggregate from each aggregator. So a client's that lacks the signer's batched votes waits for the
 //! signer's own to have left.
@@ -12,15 +12,16 @@ use std::time::Duration;
 use bls::Signature;
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use types::{AttestationData, PublicKeyBytes, Slot, Spec};
 
 use super::request::{Kind, Request, Subject};
 use crate::service::{Busy, Mailbox};
 use crate::{CLOCK_MARGIN, Clock, Refusal, Signer};
 
-/// Brings the signer's bounds on the time up to date, or gives false. One inside a node reads them itself.
-pub(super) type AskTime = Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
+/// Brings the signer's bounds on the time up to date for a request that arrived then, or gives false.
+/// One inside a node reads them itself.
+pub(super) type AskTime = Box<dyn Fn(Instant) -> BoxFuture<'static, bool> + Send + Sync>;
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// Requests of one lane in the signer's queue. Each takes about a millisecond, which a block may have to wait.
@@ -39,6 +40,7 @@ pub(super) struct Dispatcher {
     /// Apart, so that a block waits neither for votes nor for an epoch's selection proofs.
     proposals: Semaphore,
     votes: Semaphore,
+    repeats: Semaphore,
     aggregates: Semaphore,
     others: Semaphore,
 }
@@ -51,8 +53,19 @@ impl Dispatcher {
         is_sending: Box<dyn Fn() -> bool + Send + Sync>,
         ask_time: Option<AskTime>,
     ) -> Self {
-        let [proposals, votes, aggregates, others] = [LANE_WIDTH; 4].map(Semaphore::new);
-        Dispatcher { signer, spec, clock, is_sending, ask_time, proposals, votes, aggregates, others }
+        let [proposals, votes, repeats, aggregates, others] = [LANE_WIDTH; 5].map(Semaphore::new);
+        Dispatcher {
+            signer,
+            spec,
+            clock,
+            is_sending,
+            ask_time,
+            proposals,
+            votes,
+            repeats,
+            aggregates,
+            others,
+        }
     }
 
     pub(super) async fn keys(&self) -> Result<Vec<PublicKeyBytes>, Busy> {
@@ -70,6 +83,12 @@ impl Dispatcher {
             Kind::AggregateAndProofV2 => &self.aggregates,
             _ => &self.others,
         };
+        let arrived = Instant::now();
+        if let Subject::Vote(data) = &request.subject
+            && let Some(answer) = self.repeat(key, data.clone()).await?
+        {
+            return Ok(self.after_own_votes(data.slot, answer).await);
+        }
         let _place = lane.acquire().await;
         let root = request.signing_root;
         match request.subject {
@@ -91,7 +110,7 @@ impl Dispatcher {
             },
             // A client's clock may begin the slot a moment before the signer's chain feed does.
             Subject::Block(slot) => {
-                self.in_turn(slot, move |signer, may_wait| {
+                self.in_turn(slot, arrived, move |signer, may_wait| {
                     let answer = signer.sign_block(&key, slot, root);
                     (!may_wait || answer != Err(Refusal::NotYet)).then_some(answer)
                 })
@@ -99,22 +118,33 @@ impl Dispatcher {
             }
             Subject::Vote(data) => {
                 let slot = data.slot;
-                let answer = match self.repeat(key, data.clone()).await? {
-                    Some(answer) => answer,
-                    None => {
-                        self.in_turn(slot, move |signer, may_wait| {
-                            (!(may_wait && signer.is_yet_to_vote(slot)))
-                                .then(|| signer.sign_vote(&key, &data))
-                        })
-                        .await?
+                let value = data.clone();
+                let anew = self.in_turn(slot, arrived, move |signer, may_wait| {
+                    (!(may_wait && signer.is_yet_to_vote(slot))).then(|| signer.sign_vote(&key, &data))
+                });
+                // The signer may cast this very vote while the request waits for a node.
+                let once_cast = async {
+                    loop {
+                        match self.repeat(key, value.clone()).await.transpose() {
+                            Some(answer) => return answer,
+                            None => sleep(10 * LOOK_EVERY).await,
+                        }
                     }
                 };
-                while answer.is_ok() && (self.is_sending)() && self.may_wait_for(slot) {
-                    sleep(LOOK_EVERY).await;
-                }
-                Ok(answer)
+                let answer = tokio::select! {
+                    answer = once_cast => answer?,
+                    answer = anew => answer?,
+                };
+                Ok(self.after_own_votes(slot, answer).await)
             }
         }
+    }
+
+    async fn after_own_votes(&self, slot: Slot, answer: Answer) -> Answer {
+        while answer.is_ok() && (self.is_sending)() && self.may_wait_for(slot) {
+            sleep(LOOK_EVERY).await;
+        }
+        answer
     }
 
     /// A vote that the record has does not wait for nodes to tell the time, since they may hang.
@@ -122,6 +152,7 @@ impl Dispatcher {
         if self.ask_time.is_none() {
             return Ok(None);
         }
+        let _place = self.repeats.acquire().await;
         self.signer.ask(move |signer| signer.repeat_vote(&key, &data)).await
     }
 
@@ -129,13 +160,18 @@ impl Dispatcher {
     async fn in_turn(
         &self,
         slot: Slot,
+        mut arrived: Instant,
         attempt: impl FnOnce(&mut Signer, bool) -> Option<Answer> + Clone + Send + 'static,
     ) -> Result<Answer, Busy> {
         loop {
             let has_answered = match &self.ask_time {
-                Some(ask_time) => ask_time().await,
+                Some(ask_time) => ask_time(arrived).await,
                 None => true,
             };
+            // If it may wait, its next try is as a new request.
+            if !has_answered {
+                arrived = Instant::now();
+            }
             let (attempt, may_wait) = (attempt.clone(), self.may_wait_for(slot));
             let attempt = move |signer: &mut Signer| attempt(signer, may_wait);
             match self.signer.ask(move |signer| signer.if_told_the_time(has_answered, attempt)).await? {
@@ -145,10 +181,12 @@ impl Dispatcher {
         }
     }
 
-    /// From just before the slot until its half, when the signer's own deadline for a vote has passed.
+    /// From just before the slot until its half, when the signer's own deadline for a vote has passed. Where aggregates are
+    /// due that soon, the wait ends in time for them.
     fn may_wait_for(&self, slot: Slot) -> bool {
-        let start = self.spec.slot_start(slot);
-        let half = start.saturating_add(self.spec.slot_duration() / 2);
-        (start.saturating_sub(CLOCK_MARGIN)..half).contains(&(self.clock)())
+        let (start, length) = (self.spec.slot_start(slot), self.spec.slot_duration());
+        let end =
+            start.saturating_add(length / 2).min(self.spec.aggregates_due(slot).saturating_sub(length / 12));
+        (start.saturating_sub(CLOCK_MARGIN)..end).contains(&(self.clock)())
     }
 }

@@ -176,3 +176,22 @@ fn a_report_that_was_ahead_opens_no_slot_to_a_later_leap_of_the_clock() {
     rig.clock_error_ms.store(20_000, Relaxed);
     assert_eq!([LAST, LAST + 5].map(|slot| signer.horizon.bars_block(slot)), [None, Some(Refusal::NotYet)]);
 }
+
+/// The ledger fails the test at a second seal.
+#[test]
+fn keys_that_leave_a_lone_machine_whose_clock_is_ahead_seal_no_slot_twice() {
+    let (fast, names) = (Rig::new(), ALL.map(|it| Key::from(SecretKey::interop(it.0)).name()));
+    let mut signer = fast.sealed_for(LAST);
+    fast.cast(&mut signer, LAST, &[]);
+    signer.preseal(LAST + 1).unwrap();
+    let history = signer.remove_keys(&names).unwrap();
+
+    let right = Rig { ledger: fast.ledger.clone(), ..Rig::new() };
+    let mut signer = right.start_in(LAST - 5, 0);
+    signer.import(&history).unwrap();
+    let seals = [LAST, LAST + 1, LAST + 2].map(|slot| {
+        right.enter(&mut signer, slot - 1);
+        signer.seal(&ALL[..1], slot, 0, ALL[2])[0].is_ok()
+    });
+    assert_eq!(seals, [false, false, true]);
+}

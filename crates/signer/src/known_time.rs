@@ -1,0 +1,90 @@
+//! Keeps what a node or a remote signer has learnt of the time until its machine reboots.
+//!
+//! The note says when the machine booted, by the peers' clocks or the operator's word, and names that boot. With the
+//! kernel's count since then it gives the time, whatever has become of the clock. An old copy of it is as true as the
+//! last, and after a reboot or on another machine it says nothing. So a restored machine must be told anew.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+const FILE: &str = "known-time";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// How often to see whether the note is still right.
+pub const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A smaller change is not worth a write.
+const GRAIN: Duration = Duration::from_millis(50);
+
+/// When this machine booted, since the Unix epoch.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct BootTime(Duration);
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    boot_id: String,
+    booted_at: BootTime,
+}
+
+impl BootTime {
+    /// If that is the Unix time.
+    pub fn if_it_is(now: Duration) -> Self {
+        Self(now.saturating_sub(since_boot()))
+    }
+
+    /// The time now, since the Unix epoch.
+    pub fn now(self) -> Duration {
+        self.0.saturating_add(since_boot())
+    }
+
+    /// Whether it is worth writing over `written`.
+    pub fn differs_from(self, written: Option<Self>) -> bool {
+        written.is_none_or(|old| old.0.abs_diff(self.0) >= GRAIN)
+    }
+
+    /// By the note in `folder`, if that is of this boot.
+    pub fn read(folder: &Path) -> Option<Self> {
+        let note: Note = serde_json::from_slice(&std::fs::read(folder.join(FILE)).ok()?).ok()?;
+        (note.boot_id == boot_id().ok()?).then_some(note.booted_at)
+    }
+
+    /// It is not synced, since it is worth nothing after a power cut.
+    pub fn write(self, folder: &Path) -> Result<()> {
+        let (file, note) =
+            (folder.join(FILE), serde_json::to_vec(&Note { boot_id: boot_id()?, booted_at: self })?);
+        std::fs::write(&file, note).with_context(|| format!("cannot write {}", file.display()))
+    }
+}
+
+/// It counts on while the machine is suspended, and cannot be set.
+pub fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}
+
+fn boot_id() -> Result<String> {
+    Ok(text::read(Path::new(BOOT_ID)).with_context(|| format!("cannot read {BOOT_ID}"))?.trim().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_gives_the_time_only_in_the_boot_that_wrote_it() {
+        let (folder, then) = (tempfile::tempdir().unwrap(), Duration::from_secs(1_700_000_000));
+        assert!(BootTime::read(folder.path()).is_none());
+        BootTime::if_it_is(then).write(folder.path()).unwrap();
+        assert!(
+            (then..then + Duration::from_secs(60)).contains(&BootTime::read(folder.path()).unwrap().now())
+        );
+
+        let file = folder.path().join(FILE);
+        let note = text::read(&file).unwrap();
+        for other in [&note.replace(&boot_id().unwrap(), "an earlier boot"), &note[..note.len() - 1]] {
+            std::fs::write(&file, other).unwrap();
+            assert!(BootTime::read(folder.path()).is_none(), "{other}");
+        }
+    }
+}
