@@ -3,7 +3,6 @@
 import threading
 
 import pytest
-
 from faulty_beacon_nodes import SECONDS, SINGLES, Rig
 from network import free_ports, wait_for
 

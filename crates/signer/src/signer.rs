@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bls::Signature;
 use chain::Monotonic;
 use ssz::Encode;
-use types::{AttestationData, FeedKind, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, FeedKind, SingleAttestation, Slot, Spec, ValidatorIndex, WireAttestation};
 
 use crate::arrivals::Arrivals;
 use crate::horizon::{Basis, Horizon};
@@ -16,8 +16,8 @@ use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
 use crate::{
-    Bls, Clock, Duty, Key, Latest, Observer, PeersWord, Progress, Record, RecordError, Refusal, Scheme,
-    Statement, Step, Store,
+    Ballot, Bls, Clock, Duty, Key, Latest, Observer, PeersWord, Progress, Record, RecordError, Refusal,
+    Scheme, Statement, Step, Store,
 };
 
 /// The previous slot for late votes, the current one, the next, and one to spare.
@@ -354,6 +354,35 @@ impl<S: Scheme> Signer<S> {
             Some(why) => verdict.refuse_new(why.clone()),
             None => verdict.refuse_each(&too_new),
         }
+    }
+}
+
+impl Signer {
+    /// The recorded votes of these duties, but for those that went in a batch, which only aggregators may publish.
+    pub(crate) fn recorded_singles(
+        &mut self,
+        data: &AttestationData,
+        mut duties: Vec<Duty>,
+    ) -> Vec<SingleAttestation> {
+        let value = data.as_ssz_bytes();
+        let voted = self.record.votes(data.slot).find(|(held, _)| *held == value).map(|(_, keys)| keys);
+        let is_single = |duty: &Duty| {
+            let (key, voted) = (self.keyring.id(duty.validator)?, voted?);
+            let mut sealed = self.record.seals(data.slot, duty.committee).map(|(_, keys)| keys);
+            Some(
+                voted.contains(key)
+                    && !sealed.any(|keys| keys.contains(key) && keys.len() > 1 && keys.is_subset(voted)),
+            )
+        };
+        duties.retain(|duty| is_single(duty) == Some(true));
+        let signatures = self.vote(&Vec::from_iter(duties.iter().map(|it| it.validator)), data);
+        let single = |(duty, signature): (Duty, Result<_, _>)| match Ballot::Single(duty, signature.ok()?)
+            .to_wire(data)
+        {
+            WireAttestation::Single(single) => Some(single),
+            WireAttestation::Batch(_) => None,
+        };
+        duties.into_iter().zip(signatures).filter_map(single).collect()
     }
 }
 

@@ -1,0 +1,31 @@
+# 500. A machine whose clock was ahead signed twice once the clock was right
+
+**Who found it.** A model that tested the signer, on real processes. Another found the smaller gaps by reading.
+
+**How it showed.** One machine of three ran 12 s fast, and signed for slots that had not come. With the right time and an old or empty disk it then gave second votes, blocks and seals.
+Keys that left it by `DELETE` and `POST` sealed twice with no disk lost (all measured).
+
+**Cause.** Every floor assumes that no earlier life signed past the true time. But the ceiling went by clock and feed alone, which on one machine are one clock. Peers could only raise a floor.
+
+**Fix.** `Horizon::time` gives the earliest and the latest that the time can be. The ceiling, the floors, exports and [the watch](501-the-watch-went-by-the-clock-alone.md) all go by it.
+
+- The earliest is within 250 ms of what over half of the peers' answers allow. A node asks again while its clock is ahead of them.
+- The feed's ceiling is that of its last report. It had been the highest ever.
+- Half of the peers must answer before keystores sign. One had been enough, so two machines that were restored together confirmed each other.
+- A lone node no longer writes its own clock into `known-time`, and a few peers no longer overwrite that note.
+- For the floor, every answer is dated as of its question. Where peers are over 500 ms ahead of our clock, they get its margin of 500 ms.
+- Imported history bars seals up to the slot after its last epoch.
+
+**Tests.** `no_clock_and_feed_that_are_behind_or_ahead_end_in_a_conflict_while_the_peers_are_right` draws lives at random. The last test of `restored.rs` runs both kinds of signer.
+The others are at the ends of `late_reports.rs` and `time_poll.rs`.
+
+**Cost.** A majority of answers that is behind now silences a signer, as one that is ahead always could. For keystores that can be one peer, unless the node was told a time earlier in this boot that its clock bears out.
+After a reboot on the small side of a split, keystores need `keys confirm-time`. A healthy node sends no more datagrams.
+
+**What was not taken.** None of these was built.
+
+| option | why not |
+| --- | --- |
+| In a tie, take the later time | One fast node of three would silence both others after each restart |
+| Make a roster of one wait for `confirm-time` | Each reboot of a healthy network would need its operator |
+| Give peers the margin of 500 ms always | A peer 70 ms fast would bar a slot that is owed. So a gap of up to 250 ms is left if our clock and the peers' have all fallen behind since the last life, ours by 250 to 750 ms |

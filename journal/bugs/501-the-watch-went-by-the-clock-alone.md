@@ -1,0 +1,17 @@
+# 501. Doppelganger protection went by the signer's clock alone
+
+**Who found it.** A model that tested the signer, on real processes.
+
+**How it showed.** With a clock 13 s behind at the start, the watch passed keys that were voting elsewhere, and they voted twice. With one 5 s behind, a lone signer took its own last votes for another's.
+With one an hour ahead for a second, it stayed silent (all measured). And by the code, a key that had passed was no longer watched for while it waited for the next epoch or a vouch.
+
+**Cause.** A key's first epoch was read from the clock once, when the key came.
+
+**Fix.** The watch keeps the monotonic moment at which a key came. At each look it works out the first epoch from the latest that the time can be, and forgets quiet epochs from before that.
+An epoch counts only once it has ended by the earliest time. A key that has passed is still asked about until it has signed a vote or a block, and is withheld if it is seen.
+
+**Tests.** The four in `manager/tests/watched.rs`.
+
+**Cost.** No epoch counts before the chain and the peers have told the time. Each epoch in which passed keys still wait takes one more question to the node.
+
+**Not covered.** The question about the epoch that a key sits out is asked as the next begins, so a duty in that epoch's first slot can come before the answer.
