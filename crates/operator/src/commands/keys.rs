@@ -222,6 +222,11 @@ fn confirm_time(data_dir: &Path) -> Result<()> {
         "there is no folder {}; start the node, and give its --data-dir",
         data_dir.display()
     );
+    ensure!(
+        data_dir.join("recent").exists() || !signer::record_dir(data_dir).exists(),
+        "{} is a signer's folder, and no node has run on it; start the node, and give its --data-dir",
+        data_dir.display()
+    );
     node::known_time::confirm(data_dir, node::Clock::default().unix_time())?;
     println!(
         "the node on {} takes this machine's clock to be right now",

@@ -160,12 +160,14 @@ fn keys_move_with_their_history_from_a_node_to_a_signer_apart() {
     let (zero, one) = (keystore(0), keystore(1));
     let other_chain = json!({"metadata": {"interchange_format_version": "5", "genesis_validators_root": types::Hash256::repeat_byte(1)}, "data": []});
     let with_history = |history: String| json!({"keystores": [zero], "passwords": [PASSWORD], "slashing_protection": history});
+    let misspelt = json!({"keystores": [zero], "passwords": [PASSWORD], "slashingProtection": "{}"});
     for (method, token, body, status, words) in [
         (Method::GET, None, Value::Null, 401, "Bearer"),
         (Method::DELETE, Some("sesam"), json!({"pubkeys": []}), 403, "token is wrong"),
         (Method::DELETE, Some(TOKEN), json!({"pubkeys": ["0x12"]}), 400, "pubkeys[0]"),
         (Method::POST, Some(TOKEN), json!({"keystores": [zero], "passwords": PASSWORD}), 400, "`passwords`"),
         (Method::POST, Some(TOKEN), json!({"keystores": [zero], "passwords": []}), 400, "one for each"),
+        (Method::POST, Some(TOKEN), misspelt, 400, "`slashingProtection`"),
         (Method::POST, Some(TOKEN), with_history("{}".into()), 400, "EIP-3076"),
         (Method::POST, Some(TOKEN), with_history(other_chain.to_string()), 400, "genesis_validators_root"),
     ] {

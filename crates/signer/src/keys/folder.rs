@@ -1,8 +1,7 @@
 //! A running signer's folder of keystores, opened. A change is on the disk before its call returns.
 
-use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Instant;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -12,45 +11,11 @@ use types::PublicKeyBytes;
 use super::error::{KeyError, blame};
 use super::finding::{Found, drafts_in, find_own, keystore_paths, read_keystore};
 use super::history::KeptHistory;
+use super::lock::{KeystoresLock, WeakLock};
 use super::passwords::Passwords;
 use super::unlock::{Key, OPENED_AT_ONCE, unlock_with};
 use super::{cache, files};
 use crate::keystore::{Keystore, KeystoreError, Password, Stretch};
-use crate::record_dir;
-
-/// Keeps other signers from a folder of keystores for as long as it lives. The lock on the record does not, since
-/// they may have another data folder.
-pub struct KeystoresLock {
-    folder: Arc<File>,
-}
-
-impl KeystoresLock {
-    /// Call it with the record in `data_dir` locked. None if that is the same folder, if the folder cannot be opened,
-    /// which reading it will explain, or if its file system has no locks.
-    pub fn take(dir: &Path, data_dir: &Path) -> Result<Option<Self>, KeyError> {
-        // A second lock would take us for another signer.
-        if dir.canonicalize().is_ok_and(|dir| record_dir(data_dir).canonicalize().ok() == Some(dir)) {
-            return Ok(None);
-        }
-        Self::take_alone(dir)
-    }
-
-    /// The same for one who holds no record.
-    pub fn take_alone(dir: &Path) -> Result<Option<Self>, KeyError> {
-        let Ok(folder) = File::open(dir) else { return Ok(None) };
-        match folder.try_lock() {
-            Ok(()) => Ok(Some(KeystoresLock { folder: folder.into() })),
-            Err(TryLockError::WouldBlock) => Err(blame(dir)(
-                "another signer is using these keystores, and two could get them slashed: stop it first. \
-                 If `sealcast keys export-history` has them, start no signer on keys that are leaving",
-            )),
-            Err(TryLockError::Error(error)) => {
-                warn!(folder = %dir.display(), %error, "cannot lock the keystores; make sure that no other signer uses them");
-                Ok(None)
-            }
-        }
-    }
-}
 
 /// A keystore and its key.
 pub(crate) struct Opened {
@@ -77,7 +42,7 @@ pub(crate) enum NotAdded {
 
 pub(crate) struct Folder {
     dir: PathBuf,
-    lock: Weak<File>,
+    lock: WeakLock,
     passwords: Arc<Passwords>,
     password_file: PathBuf,
     /// From a folder of passwords, those with which the keystores were opened or stored.
@@ -140,7 +105,7 @@ impl Folder {
         });
         let folder = Folder {
             dir: dir.into(),
-            lock: Weak::new(),
+            lock: WeakLock::default(),
             passwords: passwords.into(),
             password_file,
             own_passwords,
@@ -167,12 +132,25 @@ impl Folder {
     }
 
     pub(crate) fn under(self, lock: Option<&KeystoresLock>) -> Self {
-        Folder { lock: lock.map_or_else(Weak::new, |lock| Arc::downgrade(&lock.folder)), ..self }
+        Folder { lock: lock.map(KeystoresLock::downgrade).unwrap_or_default(), ..self }
     }
 
     /// A share in the signer's lock, for a change that may outlast the signer. Take it before asking that anything.
     pub(crate) fn keep_locked(&self) -> Option<KeystoresLock> {
-        self.lock.upgrade().map(|folder| KeystoresLock { folder })
+        self.lock.upgrade()
+    }
+
+    /// Locks a folder that has been put in this one's place. Fails if the keys may no longer be ours alone: someone
+    /// else has that folder, or its history tells of more than we know.
+    pub(crate) fn follow(&mut self) -> Result<(), KeyError> {
+        let Some(lock) = self.keep_locked() else { return Ok(()) };
+        if lock.follow(&self.dir)? {
+            self.is_synced = false;
+            if !self.history.covers(&KeptHistory::read(&self.dir)?) {
+                return Err(blame(&self.dir)("history has been imported or exported there"));
+            }
+        }
+        Ok(())
     }
 
     /// Makes durable what an earlier life stored or removed just before it was killed, so that we may confirm it.

@@ -148,6 +148,28 @@ impl KeptHistory {
         }
     }
 
+    /// Whether it knows of every import and export that `other` does.
+    pub(super) fn covers(&self, other: &KeptHistory) -> bool {
+        other.exports.is_subset(&self.exports)
+            && other.entries.iter().all(|(key, theirs)| {
+                self.entries
+                    .get(key)
+                    .is_some_and(|ours| ours.imported.max_each(theirs.imported) == ours.imported)
+            })
+    }
+
+    /// Takes over the retirements in `other`, if that knows of an export which this one has missed.
+    pub(crate) fn catch_up_with(&mut self, other: &KeptHistory) {
+        if other.exports.is_subset(&self.exports) {
+            return;
+        }
+        for theirs in other.entries.values().filter(|it| it.exported.is_some()) {
+            let ours = self.entry(theirs.genesis_validators_root, theirs.pubkey);
+            ours.exported = ours.exported.take().or(theirs.exported.clone());
+        }
+        self.exports.extend(&other.exports);
+    }
+
     /// Notes that these keys leave the signer on `folder`, with the history `exported`. [Stamp](DataFolder::stamp) it first.
     pub fn retire(
         &mut self,
@@ -171,12 +193,22 @@ impl KeptHistory {
     }
 
     /// Lets a signer on `folder`, and no other, have the retired keys whose history has come back.
-    /// [Stamp](DataFolder::stamp) it first.
-    pub fn take_back(&mut self, network: Hash256, imported: &Floors, folder: &DataFolder) {
+    /// [Stamp](DataFolder::stamp) it first. A key that `may_sign_elsewhere` comes back only with the export that retired it.
+    pub fn take_back(
+        &mut self,
+        network: Hash256,
+        imported: &Floors,
+        folder: &DataFolder,
+        may_sign_elsewhere: impl Fn(&PublicKeyBytes) -> bool,
+    ) {
         let own_export = self.exports.get(&digest(network, imported)).copied();
         for (key, floor) in imported.iter() {
             let Some(entry) = self.entries.get_mut(&(network.0, key.0)) else { continue };
-            if let Some(retirement) = entry.exported.take_if(|it| it.ends_with(floor, own_export, folder)) {
+            let ends = |it: &mut Retirement| {
+                it.ends_with(floor, own_export, folder)
+                    && (!may_sign_elsewhere(&key) || own_export.is_some_and(|own| it.is_by(own)))
+            };
+            if let Some(retirement) = entry.exported.take_if(ends) {
                 entry.exported = retirement.arrive(folder);
                 self.is_changed = true;
             }

@@ -134,6 +134,10 @@ impl Retirement {
         is_as_late && !(has_left && own_export.is_some() && own_export != export)
     }
 
+    pub(super) fn is_by(&self, export: Hash256) -> bool {
+        self.details.as_ref().is_some_and(|it| it.export == Some(export))
+    }
+
     /// What remains once the key has come to `folder`. Nothing, if it is back in all that it has left.
     pub(super) fn arrive(mut self, folder: &DataFolder) -> Option<Self> {
         self.forget_departure(folder);

@@ -3,6 +3,7 @@
 //! Keystores are opened on at most half of the cores, with no lock held, so that a large import neither starves the votes
 //! nor holds up a removal. A change that has begun is finished even if its client goes away.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -16,7 +17,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use futures::{StreamExt, TryFutureExt, stream};
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -205,9 +206,11 @@ async fn import(State(api): State<Api>, request: Request) -> Reply {
         keystores: Vec<Enclosed>,
         passwords: Vec<Password>,
         slashing_protection: Option<Enclosed>,
+        #[serde(flatten)]
+        unknown: BTreeMap<String, IgnoredAny>,
     }
     let form = r#"{"keystores": [JSON as text], "passwords": [text], "slashing_protection": JSON as text}"#;
-    let Import { keystores, passwords, slashing_protection } = read(request, form).await?;
+    let Import { keystores, passwords, slashing_protection, unknown } = read(request, form).await?;
     if keystores.len() != passwords.len() {
         let (keystores, passwords) = (keystores.len(), passwords.len());
         return Err(bad_request(format!(
@@ -217,6 +220,11 @@ async fn import(State(api): State<Api>, request: Request) -> Reply {
     let history = blocking(move || slashing_protection.map_or(Ok(None), Enclosed::history)).await?;
     let history = history
         .map_err(|error| bad_request(format!("slashing_protection must be an EIP-3076 file: {error}")))?;
+    if let Some(name) = unknown.keys().next().filter(|_| history.is_none()) {
+        return Err(bad_request(format!(
+            "the field `{name:.40}` is unknown; if it holds history, call it `slashing_protection`"
+        )));
+    }
 
     let open = api.keys.lock().await.folder().expect("the API runs only with a folder").opener();
     let (openers, at_once) = (api.openers.clone(), api.openers.current_num_threads());

@@ -79,6 +79,10 @@ pub(super) enum Failure {
     Folder(#[from] KeyError),
     #[error("cannot keep the history with the keys, in {0}; check the disk and the folder's permissions")]
     NotKept(KeyError),
+    #[error(
+        "the folder of keystores was replaced while the signer ran; once no other signer has its keys, restart this one"
+    )]
+    Displaced,
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error(transparent)]
@@ -95,6 +99,8 @@ pub(super) struct HeldKeys {
     counts: KeyCounts,
     /// Of the keys in the folder's opened keystores.
     digest: Gauge,
+    /// Whether another folder has taken the place of ours, and is not ours to use.
+    is_displaced: bool,
 }
 
 impl HeldKeys {
@@ -102,11 +108,16 @@ impl HeldKeys {
     /// `fixed` have left, unless they have a keystore too.
     pub(super) fn new(
         (fixed, elsewhere): (Vec<Key>, &[KeptHistory]),
-        folder: Option<Folder>,
+        mut folder: Option<Folder>,
         network: Hash256,
         data_dir: &DataFolder,
         watch_from: Option<Instant>,
     ) -> (Self, Vec<Key>) {
+        if let Some(folder) = &mut folder {
+            // An export may have been given other keystores. If this is not saved, the next start does the same.
+            elsewhere.iter().for_each(|other| folder.history.catch_up_with(other));
+            let _ = folder.save_history();
+        }
         let mut retired = FxHashSet::from_iter(elsewhere.iter().flat_map(|it| it.retired(network, data_dir)));
         folder.iter().flat_map(Folder::opened).for_each(|it| _ = retired.remove(&it.key.name()));
         retired.extend(folder.iter().flat_map(|it| it.history.retired(network, data_dir)));
@@ -130,7 +141,14 @@ impl HeldKeys {
                  has them, stop this one and bring their history back with `sealcast keys import-history`"
             );
         }
-        let keys = HeldKeys { held, folder, network, counts: KeyCounts::default(), digest: Gauge::default() };
+        let keys = HeldKeys {
+            held,
+            folder,
+            network,
+            counts: KeyCounts::default(),
+            digest: Gauge::default(),
+            is_displaced: false,
+        };
         keys.count();
         (keys, ready)
     }
@@ -159,6 +177,21 @@ impl HeldKeys {
         folder.save_history().map_err(Failure::NotKept)
     }
 
+    /// Keeps the folder locked though it is replaced. If it cannot, all keys stop for the rest of this life.
+    pub(super) fn hold_folder(&mut self, signer: &Mailbox) -> Result<(), Failure> {
+        if !self.is_displaced
+            && let Some(Err(error)) = self.folder.as_mut().map(Folder::follow)
+        {
+            let all = Vec::from_iter(self.held.keys().copied().map(PublicKeyBytes));
+            signer.call(move |signer| signer.drop_keys(&all))?;
+            self.held.values_mut().for_each(|held| held.state = State::Withheld);
+            self.is_displaced = true;
+            error!(%error, "RISK OF SLASHING, so no key signs: {}", Failure::Displaced);
+            self.count();
+        }
+        if self.is_displaced { Err(Failure::Displaced) } else { Ok(()) }
+    }
+
     /// Each key, its derivation path, and whether it is beyond the API's power to remove.
     pub(super) fn list(&self) -> impl Iterator<Item = (PublicKeyBytes, Option<&str>, bool)> {
         self.held
@@ -175,6 +208,7 @@ impl HeldKeys {
         watch_from: impl FnOnce() -> Option<Instant>,
     ) -> Result<Vec<Status>, Failure> {
         let _lock = self.folder.as_ref().and_then(Folder::keep_locked);
+        self.hold_folder(signer)?;
         self.folder.iter().try_for_each(Folder::check_password).map_err(Failure::Password)?;
         let floors = history.as_ref().map(|history| history.floors(None));
         let imported = signer.call(move |signer| match history {
@@ -255,6 +289,7 @@ impl HeldKeys {
         keys: &[PublicKeyBytes],
     ) -> Result<(Vec<Status>, Interchange), Failure> {
         let _lock = self.folder.as_ref().and_then(Folder::keep_locked);
+        self.hold_folder(signer)?;
         let is_fixed = |key: &PublicKeyBytes| self.held.get(&key.0).is_some_and(|held| held.is_fixed);
         let leaving: Vec<_> = keys.iter().copied().filter(|key| !is_fixed(key)).collect();
         let folder = self.folder.as_mut().expect("the API runs only with a folder");

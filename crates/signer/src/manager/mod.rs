@@ -10,6 +10,7 @@ mod watch;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chain::Registry;
@@ -18,7 +19,7 @@ use types::Spec;
 
 use self::api::Server;
 pub(crate) use self::api::{Error, bad_request};
-use self::held::HeldKeys;
+use self::held::{Failure, HeldKeys};
 pub use self::held::{KEY_COUNTS_HELP, KeyCounts};
 use self::watch::Watch;
 pub use self::watch::{Blind, Lookout};
@@ -28,6 +29,10 @@ use crate::keys::{
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
 use crate::{Clock, Floors, Key, Settings, Signer, record_dir};
+
+/// A signer that starts on the same folder signs nothing for longer than this.
+const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_millis(250);
+const COPY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// See the [module](self).
 pub struct KeyManager {
@@ -110,6 +115,7 @@ impl KeyManager {
         tokio::join!(
             serve,
             copy_history(&keys, &signer),
+            hold_folder(&keys, &signer),
             self.watch.keep(&keys, &signer, lookout),
             self.vouches.serve(signer.clone())
         );
@@ -118,15 +124,40 @@ impl KeyManager {
 }
 
 /// Keeps with the keys what was imported into the record alone: by an earlier release, or beside other keystores.
+/// It tries until that has worked.
 async fn copy_history(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
-    // Taken while the signer runs, so that no write comes after another process has got the folder.
-    let lock = keys.lock().await.folder().map(Folder::keep_locked);
-    let Some(lock) = lock else { return };
-    let Ok(Ok(floors)) = signer.ask(Signer::history_ahead).await else { return };
-    let mut keys = keys.clone().lock_owned().await;
-    if let Ok((Err(error), _)) = tokio::task::spawn_blocking(move || (keys.keep(&floors), lock)).await {
-        tracing::warn!(%error, "imported history is only in the signing record, so do not lose the data folder");
+    if keys.lock().await.folder().is_none() {
+        return;
     }
+    let copy = |keys: &mut HeldKeys, signer: &Mailbox| {
+        // Taken while the signer runs, so that no write comes after another process has got the folder.
+        let _lock = keys.folder().and_then(Folder::keep_locked);
+        keys.hold_folder(signer)?;
+        keys.keep(&signer.call(Signer::history_ahead)??)
+    };
+    let mut pause = COPY_AGAIN_AFTER;
+    while let Err(error) = aside(keys, signer, copy).await {
+        tracing::warn!(%error, "imported history may be only in the signing record, so do not lose the data folder");
+        tokio::time::sleep(pause).await;
+        pause = (2 * pause).min(256 * COPY_AGAIN_AFTER);
+    }
+}
+
+async fn hold_folder(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
+    while keys.lock().await.folder().is_some() {
+        tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
+        let _ = aside(keys, signer, HeldKeys::hold_folder).await;
+    }
+}
+
+/// Does work that may wait for the disk or for the signer.
+async fn aside(
+    keys: &Arc<Mutex<HeldKeys>>,
+    signer: &Mailbox,
+    work: fn(&mut HeldKeys, &Mailbox) -> Result<(), Failure>,
+) -> Result<()> {
+    let (mut keys, signer) = (keys.clone().lock_owned().await, signer.clone());
+    Ok(tokio::task::spawn_blocking(move || work(&mut keys, &signer)).await??)
 }
 
 fn open_folder(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<(Folder, Option<KeystoresLock>)> {

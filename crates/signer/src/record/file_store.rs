@@ -13,6 +13,7 @@ use redb::{Builder, Database, ReadableDatabase, ReadableTable, TableDefinition, 
 use types::Slot;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::header_last::HeaderLast;
 use super::store::{Changes, RecordError, Row, Store};
 
 /// The record's name inside the signer's folder.
@@ -88,7 +89,7 @@ fn lock_folder(dir: &Path) -> Result<File, TryLockError> {
 }
 
 /// Whether `path` names the open file. None if it names nothing.
-fn is_at(file: &File, path: &Path) -> io::Result<Option<bool>> {
+pub(crate) fn is_at(file: &File, path: &Path) -> io::Result<Option<bool>> {
     let ours = file.metadata()?;
     match path.metadata() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -279,7 +280,7 @@ impl FileStore {
         let handle = File::options().read(true).write(true).open(&path)?;
         let opened = match &self.mount {
             Some(mount) => mount(&builder, file),
-            None => builder.create_with_backend(redb::backends::FileBackend::new(file)).map_err(Into::into),
+            None => builder.create_with_backend(HeaderLast::new(file)).map_err(Into::into),
         };
         if is_new && opened.is_err() {
             let _ = fs::remove_file(&path);

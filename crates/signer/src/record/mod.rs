@@ -13,6 +13,7 @@ mod blocks;
 mod faulty_disk;
 mod file_store;
 mod floors;
+mod header_last;
 mod history;
 pub mod interchange;
 mod kept;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 #[cfg(any(test, feature = "faulty-disk"))]
 pub use faulty_disk::{DiskState, FaultyDisk};
+pub(crate) use file_store::is_at;
 pub use file_store::{FileStore, Mount, RECORD_FILE, damaged_records};
 pub(crate) use floors::Floor;
 pub use floors::Floors;
@@ -126,6 +128,12 @@ impl Record {
         }
         self.keys = owner.1.as_chunks().0.iter().copied().map(PublicKeyBytes).collect();
         self.ids = self.keys.iter().copied().zip(0..).collect();
+        // Until a slot is pruned, all marks are imported ones. Release 0.1.0 did not note that.
+        if history.marks.first_slot == Slot(0) {
+            let marked = history.marks.votes.values().fold(KeySet::new(), |all, keys| all | keys);
+            history.only_imported |=
+                history.votes.values().flatten().fold(marked, |rest, own| rest - &own.keys);
+        }
         self.history = history;
         self.last_stop = last_stop;
         let floors = std::mem::take(&mut self.floors);

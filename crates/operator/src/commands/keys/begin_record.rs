@@ -1,14 +1,13 @@
 //! `sealcast keys begin-record`: notes in a signing record that keys have not voted yet, so that it can be vouched for.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use chain::Network;
 use signer::{CLOCK_MARGIN, InteropKeys, Record, record_dir};
 use types::PublicKeyBytes;
 
-use super::history::stated_keys;
+use super::history::{latest_time, stated_keys};
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -37,7 +36,7 @@ pub(super) struct Args {
 
 pub(super) fn run(args: Args) -> Result<()> {
     let (spec, keys) = (Network::load(&args.network)?.spec, args.keys()?);
-    let clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let clock = || latest_time(&args.data_dir);
     let new = if spec.slot_at(clock() + CLOCK_MARGIN).is_none() {
         keys.clone()
     } else {

@@ -1,6 +1,7 @@
 //! The folder of keystores that a command adds to.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail, ensure};
 use signer::keys::{Passwords, keystores_in, stretch_each};
@@ -17,6 +18,9 @@ pub(super) struct Folder {
     /// A file with their password, or a folder with a file `0xPUBLIC_KEY` for each
     #[arg(long, value_name = "PATH")]
     pub(super) password_file: PathBuf,
+    /// Whether there was no keystore to check the password against.
+    #[arg(skip)]
+    was_empty: OnceLock<bool>,
 }
 
 impl Folder {
@@ -68,6 +72,7 @@ impl Folder {
         }
         // One of them may be damaged, and each try takes a second.
         let held = self.held()?;
+        self.was_empty.get_or_init(|| held.is_empty());
         if let Some((path, first)) = held.first()
             && let Err(error) = first.decrypt(&password)
             && !held.iter().skip(1).take(2).any(|(_, other)| other.decrypt(&password).is_ok())
@@ -96,11 +101,29 @@ impl Folder {
         let made = chain::disk::make_private_folder(&self.keystores);
         made.with_context(|| format!("cannot make folder {}", self.keystores.display()))?;
         let own_passwords = self.own_passwords()?;
-        for (keystore, password) in stretch_each(items, lock) {
+        for (nth, (keystore, password)) in stretch_each(items, lock).enumerate() {
             let public = keystore.public_key().expect("only keystores that state their key are kept");
             own_passwords.iter().try_for_each(|it| it.keep(&public, &password))?;
-            write_new(&self.keystores.join(format!("{public}.json")), &keystore)?;
+            let path = self.keystores.join(format!("{public}.json"));
+            write_new(&path, &keystore)?;
+            if nth == 0 && self.was_empty.get() == Some(&true) {
+                self.yield_to_another_password(&path, &password)?;
+            }
             println!("{public}");
+        }
+        Ok(())
+    }
+
+    /// Takes back our `first` keystore, if another command has begun the folder meanwhile. The later of two sees the other.
+    fn yield_to_another_password(&self, first: &Path, password: &Password) -> Result<()> {
+        if let Some((path, other)) = self.held()?.iter().find(|(path, _)| path != first)
+            && let Err(error) = other.decrypt(password)
+        {
+            std::fs::remove_file(first).and_then(|()| chain::disk::sync_folder(&self.keystores))?;
+            bail!(
+                "another command has just added {}: {error}; a folder's keystores need one password",
+                path.display()
+            );
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
@@ -42,6 +42,11 @@ pub(super) fn nothing_to_vouch_for(data_dir: &Path) -> String {
          For keys that are not active yet, there is `sealcast keys begin-record`",
         data_dir.display()
     )
+}
+
+/// The Unix time by the clock, or by what the signer on `data_dir` was told in this boot, whichever is later.
+pub(super) fn latest_time(data_dir: &Path) -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().ok().max(node::known_time::noted(data_dir)).unwrap_or_default()
 }
 
 /// The public keys that a folder's keystores state. It needs no password.
@@ -111,12 +116,12 @@ impl History {
             self.data_dir().display()
         );
         ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let history = record.export_at(&spec, SystemTime::UNIX_EPOCH.elapsed()?, is_vouched);
+        let history = record.export_at(&spec, latest_time(self.data_dir()), is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
-        let sealed = record.export_seals();
+        let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));
+        sealed.note_keystores(|key| stored.contains(key));
         let (publish, publish_seals) = (draft(&self.file, &history)?, draft(&seals, &sealed)?);
-        let stored = HashSet::<&PublicKeyBytes>::from_iter(&held);
         let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
         let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
         let mut data_folder = DataFolder::at(self.data_dir())?;
@@ -145,8 +150,8 @@ impl History {
         let others = others.len();
         if others > 0 {
             eprintln!(
-                "{others} of them have no keystore in {}, and are covered until now too. As development keys they sign \
-                 no more here. If they run elsewhere by now, \
+                "{others} of them have no keystore in {}, and are covered until now too. They sign \
+                 no more on this data folder. If they run elsewhere by now, \
                  an import of this file there bars them for this epoch, and on a chain that is not justifying until it \
                  does. Take a key's entry out only if it has signed nothing here since its history last went there.",
                 keystores.display()
@@ -184,20 +189,26 @@ impl History {
         let (floors, mut beside_record) = (history.floors(seals.as_ref()), self.beside_record()?);
         let mut data_folder = DataFolder::at(self.data_dir())?;
         data_folder.stamp()?;
-        beside_record.take_back(network, &floors, &data_folder);
+        let now = spec.epoch_of(spec.slot_at(latest_time(self.data_dir())).unwrap_or_default());
+        let mut former = HashSet::<PublicKeyBytes>::from_iter(history.former_keys(seals.as_ref(), now));
+        // Development keys have no keystore on either side.
+        if let Ok(stored) = keystores.map_or(Ok(Vec::new()), stated_keys) {
+            former = &former & &HashSet::from_iter(stored);
+        }
+        beside_record.take_back(network, &floors, &data_folder, |key| former.contains(key));
         beside_record.save()?;
         let mut reach =
             "it protects only a signer with that --data-dir, until that has started and copied it \
                          beside its keystores"
                 .into();
         if let Some((kept, dir, _)) = &mut folder {
-            let retired = kept.retired(network, &data_folder).len();
+            let retired = kept.retired(network, &data_folder);
             kept.raise(network, &floors);
-            kept.take_back(network, &floors, &data_folder);
+            kept.take_back(network, &floors, &data_folder, |key| former.contains(key));
             kept.save().context(
                 "cannot keep the history with the keys; make their folder writable, and try again",
             )?;
-            tell_of_retired(retired, kept.retired(network, &data_folder).len());
+            tell_of_retired(&retired, &HashSet::from_iter(kept.retired(network, &data_folder)));
             reach = format!("it is also kept with the keys in {}", std::path::absolute(dir)?.display());
         }
         println!(
@@ -211,16 +222,14 @@ impl History {
     }
 }
 
-fn tell_of_retired(before: usize, after: usize) {
-    if before > after {
-        eprintln!(
-            "{} keys had left with an export, and may sign here again. No other signer may have them.",
-            before - after
-        );
+fn tell_of_retired(before: &[PublicKeyBytes], after: &HashSet<PublicKeyBytes>) {
+    for key in before.iter().filter(|key| !after.contains(key)) {
+        eprintln!("{key} had left with an export, and may sign here again. No other signer may have it.");
     }
+    let after = after.len();
     if after > 0 {
         eprintln!(
-            "{after} keys have left with an export, and this file has no history of them since; they do not sign here. \
+            "{after} keys have left with an export, and this file does not show that they have stopped elsewhere; they do not sign here. \
              Once no other signer has them, import the file that they left with, or their last signer's history, or give \
              their keystores to `sealcast keys import`."
         );

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 
 use super::Desk;
-use crate::support::{http, wait_for};
+use crate::support::{http, refuses, wait_for};
 use crate::testnet::free_address;
 
 const STORED: &str = "--keystores keystores --password-file password";
@@ -155,4 +155,101 @@ fn development_keys_stay_retired_when_their_data_folder_is_lost() {
         desk.run(&format!("keys import-history out.json --data-dir data --keystores {folder}"));
         assert_eq!(desk.signing(flags), 1);
     }
+}
+
+#[test]
+fn the_export_of_a_signer_that_no_longer_has_a_key_does_not_bring_it_back() {
+    let desk = Desk::exported();
+    let there = "--data-dir b --keystores b-keys";
+    desk.run("keys new --kdf pbkdf2 --password-file password --keystores b-keys");
+    desk.run(&format!("keys import-history out.json {there}"));
+    desk.age();
+    desk.run(&format!("keys export-history passing.json {there}"));
+    desk.run("keys import-history passing.json");
+    assert!(!desk.signs_on("data"));
+
+    desk.run("keys import keystores --password-file password --keystores b-keys");
+    desk.run(&format!("keys export-history last.json {there}"));
+    desk.run("keys import-history last.json");
+    assert!(desk.signs_on("data"));
+}
+
+#[test]
+fn another_clients_history_does_not_bring_back_a_key_that_stopped_there_long_before_the_others() {
+    let (desk, key) = Desk::new();
+    desk.age();
+    assert!(desk.signs_on("data"));
+    desk.write_history(&types::PublicKeyBytes([7; 48]).to_string());
+    desk.run("keys import-history in.json");
+    desk.run("keys export-history out.json");
+    (0..10).for_each(|_| desk.age());
+    let spec = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec;
+    let now = spec.epoch_of(spec.slot_at(crate::support::unix_time()).unwrap());
+    for (last, is_back) in [(now - 9, false), (now - 1, true)] {
+        let mut history = desk.json("in.json");
+        history["data"][0]["signed_attestations"][0]["target_epoch"] = json!(now.to_string());
+        let votes = json!([{"source_epoch": "3", "target_epoch": last.to_string()}]);
+        let entry = json!({"pubkey": key, "signed_blocks": [], "signed_attestations": votes});
+        history["data"].as_array_mut().unwrap().push(entry);
+        desk.write("theirs.json", history.to_string());
+        desk.run("keys import-history theirs.json");
+        assert_eq!(desk.signs_on("data"), is_back);
+    }
+}
+
+#[test]
+fn an_export_that_was_given_other_keystores_retires_the_signers_own_too() {
+    let (desk, key) = Desk::new();
+    desk.write_history(&key);
+    desk.run("keys import-history in.json");
+    fs::create_dir(desk.dir.path().join("empty")).unwrap();
+    for (file, back) in
+        [("1.json", "import-history 1.json"), ("2.json", "import keystores --password-file password")]
+    {
+        desk.age();
+        desk.run(&format!("keys export-history {file} --keystores empty"));
+        assert!(!desk.signs_on("data"));
+        desk.run(&format!("keys {back}"));
+        assert!(desk.signs_on("data"), "{back}");
+    }
+}
+
+#[test]
+fn no_export_is_vouched_for_from_a_record_that_was_only_begun() {
+    let (desk, key) = Desk::new();
+    let root =
+        chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec.genesis_validators_root;
+    let key = serde_json::from_value(json!(key)).unwrap();
+    signer::Record::open(&desk.dir.path().join("data/signer"), root).unwrap().begin(&[key]).unwrap();
+    refuses(&mut desk.command("keys export-history out.json --vouch"), &["holds no vote"]);
+}
+
+#[test]
+fn no_export_is_vouched_for_from_a_record_that_0_1_0_only_imported_into() {
+    let copy = crate::released::copy_of("0.1.0-import");
+    fs::create_dir(copy.path().join("keystores")).unwrap();
+    let mut export = crate::support::sealcast();
+    refuses(
+        export.current_dir(&copy).args(["keys", "export-history", "out.json", "--vouch"]),
+        &["imported ones"],
+    );
+}
+
+#[test]
+fn the_time_is_confirmed_only_on_a_nodes_folder() {
+    let desk = Desk::exported();
+    refuses(&mut desk.command("keys confirm-time"), &["a signer's folder", "--data-dir"]);
+    desk.signs_on("data");
+    desk.run("keys confirm-time");
+}
+
+#[test]
+fn an_export_under_a_slow_clock_covers_the_time_that_the_signer_was_told() {
+    let desk = Desk::exported();
+    let told = crate::support::unix_time() + std::time::Duration::from_secs(3600);
+    node::known_time::confirm(&desk.dir.path().join("data"), told).unwrap();
+    desk.run("keys export-history late.json");
+    let slot = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec.slot_at(told);
+    let block = desk.json("late.json")["data"][0]["signed_blocks"][0]["slot"].as_str().unwrap().parse();
+    assert!(Some(types::Slot(block.unwrap())) >= slot);
 }

@@ -59,3 +59,13 @@ fn keys_that_are_added_or_taken_back_get_their_file_in_a_folder_of_passwords() {
     desk.run("keys new --kdf pbkdf2 --password-file own");
     assert_eq!(signing(), 2);
 }
+
+#[test]
+fn two_commands_at_once_do_not_begin_a_folder_with_two_passwords() {
+    let (desk, _) = Desk::new();
+    let start =
+        |password| desk.command(&format!("keys new --keystores new --password-file {password}")).spawn();
+    let ended = ["password", "other"].map(start).map(|command| command.unwrap().wait().unwrap());
+    let confirmed = ended.iter().filter(|status| status.success()).count();
+    assert!(confirmed < 2 && desk.run("keys list --keystores new").lines().count() == confirmed);
+}

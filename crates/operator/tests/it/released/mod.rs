@@ -4,7 +4,8 @@
 //! into slot 9, and exported `history.json` and `seals.json` from a copy of its data. In `external` it took one change of
 //! a chain, and in `marked` it made a key under a password file with a byte order mark.
 //!
-//! In `0.1.0-changes`, the same binary took epochs 2 to 6 of a chain, with every kind of change.
+//! In `0.1.0-changes`, the same binary took epochs 2 to 6 of a chain, with every kind of change. In `0.1.0-import`
+//! it only imported a history.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -23,7 +24,7 @@ use types::Slot;
 use crate::support::{exclusive, http, unix_time, wait_for};
 use crate::testnet::free_address;
 
-fn copy_of(release: &str) -> TempDir {
+pub(crate) fn copy_of(release: &str) -> TempDir {
     let from = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/it/released").join(release).join(".");
     let copy = TempDir::new().unwrap();
     assert!(Command::new("cp").arg("-R").arg(from).arg(copy.path()).status().unwrap().success());
@@ -48,7 +49,11 @@ fn the_record_keys_identity_and_chain_changes_of_0_1_0_are_read_as_they_were_wri
     for _ in 0..2 {
         let mut record = signer::Record::open(&path("data/signer"), spec.genesis_validators_root).unwrap();
         let mut exported = record.export_at(spec, spec.slot_start(Slot(9)), true);
-        assert_eq!(json!(exported), json_in(&path("history.json")));
+        let mut expected = json_in(&path("history.json"));
+        assert_eq!(json!(record.export())["data"][0], expected["data"][0]);
+        // The barred key has never voted with this record, so the vouch does not keep its source low.
+        expected["data"][0]["signed_attestations"][0]["source_epoch"] = json!("8");
+        assert_eq!(json!(exported), expected);
         assert_eq!(json!(record.export_seals()), json_in(&path("seals.json")));
         assert!(record.can_be_vouched_for());
         exported.data.clear();

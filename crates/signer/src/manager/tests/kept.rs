@@ -148,3 +148,37 @@ fn a_key_that_has_left_with_an_export_is_listed_and_signs_once_it_is_imported_ag
     drop(life);
     assert_eq!(machine.start("data").unwrap().holds(), (1, 1));
 }
+
+#[test]
+fn a_copy_of_the_history_that_failed_at_the_start_is_made_later() {
+    let machine = Machine::new();
+    drop(imported(&machine));
+    let file = machine.folder().join(HISTORY_FILE);
+    fs::remove_file(&file).unwrap();
+    let Life { keys, service, _lock } = machine.start("data").unwrap();
+    fs::create_dir(&file).unwrap();
+    let (keys, runtime) =
+        (Arc::new(Mutex::new(keys)), tokio::runtime::Builder::new_current_thread().enable_time().build());
+    let mend = async {
+        tokio::time::sleep(COPY_AGAIN_AFTER / 2).await;
+        fs::remove_dir(&file).unwrap();
+    };
+    runtime.unwrap().block_on(async { tokio::join!(copy_history(&keys, service.mailbox()), mend) });
+    assert!(file.is_file());
+}
+
+#[test]
+fn a_folder_that_is_replaced_under_a_signer_serves_only_one() {
+    for is_other_first in [false, true] {
+        let machine = Machine::new();
+        let mut life = imported(&machine);
+        fs::rename(machine.folder(), machine.dir.path().join("old")).unwrap();
+        fs::create_dir(machine.folder()).unwrap();
+        fs::write(machine.folder().join("restored.json"), &machine.keystore).unwrap();
+        let early = is_other_first.then(|| machine.start("other").unwrap());
+        assert_eq!(life.keys.hold_folder(life.service.mailbox()).is_err(), is_other_first);
+        let other = early.or_else(|| machine.start("other").ok());
+        let signing = [life.holds().1, other.map_or(0, |other| other.holds().1)];
+        assert_eq!(signing, if is_other_first { [0, 1] } else { [1, 0] });
+    }
+}
