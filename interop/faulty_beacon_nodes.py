@@ -1,7 +1,7 @@
 """A plain made-up chain, beacon nodes of it with one fault each, and real Sealcast processes beside them.
 
-Slots last 3 s, so that a busy machine leaves a second to spare. An epoch has four, and each has one committee of 8.
-A block comes at a tenth of its slot. All times are in slots. Nothing here checks a signature.
+Slots last 3 s, so that a busy machine leaves a second to spare. An epoch has four, and each has one committee of 8,
+in which everybody aggregates, unless a story sets a larger `size`. A block comes at a tenth of its slot. All times are in slots. Nothing here checks a signature.
 """
 
 import functools
@@ -19,20 +19,22 @@ SECONDS, EPOCH, BLOCK_AT = 3, 4, 0.1
 SINGLES, AGGREGATES = "/eth/v2/beacon/pool/attestations", "/eth/v2/validator/aggregate_and_proofs"
 VALUE, SYNCING, EVENTS = "/eth/v1/validator/attestation_data", "/eth/v1/node/syncing", "/eth/v1/events"
 KEYS, ALL = ["0x" + public_key(validator).hex() for validator in range(8 * EPOCH)], f"0-{8 * EPOCH - 1}"
+key_of = functools.cache(lambda validator: "0x" + public_key(validator).hex())
 
 
 class Refusal(Exception):
     pass
 
 
-def refuse(status):
-    raise Refusal(status)
+def refuse(status, message="refused", headers=None, **more):
+    raise Refusal(status, {"code": status, "message": message} | more, headers or {})
 
 
 class Rig(Programs):
     def __init__(self, folder, ports):
         super().__init__(folder)
         self.ports, self.genesis, self.has_ended = ports, int(time.time()) + 4, False
+        self.size, self.balance = 8, lambda validator, epoch: 32
         self.callback(setattr, self, "has_ended", True)
 
     def now(self):
@@ -81,6 +83,8 @@ class BeaconNode(tap.Server):
         self.empty, self.forks, self.clock_ahead, self.is_syncing, self.silent_streams = set(), {}, 0, False, 0
         self.singles, self.aggregates, self.asked, self.streams = [], [], [], 0
         self.shuffling, self.held_by = lambda epoch: 0, lambda slot: []
+        # Whether `states/{slot}` is brought forward to a slot after the head's. Lighthouse gives the head's state.
+        self.advances_states = True
         node = self
 
         class Request(tap.Request):
@@ -107,24 +111,29 @@ class BeaconNode(tap.Server):
 
     def members(self, slot):
         """Shuffling number `n` has every duty `n` slots later, within its epoch."""
-        first = (slot - self.shuffling(slot // EPOCH)) % EPOCH * 8
-        return list(range(first, first + 8))
+        first = (slot - self.shuffling(slot // EPOCH)) % EPOCH * self.rig.size
+        return list(range(first, first + self.rig.size))
+
+    def epoch_of_state(self, name):
+        is_of_head = name == "head" or not self.advances_states and int(name) > self.head()
+        return (self.head() if is_of_head else int(name)) // EPOCH
 
     def votes(self, slot):
         return [it for it in self.singles if it["data"]["slot"] == str(slot)]
 
     def answer(self, request):
         url = urlparse(request.path)
-        question = url.path, dict(parse_qsl(url.query)), json.loads(request.body or "null")
+        is_ssz = "octet-stream" in request.headers.get("Content-Type", "")
+        question = url.path, dict(parse_qsl(url.query)), request.body if is_ssz else json.loads(request.body or "null")
         self.asked.append(url.path)
         try:
-            status, reply = 200, self.fault(*question)
+            status, reply, headers = 200, self.fault(*question), {}
             if url.path == EVENTS:
                 return self.send_heads(request)
             reply = reply or self.reply(*question)
         except Refusal as refusal:
-            status, reply = refusal.args[0], {"code": refusal.args[0], "message": "refused"}
-        request.reply(status, {"Content-Type": "application/json"}, json.dumps(reply).encode())
+            status, reply, headers = refusal.args
+        request.reply(status, {"Content-Type": "application/json"} | headers, json.dumps(reply).encode())
 
     def reply(self, path, query, body):
         slots = lambda epoch: range(int(epoch) * EPOCH, (int(epoch) + 1) * EPOCH)
@@ -140,12 +149,16 @@ class BeaconNode(tap.Server):
             case ["node", "syncing"]:
                 progress = {"head_slot": self.head(), "sync_distance": max(0, int(self.rig.now()) - self.head())}
                 return {"data": quoted(progress) | {"is_syncing": self.is_syncing, "is_optimistic": False}}
-            case ["beacon", "states", _, "validators"]:
-                return {"data": [{"index": str(it), "validator": {"pubkey": key}} for it, key in enumerate(KEYS) if {str(it), key} & set(body["ids"])]}
-            case ["beacon", "states", _, "committees"]:
+            case ["beacon", "states", state, "validators"]:
+                entry = lambda it: {"pubkey": key_of(it), "effective_balance": str(self.rig.balance(it, self.epoch_of_state(state)))}
+                named = [it for it in range(self.rig.size * EPOCH) if str(it) in body["ids"] or key_of(it) in body["ids"]]
+                return {"data": [{"index": str(it), "validator": entry(it)} for it in named]}
+            case ["beacon", "states", state, "committees"]:
+                if int(query["epoch"]) > self.epoch_of_state(state) + 1:
+                    refuse(400, "that epoch is too far after the state's")
                 return {"data": [{"slot": str(it), "index": "0", "validators": list(map(str, self.members(it)))} for it in slots(query["epoch"])]}
             case ["validator", "duties", "attester", epoch]:
-                fixed = {"committee_index": 0, "committee_length": 8, "committees_at_slot": 1}
+                fixed = {"committee_index": 0, "committee_length": self.rig.size, "committees_at_slot": 1}
                 places = [(slot, at, it) for slot in slots(epoch) for at, it in enumerate(self.members(slot)) if str(it) in body]
                 duties = [quoted(fixed | {"validator_index": it, "slot": slot, "validator_committee_index": at}) for slot, at, it in places]
                 return {"dependent_root": self.dependent_root(int(epoch)), "data": duties}

@@ -8,15 +8,16 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from hashlib import sha256
 from types import SimpleNamespace
 
 import pytest
 from eth_consensus_specs.utils import bls
 
 import tap
-from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, Rig, refuse
+from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, Rig, key_of, refuse
 from made_up_chain import root
-from network import SEALCAST, Node, doctor, free_ports, sealcast, wait_for
+from network import SEALCAST, Node, doctor, events, free_ports, sealcast, wait_for
 from oracle import public_key, secret_key, spec
 
 AT_ONCE, STORIES = 12, {}
@@ -436,10 +437,10 @@ def test_36_a_beacon_node_that_is_syncing_is_still_relayed_to_but_never_asked_wh
 @story
 def test_37_the_relay_turns_to_the_spare_on_a_servers_error(rig):
     first, spare = rig.beacon_nodes("main", "main")
-    first.fault = lambda path, *_: ("/duties/" in path or "/blocks/8" in path) and refuse(500) or "/blocks/7" in path and refuse(400)
+    first.fault = lambda path, *_: ("/duties/" in path or "/blocks/8" in path) and refuse(500) or "/beacon/blocks/7" in path and refuse(400)
     rig.signer(node := rig.node(first, spare, keys=None))
     rig.assert_all_voted(spare, range(4, 6))
-    assert node.get("/eth/v3/validator/blocks/7").status_code == 400
+    assert node.get("/eth/v2/beacon/blocks/7").status_code == 400
     assert node.get("/eth/v3/validator/blocks/8").status_code == 200, "unlike duties, only the spare can give this"
     spare.fault = lambda path, *_: "/duties/" in path and refuse(502)
     assert node.post("/eth/v1/validator/duties/attester/99", ["0"]).status_code == 500, "the node holds no duties of that epoch"
@@ -734,10 +735,9 @@ def test_155_slow_checks_of_the_epochs_that_are_held_do_not_make_the_next_late(r
     rig.assert_all_voted(only, range(8, 10))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reading an epoch takes two such answers, which is longer than the epoch")
 @story
-def test_known_issue_155_votes_go_on_beside_a_lone_beacon_node_that_takes_three_slots_over_duties(rig):
-    """It is slow from slot 3 on. Epoch 2 cannot be read before slot 10, nor epoch 3 before slot 16, however the machine runs."""
+def test_155_votes_go_on_beside_a_lone_beacon_node_that_takes_three_slots_over_duties(rig):
+    """It is slow from slot 3 on, and two such answers take longer than an epoch."""
     [only] = rig.beacon_nodes("main")
     only.fault = lambda path, *_: "/duties/" in path and rig.now() >= 3 and time.sleep(3 * SECONDS)
     rig.node(only)
@@ -1695,7 +1695,7 @@ def test_358_a_refused_item_does_not_hide_that_no_beacon_node_has_the_others(rig
 
 @story
 def test_170_the_relay_turns_to_the_spare_if_the_first_beacon_node_is_busy(rig):
-    (first, spare), asked = rig.beacon_nodes("main", "main"), "/eth/v3/validator/blocks/"
+    (first, spare), asked = rig.beacon_nodes("main", "main"), "/eth/v1/beacon/blinded_blocks/"
     first.fault = lambda path, *_: path.startswith(asked) and refuse(int(path.removeprefix(asked)))
     node = rig.node(first, spare, keys=None)
     rig.until(0.5)
@@ -1836,3 +1836,352 @@ def test_a_block_that_cannot_be_read_hides_no_other_and_no_vote_that_it_may_hold
     assert reads.count(of_block(7)) == 1
     only.fault = lambda *_: None
     wait_for("the block", lambda: fates() == ["missing", "included", "missing", "included"])
+
+
+def with_a_spare(rig, keys=None):
+    first, spare = rig.beacon_nodes("main", "main")
+    node = rig.node(first, spare, keys=keys)
+    rig.until(0.5)
+    wait_for("both beacon nodes", lambda: all(usable(node)))
+    return first, spare, node
+
+
+def total_stake(node, slot):
+    """Waits until the node knows it."""
+    return int(wait_for("the stakes", lambda: node.get(f"/sealcast/v1/validator_sets/{slot}"), seconds=6 * SECONDS).json()["data"]["total_stake"])
+
+
+@story
+def test_550_an_epochs_stake_is_not_taken_from_a_state_that_has_not_reached_it(rig):
+    [only] = rig.beacon_nodes("main")
+    only.advances_states, only.empty = False, {4, 5}
+    rig.balance = lambda validator, epoch: 2048 if validator == 7 and epoch >= 1 else 32
+    node = rig.node(only, keys=None)
+    rig.until(4.05)
+    node.get("/sealcast/v1/validator_sets/4")
+    assert [total_stake(node, slot) for slot in (3, 4)] == [8 * 32, 7 * 32 + 2048]
+
+
+@story
+def test_551_a_client_is_told_of_a_key_that_only_a_spare_has_heard_and_of_no_idle_one_while_that_fails(rig):
+    first, spare, node = with_a_spare(rig)
+    first.fault, spare.fault = (calling_live(lambda _, validator, heard=heard: validator == heard) for heard in (1, 2))
+    ask = lambda *indices: node.post("/eth/v1/validator/liveness/1", indices)
+    rig.until(8.5)
+    assert [it["is_live"] for it in wait_for("an answer", lambda: ask("1", "2")).json()["data"]] == [True, True]
+    assert wait_for("an answer", lambda: ask("3")).json()["data"] == [{"index": "3", "is_live": False}]
+    spare.fault = lambda path, *_: "/liveness/" in path and refuse(500)
+    assert ask("2").status_code == 503
+    assert ask("1", "2").json()["data"] == [{"index": "1", "is_live": True}]
+
+
+@story
+def test_552_a_node_that_starts_reads_the_epoch_before_and_has_its_certificates(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    rig.until(7)
+    before = wait_for("a certificate", lambda: node.get("/sealcast/v1/certificates/6")).json()["data"]
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    rig.until(8)
+    node = rig.node(only)
+    assert before and wait_for("it again", lambda: node.get("/sealcast/v1/certificates/6"), seconds=4 * SECONDS).json()["data"] == before
+
+
+@story
+def test_553_a_client_is_asked_for_json_unless_every_beacon_node_takes_its_ssz(rig):
+    first, _, node = with_a_spare(rig)
+    status = lambda body: node.post("/eth/v1/validator/register_validator", body).status_code
+    wait_for("both to take it", lambda: status(bytes(180)) == 200)
+    first.fault = lambda _, __, body: isinstance(body, bytes) and refuse(415)
+    assert [status(bytes(180)), status([])] == [415, 200]
+    first.is_syncing = True
+    wait_for("its outage", lambda: usable(node) == [False, True])
+    assert [status(bytes(180)), status([])] == [415, 200]
+
+
+def not_handed_over(rig, node, beacon_node):
+    """The places of those among two good votes that the node says no beacon node took."""
+
+    def attempt():
+        slot = int(rig.now()) + 1
+        rig.until(slot + 0.12)
+        value = beacon_node.value(slot)
+        sign = lambda it: {"attester_index": str(it), "signature": "0x" + bls.Sign(secret_key(it), vote_root(value)).hex()}
+        reply = node.post(SINGLES, [unsigned_vote(beacon_node, slot) | sign(it) for it in beacon_node.members(slot)[:2]])
+        failures = [] if reply.ok else reply.json().get("failures", [{"reason": None}])
+        return all(it["reason"] == "not_handed_over" for it in failures) and [[it["index"] for it in failures]]
+
+    return wait_for("votes that are counted", attempt, seconds=10 * SECONDS)[0]
+
+
+@story
+def test_554_a_vote_is_not_handed_over_by_a_redirect_or_to_what_is_no_beacon_node(rig):
+    first, moved, behind, other = rig.beacon_nodes(*["main"] * 4)
+    first.fault = lambda path, *_: path == SINGLES and refuse(503)
+    moved.fault = lambda path, *_: path == SINGLES and refuse(301, headers={"Location": behind.url + "/"})
+    other.answer = lambda request: request.reply(200, {}, b"")
+    node = rig.node(first, moved, other, keys=None)
+    assert not_handed_over(rig, node, first) == [0, 1]
+    moved.fault = lambda path, *_: path == SINGLES and {"jsonrpc": "2.0", "error": {"code": -32600}}
+    assert not_handed_over(rig, node, first) == [0, 1]
+    moved.fault = lambda path, *_: path == SINGLES and refuse(308, headers={"Location": behind.url + path})
+    assert not_handed_over(rig, node, first) == [] and behind.singles
+
+
+@story
+def test_555_only_a_400_that_names_items_of_the_list_shows_that_the_others_were_taken(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only, keys=None)
+    rig.until(2)
+
+    def taken(status, *named):
+        only.fault = lambda path, *_: path == SINGLES and refuse(status, failures=[{"index": it} for it in named])
+        return ["took it" in it["message"] for it in node.post(SINGLES, [unsigned_vote(only, 1)] * 2).json()["failures"]]
+
+    wait_for("the beacon node's word", lambda: taken(400, 0) == [False, True])
+    assert [taken(500, 0), taken(400, 2), taken(400, 0, None)] == [[False, False]] * 3
+
+
+@story
+def test_556_a_validators_request_goes_to_the_spare_if_the_first_hangs_stalls_or_refuses(rig):
+    first, _, node = with_a_spare(rig)
+    answer = first.answer
+
+    def fail(request):
+        match request.path.partition("?fail=")[2]:
+            case "":
+                return answer(request)
+            case "refuse":
+                return request.reply(400, {}, b"{}")
+            case "stall":
+                request.reply(200, {})
+        wait_for("the story's end", lambda: rig.has_ended, seconds=600)
+
+    first.answer = fail
+    for how in "hang", "stall", "refuse":
+        for path in "/eth/v3/validator/blocks/2", "/eth/v1/validator/duties/proposer/0":
+            assert node.get(f"{path}?fail={how}").ok
+        assert node.post(f"/eth/v1/beacon/pool/sync_committees?fail={how}", []).ok
+
+
+@story
+def test_557_a_request_for_balances_that_is_never_answered_holds_up_no_quorum(rig):
+    [only], lost = rig.beacon_nodes("main"), iter([True])
+    node = rig.node(only)
+    rig.until(4.2)
+    only.fault = lambda path, *_: path.endswith("/validators") and next(lost, False) and rig.until(12)
+    assert total_stake(node, 4) == 8 * 32
+    told = events(node.get("/sealcast/v1/events?topics=quorum", headers={"Last-Event-ID": "3"}, stream=True))
+    assert next(body["slot"] for name, body in told if name) == "4"
+
+
+def assert_no_circle(rig, upstream):
+    """Each node names the one that `upstream` gives it first, and then a real beacon node."""
+    [real], ports = rig.beacon_nodes("main"), {name: rig.ports.pop() for name in upstream}
+    rig.network(real, upstream)
+    for name, port in ports.items():
+        first = f"{Node(ports[upstream[name]]).url}," if upstream[name] else ""
+        flags = ["--identity", f"{name}.key", "--data-dir", name, "--api", f"127.0.0.1:{port}", "--beacon-node", first + real.url]
+        rig.start(name, SEALCAST, "node", *flags, *(["--interop-keys", ALL] if name == "a" else []))
+    rig.assert_all_voted(real, range(4, 6))
+    assert len(real.votes(4)) <= 4 * 8
+    return Node(ports["a"])
+
+
+@story
+def test_558_a_node_does_not_follow_itself(rig):
+    assert usable(assert_no_circle(rig, {"a": "a"})) == [False, True]
+    assert "follows itself" in rig.log("a")
+
+
+@story
+def test_558_two_nodes_do_not_follow_each_other(rig):
+    assert usable(assert_no_circle(rig, {"a": "b", "b": "a"})) == [False, True]
+
+
+@story
+def test_558_a_node_may_follow_one_that_follows_a_real_beacon_node(rig):
+    node = assert_no_circle(rig, {"a": "b", "b": None})
+    wait_for("both", lambda: all(usable(node)))
+
+
+@story
+def test_559_a_key_in_the_address_is_not_shown_though_an_error_repeats_it(rig):
+    first, refusing, babbling = rig.beacon_nodes("main", "main", "main")
+    first.fault = lambda path, query, _: "/blocks/" in path and refuse(404, f"nothing at {query}")
+    refusing.fault, babbling.fault = lambda _, query, __: refuse(404, f"nothing at {query}"), lambda _, query, __: {"data": f"nothing at {query}"}
+    for it in first, refusing, babbling:
+        it.url += "/?apikey=s3cr3t"
+    node = rig.node(first, refusing, babbling, keys=None)
+    wait_for("both warnings", lambda: rig.log("a").count("nothing at") >= 2 and usable(node)[0])
+    for text in rig.log("a"), node.get("/sealcast/v1/node").text, node.get("/eth/v2/beacon/blocks/1").text:
+        assert "nothing at" in text and "s3cr3t" not in text
+
+
+@story
+def test_560_a_header_that_cannot_be_read_hides_no_later_block_and_no_earlier_vote_is_called_missing(rig):
+    """Block 6 holds the votes of slot 5, and block 9 those of slot 8."""
+    [only] = rig.beacon_nodes("main")
+    whole = {"aggregation_bits": "0xff01", "committee_bits": "0x01" + "00" * 7, "signature": "0xc0" + "00" * 95}
+    only.held_by = lambda slot: [whole | {"data": only.value(slot - 1)}] * (slot in (6, 9))
+    is_of_6 = lambda path: path.endswith(f"/headers/{only.block(6)}") or path.endswith("/headers/head") and only.head() == 6
+    only.fault = lambda path, *_: is_of_6(path) and refuse(500)
+    node = rig.node(only)
+    fates = lambda: [node.data(f"/sealcast/v1/votes/{slot}", id=only.members(slot)[0])[0]["block"]["state"] for slot in (4, 5, 7, 8)]
+    rig.until(9)
+    wait_for("the later blocks", lambda: fates() == ["waiting", "waiting", "missing", "included"])
+    only.fault = lambda *_: None
+    wait_for("the header", lambda: fates() == ["missing", "included", "missing", "included"])
+
+
+@story
+def test_561_a_first_beacon_node_that_missed_a_fork_is_left_though_it_got_a_block_under_the_old_rules(rig):
+    first, spare = rig.beacon_nodes("old rules", "main")
+    rig.genesis -= 20 * SECONDS
+    first.empty, spare.forks = set(range(5, 99)), fulu_at(1)
+    spare.is_syncing = True
+    node = rig.node(first, spare)
+    wait_for("the first to be heard first", lambda: usable(node)[0])
+    spare.is_syncing = False
+    rig.assert_all_voted(spare, range(28, 30))
+    assert usable(node) == [False, True]
+
+
+@story
+def test_561_so_is_one_that_has_a_forks_old_date(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    rig.genesis -= 20 * SECONDS
+    first.empty, first.forks, spare.forks = set(range(4, 99)), fulu_at(1), fulu_at(100)
+    node = rig.node(first, spare)
+    rig.assert_all_voted(spare, range(28, 30))
+    assert usable(node) == [False, True]
+
+
+@story
+def test_562_a_fork_that_is_put_off_with_no_new_date_costs_no_vote_at_the_old(rig):
+    [only] = rig.beacon_nodes("main")
+    only.forks, only.empty = fulu_at(2), {8, 9}
+    node = rig.node(only)
+    rig.until(0.5)
+    wait_for("the beacon node", lambda: all(usable(node)))
+    only.forks, only.is_syncing = fulu_at(2**64 - 1), True
+    wait_for("its restart", lambda: not any(usable(node)))
+    only.is_syncing = False
+    rig.assert_all_voted(only, range(8, 10))
+
+
+@story
+def test_562_a_proposer_gets_its_block_though_only_the_network_file_still_has_the_fork(rig):
+    [only] = rig.beacon_nodes("main")
+    only.forks, only.empty = fulu_at(1), set(range(4, 99))
+    rig.network(only)
+    only.forks = {}
+    node = rig.node(only, keys=None)
+    rig.until(4.5)
+    assert node.get("/eth/v3/validator/blocks/4").ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until a block comes, the beacon node may only have missed an upgrade")
+@story
+def test_known_issue_562_empty_slots_have_votes_though_only_the_network_file_still_has_the_fork(rig):
+    [only] = rig.beacon_nodes("main")
+    only.forks, only.empty = fulu_at(1), {4, 5}
+    rig.network(only)
+    only.forks = {}
+    rig.node(only)
+    rig.assert_all_voted(only, range(4, 6))
+
+
+def assert_offered_again(rig, fault):
+    """From its vote in slot 5 until slot 7, the only key meets this fault. Like most on a real chain, it does not aggregate."""
+    rig.size = 32
+    domain = spec.compute_domain(spec.DOMAIN_SELECTION_PROOF, spec.Version("0x05000009"), spec.Root(root()))
+    proof = lambda it: bls.Sign(secret_key(it), spec.compute_signing_root(spec.Slot(5), domain))
+    voter = next(it for it in range(32, 64) if sha256(proof(it)).digest()[0] % 2)
+    assert all(map(key_of, range(128)))
+    rig.genesis, [only], offers = int(time.time()) + 4, rig.beacon_nodes("main"), []
+    only.fault = lambda path, *_: path == SINGLES and rig.now() > 5 and offers.append(path) or offers and rig.now() < 7 and fault(path)
+    node = rig.node(only, keys=str(voter))
+    rig.until(7)
+    wait_for("the vote", lambda: only.votes(5), seconds=4 * SECONDS)
+    wait_for("its record", lambda: node.data("/sealcast/v1/votes/5", id=voter)[0].get("reason") != "not_handed_over")
+    assert not bits_taken(only, 5)
+
+
+@story
+def test_563_a_vote_is_offered_again_to_a_beacon_node_that_was_away_for_over_a_slot(rig):
+    assert_offered_again(rig, lambda _: refuse(503))
+
+
+@story
+def test_563_and_to_one_that_lacked_its_block(rig):
+    assert_offered_again(rig, lambda path: path == SINGLES and refuse(400))
+
+
+@story
+def test_564_a_stop_waits_for_votes_that_no_beacon_node_has_taken_yet(rig):
+    [only], tries = rig.beacon_nodes("main"), []
+
+    def fault(path, *_):
+        if path == SINGLES and rig.now() > 4 and len(tries) < 4:
+            tries.append(tries or rig.started["a"].terminate())
+            refuse(503)
+
+    only.fault = fault
+    rig.node(only)
+    assert rig.started["a"].wait(20 * SECONDS) == 0
+    assert len({it["attester_index"] for it in only.votes(4)}) == 8
+
+
+@story
+def test_565_votes_go_on_after_an_epoch_with_no_block_though_no_state_is_brought_forward(rig):
+    [only] = rig.beacon_nodes("main")
+    only.advances_states, only.empty, only.shuffling = False, set(range(4, 99)), lambda epoch: epoch
+    node = rig.node(only)
+    rig.assert_all_voted(only, range(8, 10))
+    assert node.get("/eth/v1/node/health").status_code == 200
+
+
+@story
+def test_566_a_client_that_asks_once_and_early_in_an_empty_slot_is_given_a_value(rig):
+    [only] = rig.beacon_nodes("main")
+    only.empty = set(range(2, 99))
+    node = rig.node(only, keys=None)
+    for slot in 2, 3, 4:
+        rig.until(slot + 0.05)
+        assert node.data(VALUE, slot=slot) == only.value(slot)
+
+
+@story
+def test_567_a_refused_value_does_not_leave_the_node_unwell_before_the_next_slots_block(rig):
+    """Every other slot has no block. A busy machine may miss the start of one."""
+    [only] = rig.beacon_nodes("main")
+    only.empty = set(range(2, 99, 2))
+    only.fault = lambda path, query, _: path == VALUE and int(query["slot"]) % 2 and refuse(500)
+    node = rig.node(only, keys=None)
+
+    def recovers(slot):
+        health = [rig.until(at) or node.get("/eth/v1/node/health").status_code for at in (slot - 0.3, slot + 0.15)]
+        return health == [503, 200] and rig.now() < slot + 0.33
+
+    assert any(map(recovers, range(2, 12, 2)))
+
+
+@story
+def test_568_an_empty_committee_may_be_null(rig):
+    [only] = rig.beacon_nodes("main")
+    only.members = lambda slot: [slot % 4] * (slot % 4 > 0)
+    as_prysm = lambda listed: {"data": [it | {"validators": it["validators"] or None} for it in listed["data"]]}
+    only.fault = lambda path, *rest: path.endswith("/committees") and as_prysm(only.reply(path, *rest))
+    rig.node(only)
+    rig.assert_all_voted(only, range(5, 7))
+
+
+@story
+def test_569_a_slow_reading_of_the_next_epoch_does_not_hold_up_the_running_one_after_a_reorg(rig):
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: int(epoch == 1 and rig.now() >= 5.1)
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "2" and rig.until(8)
+    rig.node(only, keys="8-31")
+    rig.assert_all_voted(only, range(6, 8))

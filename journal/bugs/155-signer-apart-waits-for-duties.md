@@ -21,3 +21,6 @@ With a spare, or with 1.2 slots for each answer, none is lost. By reading, the f
 `test_known_issue_155_votes_go_on_beside_a_lone_beacon_node_that_takes_three_slots_over_duties` in `interop/` shows it, and is expected to fail.
 
 **Outcome.** What is left is a limit in the manual. See [across-a-restart](../across-a-restart.md).
+
+**Mended later.** The feed asks about duties only to learn which block decides an epoch, and `head` events name that too. Once an answer has taken a quarter of a slot, the node's next event will do in its place.
+The story passes, with the same slots, as `test_155_votes_go_on_beside_a_lone_beacon_node_...`. Asking both questions at once was not chosen, since they would no longer enclose the list. With no events or no blocks, the slow answers are still waited for.

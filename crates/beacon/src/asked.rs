@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chain::Feed;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use types::{AttestationData, Slot};
 
 use crate::{BeaconFeed, Pool};
@@ -13,7 +13,15 @@ const PATIENCE: Duration = Duration::from_millis(400);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// The feed's head for `slot`, once it has one and is as new as the followed beacon node's; or what there is by then.
-pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<AttestationData> {
+///
+/// A stock client may ask only once, and its clock may be ahead, so it is kept waiting until a head is due. A caller that
+/// `asks_again` is not.
+pub async fn latest_head(
+    pool: &Pool,
+    feed: &BeaconFeed,
+    slot: Slot,
+    asks_again: bool,
+) -> Option<AttestationData> {
     let is_running = || feed.spec().slot_at(feed.now()) == Some(slot);
     // The client may have heard of a block that our own stream has missed.
     if is_running() && !feed.has_block(slot) {
@@ -33,12 +41,17 @@ pub async fn latest_head(pool: &Pool, feed: &BeaconFeed, slot: Slot) -> Option<A
             }
         }
     };
-    // Lodestar asks only once, when votes are due, so a head that is about to be chosen is waited for.
     let is_due = feed.now() + PATIENCE >= feed.spec().votes_due(slot);
+    // Before genesis, or under a clock that is put back, that could take any time.
+    let until = Instant::now() + feed.spec().slot_duration();
+    let is_worth_waiting = || {
+        let is_coming = pool.preferred().is_some() && feed.head(slot).is_none();
+        Instant::now() < until && (is_due || feed.holds_back_block(slot) || is_coming && !asks_again)
+    };
     let given_up = async {
         sleep(PATIENCE).await;
         // So is a beacon node that is slow, as the client would wait for it.
-        while ((is_due || feed.holds_back_block(slot)) && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY)
+        while (is_worth_waiting() && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY)
             || pool.preferred().is_some_and(|rank| feed.awaits_answer(rank, slot))
         {
             sleep(LOOK_EVERY).await;

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::client::{PREFERENCES, Post, SETTINGS};
+use crate::post::{PREFERENCES, Post, SETTINGS};
 
 /// An epoch's aggregates for all of Ethereum's committees take 2.5 MB. Beyond either bound, the oldest are dropped. Each
 /// path has the bounds to itself, and its newest post always stays.
@@ -50,6 +50,7 @@ impl Backlog {
     /// Returns the post's number. One that is being offered must be [settled](Self::settle).
     pub(crate) fn push(&mut self, post: Post, is_offered: bool) -> u64 {
         let state = if is_offered { State::Offered } else { State::Missed };
+        self.drop_old();
         self.pushed += 1;
         let path = post.path;
         let entry = Entry { at: Instant::now(), post, state, may_be_undone: false, rest: None };
@@ -65,6 +66,12 @@ impl Backlog {
             !is_dropped
         });
         self.pushed
+    }
+
+    fn drop_old(&mut self) {
+        let keep_for =
+            |path| if path == PREFERENCES { self.keep_for.saturating_mul(2) } else { self.keep_for };
+        self.entries.retain(|_, entry| entry.at.elapsed() < keep_for(entry.post.path));
     }
 
     #[cfg(test)]
@@ -116,9 +123,7 @@ impl Backlog {
 
     /// The same, passing over those that have just `failed`.
     pub(crate) fn replay_next_but(&mut self, failed: &[u64]) -> Option<(u64, Post)> {
-        let keep_for =
-            |path| if path == PREFERENCES { self.keep_for.saturating_mul(2) } else { self.keep_for };
-        self.entries.retain(|_, entry| entry.at.elapsed() < keep_for(entry.post.path));
+        self.drop_old();
         if self.entries.values().any(|entry| entry.state == State::Replayed) {
             return None;
         }
@@ -140,7 +145,7 @@ mod tests {
     use super::*;
 
     fn post(path: &'static str, size: usize) -> Post {
-        Post { path, headers: Default::default(), body: vec![0; size].into() }
+        Post::new(path, Default::default(), vec![0; size].into())
     }
 
     fn replayed(backlog: &mut Backlog) -> Vec<usize> {

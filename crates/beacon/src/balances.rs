@@ -3,6 +3,9 @@
 //! The Beacon API gives them only in 500 bytes for each validator, so a slot's are read when somebody first asks for them,
 //! and a node that nobody asks reads none. They are those of the slot's own epoch. The last block before that epoch decides
 //! them, as it does the next epoch's committees, so they are read again if a reorg replaces it.
+//!
+//! Asked for the state of a slot after its head, a beacon node may give the head's. So balances are taken only from a state
+//! that is shown to have reached the epoch, and beside such a node they are unknown until the epoch has a block.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -12,7 +15,7 @@ use chain::{Feed, Stakes};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::warn;
-use types::{Epoch, Hash256, Slot, ValidatorIndex};
+use types::{Epoch, Hash256, Slot, Spec, ValidatorIndex};
 
 use crate::client::contained;
 use crate::{BeaconFeed, BeaconNode, Pool};
@@ -20,19 +23,22 @@ use crate::{BeaconFeed, BeaconNode, Pool};
 /// The part of a slot that it waits after a failure.
 const RETRY_DIVISOR: u32 = 8;
 
+/// The blocks that decide an epoch's committees, and its balances.
+type Deciders = (Hash256, Hash256);
+
 /// Empty until [`Balances::follow`] fills it.
 #[derive(Default)]
 pub struct Balances {
     epochs: Mutex<BTreeMap<Epoch, OfEpoch>>,
     /// Only slots of the few epochs that the feed has.
     wanted: Mutex<BTreeSet<Slot>>,
-    new_want: Notify,
+    /// For the reader of the even epochs, and that of the odd.
+    new_want: [Notify; 2],
 }
 
 #[derive(Clone, Default)]
 struct OfEpoch {
-    /// The blocks that decide its committees, and its balances.
-    deciders: (Hash256, Hash256),
+    deciders: Deciders,
     /// `stakes` is right for those who have a duty in these.
     slots: BTreeSet<Slot>,
     stakes: Stakes,
@@ -52,7 +58,7 @@ impl Balances {
             let mut wanted = self.wanted.lock();
             wanted.retain(|it| Self::can_read(feed, *it));
             wanted.insert(slot);
-            self.new_want.notify_one();
+            self.new_want[reader_of(feed, slot)].notify_one();
         }
         held
     }
@@ -66,19 +72,33 @@ impl Balances {
         (is_current && slots.contains(&slot)).then(|| (stakes.clone(), deciders.1))
     }
 
-    /// Reads those that are wanted, the nearest slot's first.
+    /// Reads those that are wanted, the nearest slot's first. Neither of the two epochs holds up the other.
     pub async fn follow(&self, pool: &Pool, feed: &BeaconFeed) -> Infallible {
+        tokio::select! {
+            never = self.keep_reading(pool, feed, 0) => never,
+            never = self.keep_reading(pool, feed, 1) => never,
+        }
+    }
+
+    async fn keep_reading(&self, pool: &Pool, feed: &BeaconFeed, reader: usize) -> Infallible {
         let mut warned = None;
         loop {
             let now = feed.spec().slot_at(feed.now()).unwrap_or_default();
-            let Some(slot) = self.wanted.lock().iter().copied().min_by_key(|it| it.0.abs_diff(now.0)) else {
-                self.new_want.notified().await;
+            let is_ours = |slot: &Slot| reader_of(feed, *slot) == reader;
+            let nearest =
+                self.wanted.lock().iter().copied().filter(is_ours).min_by_key(|it| it.0.abs_diff(now.0));
+            let Some(slot) = nearest else {
+                self.new_want[reader].notified().await;
                 continue;
             };
-            let outcome = contained(pool.ask_followed(|node| self.read(feed, node, slot))).await;
+            let outcome = match self.held(feed, slot) {
+                Some(_) => Ok(()),
+                None => contained(pool.ask(|node| self.read(pool, feed, node, slot))).await,
+            };
             self.wanted.lock().remove(&slot);
             let epoch = feed.spec().epoch_of(now);
             if let Err(error) = outcome
+                && !error.is::<NotReached>()
                 && warned.replace(epoch) != Some(epoch)
             {
                 let error = format!("{error:#}");
@@ -90,42 +110,68 @@ impl Balances {
         }
     }
 
-    async fn read(&self, feed: &BeaconFeed, node: &BeaconNode, slot: Slot) -> Result<()> {
+    async fn read(&self, pool: &Pool, feed: &BeaconFeed, node: &BeaconNode, slot: Slot) -> Result<()> {
         let (spec, epoch) = (feed.spec(), feed.spec().epoch_of(slot));
         let Some((seed, committees)) = feed.epoch(epoch).and_then(|it| Some((it.seed, it.committees?)))
         else {
             return Ok(());
         };
-        let deciders = (seed, node.dependent_root(epoch + 1).await?);
-        // Few balances change, so an epoch shares most of its memory with the one before.
-        let mut new =
-            self.epochs.lock().range(..=epoch).next_back().map(|(_, it)| it.clone()).unwrap_or_default();
-        new.slots.retain(|it| new.deciders == deciders && spec.epoch_of(*it) == epoch);
-        new.deciders = deciders;
-        if !new.slots.insert(slot) {
-            return Ok(());
-        }
-        let members: Vec<ValidatorIndex> = committees.of_slot(slot).flatten().copied().collect();
-        let balances = match node.effective_balances(&spec.first_slot(epoch).to_string(), &members).await {
-            Ok(balances) => balances,
-            // Not every beacon node keeps that state. The head's will do while its block is of the same epoch.
-            Err(error) => {
-                let is_in_epoch =
-                    async || anyhow::Ok(spec.epoch_of(node.header("head").await?.slot) == epoch);
-                ensure!(is_in_epoch().await?, error);
-                let balances = node.effective_balances("head", &members).await?;
-                ensure!(is_in_epoch().await?, error);
-                balances
-            }
-        };
+        let decider = pool.dependent_root(node, epoch + 1).await?;
         ensure!(
-            node.dependent_root(epoch + 1).await? == deciders.1,
+            pool.is_preferred(node) || feed.dependent_root(epoch + 1) == Some(decider),
+            "another block may decide its balances than those of the followed node"
+        );
+        let members: Vec<ValidatorIndex> = committees.of_slot(slot).flatten().copied().collect();
+        let balances = in_epoch(spec, node, epoch, &members).await?;
+        ensure!(
+            pool.dependent_root(node, epoch + 1).await? == decider,
             "its chain reorganised while it was read"
         );
-        balances.into_iter().for_each(|(validator, balance)| new.stakes.set(validator, balance));
+
         let mut epochs = self.epochs.lock();
+        // Few balances change, so an epoch shares most of its memory with the one before.
+        let mut new = epochs.range(..=epoch).next_back().map(|(_, it)| it.clone()).unwrap_or_default();
+        new.slots.retain(|it| new.deciders == (seed, decider) && spec.epoch_of(*it) == epoch);
+        new.deciders = (seed, decider);
+        new.slots.insert(slot);
+        balances.into_iter().for_each(|(validator, balance)| new.stakes.set(validator, balance));
         epochs.insert(epoch, new);
         epochs.retain(|held, _| feed.epoch(*held).is_some());
         Ok(())
+    }
+}
+
+fn reader_of(feed: &BeaconFeed, slot: Slot) -> usize {
+    (feed.spec().epoch_of(slot) % 2) as usize
+}
+
+/// No fault: the epoch's first block is still to come.
+#[derive(Debug, thiserror::Error)]
+#[error("it has no state of that epoch yet")]
+struct NotReached;
+
+/// Their balances, from a state that is of `epoch` both before and after they are read.
+async fn in_epoch(
+    spec: &Spec,
+    node: &BeaconNode,
+    epoch: Epoch,
+    members: &[ValidatorIndex],
+) -> Result<Vec<(ValidatorIndex, u64)>> {
+    let first = &spec.first_slot(epoch).to_string();
+    let epoch_of_head = || async { anyhow::Ok(spec.epoch_of(node.header("head").await?.slot)) };
+    let check_first = || async {
+        ensure!(epoch_of_head().await? >= epoch || node.has_reached(spec, first, epoch).await, NotReached);
+        Ok(())
+    };
+    check_first().await?;
+    match node.effective_balances(first, members).await {
+        Ok(balances) => check_first().await.map(|()| balances),
+        // Not every beacon node keeps that state. The head's will do while its block is of the same epoch.
+        Err(error) => {
+            ensure!(epoch_of_head().await? == epoch, error);
+            let balances = node.effective_balances("head", members).await?;
+            ensure!(epoch_of_head().await? == epoch, error);
+            Ok(balances)
+        }
     }
 }

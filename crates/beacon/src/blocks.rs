@@ -7,6 +7,7 @@ use chain::Committees;
 use parking_lot::Mutex;
 use types::{Attestation, Hash256, Slot, ValidatorIndex};
 
+use crate::client::Header;
 use crate::{BeaconNode, Pool};
 
 /// The chain's recent blocks, and which of them have been read.
@@ -15,6 +16,8 @@ pub struct Blocks {
     roots: BTreeMap<Slot, Hash256>,
     /// Those whose votes are still to be read, with how often that has been tried.
     unread: BTreeMap<Slot, u32>,
+    /// The blocks whose parent's header could not be read, each with that parent. Any earlier slot may have a block unknown to us.
+    gaps: BTreeMap<Slot, Hash256>,
 }
 
 /// A block's votes.
@@ -28,27 +31,47 @@ pub struct Block {
 }
 
 impl Blocks {
-    /// Learns of the blocks after the slot `after`. Returns the last slot up to which the chain is as it was. Any later
-    /// blocks that were known are orphans.
-    pub async fn follow(&mut self, pool: &Pool, after: Slot) -> Result<Slot> {
-        let (common, new) = pool.ask(|node| self.walk_back(node, after)).await?;
-        self.roots.retain(|slot, _| after < *slot && *slot <= common);
+    /// Learns of the blocks after the slot `after`. Returns the last slot up to which the chain is as it was: later blocks
+    /// are to be read, and any others that were known there are orphans. With it comes why a gap is left, if one is.
+    pub async fn follow(&mut self, pool: &Pool, after: Slot) -> Result<(Slot, Option<anyhow::Error>)> {
+        let head = pool.ask(|node| node.header("head")).await?;
+        let mut common = self.link(&head, Slot(u64::MAX), after).unwrap_or(head.slot);
+        self.roots.retain(|slot, _| after < *slot);
+        self.gaps.retain(|slot, _| after < *slot);
+        let (mut before, mut failure) = (Slot(u64::MAX), None);
+        while let Some((&child, parent)) = self.gaps.range(..before).next_back() {
+            let parent = &parent.to_string();
+            let asking = pool.ask(|node| async move {
+                let header = node.header(parent).await?;
+                anyhow::ensure!(header.slot < child, "it has a block that is not later than its parent");
+                Ok(header)
+            });
+            match asking.await {
+                Ok(header) => common = self.link(&header, child, after).map_or(common, |it| it.min(common)),
+                Err(error) => _ = failure.get_or_insert(error),
+            }
+            before = child;
+        }
         self.unread.retain(|slot, _| self.roots.contains_key(slot));
-        self.unread.extend(new.iter().map(|(slot, _)| (*slot, 0)));
-        self.roots.extend(new);
-        Ok(common)
+        self.unread.extend(self.roots.keys().filter(|slot| **slot > common).map(|slot| (*slot, 0)));
+        Ok((common, failure))
     }
 
-    /// Goes from the node's head to a block that is known or not after `after`. Gives that one's slot, and those on the way.
-    async fn walk_back(&self, node: &BeaconNode, after: Slot) -> Result<(Slot, Vec<(Slot, Hash256)>)> {
-        let (mut header, mut new) = (node.header("head").await?, Vec::new());
-        while header.slot > after && self.roots.get(&header.slot) != Some(&header.root) {
-            let is_earlier = new.last().is_none_or(|(child, _)| header.slot < *child);
-            anyhow::ensure!(is_earlier, "it has a block that is not later than its parent");
-            new.push((header.slot, header.root));
-            header = node.header(&header.parent.to_string()).await?;
+    /// Notes that this is the last block before the slot `child`. If that is news, gives the last slot that it leaves as it was.
+    fn link(&mut self, header: &Header, child: Slot, after: Slot) -> Option<Slot> {
+        let is_new = header.slot > after && self.roots.get(&header.slot) != Some(&header.root);
+        let parent = self.roots.range(..header.slot).find(|(_, root)| **root == header.parent);
+        let parent = parent.map(|(slot, _)| *slot);
+        let kept = if is_new { parent.unwrap_or(header.slot.saturating_sub(1)) } else { header.slot };
+        let count = self.roots.len();
+        self.roots.retain(|slot, _| *slot <= kept || child <= *slot);
+        self.gaps.retain(|slot, _| *slot <= kept || child < *slot);
+        let is_news = is_new || self.roots.len() < count;
+        if is_new {
+            self.roots.insert(header.slot, header.root);
+            self.gaps.extend(parent.is_none().then_some((header.slot, header.parent)));
         }
-        Ok((header.slot, new))
+        is_news.then_some(kept)
     }
 
     /// Those whose votes are still to be read. The least tried come first, so one that cannot be read holds up no other.
@@ -68,9 +91,10 @@ impl Blocks {
         self.unread.entry(slot).and_modify(|tries| *tries += 1);
     }
 
-    /// The first after `slot` that has not been read.
+    /// The first slot after `slot` that may have a block which has not been read.
     pub fn first_unread_after(&self, slot: Slot) -> Option<Slot> {
-        self.unread.range(slot + 1..).next().map(|(slot, _)| *slot)
+        let in_gap = self.gaps.range(slot + 2..).next().map(|_| slot + 1);
+        in_gap.or_else(|| self.unread.range(slot + 1..).next().map(|(slot, _)| *slot))
     }
 
     /// How many come after `slot`.

@@ -1,16 +1,20 @@
 //! The calls to one beacon node. Every reply is bounded in size and time.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bls::ProvenKey;
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, future};
 use rayon::prelude::*;
-use reqwest::header::{ACCEPT, DATE, HeaderMap};
+use reqwest::header::{ACCEPT, AUTHORIZATION, DATE, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -21,37 +25,25 @@ use types::json::{List, default_if_null};
 use types::{Attestation, AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::constants::{Constants, Genesis};
+use crate::post::Post;
+use crate::refusal::Refused;
+use crate::secrets::Secrets;
 
-/// Where a beacon node takes aggregates.
-pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
-/// Where it is told which committees' subnets its validators need.
-pub(crate) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
-/// Where it is told a proposer's fee recipient from Gloas on. Unlike the other settings, a client sends each only once.
-pub(crate) const PREFERENCES: &str = "/eth/v1/validator/proposer_preferences";
-/// What a validator client posts to every beacon node that it has, so that each is ready to take over.
-pub const FOR_ALL: [&str; 6] = [
-    AGGREGATES,
-    SUBSCRIPTIONS,
-    SETTINGS[0],
-    SETTINGS[1],
-    PREFERENCES,
-    "/eth/v1/validator/sync_committee_subscriptions",
-];
-/// Those of them whose order decides what holds.
-pub(crate) const SETTINGS: [&str; 3] =
-    ["/eth/v1/validator/prepare_beacon_proposer", "/eth/v1/validator/register_validator", PREFERENCES];
-pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
+/// The header on a Sealcast node's requests to its beacon nodes, and on a Sealcast node's replies to those.
+pub const FROM_NODE: &str = "sealcast-node";
 
 /// For answers that a beacon node may have to load a state for.
-const SLOW: Duration = Duration::from_secs(60);
+pub(crate) const SLOW: Duration = Duration::from_secs(60);
 /// The committees of as many validators as a registry holds take 42 MB.
 const MAX_REPLY_BYTES: usize = 64 << 20;
 /// A head takes about 400.
 const MAX_EVENT_BYTES: usize = 1 << 20;
 /// About 2.5 MB a reply.
 const VALIDATORS_AT_ONCE: u32 = 5000;
-/// Of a refusal, which goes into the log.
-const MAX_MESSAGE_CHARS: usize = 300;
+/// About 12 MB a reply.
+const DUTIES_AT_ONCE: u32 = 50_000;
+/// Of a reply for another program. It holds any block with its blobs. The rest is passed on as it comes.
+const READ_AHEAD_BYTES: usize = 32 << 20;
 
 #[derive(Deserialize)]
 struct Data<T> {
@@ -65,37 +57,14 @@ struct ListedValidator<V> {
     validator: V,
 }
 
-/// A list of votes, aggregates or subscriptions, ready to be posted.
-#[derive(Clone)]
-pub(crate) struct Post {
-    pub path: &'static str,
-    pub headers: HeaderMap,
-    pub body: Bytes,
-}
-
-/// A reply that is no success.
-#[derive(Debug, thiserror::Error)]
-#[error("it answered {status}: {message}")]
-pub(crate) struct Refused {
+/// The reply to another program's request, whatever its status.
+pub struct Reply {
+    /// As the beacon node gave it.
     pub status: StatusCode,
-    message: String,
-    /// The items of a posted list that it names, each with its reason. It has taken the others.
-    pub items: BTreeMap<usize, String>,
-}
-
-impl Refused {
-    fn read(status: StatusCode, body: &[u8]) -> Self {
-        let shown = |text: &str| {
-            String::from_iter(text.chars().take(MAX_MESSAGE_CHARS)).replace(char::is_control, " ")
-        };
-        let item = |it: &serde_json::Value| {
-            let index = it["index"].as_u64().or_else(|| it["index"].as_str()?.parse().ok())?;
-            Some((index as usize, shown(it["message"].as_str().unwrap_or_default())))
-        };
-        let listed = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
-        let items = listed["failures"].as_array().into_iter().flatten().filter_map(item).collect();
-        Self { status, message: shown(&String::from_utf8_lossy(body)), items }
-    }
+    /// All of them.
+    pub headers: HeaderMap,
+    /// Unless it is very long or a stream of events, it has arrived whole.
+    pub body: BoxStream<'static, Result<Bytes>>,
 }
 
 /// How far a beacon node has come.
@@ -141,7 +110,22 @@ pub(crate) struct Committee {
     pub slot: Slot,
     #[serde(with = "quoted_u32")]
     pub index: u32,
+    #[serde(deserialize_with = "default_if_null")]
     pub validators: Vec<Quoted<ValidatorIndex>>,
+}
+
+/// A validator's place in a committee.
+#[derive(Deserialize)]
+pub(crate) struct Duty {
+    pub validator_index: Quoted<ValidatorIndex>,
+    #[serde(with = "quoted_u64")]
+    pub slot: Slot,
+    #[serde(with = "quoted_u32")]
+    pub committee_index: u32,
+    #[serde(with = "quoted_u32")]
+    pub committee_length: u32,
+    #[serde(with = "quoted_u32")]
+    pub validator_committee_index: u32,
 }
 
 /// One beacon node. It is shown without the user, password and path of its address, which may be secret.
@@ -149,6 +133,9 @@ pub(crate) struct Committee {
 pub struct BeaconNode {
     url: Url,
     http: reqwest::Client,
+    secrets: Secrets,
+    /// Whether its last reply was a Sealcast node's.
+    is_sealcast: Arc<AtomicBool>,
     /// For answers that a vote waits for. After that it is slow, and has this long three times more.
     pub(crate) timeout: Duration,
 }
@@ -180,7 +167,16 @@ impl BeaconNode {
         })?;
         let http = https::client_for(&url, None)?.connect_timeout(timeout).build();
         let http = http.with_context(|| format!("cannot make a client for --beacon-node {shown}"))?;
-        Ok(Self { url, http, timeout })
+        let request = http.get(url.clone()).build().ok();
+        let credentials = request
+            .as_ref()
+            .and_then(|it| it.headers().get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Basic "));
+        let secrets = Secrets::of(&url, credentials.unwrap_or_default());
+        Ok(Self { url, http, secrets, is_sealcast: Arc::default(), timeout })
+    }
+
+    pub(crate) fn is_sealcast(&self) -> bool {
+        self.is_sealcast.load(Relaxed)
     }
 
     /// The chain's genesis, constants and forks, and its name.
@@ -228,8 +224,12 @@ impl BeaconNode {
         let request = self.request(Method::POST, &format!("/eth/v1/validator/liveness/{epoch}"));
         // No vote waits for this, but a signer apart waits only a slot.
         let request = request.json(&asked).timeout(3 * self.timeout);
-        let listed = parse::<Data<List<Liveness>>>(&send(request).await?)?.data.0;
-        ensure!(listed.len() == asked.len(), "its liveness lists other validators than were asked for");
+        let listed = self.read::<Data<List<Liveness>>>(request).await?.data.0;
+        let named = BTreeSet::from_iter(listed.iter().map(|it| &it.index.value));
+        ensure!(
+            named == BTreeSet::from_iter(validators),
+            "its liveness lists other validators than were asked for"
+        );
         Ok(listed.iter().filter(|it| it.is_live).map(|it| it.index.value).collect())
     }
 
@@ -276,15 +276,11 @@ impl BeaconNode {
     ) -> Result<Vec<ListedValidator<V>>> {
         let request = self.request(Method::POST, &format!("/eth/v1/beacon/states/{state}/validators"));
         let asked = json!({ "ids": Vec::from_iter(ids.iter().map(u32::to_string)) });
-        let body = send(request.json(&asked).timeout(SLOW)).await?;
-        let decode = move || {
-            let mut listed = parse::<Data<List<ListedValidator<V>>>>(&body)?.data.0;
-            listed.sort_unstable_by_key(|it| it.index);
-            let is_whole = listed.iter().map(|it| it.index).eq(ids.into_iter().take(listed.len()));
-            ensure!(is_whole, "it lists other validators than were asked for");
-            Ok(listed)
-        };
-        tokio::task::spawn_blocking(decode).await?
+        let mut listed = self.read_list::<ListedValidator<V>>(request.json(&asked)).await?;
+        listed.sort_unstable_by_key(|it| it.index);
+        let is_whole = listed.iter().map(|it| it.index).eq(ids.into_iter().take(listed.len()));
+        ensure!(is_whole, "it lists other validators than were asked for");
+        Ok(listed)
     }
 
     pub(crate) async fn syncing(&self) -> Result<Syncing> {
@@ -295,15 +291,15 @@ impl BeaconNode {
     pub(crate) async fn dated_syncing(&self, on_date: impl FnOnce(Duration)) -> Result<Syncing> {
         const PATH: &str = "/eth/v1/node/syncing";
         let reply = async {
-            let response =
-                self.request(Method::GET, PATH).timeout(4 * self.timeout).send().await.map_err(unnamed)?;
+            let response = self.call(self.request(Method::GET, PATH).timeout(4 * self.timeout)).await?;
             let date = response.headers().get(DATE).and_then(|date| {
                 httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
             });
             if let Some(date) = date {
                 on_date(date);
             }
-            anyhow::Ok(Syncing { date, ..parse::<Data<Syncing>>(&body_of(response).await?)?.data })
+            let body = self.body_of(response).await?;
+            anyhow::Ok(Syncing { date, ..parse::<Data<Syncing>>(&body, &self.secrets)?.data })
         };
         reply.await.context(PATH)
     }
@@ -319,23 +315,48 @@ impl BeaconNode {
         struct Duties {
             dependent_root: Hash256,
         }
+        let request = self.request_for_duties(epoch, 0..1);
+        Ok(self.read::<Duties>(request.timeout(SLOW)).await?.dependent_root)
+    }
+
+    /// The duties of the first `count` validators.
+    pub(crate) async fn duties(&self, epoch: Epoch, count: u32) -> Result<Vec<Duty>> {
+        let mut duties = Vec::new();
+        for first in (0..count).step_by(DUTIES_AT_ONCE as usize) {
+            let request = self.request_for_duties(epoch, first..count.min(first + DUTIES_AT_ONCE));
+            duties.extend(self.read_list::<Duty>(request).await?);
+            ensure!(duties.len() <= count as usize, "it lists more duties than were asked for");
+        }
+        Ok(duties)
+    }
+
+    fn request_for_duties(&self, epoch: Epoch, validators: Range<u32>) -> RequestBuilder {
         let request = self.request(Method::POST, &format!("/eth/v1/validator/duties/attester/{epoch}"));
-        Ok(parse::<Duties>(&send(request.json(&["0"]).timeout(SLOW)).await?)?.dependent_root)
+        request.json(&Vec::from_iter(validators.map(|it| it.to_string())))
     }
 
     /// The committees of `epoch`, by the state that `state` names.
     pub(crate) async fn committees(&self, state: &str, epoch: Epoch) -> Result<Vec<Committee>> {
         let path = format!("/eth/v1/beacon/states/{state}/committees?epoch={epoch}");
-        let body = send(self.request(Method::GET, &path).timeout(SLOW)).await?;
-        tokio::task::spawn_blocking(move || Ok(parse::<Data<List<_>>>(&body)?.data.0)).await?
+        self.read_list(self.request(Method::GET, &path)).await
+    }
+
+    /// Whether the state that `state` names has reached `epoch`. No earlier one lists a committee of the epoch after it.
+    pub(crate) async fn has_reached(&self, spec: &Spec, state: &str, epoch: Epoch) -> bool {
+        let (next, slot) = (epoch + 1, spec.first_slot(epoch + 2).saturating_sub(1));
+        let path = format!("/eth/v1/beacon/states/{state}/committees?epoch={next}&slot={slot}&index=0");
+        let listed = self.read_list::<Committee>(self.request(Method::GET, &path)).await;
+        listed.is_ok_and(|listed| listed.iter().any(|it| it.slot == slot))
     }
 
     /// Its new heads. The stream ends when the beacon node does.
     pub(crate) fn heads(&self) -> impl Stream<Item = Result<Head>> + use<> {
         let [first, second] = ["head", "head_v2"].map(|topic| {
             let request = self.http.get(self.at(&format!("/eth/v1/events?topics={topic}")));
-            async move { request.header(ACCEPT, "text/event-stream").send().await?.error_for_status() }
+            let request = request.header(ACCEPT, "text/event-stream").header(FROM_NODE, "true");
+            async move { request.send().await?.error_for_status() }
         });
+        let node = self.clone();
         // Some beacon nodes send their headers only with the first event, so this must not wait for them.
         let events = futures::stream::once(async move {
             let response = match first.await {
@@ -343,15 +364,14 @@ impl BeaconNode {
                 Err(error) if error.status() == Some(StatusCode::BAD_REQUEST) => second.await,
                 response => response,
             };
-            anyhow::Ok(https::events(
-                response.map_err(unnamed)?.bytes_stream().map_err(unnamed),
-                MAX_EVENT_BYTES,
-            ))
+            let chunks = response.map_err(|error| node.unsent(error))?.bytes_stream();
+            anyhow::Ok(https::events(chunks.map_err(unnamed), MAX_EVENT_BYTES))
         });
-        events.try_flatten().try_filter_map(|event| {
+        let secrets = self.secrets.clone();
+        events.try_flatten().try_filter_map(move |event| {
             future::ready(match &*event.event {
-                "head" => parse(event.data.as_bytes()).map(Some),
-                "head_v2" => parse(event.data.as_bytes()).map(|Data { data }| Some(data)),
+                "head" => parse(event.data.as_bytes(), &secrets).map(Some),
+                "head_v2" => parse(event.data.as_bytes(), &secrets).map(|Data { data }| Some(data)),
                 _ => Ok(None),
             })
         })
@@ -389,28 +409,51 @@ impl BeaconNode {
         self.get(&format!("/eth/v2/validator/aggregate_attestation?{query}"), 3 * self.timeout).await
     }
 
-    pub(crate) async fn publish(&self, post: Post) -> Result<()> {
-        let request = self.request(Method::POST, post.path).headers(post.headers).body(post.body);
+    pub(crate) async fn publish(&self, post: &Post) -> Result<()> {
+        let request = self.request(Method::POST, post.path).headers(post.headers.clone());
         // No vote waits for this, and late in an epoch's last slot a beacon node is busy with the next epoch.
-        send(request.timeout(3 * self.timeout)).await.map(drop)
+        let body = self.send(request.body(post.body.clone()).timeout(3 * self.timeout)).await?;
+        // A proxy's page and a JSON-RPC server's error may come with a 200.
+        let is_error =
+            serde_json::from_slice(&body).is_ok_and(|it: serde_json::Value| !it["error"].is_null());
+        ensure!(!is_error && !body.trim_ascii_start().starts_with(b"<"), NOT_THE_API);
+        Ok(())
     }
 
     /// Posts another program's block of `slot`, unless it has a block that late already. False if it did not take it.
     pub(crate) async fn copy_block(&self, slot: Slot, path: &str, headers: HeaderMap, body: Bytes) -> bool {
         // One that hangs may take it when it wakes.
         self.syncing().await.is_ok_and(|it| it.head_slot >= slot)
-            || send(self.http.post(self.at(path)).headers(headers).body(body).timeout(SLOW)).await.is_ok()
+            || self
+                .send(self.http.post(self.at(path)).headers(headers).body(body).timeout(SLOW))
+                .await
+                .is_ok()
     }
 
-    /// Passes on another program's request. The reply is the caller's to read, whatever its status.
+    /// Passes on another program's request. Only a stream of events has no deadline.
     pub(crate) async fn relay(
         &self,
         method: Method,
         path: &str,
         headers: HeaderMap,
         body: Bytes,
-    ) -> Result<Response> {
-        self.http.request(method, self.at(path)).headers(headers).body(body).send().await.map_err(unnamed)
+        is_stream: bool,
+    ) -> Result<Reply> {
+        let calling = self.call(self.http.request(method, self.at(path)).headers(headers).body(body));
+        let mut response = if is_stream { calling.await } else { in_time(calling).await }?;
+        let (status, headers) = (response.status(), response.headers().clone());
+        if is_stream && status.is_success() {
+            return Ok(Reply { status, headers, body: response.bytes_stream().map_err(unnamed).boxed() });
+        }
+        let mut start = in_time(read_beyond(&mut response, READ_AHEAD_BYTES)).await?;
+        if !status.is_success() {
+            start = self.secrets.blank(&String::from_utf8_lossy(&start)).into();
+        }
+        let rest = futures::stream::try_unfold(response, |mut response| async {
+            let chunk = in_time(async { response.chunk().await.map_err(unnamed) }).await?;
+            Ok(chunk.map(|chunk| (chunk, response)))
+        });
+        Ok(Reply { status, headers, body: futures::stream::iter([Ok(start.into())]).chain(rest).boxed() })
     }
 
     fn at(&self, path: &str) -> Url {
@@ -422,36 +465,71 @@ impl BeaconNode {
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str, timeout: Duration) -> Result<T> {
-        let body = send(self.request(Method::GET, path).timeout(timeout)).await;
-        let endpoint = path.split('?').next().unwrap_or_default();
-        Ok(body.and_then(|body| parse::<Data<T>>(&body)).with_context(|| endpoint.to_owned())?.data)
+        let reply = self.read::<Data<T>>(self.request(Method::GET, path).timeout(timeout)).await;
+        Ok(reply.with_context(|| path.split('?').next().unwrap_or_default().to_owned())?.data)
+    }
+
+    async fn read<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        parse(&self.send(request).await?, &self.secrets)
+    }
+
+    /// The same for a list that may take long to make, and to decode.
+    async fn read_list<T: DeserializeOwned + Send + 'static>(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<Vec<T>> {
+        let (body, secrets) = (self.send(request.timeout(SLOW)).await?, self.secrets.clone());
+        tokio::task::spawn_blocking(move || Ok(parse::<Data<List<T>>>(&body, &secrets)?.data.0)).await?
+    }
+
+    /// The body of a success.
+    async fn send(&self, request: RequestBuilder) -> Result<Vec<u8>> {
+        self.body_of(self.call(request).await?).await
+    }
+
+    async fn call(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.header(FROM_NODE, "true").send().await.map_err(|error| self.unsent(error))?;
+        self.is_sealcast.store(response.headers().contains_key(FROM_NODE), Relaxed);
+        Ok(response)
+    }
+
+    /// The cause of a failed redirect names where that led.
+    fn unsent(&self, error: reqwest::Error) -> anyhow::Error {
+        if error.is_redirect() { self.secrets.blank_error(unnamed(error)) } else { unnamed(error) }
+    }
+
+    async fn body_of(&self, mut response: Response) -> Result<Vec<u8>> {
+        let (status, body) = (response.status(), read_beyond(&mut response, MAX_REPLY_BYTES).await?);
+        ensure!(body.len() <= MAX_REPLY_BYTES, "its reply is too long");
+        ensure!(
+            !status.is_redirection(),
+            "it answered {status}, which would lose what is posted; give --beacon-node the address that it leads to"
+        );
+        ensure!(status.is_success(), Refused::read(status, &body, &self.secrets));
+        Ok(body)
     }
 }
 
-/// Such a refusal finds no fault with the request.
-pub(crate) fn is_busy(status: StatusCode) -> bool {
-    [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
-}
-
-/// The body of a success.
-async fn send(request: RequestBuilder) -> Result<Vec<u8>> {
-    body_of(request.send().await.map_err(unnamed)?).await
-}
-
-async fn body_of(mut response: Response) -> Result<Vec<u8>> {
-    let mut body = Vec::with_capacity(MAX_REPLY_BYTES.min(response.content_length().unwrap_or(0) as usize));
-    while let Some(chunk) = response.chunk().await.map_err(unnamed)? {
-        ensure!(body.len() + chunk.len() <= MAX_REPLY_BYTES, "its reply is too long");
+/// The body, or its start if it is longer than `limit`.
+async fn read_beyond(response: &mut Response, limit: usize) -> Result<Vec<u8>> {
+    let mut body = Vec::with_capacity(limit.min(response.content_length().unwrap_or(0) as usize));
+    while body.len() <= limit
+        && let Some(chunk) = response.chunk().await.map_err(unnamed)?
+    {
         body.extend_from_slice(&chunk);
-    }
-    if !response.status().is_success() {
-        bail!(Refused::read(response.status(), &body));
     }
     Ok(body)
 }
 
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    serde_json::from_slice(body).context("its reply is not the Beacon API's")
+async fn in_time<T>(reading: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::time::timeout(SLOW, reading).await.context("it has not answered in time")?
+}
+
+const NOT_THE_API: &str = "its reply is not the Beacon API's";
+
+/// The parser's message may quote the body.
+fn parse<T: DeserializeOwned>(body: &[u8], secrets: &Secrets) -> Result<T> {
+    serde_json::from_slice(body).map_err(|error| secrets.blank_error(error.into())).context(NOT_THE_API)
 }
 
 /// Makes an error of a panic in `reading`, ours or a library's. A reply that causes one must cost only the use of that
@@ -481,7 +559,8 @@ mod tests {
 
     #[test]
     fn a_list_may_be_null_but_not_missing() {
-        let read = |body: &str| parse::<Data<List<u8>>>(body.as_bytes()).ok().map(|it| it.data.0);
+        let read =
+            |body: &str| parse::<Data<List<u8>>>(body.as_bytes(), &<_>::default()).ok().map(|it| it.data.0);
         assert_eq!(
             [r#"{"data": [7]}"#, r#"{"data": null}"#, "{}"].map(read),
             [Some(vec![7]), Some(vec![]), None]

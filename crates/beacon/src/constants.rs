@@ -1,4 +1,4 @@
-//! From a beacon node's genesis and constants to a [`Spec`].
+//! From a beacon node's genesis and constants to a [`Spec`], and whether that is our chain's.
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
@@ -87,6 +87,34 @@ impl Constants {
         let value = self.0.get(name).and_then(|value| value.as_str()?.parse().ok());
         value.with_context(|| format!("its /eth/v1/config/spec has no valid {name}"))
     }
+}
+
+/// The beacon node's genesis or constants are not the network file's.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is on another chain: its {name} is {theirs}, and the network file's is {ours}; \
+     name another with --beacon-node, or get the network file of its chain"
+)]
+pub(crate) struct OtherChain {
+    name: &'static str,
+    theirs: String,
+    ours: String,
+}
+
+pub(crate) fn check_same_chain(ours: &Spec, theirs: &Spec) -> Result<(), OtherChain> {
+    let facts = |spec: &Spec| {
+        [
+            ("genesis_validators_root", spec.genesis_validators_root.to_string()),
+            ("genesis_time", spec.genesis_time.to_string()),
+            ("fork_version", spec.fork_version.to_string()),
+            ("slot_ms", spec.slot_ms.to_string()),
+            ("slots_per_epoch", spec.slots_per_epoch.to_string()),
+            ("committees_per_slot", spec.committees_per_slot.to_string()),
+            ("max_validators_per_committee", spec.max_validators_per_committee.to_string()),
+        ]
+    };
+    let difference = facts(ours).into_iter().zip(facts(theirs)).find(|(ours, theirs)| ours != theirs);
+    difference.map_or(Ok(()), |((name, ours), (_, theirs))| Err(OtherChain { name, theirs, ours }))
 }
 
 #[cfg(test)]

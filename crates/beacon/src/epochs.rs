@@ -1,18 +1,25 @@
-//! Reads the committees of the current epoch and the next, and the keys of validators that are new in them.
+//! Reads the committees of the previous, the current and the next epoch, and the keys of validators that are new in them.
+//! The three are read side by side, so that a slow one holds up no other.
 //!
 //! It asks which block decides each, and reads them again if a reorg has replaced that block: at once when a head names
 //! another or the followed node changes, and twice a slot in case an event was lost. Until that has succeeded the epoch
 //! is *in doubt*, and no signer votes in it. The followed node says which block it is; a spare may only list the committees.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chain::{Committees, EpochInfo, Feed, Registry, Roster};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 use types::{Epoch, Hash256, MAX_VALIDATORS, Slot, Spec};
 
-use crate::client::{Committee, contained};
+use crate::client::{Committee, Duty, contained};
 use crate::{BeaconFeed, BeaconNode, Pool};
 
 /// The shares of a slot at which it asks: before the node prepares the next slot, and before its signer does.
@@ -20,75 +27,107 @@ const ASK_AT: [f64; 2] = [0.4, 0.65];
 /// After a failure it waits for the first of these, and then twice as long each time.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const RETRY_EVERY: Duration = Duration::from_millis(250);
+/// How many slots before an epoch its committees are put together from duties, if they cannot be had otherwise. That reads
+/// twenty times as much, and the next block would end the need.
+const BY_DUTIES_FROM: u64 = 8;
 
 pub(crate) struct Epochs<'a> {
     pub pool: &'a Pool,
     pub feed: &'a BeaconFeed,
     pub roster: Arc<Roster>,
     /// The network file's validators, and all that have joined since.
-    pub longest: Arc<Registry>,
+    pub longest: Mutex<Arc<Registry>>,
 }
 
 impl Epochs<'_> {
     /// Never returns. Votes wait for `on_reshuffle`, which is called when an epoch has got other committees.
-    pub(crate) async fn run<F: Future>(mut self, on_reshuffle: impl Fn() -> F) {
-        let (spec, mut warned, mut pause) = (self.feed.spec(), None, None);
+    pub(crate) async fn run<F: Future>(self, on_reshuffle: impl Fn() -> F) {
+        let (spec, mut readers, mut being_read) =
+            (self.feed.spec(), FuturesUnordered::new(), BTreeSet::new());
         loop {
-            self.pool.any_usable().await;
-            let (now, failed_over) = (self.feed.now(), self.pool.failed_over());
-            let slot = spec.slot_at(now).unwrap_or(Slot(0));
-            let (current, mut is_lacking) = (spec.epoch_of(slot), false);
-            // Before genesis, epoch 0 is the next. The previous one only gives meaning to the votes in blocks.
-            let wanted = current..=spec.slot_at(now).map_or(0, |_| current + 1);
-            for epoch in wanted.chain(current.checked_sub(1)) {
-                if epoch < current && self.feed.doubt(epoch).is_none() {
-                    continue;
-                }
-                let Err(error) = contained(self.refresh(slot, epoch, &on_reshuffle)).await else { continue };
-                if self.feed.epoch(epoch).is_none() || self.feed.doubt(epoch).is_some() {
-                    is_lacking |= epoch >= current;
-                    if warned.replace(slot) != Some(slot) {
-                        warn!(epoch, error = format!("{error:#}"), "cannot read this epoch's committees");
-                    }
-                }
-            }
-            pause = is_lacking.then(|| pause.map_or(RETRY_AFTER, |it: Duration| RETRY_EVERY.min(2 * it)));
+            let (now, slot, failed_over) = (self.feed.now(), self.slot(), self.pool.failed_over());
+            let unread = self.wanted().filter(|epoch| being_read.insert(*epoch));
+            readers.extend(unread.map(|epoch| self.settle(epoch, &on_reshuffle)));
             let ask_at =
                 |slot| ASK_AT.map(|share| spec.slot_start(slot) + spec.slot_duration().mul_f64(share));
             let next = ask_at(slot).into_iter().find(|at| now < *at).unwrap_or(ask_at(slot + 1)[0]);
+            let reading = async {
+                while let Some(epoch) = readers.next().await {
+                    being_read.remove(&epoch);
+                }
+                std::future::pending().await
+            };
             tokio::select! {
-                () = self.feed.sleep_through(now..pause.map_or(next, |pause| self.feed.now() + pause)) => {}
+                () = reading => {}
+                () = self.feed.sleep_through(now..next) => {}
                 () = self.feed.new_doubt.notified() => {}
                 () = failed_over => {}
             }
         }
     }
 
+    fn slot(&self) -> Slot {
+        self.feed.spec().slot_at(self.feed.now()).unwrap_or(Slot(0))
+    }
+
+    fn running(&self) -> Epoch {
+        self.feed.spec().epoch_of(self.slot())
+    }
+
+    /// Before genesis, epoch 0 is the next.
+    fn wanted(&self) -> RangeInclusive<Epoch> {
+        let (running, has_begun) = (self.running(), self.feed.spec().slot_at(self.feed.now()).is_some());
+        running.saturating_sub(1)..=running + u64::from(has_begun)
+    }
+
+    fn is_lacking(&self, epoch: Epoch) -> bool {
+        self.feed.epoch(epoch).is_none() || self.feed.doubt(epoch).is_some()
+    }
+
+    /// Checks the epoch, and reads it for as long as it is wanted and lacking. Returns it.
+    async fn settle<F: Future>(&self, epoch: Epoch, on_reshuffle: impl Fn() -> F) -> Epoch {
+        let slot_duration = self.feed.spec().slot_duration();
+        self.pool.any_usable().await;
+        // After a start the running epoch has the beacon node to itself for a while, and new keys are read only once.
+        let head_start = async {
+            while epoch != self.running() && self.feed.epoch(self.running()).is_none() {
+                sleep(RETRY_AFTER / 4).await;
+            }
+        };
+        _ = timeout(slot_duration, head_start).await;
+        let (mut warned, mut pause) = (None, RETRY_AFTER);
+        // The previous one is in doubt whenever the running one has changed, and so needs no check.
+        while self.wanted().contains(&epoch) && (epoch >= self.running() || self.is_lacking(epoch)) {
+            let (slot, failed_over) = (self.slot(), self.pool.failed_over());
+            let outcome = contained(self.refresh(slot, epoch, &on_reshuffle)).await;
+            if !self.is_lacking(epoch) {
+                break;
+            }
+            let Err(error) = outcome else { continue };
+            // No vote waits for an epoch that has ended, and not every beacon node tells of one.
+            let has_ended = epoch < self.running();
+            if warned.replace(slot).is_none_or(|last| last != slot && !has_ended) {
+                warn!(epoch, error = format!("{error:#}"), "cannot read this epoch's committees");
+            }
+            _ = timeout(pause, failed_over).await;
+            pause = (2 * pause).min(if has_ended { slot_duration / 2 } else { RETRY_EVERY });
+            self.pool.any_usable().await;
+        }
+        epoch
+    }
+
     /// If it succeeds, the doubts that there were about the epoch are settled.
-    async fn refresh<F: Future>(
-        &mut self,
-        now: Slot,
-        epoch: Epoch,
-        on_reshuffle: impl Fn() -> F,
-    ) -> Result<()> {
+    async fn refresh<F: Future>(&self, now: Slot, epoch: Epoch, on_reshuffle: impl Fn() -> F) -> Result<()> {
         let (old, doubt) = (self.feed.epoch(epoch), self.feed.doubt(epoch));
         let held = old.as_ref().map(|info| info.seed);
-        let (spec, is_only_a_check) = (self.feed.spec(), held.is_some() && doubt.is_none());
-        let running = spec.epoch_of(now);
-        let this_epoch = Duration::ZERO..spec.slot_start(spec.first_slot(running + 1));
-        let read = tokio::select! {
-            biased;
-            // A slow one must not hold up the reading of an epoch that has become the next.
-            () = self.feed.sleep_through(this_epoch), if is_only_a_check => return Ok(()),
-            read = self.pool.insist(|node| self.read(node, now, epoch, held)) => read?,
-        };
+        let read = self.pool.ask(|node| self.read(node, now, epoch, held)).await?;
         if let Some(info) = read {
             let seed = info.seed;
             let is_reshuffled = old.is_some_and(|old| old.committees != info.committees);
-            if info.registry.count() > self.longest.count() {
-                self.longest = info.registry.clone();
+            if info.registry.count() > self.longest.lock().count() {
+                *self.longest.lock() = info.registry.clone();
             }
-            if let Some(before) = epoch.checked_sub(1).filter(|_| epoch == running) {
+            if let Some(before) = epoch.checked_sub(1).filter(|_| epoch == self.running()) {
                 // The same reorg may have changed that one, by a block that no head names.
                 self.feed.hear_dependent_root(before, Hash256::ZERO);
             }
@@ -111,7 +150,7 @@ impl Epochs<'_> {
         epoch: Epoch,
         held: Option<Hash256>,
     ) -> Result<Option<EpochInfo>> {
-        let root = node.dependent_root(epoch).await?;
+        let root = self.pool.dependent_root(node, epoch).await?;
         if self.pool.is_preferred(node) {
             self.feed.hear_dependent_root(epoch, root);
         } else {
@@ -121,20 +160,43 @@ impl Epochs<'_> {
         if held == Some(root) {
             return Ok(None);
         }
-        let listed = match node.committees("head", epoch).await {
-            Ok(listed) => listed,
-            // The head's state is of its block's slot, which after empty slots may be too early.
-            Err(_) => node.committees(&now.to_string(), epoch).await?,
-        };
+        let listed = self.list(node, now, epoch).await?;
         let (committees, count) = assemble(self.feed.spec(), epoch, listed)?;
         let registry = self.registry(node, count).await?;
-        ensure!(node.dependent_root(epoch).await? == root, "its chain reorganised while it was read");
+        ensure!(
+            self.pool.dependent_root(node, epoch).await? == root,
+            "its chain reorganised while it was read"
+        );
         Ok(Some(EpochInfo {
             seed: root,
             committees: Some(Arc::new(committees)),
             registry,
             roster: self.roster.clone(),
         }))
+    }
+
+    async fn list(&self, node: &BeaconNode, now: Slot, epoch: Epoch) -> Result<Vec<Committee>> {
+        if let Ok(listed) = node.committees("head", epoch).await {
+            return Ok(listed);
+        }
+        // The head's state is of its block's slot, which after empty slots may be too early.
+        let error = match node.committees(&now.to_string(), epoch).await {
+            Ok(listed) => return Ok(listed),
+            Err(error) => error,
+        };
+        // Some beacon nodes bring it forward only for duties.
+        let spec = self.feed.spec();
+        let is_near = now + BY_DUTIES_FROM >= spec.first_slot(epoch);
+        ensure!(is_near && spec.epoch_of(node.syncing().await?.head_slot) < epoch.saturating_sub(1), error);
+        let mut count = self.longest.lock().count();
+        let count_one = |_| {
+            count += 1;
+            Ok(())
+        };
+        let later = self.longest.lock().count()..MAX_VALIDATORS;
+        node.keys(later, count_one).await?;
+        let duties = node.duties(epoch, count).await?;
+        tokio::task::spawn_blocking(|| by_duties(duties)).await?
     }
 
     /// Whether a spare is to be believed that `root` decides the epoch. If the followed node has not said which block does,
@@ -157,7 +219,7 @@ impl Epochs<'_> {
     /// Homes by index depend on how many there are, so that must follow from the epoch's committees alone, and
     /// not from what a node happens to have read before.
     async fn registry(&self, node: &BeaconNode, count: u32) -> Result<Arc<Registry>> {
-        let mut registry = self.longest.clone();
+        let mut registry = self.longest.lock().clone();
         if count.max(registry.genesis_count()) < registry.count() {
             Arc::make_mut(&mut registry).truncate(count);
         }
@@ -166,6 +228,20 @@ impl Epochs<'_> {
         ensure!(registry.count() >= count, "its committees name validators that it does not list");
         Ok(registry)
     }
+}
+
+/// The committees that all validators' duties add up to.
+fn by_duties(mut duties: Vec<Duty>) -> Result<Vec<Committee>> {
+    duties.sort_unstable_by_key(|it| (it.slot, it.committee_index, it.validator_committee_index));
+    let committee = |duties: &[Duty]| {
+        let Duty { slot, committee_index: index, committee_length, .. } = duties[0];
+        let is_whole = duties.iter().map(|it| it.validator_committee_index).eq(0..committee_length);
+        ensure!(is_whole, "its duties do not fill their committees");
+        Ok(Committee { slot, index, validators: duties.iter().map(|it| it.validator_index).collect() })
+    };
+    let is_same =
+        |one: &Duty, other: &Duty| (one.slot, one.committee_index) == (other.slot, other.committee_index);
+    duties.chunk_by(is_same).map(committee).collect()
 }
 
 /// Checks a beacon node's list. Also gives the count of validators up to the last that is in it.
@@ -227,7 +303,8 @@ mod tests {
         let (spec, nobody) = (Spec::ethereum(1), BeaconNode::new("http://127.0.0.1:1", RETRY_EVERY).unwrap());
         let (pool, feed) =
             (Pool::new(Vec::new(), &spec), BeaconFeed::new(&spec, Arc::new(Duration::default)));
-        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest: Arc::new(longest) };
+        let epochs =
+            Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest: Arc::new(longest).into() };
         let earlier = epochs.registry(&nobody, 4).await.unwrap();
         let indices = Vec::from_iter(joined.iter().map(|key| earlier.index_of(key.key())));
         assert_eq!((earlier.count(), indices), (4, vec![Some(2.into()), Some(3.into()), None, None]));
@@ -260,7 +337,7 @@ mod tests {
         feed.set_deciders(0, vec![(0, Hash256::ZERO), (1, ours)]);
         let longest =
             Arc::new(Registry::new(Arc::new(KeyTable::interop(2).unwrap()), Validators::new([None; 2])));
-        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest };
+        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest: longest.into() };
         // Its own block is given as held, so that a spare that is believed has nothing more to say.
         let is_believed = async |rank: usize, epoch, root| {
             epochs.read(&pool.nodes()[rank], Slot(0), epoch, Some(root)).await.is_ok()
@@ -280,7 +357,7 @@ mod tests {
         let feed = BeaconFeed::new(&spec, Arc::new(move || now));
         let longest =
             Arc::new(Registry::new(Arc::new(KeyTable::interop(2).unwrap()), Validators::new([None; 2])));
-        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest };
+        let epochs = Epochs { pool: &pool, feed: &feed, roster: Arc::default(), longest: longest.into() };
         let is_believed = async || epochs.read(&pool.nodes()[1], Slot(3), 1, Some(block(9))).await.is_ok();
         assert!(!is_believed().await, "no head is known");
         for (child, parent) in [(2, 1), (3, 2), (4, 1)] {

@@ -7,8 +7,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::constants::OtherChain;
 use crate::epochs::Epochs;
-use crate::heads::{Heads, OtherChain};
+use crate::heads::Heads;
 use crate::{BeaconFeed, Pool};
 
 /// Keeps `feed` current from `pool`, and calls `on_news` when it may have a new value, and `on_reshuffle` when an
@@ -33,7 +34,7 @@ pub async fn follow<F: Future>(
             mistakes.send_modify(|all| all[rank] = mistake);
         })
     });
-    let epochs = Epochs { pool, feed, roster, longest: registry };
+    let epochs = Epochs { pool, feed, roster, longest: registry.into() };
     let all_mistaken = async {
         let is_new = || feed.rough_slot(feed.now()).is_none();
         let mut mistakes = mistakes.subscribe();

@@ -1,14 +1,23 @@
 //! Which schedule of forks is the chain's, when the network file and the beacon nodes differ.
 //!
-//! The first beacon node that is synced decides, whatever the date that a fork had before. But one that lacks a fork
-//! may only have missed an upgrade, and then the blocks decide: the fork is the chain's if only those who have it get
-//! blocks from its first slot on, and it was called off if only the one who lacks it does. If both do, a fork that
-//! we have once had is kept. A node's word stands for an epoch, so that a short failure changes nothing.
+//! The first beacon node that is synced decides, whatever the date that a fork had before, and also if it withdraws one.
+//! But one that has never listed a fork may only have missed an upgrade, and then the blocks decide: the fork is the
+//! chain's if only those who have it get blocks from its first slot on, and it was called off if only the one who lacks it
+//! does. If both do, a fork that we have once had is kept.
+//!
+//! A node that is far behind one on another fork is *left*, and the next decides. A rare block does not bring it back:
+//! it must come to the other's fork, or get well ahead. A node's word stands for an epoch, so that a short failure
+//! changes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::{info, warn};
-use types::{Fork, KNOWN_FORKS, Slot, Spec};
+use types::{Epoch, Fork, ForkVersion, KNOWN_FORKS, Slot, Spec};
+
+/// A node with no block for this many slots is left for any that has one, on whichever fork.
+pub(crate) const FAR_BEHIND: u64 = 16;
+/// One that was left for its schedule is believed again once it is this many slots ahead.
+const WELL_AHEAD: u64 = 4;
 
 /// What a beacon node that is synced says.
 pub(crate) struct Schedule {
@@ -16,10 +25,19 @@ pub(crate) struct Schedule {
     pub head_slot: Slot,
 }
 
+impl Schedule {
+    fn fork_at(&self, epoch: Epoch) -> Option<(Epoch, ForkVersion)> {
+        self.forks.iter().rfind(|fork| fork.epoch <= epoch).map(|fork| (fork.epoch, fork.version))
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Schedules {
     /// By the beacon node's place in the list, with the slot in which it said so.
     synced: BTreeMap<usize, (Slot, Schedule)>,
+    /// Every fork that each has ever listed.
+    listed: BTreeSet<(usize, ForkVersion)>,
+    left: BTreeSet<usize>,
     /// The most forks that we have had.
     most: usize,
     has_decided: bool,
@@ -29,7 +47,9 @@ impl Schedules {
     /// Takes the word of a beacon node in slot `now`, and changes the forks of `spec` if need be.
     pub(crate) fn hear(&mut self, spec: &Spec, now: Slot, rank: usize, schedule: Schedule) {
         self.synced.retain(|_, (heard, _)| heard.0.abs_diff(now.0) <= spec.slots_per_epoch);
+        self.listed.extend(schedule.forks.iter().map(|fork| (rank, fork.version)));
         self.synced.insert(rank, (now, schedule));
+        self.left = self.synced.keys().copied().filter(|it| self.is_left(*it, spec.epoch_of(now))).collect();
         let ours = spec.forks.to_vec();
         self.most = self.most.max(ours.len());
         let chosen = self.choose(spec, now, &ours).to_vec();
@@ -52,8 +72,33 @@ impl Schedules {
         spec.forks.replace(chosen);
     }
 
+    /// Whether any beacon node has listed the fork that `spec` has in slot `now`.
+    pub(crate) fn has_heard_of(&self, spec: &Spec, now: Slot) -> bool {
+        self.listed.iter().any(|(_, version)| *version == spec.version_at(spec.epoch_of(now)))
+    }
+
+    fn is_left(&self, rank: usize, epoch: Epoch) -> bool {
+        let (heard, own) = &self.synced[&rank];
+        let mut rivals = self.synced.values().filter(|(_, it)| it.fork_at(epoch) != own.fork_at(epoch));
+        // Neither is blamed for blocks that have come since it was heard.
+        let lead =
+            |of: &Schedule, over: &Schedule, heard: Slot| of.head_slot.min(heard).since(over.head_slot);
+        rivals.any(|(rival_heard, rival)| match self.left.contains(&rank) {
+            true => lead(own, rival, *rival_heard) < Some(WELL_AHEAD),
+            false => lead(rival, own, *heard) >= Some(FAR_BEHIND),
+        })
+    }
+
+    fn is_withdrawn(&self, fork: &Fork) -> bool {
+        self.synced.iter().any(|(rank, (_, schedule))| {
+            self.listed.contains(&(*rank, fork.version))
+                && schedule.forks.iter().all(|it| it.version != fork.version)
+        })
+    }
+
     fn choose<'a>(&'a self, spec: &Spec, now: Slot, ours: &'a [Fork]) -> &'a [Fork] {
-        let mut synced = self.synced.values().map(|(_, schedule)| schedule);
+        let believed = self.synced.iter().filter(|(rank, _)| !self.left.contains(rank));
+        let mut synced = believed.map(|(_, (_, schedule))| schedule);
         let Some(first) = synced.next() else { return ours };
         let lacked = first.forks.len();
         let rival = synced.find(|other| other.forks.len() > lacked);
@@ -70,6 +115,7 @@ impl Schedules {
                     &rival.forks
                 }
             }
+            _ if self.is_withdrawn(fork) => &first.forks,
             _ if ours.len() > lacked => ours,
             Some(rival) if self.most > lacked => &rival.forks,
             _ => &first.forks,
@@ -90,6 +136,14 @@ mod tests {
 
     /// The same, if each is heard this many slots after the one before.
     fn learnt_over(slots: u64, ours: &[Epoch], nodes: &[(&[Epoch], Epoch)]) -> Vec<Epoch> {
+        let word = |(rank, (epochs, head)): (usize, &(_, Epoch))| {
+            (320 + slots * rank as u64, rank, *epochs, 32 * head)
+        };
+        learnt_from(ours, &Vec::from_iter(nodes.iter().enumerate().map(word)))
+    }
+
+    /// The same from words of `(slot, rank, epochs of its forks, slot of its head)`.
+    fn learnt_from(ours: &[Epoch], words: &[(u64, usize, &[Epoch], u64)]) -> Vec<Epoch> {
         let forks = |epochs: &[Epoch]| {
             let fork = |(at, &epoch)| Fork {
                 name: "fulu".into(),
@@ -100,9 +154,8 @@ mod tests {
             Vec::from_iter((0..).zip(epochs).map(fork))
         };
         let (spec, mut all) = (Spec { forks: forks(ours).into(), ..Spec::ethereum(1) }, Schedules::default());
-        for (rank, (epochs, head)) in nodes.iter().enumerate() {
-            let schedule = Schedule { forks: forks(epochs), head_slot: spec.first_slot(*head) };
-            all.hear(&spec, spec.first_slot(10) + slots * rank as u64, rank, schedule);
+        for &(now, rank, epochs, head) in words {
+            all.hear(&spec, Slot(now), rank, Schedule { forks: forks(epochs), head_slot: Slot(head) });
         }
         spec.forks.to_vec().iter().map(|fork| fork.epoch).collect()
     }
@@ -128,6 +181,33 @@ mod tests {
     #[test]
     fn a_node_that_missed_an_upgrade_and_has_blocks_of_its_own_does_not_win_by_answering_first() {
         assert_eq!(learnt(&[0, 5], &[(&[0], 10), (&[0, 5], 10)]), [0, 5]);
+    }
+
+    #[test]
+    fn a_first_node_that_is_far_behind_on_another_fork_is_left_until_it_is_well_ahead() {
+        for (firsts, spares) in [(&[0][..], &[0, 5][..]), (&[0, 5], &[0, 99]), (&[0, 5], &[0])] {
+            let words =
+                [(175, 0, firsts, 160), (175, 1, spares, 175), (176, 0, firsts, 160), (176, 1, spares, 176)];
+            let later =
+                [(177, 1, spares, 176), (177, 0, firsts, 177), (180, 1, spares, 176), (180, 0, firsts, 180)];
+            let words = [words, later].concat();
+            assert_eq!([2, 4, 6].map(|count| learnt_from(firsts, &words[..count])), [firsts, spares, spares]);
+            // If both get blocks, a fork that we have once had is kept.
+            assert_eq!(learnt_from(firsts, &words), [0, 5]);
+        }
+    }
+
+    #[test]
+    fn a_first_node_is_not_left_for_the_blocks_that_came_while_it_was_away() {
+        assert_eq!(learnt_from(&[0], &[(200, 0, &[0, 99], 200), (220, 1, &[0, 5], 220)]), [0, 99]);
+    }
+
+    #[test]
+    fn a_fork_that_the_first_node_withdraws_is_dropped_unless_only_those_who_have_it_get_blocks() {
+        let (with, without) = (&[0, 5][..], &[0][..]);
+        let words = [(150, 0, with, 150), (150, 1, with, 150), (159, 0, without, 159), (161, 1, with, 161)];
+        assert_eq!([3, 4].map(|count| learnt_from(with, &words[..count])), [without, with]);
+        assert_eq!(learnt_from(with, &[words[0], words[1], (151, 1, without, 151)]), with);
     }
 
     #[test]

@@ -1,18 +1,20 @@
 //! Posts one list to several beacon nodes at once, and tries each again for a slot if it fails.
 //!
-//! A refusal of the list itself is final. Only aggregates are then offered again, with each new block of two slots, since
-//! a beacon node refuses those for a block that it lacks.
+//! A refusal of the list itself ends that. Only votes and aggregates are then offered again, with each new block of two
+//! slots, since a beacon node refuses those for a block that it lacks. What a node has not got by then is left to its backlog.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use chain::ranking::Standing;
 use reqwest::StatusCode;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use types::Slot;
 
 use crate::BeaconNode;
-use crate::client::{AGGREGATES, Post, Refused, is_busy};
+use crate::post::Post;
+use crate::refusal::{Refused, is_busy};
 
 /// The parts of a slot that it waits after the first failure, and at most. The wait doubles in between.
 const FIRST_PAUSE_DIVISOR: u32 = 128;
@@ -22,11 +24,31 @@ pub(crate) struct Recipient {
     pub node: BeaconNode,
     /// The slot of its head.
     pub head: watch::Receiver<Slot>,
-    /// One that is not is tried again only while no other has taken the list.
-    pub is_synced: Box<dyn Fn() -> bool + Send + Sync>,
-    /// Is told, after the last try, whether the node has read the list. Aggregates that none has taken count as unread.
-    pub on_end: Box<dyn FnOnce(bool) + Send>,
+    /// Its standing now. One that is not synced is tried again only while no other has taken the list.
+    pub standing: Box<dyn Fn() -> Standing + Send + Sync>,
 }
+
+impl Recipient {
+    /// One try. Whatever answers at that address is not believed unless it is known to be a beacon node of our chain.
+    pub(crate) async fn give(&self, post: &Post) -> Result<(), NotTaken> {
+        let (node, before) = (&self.node, (self.standing)());
+        let outcome = node.publish(post).await;
+        match (outcome, before.max((self.standing)()) > Standing::Unknown) {
+            (Ok(()), true) => {
+                post.is_taken.send_replace(true);
+                Ok(())
+            }
+            (Err(error), true) => Err(NotTaken::of(node, post, &error)),
+            (Ok(()), false) => {
+                Err(NotTaken::unread(format!("{node} is not known to be on this chain and fork")))
+            }
+            (Err(error), false) => Err(NotTaken::unread(format!("{node}: {error:#}"))),
+        }
+    }
+}
+
+/// Is told, after the last try at a node, whether that has missed the list.
+pub(crate) type OnEnd = Box<dyn FnOnce(bool) + Send>;
 
 /// No beacon node has taken all of a list.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -45,11 +67,23 @@ impl NotTaken {
         self.items.is_empty() || self.items.contains_key(&item)
     }
 
-    pub(crate) fn of(node: &BeaconNode, error: &anyhow::Error) -> Self {
+    fn of(node: &BeaconNode, post: &Post, error: &anyhow::Error) -> Self {
         let refused = error.downcast_ref::<Refused>();
         let status = refused.map(|it| it.status).filter(|it| it.is_client_error() && !is_busy(*it));
-        let items = refused.map(|it| it.items.clone()).unwrap_or_default();
-        Self { message: format!("{node}: {error:#}"), status, items }
+        let is_listed = |item: &usize| post.length.is_none_or(|length| *item < length);
+        let items = refused.map(|it| it.items.clone()).filter(|items| items.keys().all(is_listed));
+        Self { message: format!("{node}: {error:#}"), status, items: items.unwrap_or_default() }
+    }
+
+    pub(crate) fn unread(message: String) -> Self {
+        Self { message, status: None, items: BTreeMap::new() }
+    }
+
+    /// Whether the list itself was refused. A 401, 403 or 404 may be a proxy's, whose beacon node is away.
+    pub(crate) fn is_verdict(&self) -> bool {
+        self.status.is_some_and(|it| {
+            ![StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN, StatusCode::NOT_FOUND].contains(&it)
+        })
     }
 }
 
@@ -63,31 +97,42 @@ enum Stage {
 
 #[derive(Default)]
 struct Tally {
-    is_taken: bool,
+    /// How many nodes have taken it.
+    takers: usize,
     failures: Vec<Option<(Stage, NotTaken)>>,
+}
+
+impl Tally {
+    fn has_reached(&self, stage: Stage) -> bool {
+        self.takers > 0 || self.failures.iter().all(|it| it.as_ref().is_some_and(|(at, _)| *at >= stage))
+    }
 }
 
 /// A list on its way. It is sent by tasks, so that a slow node gets it too, and whether or not anyone waits.
 #[derive(Clone)]
-pub struct Sending(watch::Receiver<Tally>);
+pub struct Sending {
+    tally: watch::Receiver<Tally>,
+    is_taken: watch::Receiver<bool>,
+}
 
 impl Sending {
     pub(crate) fn of_nothing() -> Self {
-        Self(watch::channel(Tally { is_taken: true, failures: Vec::new() }).1)
+        let tally = Tally { takers: 1, failures: Vec::new() };
+        Self { tally: watch::channel(tally).1, is_taken: watch::channel(true).1 }
     }
 
     pub(crate) fn failed(message: String) -> Self {
-        let failure = (Stage::GivenUp, NotTaken { message, status: None, items: BTreeMap::new() });
-        Self(watch::channel(Tally { is_taken: false, failures: vec![Some(failure)] }).1)
+        let tally = Tally { takers: 0, failures: vec![Some((Stage::GivenUp, NotTaken::unread(message)))] };
+        Self { tally: watch::channel(tally).1, is_taken: watch::channel(false).1 }
     }
 
-    pub(crate) fn start(recipients: Vec<Recipient>, post: &Post, slot: Duration) -> Self {
-        let (tally, sending) =
-            watch::channel(Tally { is_taken: false, failures: vec![None; recipients.len()] });
-        for (at, recipient) in recipients.into_iter().enumerate() {
-            tokio::spawn(offer(recipient, post.clone(), slot, tally.clone(), at));
+    pub(crate) fn start(recipients: Vec<(Recipient, OnEnd)>, post: &Post, slot: Duration) -> Self {
+        let (tally, sending) = watch::channel(Tally { takers: 0, failures: vec![None; recipients.len()] });
+        for (at, (recipient, on_end)) in recipients.into_iter().enumerate() {
+            let offering = offer(recipient, post.clone(), slot, tally.clone(), at);
+            tokio::spawn(async move { on_end(offering.await) });
         }
-        Self(sending)
+        Self { tally: sending, is_taken: post.is_taken.subscribe() }
     }
 
     /// For a client, which may have another node to turn to: it ends when one has taken the list, or each has failed twice.
@@ -95,38 +140,59 @@ impl Sending {
         self.wait_for(Stage::FailedAgain).await
     }
 
-    /// Ends when one has taken the list, or none will.
+    /// Ends when one has taken the list, or each has refused it or failed for a slot.
     pub async fn outcome(self) -> Result<(), NotTaken> {
         self.wait_for(Stage::GivenUp).await
     }
 
+    pub(crate) fn has_outcome(&self) -> bool {
+        self.tally.borrow().has_reached(Stage::GivenUp)
+    }
+
+    /// Whether one takes the list at any time, which may be an epoch later.
+    pub async fn is_ever_taken(mut self) -> bool {
+        self.is_taken.wait_for(|it| *it).await.is_ok()
+    }
+
+    /// Whether each node takes the list at its first try.
+    pub(crate) async fn taken_by_all(mut self) -> bool {
+        let by_all = |tally: &Tally| tally.takers == tally.failures.len();
+        let end = self.tally.wait_for(|tally| by_all(tally) || tally.failures.iter().any(Option::is_some));
+        end.await.is_ok_and(|tally| by_all(&tally))
+    }
+
     async fn wait_for(mut self, stage: Stage) -> Result<(), NotTaken> {
-        let has_failed = |it: &Option<(Stage, NotTaken)>| it.as_ref().is_some_and(|(at, _)| *at >= stage);
-        _ = self.0.wait_for(|tally| tally.is_taken || tally.failures.iter().all(has_failed)).await;
-        let tally = self.0.borrow();
-        if tally.is_taken {
+        _ = self.tally.wait_for(|tally| tally.has_reached(stage)).await;
+        let tally = self.tally.borrow();
+        if tally.takers > 0 {
             return Ok(());
         }
         // The word of one that has read the list says most.
-        let failure = tally.failures.iter().flatten().map(|(_, it)| it).min_by_key(|it| it.status.is_none());
-        let stopped =
-            || NotTaken { message: "the node is stopping".into(), status: None, items: BTreeMap::new() };
-        Err(failure.cloned().unwrap_or_else(stopped))
+        let failures = tally.failures.iter().flatten().map(|(_, it)| it);
+        let failure = failures.min_by_key(|it| (it.items.is_empty(), it.status.is_none()));
+        Err(failure.cloned().unwrap_or_else(|| NotTaken::unread("the node is stopping".into())))
     }
 }
 
-async fn offer(mut to: Recipient, post: Post, slot: Duration, tally: watch::Sender<Tally>, at: usize) {
+/// Returns whether the node has missed the list. Votes that no node has taken count as missed, whatever it said of them.
+async fn offer(
+    mut to: Recipient,
+    post: Post,
+    slot: Duration,
+    tally: watch::Sender<Tally>,
+    at: usize,
+) -> bool {
     let (began, mut pause, mut stage) = (Instant::now(), slot / FIRST_PAUSE_DIVISOR, Stage::FailedOnce);
     loop {
         to.head.mark_unchanged();
-        let Err(error) = to.node.publish(post.clone()).await else {
-            (to.on_end)(true);
-            return tally.send_modify(|tally| tally.is_taken = true);
+        let outcome = to.give(&post).await;
+        let Err(failure) = outcome else {
+            tally.send_modify(|tally| tally.takers += 1);
+            return (to.standing)() < Standing::Slow;
         };
-        let failure = NotTaken::of(&to.node, &error);
-        let is_wanted = !tally.borrow().is_taken || (to.is_synced)();
-        let was_read = failure.status.is_some();
-        if was_read || !is_wanted || began.elapsed() >= slot {
+        let is_wanted = tally.borrow().takers == 0 || (to.standing)() >= Standing::Slow;
+        let is_verdict = failure.is_verdict();
+        if failure.status.is_some() || !is_wanted || began.elapsed() >= slot {
             stage = Stage::GivenUp;
         } else if began.elapsed() >= slot / LONGEST_PAUSE_DIVISOR {
             // A client must not wait for a second timeout.
@@ -136,11 +202,11 @@ async fn offer(mut to: Recipient, post: Post, slot: Duration, tally: watch::Send
         if stage < Stage::GivenUp {
             sleep(pause).await;
             (pause, stage) = ((2 * pause).min(slot / LONGEST_PAUSE_DIVISOR), Stage::FailedAgain);
-        } else if post.path != AGGREGATES
+        } else if !post.has_votes()
             || !matches!(timeout_at(began + 2 * slot, to.head.changed()).await, Ok(Ok(())))
         {
-            let is_settled = was_read && (post.path != AGGREGATES || tally.borrow().is_taken);
-            return (to.on_end)(is_settled);
+            let is_unsure = !is_verdict || (to.standing)() < Standing::Slow;
+            return is_unsure || post.has_votes() && tally.borrow().takers == 0;
         }
     }
 }

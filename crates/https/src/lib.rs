@@ -15,7 +15,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use reqwest::{Certificate, ClientBuilder, Url};
+use reqwest::redirect::{Action, Attempt, Policy};
+use reqwest::{Certificate, ClientBuilder, StatusCode, Url};
 use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -84,7 +85,18 @@ fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
 fn builder() -> ClientBuilder {
     provider();
     // After a redirect, a `Referer` would give away a key that is in the address.
-    reqwest::Client::builder().no_proxy().referer(false).dns_resolver(names::Names::of_the_system())
+    let client = reqwest::Client::builder().redirect(Policy::custom(redirect)).referer(false);
+    client.no_proxy().dns_resolver(names::Names::of_the_system())
+}
+
+/// Follows only those that repeat the request. The others turn a post into a `GET`, whose success would pass for the post's.
+fn redirect(attempt: Attempt<'_>) -> Action {
+    match attempt.status() {
+        StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
+            Policy::default().redirect(attempt)
+        }
+        _ => attempt.stop(),
+    }
 }
 
 /// A program that embeds a node may have chosen already, and its choice stands.

@@ -129,7 +129,7 @@ impl BeaconChain {
     }
 
     /// Whether the node lists no other committees for the slot than those with this digest, and is not about to. It
-    /// reads no epoch that has ended.
+    /// does not wait for those of an epoch that has ended, which a beacon node may never give.
     pub(crate) fn lists_no_others(&self, slot: Slot, kept: Option<Hash256>, now: Slot) -> bool {
         match self.prepared_with(slot).or_else(|| self.chains(slot)) {
             Some(listed) => Some(digest(&listed, slot)) == kept,

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use beacon::Sending;
+use beacon::{NotTaken, Sending};
 use protocol::SlotView;
-use tracing::warn;
+use tracing::{info, warn};
 use types::{SingleAttestation, Slot, ValidatorIndex};
 
 use crate::Handle;
@@ -29,20 +29,23 @@ impl Seats {
     }
 }
 
-/// Ends when the last try has.
+/// Ends when a beacon node has taken them, or they are no longer offered to any.
 pub(crate) async fn note_outcome(node: Handle, sending: Sending, singles: &[SingleAttestation]) {
-    let failure = sending.outcome().await.err();
-    for (at, single) in singles.iter().enumerate() {
-        let Ok(voter) = ValidatorIndex::try_from(single.attester_index) else { continue };
-        node.0.ledger.handed_over(
-            single.data.slot,
-            voter,
-            !failure.as_ref().is_some_and(|it| it.includes(at)),
-        );
-    }
+    let note = |failure: Option<&NotTaken>| {
+        for (at, single) in singles.iter().enumerate() {
+            let Ok(voter) = ValidatorIndex::try_from(single.attester_index) else { continue };
+            node.0.ledger.handed_over(single.data.slot, voter, !failure.is_some_and(|it| it.includes(at)));
+        }
+    };
+    let failure = sending.clone().outcome().await.err();
+    note(failure.as_ref());
     if let Some((error, first)) = failure.zip(singles.first()) {
         node.metrics().failed_hand_overs.inc();
         let (slot, votes) = (first.data.slot.0, singles.len());
         warn!(slot, votes, error = error.to_string(), "no beacon node has taken all of these votes");
+        if sending.is_ever_taken().await {
+            note(None);
+            info!(slot, votes, "a beacon node has taken these votes after all");
+        }
     }
 }

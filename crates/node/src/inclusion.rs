@@ -44,7 +44,8 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
     let (ledger, spec) = (&node.0.ledger, node.chain().spec());
     let Some(oldest) = ledger.oldest_with_votes() else { return Ok(()) };
     let epoch = spec.epoch_of(node.current_slot().unwrap_or_default());
-    ledger.forget_blocks_after(blocks.follow(&chain.pool, oldest).await?);
+    let (unchanged, gap) = blocks.follow(&chain.pool, oldest).await?;
+    ledger.forget_blocks_after(unchanged);
     // A block's bits mean nothing by the committees of another fork.
     let is_in_doubt = || {
         (epoch.saturating_sub(1)..=epoch).any(|epoch| chain.feed.awaits_committees(spec.first_slot(epoch)))
@@ -86,7 +87,7 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
         let missing = record.votes.values().filter(|vote| vote.is_counted() && vote.block.is_none());
         node.metrics().own_votes_not_in_blocks.inc_by(missing.count() as u64);
     }
-    failures.into_iter().next().map_or(Ok(()), Err)
+    failures.into_iter().next().or(gap).map_or(Ok(()), Err)
 }
 
 fn enter(node: &Handle, chain: &BeaconChain, block: Slot, attestations: &[Attestation]) {

@@ -19,9 +19,30 @@ const TIMELY_WAIT: Duration = Duration::from_secs(1);
 const HANDING_ON: Duration = Duration::from_millis(150);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
-/// Confirms no more votes, hands on what it has gathered for others, and waits until a roster peer has those of the running slot, or it ends.
+/// Confirms no more votes, and waits for a while until others have those that it holds.
 pub(crate) async fn hand_on_votes(node: &Handle) {
     node.0.is_leaving.store(true, Ordering::SeqCst);
+    let longest_wait = LONGEST_WAIT.max(node.chain().spec().slot_duration() / 3 + TIMELY_WAIT);
+    tokio::join!(to_peers(node, longest_wait), to_beacon_nodes(node, longest_wait));
+}
+
+/// Waits for the votes and aggregates that no beacon node has taken yet, and that are being tried again.
+async fn to_beacon_nodes(node: &Handle, longest_wait: Duration) {
+    let Some(chain) = node.beacon_chain() else { return };
+    let handed_over = async {
+        // The signer's last votes may be with a task that has not begun.
+        sleep(LOOK_EVERY).await;
+        while chain.pool.is_handing_over() {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    if timeout(longest_wait, handed_over).await.is_err() {
+        warn!("stopping with votes that no beacon node has taken");
+    }
+}
+
+/// Hands on what it has gathered for others, and waits until a roster peer has the votes of the running slot, or that ends.
+async fn to_peers(node: &Handle, longest_wait: Duration) {
     let Some(view) = node.current_slot().and_then(|slot| node.view(slot)) else { return };
     if view.topology().rows().iter().flatten().all(|it| Some(*it) == node.node_id()) {
         return;
@@ -32,7 +53,6 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
     }
     let hands_over = node.beacon_chain().is_some_and(|chain| chain.hands_over);
     let is_only_here = |vote: &&OwnVote| is_only_here(vote, hands_over);
-    let longest_wait = LONGEST_WAIT.max(node.chain().spec().slot_duration() / 3 + TIMELY_WAIT);
     let began = Instant::now();
     loop {
         let (now, record) = (node.now(), node.0.ledger.slot(view.slot).unwrap_or_default());
@@ -62,8 +82,8 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
 
 /// Whether a stop could lose the vote.
 fn is_only_here(vote: &OwnVote, hands_over: bool) -> bool {
-    // A beacon node is given these, and a signer there must be back within the slot.
-    let is_chains = hands_over && !vote.in_batch && (vote.is_signers || vote.handed_over == Some(true));
+    // The stop waits for the signer's own until a beacon node has answered about them.
+    let is_chains = hands_over && !vote.in_batch && vote.handed_over.unwrap_or(vote.is_signers);
     // What a guest brought first entered the network there, and no peer gives us a receipt for it.
     vote.is_counted() && vote.confirmation.is_none() && !is_chains && !vote.came_by_a_guest
 }
@@ -78,6 +98,7 @@ mod tests {
         let vote = OwnVote { stage: Stage::Counted, is_signers: true, ..OwnVote::default() };
         assert!(!is_only_here(&vote, true));
         assert!(is_only_here(&vote, false));
+        assert!(is_only_here(&OwnVote { handed_over: Some(false), ..vote.clone() }, true));
         assert!(is_only_here(&OwnVote { in_batch: true, ..vote }, true));
     }
 

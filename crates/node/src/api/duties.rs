@@ -9,7 +9,7 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use chain::Committees;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use signer::remote::{DEPENDENT_ROOT, OLD_BLOCK};
+use signer::remote::{DEPENDENT_ROOT, FROM_SIGNER, OLD_BLOCK};
 use ssz::Encode;
 use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
@@ -202,7 +202,9 @@ pub(super) async fn attestation_data(
     }
     let value = match api.node.beacon_chain() {
         // Strangers must not make work for the beacon node.
-        Some(chain) if trust.is_granted() => beacon::latest_head(&chain.pool, &chain.feed, slot).await,
+        Some(chain) if trust.is_granted() => {
+            beacon::latest_head(&chain.pool, &chain.feed, slot, headers.contains_key(FROM_SIGNER)).await
+        }
         _ => api.node.chain().feed().head(slot),
     };
     let value =

@@ -3,6 +3,7 @@
 //! So a stock validator client keeps its blocks, sync committees and aggregation when it is pointed at this node.
 //! The beacon node's API is not for strangers, so this is only for those who may write.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,21 +11,22 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Extension, FromRequest, Request, State};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE, USER_AGENT};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
-use beacon::{Errand, Pool};
+use beacon::{Errand, FROM_NODE, Pool, Reply};
 use futures::StreamExt;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
-use types::Epoch;
+use types::{Epoch, ValidatorIndex};
 
 use super::error::{ApiError, ApiResult};
 use super::events::UNBUFFERED;
 use super::format::{self, Number, data};
 use super::guard::{self, Intake, Writers};
+use super::quoted::Quoted;
 use super::state::Api;
 use super::{duties, liveness};
 
@@ -46,9 +48,6 @@ const BODY_LIMIT: usize = 64 << 20;
 
 /// Where a client publishes a block.
 const BLOCKS: [&str; 2] = ["/eth/v2/beacon/blocks", "/eth/v2/beacon/blinded_blocks"];
-/// Where a proposer fetches its own payload, and publishes it. Only the beacon node that built the block may have it.
-const PAYLOAD: &str = "/eth/v1/validator/execution_payload_envelopes/";
-const SIGNED_PAYLOAD: &str = "/eth/v1/beacon/execution_payload_envelopes";
 /// Where it asks whether its validators run elsewhere.
 const LIVENESS: &str = "/eth/v1/validator/liveness/";
 /// Where it asks for an epoch's duties.
@@ -63,22 +62,41 @@ const ANSWER_BY: f64 = 0.94;
 /// How long a request for events waits for a usable beacon node.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The handler of all relayed requests.
-pub(super) fn handler(api: Api, pool: Arc<Pool>, writers: Writers) -> MethodRouter {
-    any(pass_on)
+/// The handler of all relayed requests, and where they go.
+pub(super) type Handler = (MethodRouter, Arc<Pool>);
+
+pub(super) fn handler(api: Api, pool: Arc<Pool>, writers: Writers) -> Handler {
+    let relay = any(pass_on)
         .layer(Extension(api.spec().forks.clone()))
         .layer(from_fn_with_state(Intake::new(BODY_LIMIT), guard::read_body))
         .layer(from_fn_with_state(writers, guard::writers_only))
-        .with_state((api, pool))
+        .with_state((api, pool.clone()));
+    (relay, pool)
 }
 
 /// Sends a request to the [`handler`] or to the node's own routes.
-pub(super) async fn divert(State(mut relay): State<MethodRouter>, request: Request, next: Next) -> ApiResult {
-    if is_relayed(request.uri().path()) {
-        Ok(relay.call(request).await.into_response())
+///
+/// A node that has a Sealcast node among its beacon nodes is itself the beacon node of none. So no request or vote can go
+/// round in a circle.
+pub(super) async fn divert(
+    State((mut relay, pool)): State<Handler>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_from_node = request.headers().contains_key(FROM_NODE);
+    let mut response = if is_from_node && pool.has_sealcast_node() {
+        let message = "this is a Sealcast node that follows itself or another Sealcast node; give --beacon-node the \
+                       address of a beacon node, and --api another port than that";
+        ApiError::new(StatusCode::LOOP_DETECTED, message).into_response()
+    } else if is_relayed(request.uri().path()) {
+        relay.call(request).await.into_response()
     } else {
-        Ok(next.run(request).await)
+        next.run(request).await
+    };
+    if is_from_node {
+        response.headers_mut().insert(FROM_NODE, HeaderValue::from_static("true"));
     }
+    response
 }
 
 /// The beacon nodes in order of preference, and the forks that the node signs and verifies under.
@@ -106,10 +124,10 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     let body: Bytes = to_bytes(body, usize::MAX).await.map_err(ApiError::bad_request)?;
     let path = parts.uri.path_and_query().map_or("", |path| path.as_str());
     let headers = end_to_end(&parts.headers);
-    let for_all = beacon::FOR_ALL.into_iter().find(|it| *it == path);
+    let for_all = beacon::FOR_ALL.into_iter().find(|it| *it == parts.uri.path());
     if let Some(path) = for_all.filter(|_| parts.method == Method::POST) {
         // To all: one that hangs must not hold up the others, and one that has not been told cannot take over.
-        let taking = pool.broadcast(path, headers, body).answer();
+        let taking = pool.broadcast(path, headers, body);
         let answer_by = spec.slot_start(slot) + spec.slot_duration().mul_f64(ANSWER_BY);
         let left = answer_by.checked_sub(node.clock().unix_time()).filter(|_| path == beacon::AGGREGATES);
         let taken = match left {
@@ -133,9 +151,10 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     let posted_to = Some(parts.uri.path()).filter(|_| parts.method == Method::POST);
     let is_block = posted_to.is_some_and(|path| BLOCKS.contains(&path));
     let epoch_after = |prefix| posted_to.and_then(|path| path.strip_prefix(prefix)?.parse::<Epoch>().ok());
-    let relayed = if is_block || posted_to == Some(SIGNED_PAYLOAD) || path.starts_with(PAYLOAD) {
-        pool.relay_block(errand).await
-    } else if let Some(epoch) = epoch_after(DUTIES) {
+    if let Some(epoch) = epoch_after(LIVENESS) {
+        return live_anywhere(api.clone(), &pool, epoch, decodable(&parts, &body).await?).await;
+    }
+    let relayed = if let Some(epoch) = epoch_after(DUTIES) {
         // The beacon node comes first, since a client may have heard of a reorg a moment before the feed.
         let late = async {
             sleep(spec.slot_duration() / DUTIES_DIVISOR).await;
@@ -158,22 +177,45 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     } else {
         pool.relay(errand).await
     };
-    let reply = relayed.map_err(|error| ApiError::unavailable(format!("{error:#}")))?.reply;
-    if is_block && reply.status().is_success() {
+    let Reply { status, headers, body } =
+        relayed.map_err(|error| ApiError::unavailable(format!("{error:#}")))?.reply;
+    if is_block && status.is_success() {
         pool.copy_block(slot, spec.slot_duration() / GOSSIP_DIVISOR, errand);
     }
-    if let Some(epoch) = epoch_after(LIVENESS).filter(|_| reply.status().is_success()) {
-        let answer = reply.bytes().await.map_err(|error| ApiError::unavailable(error.without_url()))?;
-        return liveness::with_own(api.clone(), epoch, answer).await;
-    }
-    let (status, headers) = (reply.status(), end_to_end(reply.headers()));
     // A client opens a stream again when it ends, and so comes to hear the beacon node that is followed then.
     let body = if is_stream {
-        Body::from_stream(reply.bytes_stream().take_until(pool.failed_over()))
+        Body::from_stream(body.take_until(pool.failed_over()))
     } else {
-        Body::from_stream(reply.bytes_stream())
+        Body::from_stream(body)
     };
-    Ok((status, headers, is_stream.then_some(UNBUFFERED), body).into_response())
+    Ok((status, end_to_end(&headers), is_stream.then_some(UNBUFFERED), body).into_response())
+}
+
+/// Each beacon node knows only what it has heard since it started. So all are asked, and one's failure leaves no "not live".
+async fn live_anywhere(api: Api, pool: &Pool, epoch: Epoch, body: format::Body) -> ApiResult {
+    let asked: Vec<Quoted> =
+        api.clone().for_body(&body).slow_read(move |_| body.list("validator indices")).await?;
+    duties::check_length(asked.len())?;
+    let validator = |index: &Quoted| ValidatorIndex::try_from(index.0).ok();
+    let distinct = Vec::from_iter(BTreeSet::from_iter(asked.iter().filter_map(validator)));
+    let live = pool.live(epoch, &distinct).await;
+    let entry = |index| json!({ "index": index, "is_live": validator(index).is_some_and(|it| live.seen.contains(&it)) });
+    let answer = json!({ "data": Vec::from_iter(asked.iter().map(entry)) }).to_string();
+    let reply = liveness::with_own(api, epoch, answer.into()).await;
+    let Some(doubt) = live.doubt.as_ref().or(live.unheard.as_ref()) else { return reply };
+    let listed = to_bytes(reply.into_response().into_body(), usize::MAX).await.unwrap_or_default();
+    let listed: Value = serde_json::from_slice(&listed).unwrap_or_default();
+    let sure =
+        Vec::from_iter(listed["data"].as_array().into_iter().flatten().filter(|it| it["is_live"] == true));
+    if sure.is_empty() {
+        let status = live.refusal().unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
+        return Err(ApiError::new(status, format!("{doubt:#}")));
+    }
+    Ok(data(sure))
+}
+
+async fn decodable(parts: &Parts, body: &Bytes) -> ApiResult<format::Body> {
+    format::Body::from_request(Request::from_parts(parts.clone(), body.clone().into()), &()).await
 }
 
 /// Whether the feed has the epoch's committees, and a usable beacon node that would have told of a reorg.
@@ -190,8 +232,7 @@ async fn own_duties(api: &Api, epoch: Epoch, parts: &Parts, body: &Bytes) -> Opt
     if !holds_committees(api, epoch) {
         return None;
     }
-    let request = Request::from_parts(parts.clone(), body.clone().into());
-    let body = format::Body::from_request(request, &()).await.ok()?;
+    let body = decodable(parts, body).await.ok()?;
     duties::attester(State(api.clone()), Number(epoch), body).await.ok()
 }
 

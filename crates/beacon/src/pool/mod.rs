@@ -1,0 +1,184 @@
+//! An operator's beacon nodes in order of preference, and which of them are usable now.
+
+mod asking;
+mod live;
+mod posts;
+mod relay;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chain::ranking::Standing::{self, Crippled, Slow, Unknown, Unusable, Usable};
+use chain::ranking::first_asked;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tracing::info;
+use types::{Epoch, Hash256, Slot, Spec};
+
+pub use self::live::Live;
+pub use self::relay::{Errand, Relayed};
+use crate::backlog::Backlog;
+use crate::client::Syncing;
+use crate::{BeaconNode, Sending};
+
+const NONE_USABLE: &str = "no beacon node is usable; the node's log says why";
+
+/// A beacon node is *usable* while it answers, is synced, and is on our chain and fork.
+pub struct Pool {
+    nodes: Vec<BeaconNode>,
+    standings: watch::Sender<Vec<Standing>>,
+    /// The slot of each one's head, and all that it last said of its progress.
+    heads: Vec<watch::Sender<Slot>>,
+    progress: Mutex<Vec<Option<Syncing>>>,
+    /// The blocks that decide the committees, by each one's last event.
+    deciders: Vec<watch::Sender<Vec<(Epoch, Hash256)>>>,
+    backlogs: Vec<Arc<Mutex<Backlog>>>,
+    /// The votes and aggregates that may still be on their way.
+    handing_over: Mutex<Vec<Sending>>,
+    problems: Mutex<Vec<String>>,
+    /// Whether each one's constants, when last read, were another chain's.
+    foreign: Mutex<Vec<bool>>,
+    spec: Spec,
+    slot: Duration,
+}
+
+impl Pool {
+    /// None is usable until [`follow`](crate::follow) has heard from it.
+    pub fn new(nodes: Vec<BeaconNode>, spec: &Spec) -> Self {
+        let epoch = Duration::from_millis(spec.slot_ms * spec.slots_per_epoch);
+        let backlogs = nodes.iter().map(|_| Arc::new(Mutex::new(Backlog::new(epoch)))).collect();
+        let problems = Mutex::new(vec!["it has not answered yet".into(); nodes.len()]);
+        Self {
+            standings: watch::Sender::new(vec![Unknown; nodes.len()]),
+            heads: nodes.iter().map(|_| watch::Sender::default()).collect(),
+            progress: Mutex::new(vec![None; nodes.len()]),
+            deciders: nodes.iter().map(|_| watch::Sender::default()).collect(),
+            handing_over: Mutex::default(),
+            foreign: Mutex::new(vec![false; nodes.len()]),
+            nodes,
+            backlogs,
+            problems,
+            spec: spec.clone(),
+            slot: spec.slot_duration(),
+        }
+    }
+
+    /// Each beacon node, and whether it is usable.
+    pub fn states(&self) -> Vec<(&BeaconNode, bool)> {
+        self.nodes.iter().zip(self.standings.borrow().iter().map(|it| *it == Usable)).collect()
+    }
+
+    /// Why the node at this place in the list was last found unusable.
+    pub fn problem(&self, rank: usize) -> String {
+        self.problems.lock()[rank].clone()
+    }
+
+    pub(crate) fn note_problem(&self, rank: usize, error: &anyhow::Error) {
+        self.problems.lock()[rank] = format!("{error:#}");
+    }
+
+    pub(crate) fn note_foreign(&self, rank: usize, is_foreign: bool) {
+        self.foreign.lock()[rank] = is_foreign;
+    }
+
+    pub(crate) fn nodes(&self) -> &[BeaconNode] {
+        &self.nodes
+    }
+
+    /// The last word of the node that clients reach, or else of the first that has given any: it tells the time before
+    /// it is found usable.
+    fn last_progress(&self) -> Option<Syncing> {
+        let rank = first_asked(&self.standings.borrow(), Unusable);
+        let progress = self.progress.lock();
+        rank.map_or_else(|| progress.iter().find_map(|it| *it), |rank| progress[rank])
+    }
+
+    /// How many slots that node's head is behind. Many say 0 whenever they call themselves synced, so the slots that
+    /// have ended by `now` since its block count too.
+    pub fn sync_distance(&self, now: Slot) -> u64 {
+        let ended_since = |head: Slot| now.since(head.saturating_add(1)).unwrap_or(0);
+        self.last_progress().map_or(0, |it| it.sync_distance.max(ended_since(it.head_slot)))
+    }
+
+    /// Whether that node says that it cannot reach its execution client.
+    pub fn is_execution_offline(&self) -> bool {
+        self.last_progress().is_some_and(|it| it.el_offline)
+    }
+
+    pub(crate) fn note_progress(&self, rank: usize, syncing: &Syncing) {
+        self.progress.lock()[rank] = Some(*syncing);
+        self.heads[rank].send_if_modified(|head| std::mem::replace(head, syncing.head_slot) != *head);
+    }
+
+    pub(crate) fn note_deciders(&self, rank: usize, deciders: Vec<(Epoch, Hash256)>) {
+        self.deciders[rank].send_replace(deciders);
+    }
+
+    /// Whether one of them is a Sealcast node, as this one is.
+    pub fn has_sealcast_node(&self) -> bool {
+        self.nodes.iter().any(BeaconNode::is_sealcast)
+    }
+
+    pub(crate) fn followed(&self) -> Option<usize> {
+        first_asked(&self.standings.borrow(), Usable)
+    }
+
+    /// The one that is asked first: the followed one, or else one that is slow.
+    pub(crate) fn preferred(&self) -> Option<usize> {
+        first_asked(&self.standings.borrow(), Slow)
+    }
+
+    pub(crate) fn rank_of(&self, node: &BeaconNode) -> Option<usize> {
+        self.nodes.iter().position(|it| std::ptr::eq(it, node))
+    }
+
+    pub(crate) fn is_preferred(&self, node: &BeaconNode) -> bool {
+        self.preferred().is_some_and(|rank| std::ptr::eq(node, &self.nodes[rank]))
+    }
+
+    pub(crate) fn has_usable_beside(&self, rank: usize) -> bool {
+        self.standings.borrow().iter().enumerate().any(|(other, it)| *it == Usable && other != rank)
+    }
+
+    /// Whether another is usable, or would be without this one, as a slow one would that still gives values.
+    pub(crate) fn has_stand_in_for(&self, rank: usize, gives_values: impl Fn(usize) -> bool) -> bool {
+        let standings = self.standings.borrow().clone();
+        let will_do = |other| standings[other] >= if gives_values(other) { Slow } else { Crippled };
+        (0..standings.len()).any(|other| other != rank && will_do(other))
+    }
+
+    /// Whether another is usable, and has its execution client.
+    pub(crate) fn has_whole_beside(&self, rank: usize) -> bool {
+        let (standings, progress) = (self.standings.borrow().clone(), self.progress.lock());
+        let is_whole = |other: usize| progress[other].is_some_and(|it| !it.el_offline);
+        (0..standings.len()).any(|other| other != rank && standings[other] == Usable && is_whole(other))
+    }
+
+    pub(crate) fn standing(&self, rank: usize) -> Standing {
+        self.standings.borrow()[rank]
+    }
+
+    pub(crate) fn set_standing(&self, rank: usize, standing: Standing) {
+        let before = self.followed();
+        self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
+        if standing == Usable {
+            self.replay(rank);
+        } else if standing < Slow {
+            self.backlogs[rank].lock().note_outage();
+        }
+        if let Some(followed) = self.followed().filter(|now| Some(*now) != before) {
+            info!(beacon_node = %self.nodes[followed], "following");
+        }
+    }
+
+    /// Resolves once any beacon node is usable, or only slow.
+    pub async fn any_usable(&self) {
+        _ = self.standings.subscribe().wait_for(|all| first_asked(all, Slow).is_some()).await;
+    }
+
+    /// Resolves once another beacon node is asked first than now, or none.
+    pub fn failed_over(&self) -> impl Future<Output = ()> + use<> {
+        let (mut standings, preferred) = (self.standings.subscribe(), self.preferred());
+        async move { _ = standings.wait_for(|all| first_asked(all, Slow) != preferred).await }
+    }
+}

@@ -1,0 +1,42 @@
+//! A beacon node's reply that is no success, and what that says of the request.
+
+use std::collections::BTreeMap;
+
+use reqwest::StatusCode;
+
+use crate::secrets::Secrets;
+
+/// Of a refusal, which goes into the log.
+const MAX_MESSAGE_CHARS: usize = 300;
+
+#[derive(Debug, thiserror::Error)]
+#[error("it answered {status}: {message}")]
+pub(crate) struct Refused {
+    pub status: StatusCode,
+    message: String,
+    /// The items of a posted list that it names, each with its reason. If there are any, it has taken the others.
+    pub items: BTreeMap<usize, String>,
+}
+
+impl Refused {
+    pub(crate) fn read(status: StatusCode, body: &[u8], secrets: &Secrets) -> Self {
+        let shown = |text: &str| {
+            String::from_iter(secrets.blank(text).chars().take(MAX_MESSAGE_CHARS))
+                .replace(char::is_control, " ")
+        };
+        let item = |it: &serde_json::Value| {
+            let index = it["index"].as_u64().or_else(|| it["index"].as_str()?.parse().ok())?;
+            Some((index as usize, shown(it["message"].as_str().unwrap_or_default())))
+        };
+        let listed = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
+        // The standard says only of a 400 that the rest was taken.
+        let listed = listed["failures"].as_array().filter(|_| status == StatusCode::BAD_REQUEST);
+        let items = listed.and_then(|listed| listed.iter().map(item).collect()).unwrap_or_default();
+        Self { status, message: shown(&String::from_utf8_lossy(body)), items }
+    }
+}
+
+/// Such a refusal finds no fault with the request.
+pub(crate) fn is_busy(status: StatusCode) -> bool {
+    [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
+}
