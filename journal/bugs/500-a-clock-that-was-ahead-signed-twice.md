@@ -22,6 +22,8 @@ The others are at the ends of `late_reports.rs` and `time_poll.rs`.
 **Cost.** A majority of answers that is behind now silences a signer, as one that is ahead always could. For keystores that can be one peer, unless the node was told a time earlier in this boot that its clock bears out.
 After a reboot on the small side of a split, keystores need `keys confirm-time`. A healthy node sends no more datagrams.
 
+**What failed.** At first a built-in signer remembered for good that its node had once been alone. Every node seems so until its transport starts, so keystores that opened quickly could skip the wait. It was found by reading, and has no test.
+
 **What was not taken.** None of these was built.
 
 | option | why not |

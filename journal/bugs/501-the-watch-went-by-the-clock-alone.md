@@ -8,7 +8,7 @@ With one an hour ahead for a second, it stayed silent (all measured). And by the
 **Cause.** A key's first epoch was read from the clock once, when the key came.
 
 **Fix.** The watch keeps the monotonic moment at which a key came. At each look it works out the first epoch from the latest that the time can be, and forgets quiet epochs from before that.
-An epoch counts only once it has ended by the earliest time. A key that has passed is still asked about until it has signed a vote or a block, and is withheld if it is seen.
+An epoch counts only once it has ended by the earliest time. A key that has passed is still asked about until it has signed anything, and is withheld if it is seen. A client's aggregate counts too, since beacon nodes call a key live for it.
 
 **Tests.** The four in `manager/tests/watched.rs`.
 

@@ -44,7 +44,10 @@ impl<S: Scheme> Signer<S> {
     /// Takes more keys, which sign nothing new for a slot that they could have signed elsewhere. They have duties
     /// in the slots that are assigned from now on.
     pub fn add_keys(&mut self, keys: Vec<Key<S>>) -> Result<(), RecordError> {
-        self.enrol(&Vec::from_iter(keys.iter().map(Key::name)))?;
+        let names = Vec::from_iter(keys.iter().map(Key::name));
+        let vouched = self.ids_of(&names) & &self.vouched_ahead;
+        self.enrol(&names)?;
+        self.vouched |= vouched;
         self.keyring.add(keys, &mut self.record);
         Ok(())
     }
@@ -57,6 +60,7 @@ impl<S: Scheme> Signer<S> {
         let added = self.ids_of(keys) - self.keyring.ids();
         if !added.is_empty() {
             self.vouched -= &added;
+            self.vouched_ahead -= &added;
             self.arrivals.add(added, self.horizon.anew());
             self.keys_changed = true;
         }
@@ -112,18 +116,22 @@ impl<S: Scheme> Signer<S> {
         singles.sum::<u64>() > FEW_SINGLES as u64
     }
 
-    /// Those of these keys that it holds, and whose history has no vote or block from this epoch on.
+    /// Those of these keys that it holds, and that have given no sign of life from this epoch on.
     pub(crate) fn idle_since(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
-        let held = self.ids_of(keys) & self.keyring.ids();
-        let signed = self.record.export_of(&held, &[], &KeySet::new()).floors(None);
+        self.unrecorded_since(epoch, &((self.ids_of(keys) & self.keyring.ids()) - &self.used_by_a_client))
+    }
+
+    /// Those of these keys whose history has no vote or block from this epoch on.
+    pub(crate) fn unrecorded_since(&self, epoch: Epoch, keys: &KeySet) -> Vec<PublicKeyBytes> {
+        let signed = self.record.export_of(keys, &[], &KeySet::new()).floors(None);
         let is_idle = |key: &PublicKeyBytes| {
             let last = signed.of(key);
             last.target().max(last.block.map(|slot| self.spec.epoch_of(slot))) < Some(epoch)
         };
-        held.iter().filter_map(|key| self.record.name_of(key)).filter(is_idle).collect()
+        keys.iter().filter_map(|key| self.record.name_of(key)).filter(is_idle).collect()
     }
 
-    fn ids_of(&self, keys: &[PublicKeyBytes]) -> KeySet {
+    pub(crate) fn ids_of(&self, keys: &[PublicKeyBytes]) -> KeySet {
         keys.iter().filter_map(|key| self.record.id_of(key)).collect()
     }
 

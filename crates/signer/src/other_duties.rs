@@ -72,6 +72,7 @@ impl<S: Scheme> Signer<S> {
         root: Hash256,
     ) -> Result<S::Signature, Refusal> {
         let key = self.held(key)?;
+        self.used_by_a_client.insert(key);
         self.keyring.sign_root(key, root).ok_or(Refusal::UnknownValidator)
     }
 

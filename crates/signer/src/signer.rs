@@ -71,6 +71,10 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) arrivals: Arrivals,
     /// The keys whose record the operator has vouched for.
     pub(crate) vouched: KeySet,
+    /// The same for keys that are still watched for. It counts once they are added.
+    pub(crate) vouched_ahead: KeySet,
+    /// The keys that have signed something for a client that no record holds. Beacon nodes call them live for an aggregate.
+    pub(crate) used_by_a_client: KeySet,
     /// The keys that a [note](crate::stop) may name, which therefore cast nothing new before its `next_slot`.
     pub(crate) noted: Stop,
     /// Whether keys have come or gone since the host was last told.
@@ -123,6 +127,8 @@ impl<S: Scheme> Signer<S> {
             record,
             arrivals: Arrivals::default(),
             vouched: KeySet::new(),
+            vouched_ahead: KeySet::new(),
+            used_by_a_client: KeySet::new(),
             noted: Stop::default(),
             keys_changed: false,
             is_feed_silent: false,

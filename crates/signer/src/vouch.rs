@@ -2,21 +2,27 @@
 //!
 //! After a start, a signer votes only from a source that no forgotten vote can exceed (see `horizon.rs`). A chain that
 //! is not justifying never offers one, and needs its validators most. The operator may then vouch for the record, which
-//! alone decides what would surround.
+//! alone decides what would surround. The signer refuses that if its nodes know of a recent vote which the record lacks.
 //!
 //! A vouch is given to the running signer, and lives only in its memory. A flag could be left in a unit file, and
 //! would then vouch for a restored backup too. It travels as a file in the record's folder, so it needs no port, and
 //! whoever can give it could change the record anyway.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tracing::warn;
+use types::{Epoch, PublicKeyBytes};
 
+use crate::manager::Lookout;
 use crate::service::Mailbox;
 use crate::{RecordError, Scheme, Signer, record_dir};
 
@@ -24,6 +30,17 @@ const REQUEST_FILE: &str = "vouch";
 const ANSWER_FILE: &str = "vouch-answer";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the nodes have to show a vote that the record lacks.
+const CHECK_FOR: Duration = Duration::from_secs(2);
+/// They are asked about so many epochs up to the signer's start, and as many up to now.
+const EPOCHS_CHECKED: u64 = 8;
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    #[serde(flatten)]
+    vouched: Vouched,
+    refusal: Option<String>,
+}
 
 /// How many of a signer's keys a vouch covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,10 +54,36 @@ pub struct Vouched {
 impl<S: Scheme> Signer<S> {
     /// Takes the operator's word that the record holds the latest vote of each key that it now has.
     pub fn vouch(&mut self) -> Result<Vouched, RecordError> {
+        self.vouch_with(&[])
+    }
+
+    /// The same for `watched` keys too, which it will be given later.
+    fn vouch_with(&mut self, watched: &[PublicKeyBytes]) -> Result<Vouched, RecordError> {
         self.load()?;
         let held = self.keyring.ids();
         self.vouched = &held & self.record.vouchable();
-        Ok(Vouched { covered: self.vouched.len(), without_votes: held.len() - self.vouched.len() })
+        self.vouched_ahead = (self.ids_of(watched) - &held) & self.record.vouchable();
+        let all = held.len() + watched.len() as u64 - held.intersection_len(&self.ids_of(watched));
+        let covered = self.vouched.len() + self.vouched_ahead.len();
+        Ok(Vouched { covered, without_votes: all - covered })
+    }
+
+    /// Recent epochs, each with the keys that cannot have voted in it if the record is current.
+    fn silent_by_the_record(
+        &mut self,
+        watched: &[PublicKeyBytes],
+    ) -> Result<Vec<(Epoch, Vec<PublicKeyBytes>)>, RecordError> {
+        self.load()?;
+        let keys = (self.keyring.ids() | self.ids_of(watched)) & self.record.vouchable();
+        let now = self.spec.slot_at(self.horizon.time().latest).map(|slot| self.spec.epoch_of(slot));
+        let (start, unused) =
+            (self.horizon.earlier_lives().map(|it| it.target), &keys - &self.used_by_a_client);
+        let keys_in = |epoch| if Some(epoch) < start { &keys } else { &unused };
+        let ends = start.into_iter().chain(now);
+        let epochs =
+            BTreeSet::from_iter(ends.flat_map(|last| last.saturating_sub(EPOCHS_CHECKED - 1)..=last));
+        let silent = epochs.into_iter().map(|epoch| (epoch, self.unrecorded_since(epoch, keys_in(epoch))));
+        Ok(silent.filter(|(_, keys)| !keys.is_empty()).collect())
     }
 }
 
@@ -51,9 +94,11 @@ pub fn give(data_dir: &Path) -> Result<Vouched> {
     asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
     let began = Instant::now();
     while began.elapsed() < TIMEOUT {
-        if let Some(vouched) = fs::read(&answer).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
-            remove(&answer)?;
-            return Ok(vouched);
+        // It stays, for another command that may be waiting too.
+        if let Some(Answer { vouched, refusal }) =
+            fs::read(&answer).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok())
+        {
+            return refusal.map_or(Ok(vouched), |why| bail!(why));
         }
         std::thread::sleep(LOOK_EVERY / 10);
     }
@@ -84,29 +129,53 @@ impl Inbox {
         Ok(Inbox(request))
     }
 
-    /// Never returns.
-    pub(crate) async fn serve(self, signer: Mailbox) {
+    /// Never returns. `watched` gives the keys that are still watched for.
+    pub(crate) async fn serve<W: Future<Output = Vec<PublicKeyBytes>>>(
+        self,
+        signer: &Mailbox,
+        watched: impl Fn() -> W,
+        lookout: &impl Lookout,
+    ) {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let (request, signer) = (self.0.clone(), signer.clone());
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || take(&request, &signer)).await {
+            let taken = async {
+                let (request, file) = (self.0.clone(), self.0.with_file_name(ANSWER_FILE));
+                if spawn_blocking(move || if request.exists() { remove(&request) } else { Ok(false) })
+                    .await??
+                {
+                    let answer = serde_json::to_vec(&take(signer, watched().await, lookout).await?)?;
+                    spawn_blocking(move || fs::write(file, answer)).await??;
+                }
+                anyhow::Ok(())
+            };
+            if let Err(error) = taken.await {
                 warn!(error = format!("{error:#}"), "cannot take a vouch");
             }
         }
     }
 }
 
-fn take(request: &Path, signer: &Mailbox) -> Result<()> {
-    if request.exists() && remove(request)? {
-        let vouched = signer.call(Signer::vouch)??;
-        let Vouched { covered, without_votes } = vouched;
-        warn!(
-            covered,
-            without_votes, "the operator vouches that the record is current, until this signer stops"
-        );
-        fs::write(request.with_file_name(ANSWER_FILE), serde_json::to_vec(&vouched)?)?;
+async fn take(signer: &Mailbox, watched: Vec<PublicKeyBytes>, lookout: &impl Lookout) -> Result<Answer> {
+    let keys = watched.clone();
+    let silent = signer.ask(move |signer| signer.silent_by_the_record(&keys)).await??;
+    let mut asking = Vec::new();
+    for (epoch, keys) in &silent {
+        asking.push(async move {
+            Some((*epoch, *timeout(CHECK_FOR, lookout.voters(*epoch, keys)).await.ok()?.ok()?.first()?))
+        });
     }
-    Ok(())
+    if let Some((epoch, key)) = join_all(asking).await.into_iter().flatten().next_back() {
+        let why = format!(
+            "the key {key} voted in epoch {epoch}, and the record lacks that vote, so it cannot be vouched for; stop any \
+             other signer of these keys, and wait for the chain to justify or import their current history"
+        );
+        warn!(why, "refused a vouch");
+        return Ok(Answer { vouched: Vouched::default(), refusal: Some(why) });
+    }
+    let vouched = signer.ask(move |signer| signer.vouch_with(&watched)).await??;
+    let Vouched { covered, without_votes } = vouched;
+    warn!(covered, without_votes, "the operator vouches that the record is current, until this signer stops");
+    Ok(Answer { vouched, refusal: None })
 }
 
 /// Returns whether it was there.

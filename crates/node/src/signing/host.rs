@@ -173,9 +173,12 @@ impl Host for NodeHost {
     fn peers_time(&mut self, monotonic: &signer::Clock<Monotonic>) -> Option<Vec<PeersWord>> {
         let (asked_at, told) = (monotonic(), self.node.peers_clocks());
         let word = told.told().map(|clocks| clocks.word(asked_at..monotonic(), self.has_keystores));
-        // A signer that began on a roster of one goes on when that gains a node which is not up yet.
-        self.is_time_told |= !told.holds_up(self.has_keystores);
-        self.is_time_told.then(|| Vec::from_iter(word))
+        // A signer that began on a roster of one goes on when that gains a node which is not up yet. Until the node has a
+        // slot's view, it may only seem alone because its transport has not started.
+        let is_told = self.is_time_told || !told.holds_up(self.has_keystores);
+        let has_view = || self.node.current_slot().and_then(|slot| self.node.view(slot)).is_some();
+        self.is_time_told = self.is_time_told || (is_told && has_view());
+        is_told.then(|| Vec::from_iter(word))
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {

@@ -116,8 +116,8 @@ impl KeyManager {
             serve,
             copy_history(&keys, &signer),
             hold_folder(&keys, &signer),
-            self.watch.keep(&keys, &signer, lookout),
-            self.vouches.serve(signer.clone())
+            self.watch.keep(&keys, &signer, &lookout),
+            self.vouches.serve(&signer, || async { keys.lock().await.watched(|_| true) }, &lookout)
         );
         std::future::pending().await
     }

@@ -62,7 +62,7 @@ impl Watch {
     }
 
     /// Looks at each epoch as it ends. It returns only if there is no watch.
-    pub(super) async fn keep(&self, keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox, lookout: impl Lookout) {
+    pub(super) async fn keep(&self, keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox, lookout: &impl Lookout) {
         if self.epochs == 0 {
             return;
         }
@@ -75,8 +75,8 @@ impl Watch {
                 continue;
             };
             let mut look = async || {
-                let again = look_again(epoch, keys, signer, &lookout, &mut passed).await;
-                passed.entry(epoch + 1).or_default().extend(self.look(epoch, keys, signer, &lookout).await?);
+                let again = look_again(epoch, keys, signer, lookout, &mut passed).await;
+                passed.entry(epoch + 1).or_default().extend(self.look(epoch, keys, signer, lookout).await?);
                 again
             };
             let mut looked = look().await;
@@ -151,7 +151,10 @@ async fn look_again(
     if waiting.is_empty() {
         return Ok(());
     }
-    let seen = lookout.voters(epoch, &waiting).await?;
+    let seen = match lookout.voters(epoch, &waiting).await {
+        Err(error) if error.is::<Blind>() => return Ok(()),
+        seen => seen?,
+    };
     if !seen.is_empty() {
         let mut keys = keys.lock().await;
         let stopped = signer.ask(move |signer| signer.drop_keys(&waiting)).await?;

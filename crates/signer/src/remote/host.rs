@@ -18,7 +18,7 @@ use types::{
 };
 
 use super::client::Announcement;
-use super::metrics::Metrics;
+use super::metrics::{Metrics, NO_HEAD};
 use crate::worker::Host;
 use crate::{
     Backing, Ballot, Clock, Duty, Key, Latest, Membership, PeersClocks, PeersTime, PeersWord, Progress,
@@ -380,6 +380,18 @@ impl Host for RemoteHost {
             slot = slot.0,
             votes, "the slot ended before its votes were signed; look for a slow disk or a lack of CPU"
         );
+    }
+
+    fn had_no_turn(&mut self, slot: Slot, signer: &Signer) {
+        // Without duties, a slot's share of the keys is the best guess.
+        let votes = (signer.public_keys().count() as u64).div_ceil(signer.spec.slots_per_epoch);
+        if votes > 0 {
+            self.metrics.not_signed(NO_HEAD).inc_by(votes);
+            warn!(
+                slot = slot.0,
+                "no node gave the duties and the head of this slot; check this machine's clock, and the nodes' chain"
+            );
+        }
     }
 
     fn keys_changed(&mut self, signer: &Signer) {

@@ -20,6 +20,9 @@ use crate::signing_api::SigningApi;
 /// Whoever reads metrics shows no token, and so is a stranger.
 const CONNECTIONS: usize = 64;
 
+/// The reason for votes that the signer was never asked for.
+pub(super) const NO_HEAD: &str = "no_head";
+
 type ByReason = Family<[(&'static str, &'static str); 1], Counter>;
 type ByNode<M> = Family<[(&'static str, String); 1], M>;
 
@@ -77,7 +80,7 @@ impl Metrics {
             registry,
         };
         // A counter that first appears at 1 shows no increase.
-        Refusal::VARIANTS.iter().for_each(|reason| drop(metrics.not_signed(reason)));
+        Refusal::VARIANTS.iter().chain([&NO_HEAD]).for_each(|reason| drop(metrics.not_signed(reason)));
         metrics
     }
 

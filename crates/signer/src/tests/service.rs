@@ -238,6 +238,48 @@ fn while_the_peers_are_asked_recorded_batches_go_out_whole_and_nothing_new_does(
     }
 }
 
+/// A host in this slot, with no duties or heads. It passes on the slots in which the signer had no turn.
+pub(super) struct Elsewhen(pub Slot, pub Sender<Slot>);
+
+impl Host for Elsewhen {
+    fn progress(&mut self) -> Option<Progress> {
+        Some(Progress { slot: Some(self.0), ..Progress::default() })
+    }
+
+    fn had_no_turn(&mut self, slot: Slot, _: &Signer) {
+        self.1.send(slot).unwrap();
+    }
+
+    fn duties(&mut self, _: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        None
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        None
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {}
+    fn submit(&mut self, _: &AttestationData, _: Vec<Ballot>, _: Duration) {}
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+    fn missed(&mut self, _: Slot, _: u64) {}
+    fn synced(&mut self, _: Duration) {}
+}
+
+#[test]
+fn slots_that_pass_with_no_duties_or_head_are_reported_from_the_third_on() {
+    let (rig, (told, heard)) = (Rig::new(), channel());
+    let mut worker = Worker::new(
+        rig.start_in(Slot(5), 0),
+        Routine { batches: true, script: None },
+        Elsewhen(Slot(50), told),
+    );
+    for slot in 5..10 {
+        rig.set_clock(Slot(slot), 0);
+        while worker.step().is_none() {}
+    }
+    assert_eq!(Vec::from_iter(heard.try_iter()), [Slot(7), Slot(8)]);
+}
+
 /// A record that is not read until the test says so.
 struct Stalled(FileStore, Receiver<()>);
 

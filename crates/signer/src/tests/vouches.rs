@@ -4,6 +4,8 @@ use std::fs;
 
 use serde_json::json;
 
+use types::PublicKeyBytes;
+
 use super::*;
 use crate::vouch::{Inbox, Vouched};
 
@@ -166,4 +168,61 @@ fn a_vouch_that_was_taken_and_not_answered_is_not_said_to_have_failed() {
         (giving.join().unwrap(), was_taken)
     });
     assert_eq!(error.contains("may be in force"), was_taken, "{error}");
+}
+
+/// A node that has seen every key vote in this epoch, and in no other.
+struct SawIn(types::Epoch);
+
+impl manager::Lookout for SawIn {
+    async fn voters(
+        &self,
+        epoch: types::Epoch,
+        keys: &[PublicKeyBytes],
+    ) -> anyhow::Result<Vec<PublicKeyBytes>> {
+        Ok(if epoch == self.0 { keys.into() } else { Vec::new() })
+    }
+}
+
+/// The record ends with a vote in slot 10. Vouches through the folder while the only key is watched for, and then adds it.
+/// Returns the answer, and whether the key is vouched for.
+async fn vouch_during_a_watch(lookout: SawIn) -> (anyhow::Result<Vouched>, bool) {
+    let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)));
+    assert_eq!(rig.refused(&mut rig.start_in(Slot(8), 0), Slot(10), &ALL), []);
+    rig.set_clock(Slot(13), 0);
+    let (routine, (told, _heard)) =
+        (worker::Routine { batches: false, script: None }, std::sync::mpsc::channel());
+    let service = crate::service::Service::start(rig.open_with(&[]).unwrap(), routine, |_| {
+        service::Elsewhen(Slot(13), told)
+    })
+    .unwrap();
+    let (dir, name) = (rig.dir.path().to_owned(), key.name());
+    std::fs::create_dir(record_dir(&dir)).unwrap();
+    let inbox = vouch::Inbox::open(&dir).unwrap();
+    let answer = tokio::select! {
+        () = inbox.serve(service.mailbox(), || async { vec![name] }, &lookout) => unreachable!("it never returns"),
+        answer = tokio::task::spawn_blocking(move || vouch::give(&dir)) => answer.unwrap(),
+    };
+    let add = move |signer: &mut Signer| signer.add_keys(vec![key]).map(|()| !signer.vouched.is_empty());
+    (answer, service.mailbox().ask(add).await.unwrap().unwrap())
+}
+
+#[tokio::test]
+async fn a_vouch_covers_a_key_that_is_still_watched_for() {
+    let (answer, is_vouched) = vouch_during_a_watch(SawIn(10)).await;
+    assert_eq!((answer.unwrap(), is_vouched), (Vouched { covered: 1, without_votes: 0 }, true));
+}
+
+#[tokio::test]
+async fn a_vouch_is_refused_if_a_node_has_seen_a_vote_that_the_record_lacks() {
+    let (answer, is_vouched) = vouch_during_a_watch(SawIn(12)).await;
+    assert!(answer.unwrap_err().to_string().contains("voted in epoch 12") && !is_vouched);
+}
+
+#[test]
+fn a_key_that_may_have_aggregated_for_a_client_is_not_taken_for_idle() {
+    let (rig, key) = (Rig::new(), Key::from(SecretKey::interop(0)).name());
+    let mut signer = rig.start_in(Slot(8), 0);
+    assert_eq!(signer.idle_since(8, &[key]), [key]);
+    signer.sign_unslashable(&key, Default::default()).unwrap();
+    assert_eq!(signer.idle_since(8, &[key]), []);
 }

@@ -21,6 +21,7 @@ struct Saw(Range<Epoch>);
 
 impl Lookout for Saw {
     async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        ensure!(epoch < 18_000, "it has not ended");
         Ok(if self.0.contains(&epoch) { keys.into() } else { Vec::new() })
     }
 }
