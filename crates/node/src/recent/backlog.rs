@@ -45,6 +45,14 @@ impl<T> Queue<T> {
         self.edit(|items| items.push_back((slot, item)));
     }
 
+    /// The same, but a slot takes one place however many parts come. `join` is given the newer first.
+    pub(super) fn add(&self, slot: Slot, item: T, join: impl FnOnce(T, &T) -> T) {
+        self.edit(|items| match items.iter_mut().rfind(|(of, _)| *of == slot) {
+            Some((_, waiting)) => *waiting = join(item, waiting),
+            None => items.push_back((slot, item)),
+        });
+    }
+
     /// Stops at the first that fails, and keeps it for the next try unless its file can take no more.
     pub(super) fn write(&self, mut write: impl FnMut(Slot, &T) -> io::Result<()>) -> io::Result<()> {
         while let Some((slot, item)) = self.edit(VecDeque::pop_front) {
@@ -64,15 +72,5 @@ impl<T> Queue<T> {
             items.pop_front();
         }
         outcome
-    }
-}
-
-impl Queue<RoaringBitmap> {
-    /// Each epoch takes one place, however many lots its names come in.
-    pub(super) fn add(&self, slot: Slot, names: &RoaringBitmap) {
-        self.edit(|items| match items.iter_mut().find(|(of, _)| *of == slot) {
-            Some((_, waiting)) => *waiting |= names,
-            None => items.push_back((slot, names.clone())),
-        });
     }
 }

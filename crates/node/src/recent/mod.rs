@@ -154,13 +154,13 @@ impl Recent {
 
     /// More validators whose votes have entered here, in the epoch that begins with this slot. Never waits.
     pub(crate) fn keep_names(&self, slot: Slot, names: &RoaringBitmap) {
-        self.desk.backlog.names.add(slot, names);
+        self.desk.backlog.names.add(slot, names.clone(), |new, old| new | old);
         self.wake();
     }
 
     /// A slot's final result. Never waits.
     pub(crate) fn keep_slot(&self, slot: Slot, ended: Ended) {
-        self.desk.backlog.slots.push(slot, ended);
+        self.desk.backlog.slots.add(slot, ended, |new, old| new.and(old.clone()));
         self.wake_for_readers();
     }
 

@@ -65,7 +65,7 @@ impl Served {
         let at = self.0.iter().position(|it| (it.slot, it.committees) == (slot, committees));
         let at = at.unwrap_or_else(|| {
             if self.0.len() == SLOTS {
-                self.0.pop_front();
+                self.0.remove(self.0.iter().position(|it| it.unwritten.is_empty()).unwrap_or(0));
             }
             let (list, unwritten) = Default::default();
             self.0.push_back(OfSlot { slot, committees, list, unwritten, changes_bytes: 0 });
