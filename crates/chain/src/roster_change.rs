@@ -1,6 +1,7 @@
 //! A `[[change]]` of a network file: what happens to the roster, and to who runs which validator, at one epoch.
 
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use types::Epoch;
 
 use crate::{Extensions, NumberedNode, OperatorRun, Roster};
@@ -26,6 +27,28 @@ impl RosterChange {
     /// Those of `changes`, which are in order, that have taken effect by `epoch`.
     pub fn in_force(changes: &[RosterChange], epoch: Epoch) -> &[RosterChange] {
         &changes[..changes.partition_point(|change| change.epoch <= epoch)]
+    }
+
+    /// Whether a file that has `whole` could read as this one, if it is cut off within that change.
+    pub(crate) fn is_start_of(&self, whole: &Self) -> bool {
+        // A key that has its default is not written, so one that was cut off is absent here too.
+        let is_cut_from = |entry: &NumberedNode, whole: &NumberedNode| {
+            let (entry, whole) = (json!(entry), json!(whole));
+            let mut keys = entry.as_object().into_iter().flatten();
+            keys.all(|(key, value)| whole[key].to_string().starts_with(&value.to_string()))
+        };
+        let has_its_first_nodes = self.nodes.split_last().is_none_or(|(last, before)| {
+            whole.nodes.starts_with(before)
+                && whole.nodes.get(before.len()).is_some_and(|it| is_cut_from(last, it))
+        });
+        has_its_first_nodes
+            && (self.operators == whole.operators || (self.operators.is_empty() && self.nodes.is_empty()))
+            && self.extensions.iter().all(|(name, text)| whole.extensions.get(name) == Some(text))
+    }
+
+    /// Whether it has nothing but its epoch.
+    pub(crate) fn is_empty(&self) -> bool {
+        *self == Self { epoch: self.epoch, ..Self::default() }
     }
 
     /// Makes the roster that follows this change from the one before it. The change must have been checked.

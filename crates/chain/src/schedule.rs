@@ -33,7 +33,7 @@ impl RosterSchedule {
         lock(&self.network).clone()
     }
 
-    /// Takes a new version of the file, unless it differs in more than upgrades, added changes and those that are still to come.
+    /// Takes a new version of the file, unless it differs in more than upgrades, additions and changes that are still to come.
     /// `begun` is the latest epoch that the node may have prepared. Returns the epochs of the changes that are new.
     pub fn update(&self, mut new: Network, begun: Epoch) -> Result<Vec<Epoch>, String> {
         let mut held = lock(&self.network);
@@ -48,7 +48,15 @@ impl RosterSchedule {
                     .into(),
             );
         }
-        let is_kept = |&epoch: &Epoch| of_epoch(&new, epoch).starts_with(of_epoch(&held, epoch));
+        // The held version may have been read while it was being copied, and so end within its last change.
+        let is_last = |change| held.changes.last().is_some_and(|last| std::ptr::eq(last, change));
+        let is_kept = |&epoch: &Epoch| {
+            let mut new = of_epoch(&new, epoch).iter();
+            of_epoch(&held, epoch).iter().all(|old| match new.next() {
+                Some(new) => old == new || (is_last(old) && old.is_start_of(new)),
+                None => is_last(old) && old.is_empty(),
+            })
+        };
         if let Some(lost) = epochs(&held).find(|epoch| *epoch <= begun && !is_kept(epoch)) {
             return Err(format!(
                 "it alters or drops the change of epoch {lost}, which has taken effect here. If the other nodes run \

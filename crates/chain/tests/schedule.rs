@@ -120,3 +120,16 @@ fn a_node_joins_with_the_last_entry_that_its_epoch_gives_it() {
     let entry = network.entry_of(&PeerId::from_bytes(&[0, 1, 2]).unwrap(), 5);
     assert_eq!(entry.unwrap().port(), Some(9001));
 }
+
+#[test]
+fn a_file_that_was_read_half_copied_is_taken_once_it_is_whole() {
+    let text =
+        join(10) + &node("change.node", 3, 3, "region = 'eu'\nstake = 57\nreachable = false") + &leave(11, 0);
+    let whole = parse(&text).unwrap();
+    for part in (0..text.len()).filter_map(|cut| parse(&text[..cut]).ok()) {
+        let schedule = RosterSchedule::new(parse("").unwrap());
+        schedule.update(part.clone(), 12).unwrap();
+        assert_eq!(schedule.update(whole.clone(), 12).err(), None, "after {:?}", part.changes);
+        assert_eq!(*schedule.network(), whole);
+    }
+}
