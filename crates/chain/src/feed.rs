@@ -67,6 +67,11 @@ pub trait Feed: Send + Sync + 'static {
     fn head(&self, slot: Slot) -> Option<AttestationData> {
         self.values(slot).into_iter().next()
     }
+
+    /// The head for a Sealcast signer, which votes at once. It differs where the chain gave a second before the signer looked.
+    fn first_head(&self, slot: Slot) -> Option<AttestationData> {
+        self.head(slot)
+    }
 }
 
 /// The `[development]` table of a network file: a chain without blocks, which every node computes alone.

@@ -14,6 +14,8 @@ use crate::{PeerId, Roster, RosterNode};
 
 /// Of a record as JSON. Every node keeps it for good.
 const LONGEST: usize = 1 << 10;
+/// Why the last node may not leave.
+pub(crate) const NO_NODE_LEFT: &str = "no node would be left";
 
 /// One item of an epoch's `nodes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,7 +125,7 @@ fn refuse_clashes(
             break;
         }
         if !sieve.refused.contains_key(at) {
-            sieve.refuse_latest(&node.peer_id, "no node would be left".into());
+            sieve.refuse_latest(&node.peer_id, NO_NODE_LEFT.into());
         }
     }
     sieve.refused

@@ -11,6 +11,7 @@ use types::{Epoch, Homes, NodeId, Spec, ValidatorIndex};
 use super::error::{FeedError, invalid};
 use super::premises::{Genesis, Premises};
 use super::update::{EpochUpdate, Joiner, Move, StakeChange};
+use crate::listing::NO_NODE_LEFT;
 use crate::upgrade::check_wire;
 use crate::{
     Deposit, EpochInfo, Extensions, NodeRecord, PeerId, Registry, RegistryError, Roster, RosterNode, Upgrade,
@@ -77,21 +78,25 @@ pub(super) struct Checked {
     pub(super) refused: Vec<Refused>,
 }
 
-impl Change {
-    /// Checks all of an update, on top of the epoch `before`. That takes a millisecond for each deposit.
-    pub(super) fn check(
-        update: &EpochUpdate,
-        digest: Hash256,
-        spec: &Spec,
-        genesis: &Genesis,
-        before: &EpochInfo,
-    ) -> Result<Checked, FeedError> {
-        update.upgrade.map_or(Ok(()), |upgrade| check_upgrade(upgrade, update.epoch))?;
-        let (nodes, bad_nodes) = NodeRecord::sift(&update.nodes, &before.roster, spec);
+/// An update's records and operators, parted into those that the roster takes and those that it does not.
+pub(super) struct Sifted {
+    nodes: Vec<RosterNode>,
+    deposits: Vec<DepositRun>,
+    moves: Vec<Move>,
+    pub(super) refused: Vec<Refused>,
+    /// The refused records that some other roster would take.
+    well_formed: Vec<RosterNode>,
+    /// The operators that it does not list.
+    left_out: BTreeSet<PeerId>,
+}
+
+impl Sifted {
+    pub(super) fn new(update: &EpochUpdate, spec: &Spec, before: &Arc<Roster>) -> Self {
+        let (nodes, bad_nodes) = NodeRecord::sift(&update.nodes, before, spec);
         let well_formed = Vec::from_iter(bad_nodes.keys().filter_map(|at| update.nodes[*at].entry(spec)));
         let refusal = |(at, message)| Refused { field: format!("nodes[{at}]"), message };
         let mut refused = Vec::from_iter(bad_nodes.into_iter().map(refusal));
-        let mut roster = before.roster.clone();
+        let mut roster = before.clone();
         upsert(&mut roster, &nodes);
         let mut left_out = BTreeSet::new();
         // The chain may believe that a node whose record was refused is listed.
@@ -114,6 +119,22 @@ impl Change {
         }
         let moves = update.moves.iter().enumerate().filter(|(at, it)| is_listed("moves", *at, it.operator));
         let moves = moves.map(|(_, it)| it.clone()).collect();
+        Self { nodes, deposits, moves, refused, well_formed, left_out }
+    }
+}
+
+impl Change {
+    /// Checks all of an update, on top of the epoch `before`. That takes a millisecond for each deposit.
+    pub(super) fn check(
+        update: &EpochUpdate,
+        digest: Hash256,
+        spec: &Spec,
+        genesis: &Genesis,
+        before: &EpochInfo,
+    ) -> Result<Checked, FeedError> {
+        update.upgrade.map_or(Ok(()), |upgrade| check_upgrade(upgrade, update.epoch))?;
+        let Sifted { nodes, deposits, moves, refused, well_formed, left_out } =
+            Sifted::new(update, spec, &before.roster);
         let change = Change {
             premises: Premises::new(genesis, &nodes, &well_formed, left_out),
             epoch: update.epoch,
@@ -156,7 +177,25 @@ impl Change {
                 "they and the operators were checked against other [[node]] entries",
             ));
         }
-        self.apply(spec, info, |_, _| Ok(()))
+        let has_a_node = |info: &EpochInfo| info.roster.active().next().is_some();
+        let had_a_node = has_a_node(info);
+        let moved = self.apply(spec, info, |_, _| Ok(()))?;
+        if had_a_node && !has_a_node(info) { Err(invalid("nodes", NO_NODE_LEFT)) } else { Ok(moved) }
+    }
+
+    /// How many of its update's [refusable parts](EpochUpdate::refusable_parts) it has.
+    pub(super) fn parts_taken(&self) -> usize {
+        let with_operator = self.deposits.iter().filter(|run| run.operator.is_some());
+        self.nodes.len() + self.moves.len() + with_operator.map(|run| run.count).sum::<usize>()
+    }
+
+    /// Whether it lacks a record that some other roster would take.
+    pub(super) fn left_out_a_node(&self) -> bool {
+        self.premises.has_refused_records()
+    }
+
+    pub(super) fn apply_to_roster(&self, roster: &mut Arc<Roster>) {
+        upsert(roster, &self.nodes);
     }
 
     /// What it does not change stays shared, and what nobody shares is changed in place.

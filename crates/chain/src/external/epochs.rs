@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tree_hash::Hash256;
 use types::{Epoch, NodeId, ValidatorIndex};
 
-use super::change::{Change, Moved, Refused};
+use super::change::{Change, Moved};
 use super::error::FeedError;
 use super::log::Position;
 use super::update::EpochUpdate;
@@ -31,6 +31,7 @@ pub(super) struct Epochs {
 struct Mark {
     epoch: Epoch,
     digest: Hash256,
+    parts_taken: usize,
     log: LogPrefix,
     boot_hash: Hash256,
 }
@@ -39,7 +40,6 @@ pub(super) struct Held {
     pub(super) info: EpochInfo,
     /// Of its update.
     pub(super) digest: Hash256,
-    pub(super) refused: Vec<Refused>,
     /// Its update, if that has no changes, and so is not in the log.
     pub(super) plain: Option<EpochUpdate>,
 }
@@ -58,7 +58,13 @@ impl Epochs {
     pub(super) fn note(&mut self, change: &Change, end: Position, moved: Moved) {
         let log = end.prefix();
         let boot_hash = Manifest { network: self.network_digest, changes: Some(log) }.hash();
-        self.changes.push(Mark { epoch: change.epoch, digest: change.digest, log, boot_hash });
+        self.changes.push(Mark {
+            epoch: change.epoch,
+            digest: change.digest,
+            parts_taken: change.parts_taken(),
+            log,
+            boot_hash,
+        });
         self.end = end;
         if let Some(upgrade) = change.upgrade {
             self.upgrades.retain(|begun| begun.epoch < change.epoch);
@@ -79,6 +85,13 @@ impl Epochs {
     /// How many changes have taken effect before `epoch`.
     pub(super) fn changes_before(&self, epoch: Epoch) -> usize {
         self.changes.partition_point(|it| it.epoch < epoch)
+    }
+
+    /// Whether a part of this update, which has been taken, was left out.
+    pub(super) fn lacks_a_part_of(&self, update: &EpochUpdate) -> bool {
+        self.changes
+            .get(self.changes_before(update.epoch))
+            .is_some_and(|it| it.parts_taken < update.refusable_parts())
     }
 
     /// The boot hash after so many changes.

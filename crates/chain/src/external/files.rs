@@ -1,9 +1,11 @@
-//! The feed's JSON files: the latest seeds and values for a quick restart, and the changes that earlier releases saved.
+//! The feed's JSON files: the latest seeds and values, notes on the log, and the changes that earlier releases saved.
 //!
 //! The chain can always send any of it again, so a file that is missing or damaged is only a gap to be filled. Each
 //! begins with the hash of the rest, so that damage shows. Those of older releases have none.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io};
 
 use serde::de::DeserializeOwned;
@@ -11,28 +13,34 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tracing::warn;
 use tree_hash::Hash256;
+use types::Epoch;
 
 use super::update::{EpochUpdate, SlotUpdate};
-use crate::disk::make_unsynced;
+use crate::PeerId;
+use crate::disk::{Draft, make_unsynced, sync_above, sync_folder};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Recent {
-    /// Only those without changes.
+    /// Only earlier releases kept epochs here.
     pub epochs: Vec<EpochUpdate>,
+    /// To be taken in this order.
     pub slots: Vec<SlotUpdate>,
 }
 
 #[derive(Debug)]
-pub(super) struct Files(PathBuf);
+pub(super) struct Files {
+    folder: PathBuf,
+    is_folder_synced: AtomicBool,
+}
 
 impl Files {
     pub(super) fn new(dir: &Path) -> io::Result<Self> {
-        make_unsynced(dir, 0o777).map(|()| Files(dir.into()))
+        make_unsynced(dir, 0o777).map(|()| Files { folder: dir.into(), is_folder_synced: false.into() })
     }
 
     /// The changes that were saved in a file each, from number `first` up to the first that cannot be read.
     pub(super) fn changes_from(&self, first: usize) -> impl Iterator<Item = EpochUpdate> {
-        (first..).map(|number| self.0.join(format!("change-{number:06}.json"))).map_while(|path| {
+        (first..).map(|number| self.folder.join(format!("change-{number:06}.json"))).map_while(|path| {
             let change = read(&path);
             if change.is_none() && path.exists() {
                 warn!(file = %path.display(), "a saved change cannot be read; the chain must send it again, and all later ones");
@@ -41,15 +49,54 @@ impl Files {
         })
     }
 
-    pub(super) fn recent(&self) -> Recent {
-        read(&self.0.join("recent.json")).unwrap_or_default()
+    /// The held epochs that have no changes, and so are not in the log.
+    pub(super) fn plain_epochs(&self) -> Vec<EpochUpdate> {
+        read(&self.folder.join("epochs.json")).unwrap_or_default()
     }
 
-    /// Not synced: the signer is using the disk at this moment, and losing it costs only a resend.
+    pub(super) fn save_plain_epochs(&self, epochs: &[EpochUpdate]) -> io::Result<()> {
+        self.save(&self.folder.join("epochs.json"), &epochs)
+    }
+
+    /// The network file's active nodes when the change of this epoch was checked, if that kept the last node from leaving.
+    /// It is not in the log, whose bytes must be the same under every release.
+    pub(super) fn last_node_premise(&self, epoch: Epoch) -> Option<BTreeSet<PeerId>> {
+        read(&self.last_node_path(epoch))?
+    }
+
+    pub(super) fn save_last_node_premise(
+        &self,
+        epoch: Epoch,
+        active: Option<BTreeSet<PeerId>>,
+    ) -> io::Result<()> {
+        let path = self.last_node_path(epoch);
+        if active.is_some() || path.exists() { self.save(&path, &active) } else { Ok(()) }
+    }
+
+    fn last_node_path(&self, epoch: Epoch) -> PathBuf {
+        self.folder.join(format!("last-node-{epoch}.json"))
+    }
+
+    fn save(&self, path: &Path, data: &impl Serialize) -> io::Result<()> {
+        Draft::named(&path.with_extension("draft"), path, 0o666)?
+            .with(&hashed(data)?)?
+            .replace(sync_folder)?;
+        if !self.is_folder_synced.load(Ordering::Relaxed) {
+            sync_above(&self.folder)?;
+            self.is_folder_synced.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    pub(super) fn recent(&self) -> Recent {
+        read(&self.folder.join("recent.json")).unwrap_or_default()
+    }
+
+    /// Not synced: the signer is using the disk at this moment, and the chain posts the running slot again anyway.
     pub(super) fn save_recent(&self, recent: &Recent) -> io::Result<()> {
-        let draft = self.0.join("recent.draft");
+        let draft = self.folder.join("recent.draft");
         fs::write(&draft, hashed(recent)?)?;
-        fs::rename(draft, self.0.join("recent.json"))
+        fs::rename(draft, self.folder.join("recent.json"))
     }
 }
 

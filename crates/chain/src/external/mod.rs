@@ -14,8 +14,9 @@ mod present;
 #[cfg(test)]
 mod tests;
 mod update;
+mod values;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -26,7 +27,7 @@ use tree_hash::Hash256;
 use types::{AttestationData, Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
 pub use self::change::Refused;
-use self::change::{Change, Checked};
+use self::change::{Change, Checked, Sifted};
 use self::epochs::{Epochs, Held};
 pub use self::error::FeedError;
 use self::error::invalid;
@@ -35,18 +36,14 @@ use self::log::{Log, Position, Record};
 use self::premises::Genesis;
 use self::present::Present;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
+use self::values::{SLOTS_KEPT, Values};
 pub use crate::NodeRecord;
-use crate::{EpochInfo, Feed, Manifest, Network, NetworkError, Upgrade};
+use crate::listing::NO_NODE_LEFT;
+use crate::{EpochInfo, Feed, Manifest, Network, NetworkError, Roster, Upgrade};
 
 /// How far epochs are held at least, on either side of the current one. Each may have a registry of its own.
 const EPOCHS_AHEAD: Epoch = 8;
 const EPOCHS_BEHIND: Epoch = 2;
-/// As long as a node keeps a slot's aggregates.
-const SLOTS_KEPT: usize = 64;
-/// Rival heads in one slot. Each costs every node a tally for each committee.
-const MAX_VALUES: usize = 16;
-/// The chain's clock may be 250 ms fast, and ours 250 ms slow.
-const CLOCK_MARGIN: Duration = Duration::from_millis(500);
 const MISFIT: &str = "a saved change does not fit the network file; the chain must send it again";
 
 /// How far a node has been told.
@@ -67,10 +64,20 @@ struct State {
     /// How many changes are on the disk. Those in an earlier release's files count before they are in the log.
     saved: usize,
     /// The last changes, which are not in the log yet.
-    unlogged: Vec<Arc<Record>>,
-    values: BTreeMap<Slot, Vec<AttestationData>>,
+    unlogged: Vec<Unlogged>,
+    /// Whether an epoch without changes is not on the disk yet.
+    has_unsaved_epochs: bool,
+    values: Values,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
     present: Option<Present>,
+}
+
+#[derive(Clone)]
+struct Unlogged {
+    epoch: Epoch,
+    record: Arc<Record>,
+    /// Whether it has kept the last node from leaving.
+    keeps_last_node: bool,
 }
 
 /// See the [module](self).
@@ -95,7 +102,8 @@ impl ExternalFeed {
             epochs: Epochs::new(digest, genesis.clone()),
             saved: 0,
             unlogged: Vec::new(),
-            values: BTreeMap::new(),
+            has_unsaved_epochs: false,
+            values: Values::default(),
             present: None,
         };
         let feed = ExternalFeed {
@@ -109,6 +117,8 @@ impl ExternalFeed {
         };
         feed.log.sync_leftovers();
         let (mut recent, mut fitting) = (feed.files.recent(), usize::MAX);
+        let has_older_epochs = !recent.epochs.is_empty();
+        recent.epochs.extend(feed.files.plain_epochs());
         recent.epochs.sort_by_key(|update| update.epoch);
         while let Err(error) = feed.restore(fitting, &recent.epochs) {
             let epochs = &mut feed.write().epochs;
@@ -119,7 +129,8 @@ impl ExternalFeed {
         if let Err(error) = feed.save_changes() {
             warn!(%error, "cannot move the chain's changes into their log; keep the files change-*.json");
         }
-        recent.slots.into_iter().for_each(|update| drop(feed.take_values(update, now)));
+        feed.write().has_unsaved_epochs = has_older_epochs;
+        recent.slots.into_iter().for_each(|update| drop(feed.write().values.take(&feed.spec, update, now)));
         Ok(feed)
     }
 
@@ -165,6 +176,14 @@ impl ExternalFeed {
     }
 
     fn replay(&self, change: &Change, end: Position, is_held: bool) -> Result<(), FeedError> {
+        if change.left_out_a_node()
+            && self
+                .files
+                .last_node_premise(change.epoch)
+                .is_some_and(|active| active != self.genesis.active())
+        {
+            return Err(invalid("nodes", "the last one was kept from leaving under other [[node]] entries"));
+        }
         let epochs = &mut self.write().epochs;
         if is_held {
             epochs.before_change.insert(change.epoch, epochs.latest.clone());
@@ -172,8 +191,7 @@ impl ExternalFeed {
         let moved = change.replay(&self.spec, &self.genesis, &mut epochs.latest)?;
         epochs.note(change, end, moved);
         if is_held {
-            let held =
-                Held { info: epochs.latest.clone(), digest: change.digest, refused: Vec::new(), plain: None };
+            let held = Held { info: epochs.latest.clone(), digest: change.digest, plain: None };
             self.hold(epochs, change.epoch, held, change.epoch);
         }
         Ok(())
@@ -182,7 +200,7 @@ impl ExternalFeed {
     /// What was acknowledged stands, even if the clock is now behind: it was within reach of that epoch once.
     fn take_up(&self, update: EpochUpdate) {
         let (epoch, has_changes) = (update.epoch, update.has_changes());
-        if let Err(error) = self.add_epoch(update, epoch)
+        if let Err(error) = self.add_epoch(&update, epoch)
             && has_changes
         {
             warn!(epoch, %error, "{MISFIT}");
@@ -191,20 +209,45 @@ impl ExternalFeed {
 
     /// Takes an epoch, and saves it if it has changes. `now` is the node's clock.
     pub fn give_epoch(&self, update: EpochUpdate, now: Duration) -> Result<(), FeedError> {
-        if self.take_epoch(update, now)? { Ok(self.save_changes()?) } else { Ok(()) }
+        if self.take_epoch(&update, now)? { Ok(self.save_changes()?) } else { Ok(()) }
     }
 
     /// Takes an epoch without the disk. If this returns true, acknowledge it only after [`Self::save_changes`].
-    pub fn take_epoch(&self, update: EpochUpdate, now: Duration) -> Result<bool, FeedError> {
+    pub fn take_epoch(&self, update: &EpochUpdate, now: Duration) -> Result<bool, FeedError> {
         let (epoch, has_changes) = (update.epoch, update.has_changes());
         self.add_epoch(update, self.epoch_at(now))?;
         let state = self.read();
         Ok(has_changes && state.saved <= state.epochs.changes_before(epoch))
     }
 
-    /// What was left out of an epoch, if that is still held and was first given since the node started.
-    pub fn refused_in(&self, epoch: Epoch) -> Vec<Refused> {
-        self.read().epochs.held.get(&epoch).map(|it| it.refused.clone()).unwrap_or_default()
+    /// What was left out of an epoch that has been taken. For an old one this may read the log.
+    pub fn refused_in(&self, update: &EpochUpdate) -> Result<Vec<Refused>, FeedError> {
+        if !self.read().epochs.lacks_a_part_of(update) {
+            return Ok(Vec::new());
+        }
+        Ok(Sifted::new(update, &self.spec, &self.roster_before(update.epoch)?).refused)
+    }
+
+    fn roster_before(&self, change: Epoch) -> std::io::Result<Arc<Roster>> {
+        let state = self.read();
+        if let Some(before) = state.epochs.before_change.get(&change) {
+            return Ok(before.roster.clone());
+        }
+        let (count, mut roster) =
+            (state.epochs.changes_before(change), Arc::new(self.genesis.roster.clone()));
+        drop(state);
+        let read = self.log.read().take(count).inspect(|(it, _)| it.apply_to_roster(&mut roster)).count();
+        if read == count { Ok(roster) } else { Err(std::io::Error::other("the log lacks an earlier change")) }
+    }
+
+    /// The epochs that it lacks, from the oldest of which a node keeps slots up to the latest that it has.
+    pub fn missing_epochs(&self, now: Duration) -> Vec<Epoch> {
+        let epochs = &self.read().epochs;
+        let last = epochs.last().unwrap_or(0);
+        let current = self.epoch_at(now).max(last.saturating_sub(EPOCHS_AHEAD));
+        (current.saturating_sub(self.epochs_behind())..last)
+            .filter(|it| !epochs.held.contains_key(it))
+            .collect()
     }
 
     /// What a boot hash stands for, if this feed has had that hash.
@@ -215,10 +258,18 @@ impl ExternalFeed {
     /// Syncs the changes that are not on the disk yet, in order.
     pub fn save_changes(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
-        let records = self.read().unlogged.clone();
-        self.log.write(&records)?;
+        let unlogged = self.read().unlogged.clone();
+        let note = |it: &Unlogged| {
+            self.files.save_last_node_premise(it.epoch, it.keeps_last_node.then(|| self.genesis.active()))
+        };
+        // A record is never on the disk without its note, so an older note stays until its record is written over.
+        let is_new = |it: &&Unlogged| self.files.last_node_premise(it.epoch).is_none();
+        let (new, replacing): (Vec<_>, Vec<_>) = unlogged.iter().partition(is_new);
+        new.into_iter().try_for_each(note)?;
+        self.log.write(&Vec::from_iter(unlogged.iter().map(|it| &it.record)))?;
+        replacing.into_iter().try_for_each(note)?;
         let mut state = self.write();
-        state.unlogged.drain(..records.len());
+        state.unlogged.drain(..unlogged.len());
         state.saved = state.epochs.change_count() - state.unlogged.len();
         Ok(())
     }
@@ -227,7 +278,7 @@ impl ExternalFeed {
         self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(Slot(0)))
     }
 
-    fn add_epoch(&self, update: EpochUpdate, current: Epoch) -> Result<(), FeedError> {
+    fn add_epoch(&self, update: &EpochUpdate, current: Epoch) -> Result<(), FeedError> {
         let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
         let epoch = update.epoch;
         // Epochs up to the last one taken add no reach, and may be repeated whatever the clock says.
@@ -238,15 +289,17 @@ impl ExternalFeed {
             ));
         }
         let digest = update.digest();
-        let Some(before) = self.read().epochs.basis_for(&update, digest)? else { return Ok(()) };
+        let Some(before) = self.read().epochs.basis_for(update, digest)? else { return Ok(()) };
         if !update.has_changes() {
             let info = EpochInfo { seed: update.seed, ..before };
-            let held = Held { info, digest, refused: Vec::new(), plain: Some(update) };
-            self.hold(&mut self.write().epochs, epoch, held, current);
+            let held = Held { info, digest, plain: Some(update.clone()) };
+            let mut state = self.write();
+            self.hold(&mut state.epochs, epoch, held, current);
+            state.has_unsaved_epochs = true;
             return Ok(());
         }
         let Checked { change, after, moved, refused } =
-            Change::check(&update, digest, &self.spec, &self.genesis, &before)?;
+            Change::check(update, digest, &self.spec, &self.genesis, &before)?;
         if let Some(Refused { field, message }) = refused.first() {
             warn!(
                 epoch,
@@ -259,11 +312,12 @@ impl ExternalFeed {
         let mut end = self.read().epochs.end.clone();
         let record = end.encode(&change);
         let State { epochs, unlogged, .. } = &mut *self.write();
-        unlogged.push(Arc::new(record));
+        let keeps_last_node = refused.iter().any(|it| it.message == NO_NODE_LEFT);
+        unlogged.push(Unlogged { epoch, record: Arc::new(record), keeps_last_node });
         epochs.before_change.insert(epoch, before);
         epochs.latest = after.clone();
         epochs.note(&change, end, moved);
-        self.hold(epochs, epoch, Held { info: after, digest, refused, plain: None }, current);
+        self.hold(epochs, epoch, Held { info: after, digest, plain: None }, current);
         Ok(())
     }
 
@@ -272,8 +326,9 @@ impl ExternalFeed {
         epochs.held.insert(epoch, held);
         // Our clock may be far ahead, so the chain must have passed an epoch too.
         let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
-        epochs.held.retain(|held, _| *held >= surely_begun.saturating_sub(self.epochs_behind()));
-        epochs.before_change.retain(|held, _| *held >= surely_begun.saturating_sub(EPOCHS_BEHIND));
+        let oldest = surely_begun.saturating_sub(self.epochs_behind());
+        epochs.held.retain(|held, _| *held >= oldest);
+        epochs.before_change.retain(|held, _| *held >= oldest);
     }
 
     /// A kept slot's aggregates mean nothing without its committees.
@@ -284,62 +339,24 @@ impl ExternalFeed {
     /// Takes the news that a slot is running, and its values so far. The chain said so `nonce_age` ago at most.
     pub fn give_slot(&self, update: SlotUpdate, nonce_age: Duration, now: Duration) -> Result<(), FeedError> {
         let (slot, arrived) = (update.slot, Instant::now());
-        self.take_values(update, now)?;
-        let present = &mut self.write().present;
+        let State { values, present, .. } = &mut *self.write();
+        values.take(&self.spec, update, now)?;
         if present.is_none_or(|last| last.slot < slot) {
             *present = Some(Present::new(&self.spec, *present, slot, nonce_age, arrived));
         }
         Ok(())
     }
 
-    fn take_values(&self, update: SlotUpdate, now: Duration) -> Result<(), FeedError> {
-        let SlotUpdate { slot, values: given } = update;
-        if self.spec.slot_at(now + CLOCK_MARGIN) < Some(slot) {
-            return Err(invalid(
-                "slot",
-                format!("{slot} has not begun by this node's clock; check both clocks"),
-            ));
-        }
-        let epoch = self.spec.epoch_of(slot);
-        let fits = |it: &AttestationData| {
-            it.slot == slot
-                && self.spec.check_index(it).is_ok()
-                && it.target.epoch == epoch
-                && it.source.epoch <= epoch
-        };
-        if let Some(at) = given.iter().position(|value| !fits(value)) {
-            let problem = format!(
-                "it needs slot {slot}, index 0 (or 1 from Gloas on), target epoch {epoch} and no later source"
-            );
-            return Err(invalid(&format!("values[{at}]"), problem));
-        }
-        let mut state = self.write();
-        let mut values = Vec::new();
-        for value in given.iter().chain(state.values.get(&slot).into_iter().flatten()) {
-            if !values.contains(value) {
-                values.push(value.clone());
-            }
-            if values.len() > MAX_VALUES {
-                return Err(invalid("values", format!("a slot can have {MAX_VALUES} in all")));
-            }
-        }
-        state.values.insert(slot, values);
-        if state.values.len() > SLOTS_KEPT {
-            state.values.pop_first();
-        }
-        Ok(())
-    }
-
-    /// Writes down the latest seeds and values, so that a restart need not wait for the chain's next word.
+    /// Writes down the latest values, and syncs the epochs without changes. A restart then need not wait for the chain.
     pub fn save_recent(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
-        let state = self.read();
-        let epochs = state.epochs.held.values().filter_map(|held| held.plain.clone());
-        let slots =
-            state.values.last_key_value().map(|(&slot, values)| SlotUpdate { slot, values: values.clone() });
-        let recent = Recent { epochs: epochs.collect(), slots: slots.into_iter().collect() };
-        drop(state);
-        self.files.save_recent(&recent)
+        if std::mem::take(&mut self.write().has_unsaved_epochs) {
+            let epochs =
+                Vec::from_iter(self.read().epochs.held.values().filter_map(|held| held.plain.clone()));
+            self.files.save_plain_epochs(&epochs).inspect_err(|_| self.write().has_unsaved_epochs = true)?;
+        }
+        let slots = self.read().values.latest();
+        self.files.save_recent(&Recent { epochs: Vec::new(), slots })
     }
 
     /// How far it has been told.
@@ -389,6 +406,10 @@ impl Feed for ExternalFeed {
     }
 
     fn values(&self, slot: Slot) -> Vec<AttestationData> {
-        self.read().values.get(&slot).cloned().unwrap_or_default()
+        self.read().values.of(slot)
+    }
+
+    fn first_head(&self, slot: Slot) -> Option<AttestationData> {
+        self.read().values.first_head(slot)
     }
 }

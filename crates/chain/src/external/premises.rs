@@ -13,13 +13,18 @@ use crate::{Multiaddr, PeerId, Roster, RosterNode};
 
 /// The network file's roster.
 pub(super) struct Genesis {
-    roster: Roster,
+    pub(super) roster: Roster,
     holders: HashMap<Vec<String>, NodeId>,
 }
 
 impl Genesis {
     pub(super) fn new(roster: Roster) -> Self {
         Self { holders: roster.active().map(|(id, node)| (endpoint(&node.address), id)).collect(), roster }
+    }
+
+    /// Whether a node is the last, and so may not leave, depends on all of these.
+    pub(super) fn active(&self) -> BTreeSet<PeerId> {
+        self.roster.active().map(|(_, node)| node.peer_id).collect()
     }
 }
 
@@ -49,6 +54,10 @@ impl Premises {
 
     pub(super) fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    pub(super) fn has_refused_records(&self) -> bool {
+        !self.addresses.is_empty()
     }
 
     pub(super) fn hold_under(&self, genesis: &Genesis, taken: &[RosterNode]) -> bool {

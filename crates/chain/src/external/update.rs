@@ -107,6 +107,11 @@ impl EpochUpdate {
             && self.extensions.is_empty())
     }
 
+    /// How many of its parts could be left out by themselves.
+    pub(super) fn refusable_parts(&self) -> usize {
+        self.nodes.len() + self.moves.len() + self.deposits.iter().filter(|it| it.operator.is_some()).count()
+    }
+
     /// The same however its JSON was laid out.
     pub(super) fn digest(&self) -> Hash256 {
         Hash256::new(Sha256::digest(serde_json::to_vec(self).unwrap_or_default()).into())

@@ -3,8 +3,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -15,11 +13,13 @@ use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
 use chain::external::{EpochUpdate, ExternalFeed, FeedError, Refused, SlotUpdate};
+use futures::FutureExt;
+use futures::future::Shared;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use tracing::{info, warn};
 use types::{AttestationData, Hash256, Slot};
 
@@ -31,9 +31,10 @@ use super::quoted::quoted;
 use super::state::{Api, WRITE_LIMIT, blocking};
 use crate::{ApiConfig, Handle};
 
-/// How long a post waits for a change to be synced, and for what is only worth saving. The next post may be behind it.
+/// How long a post waits for the disk: with a change, with any other epoch, and with a slot. The next post may be behind it.
 const CHANGE_PATIENCE: Duration = Duration::from_secs(5);
-const RECENT_PATIENCE: Duration = Duration::from_millis(250);
+const EPOCH_PATIENCE: Duration = Duration::from_millis(500);
+const SLOT_PATIENCE: Duration = Duration::from_millis(250);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,8 +59,12 @@ struct Inlet {
     nonces: Nonces,
     /// Held while a thread writes, so that a disk which hangs takes no more than one from the votes.
     disk: Arc<Mutex<()>>,
-    is_save_due: Arc<AtomicBool>,
+    /// The save that waits for its turn.
+    next_save: Arc<parking_lot::Mutex<Option<Save>>>,
 }
+
+/// When it was asked for, and its end.
+type Save = (Instant, Shared<oneshot::Receiver<()>>);
 
 /// No routes under the development feed.
 pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router<Api>> {
@@ -83,7 +88,7 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
             node: node.clone(),
             nonces: Nonces::new(),
             disk: Arc::default(),
-            is_save_due: Arc::default(),
+            next_save: Arc::default(),
         }))
 }
 
@@ -101,9 +106,10 @@ async fn boot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
 
 async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {
     let Inlet { feed, node, .. } = inlet.clone();
-    let (epoch, is_unsaved) = blocking(move || {
+    let (update, is_unsaved) = blocking(move || {
         let update: EpochUpdate = body.json(r#"{"epoch", "seed", "changes_before", ..}"#)?;
-        Ok((update.epoch, feed.take_epoch(update, node.clock().unix_time())?))
+        let is_unsaved = feed.take_epoch(&update, node.clock().unix_time())?;
+        Ok((update, is_unsaved))
     })
     .await?;
     if is_unsaved {
@@ -113,10 +119,10 @@ async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {
             blocking(move || Ok((feed.save_changes().map_err(FeedError::Disk)?, turn))).await
         };
         timeout(CHANGE_PATIENCE, saving).await.map_err(hung)??;
-        info!(epoch, "the registry or roster changes");
+        info!(epoch = update.epoch, "the registry or roster changes");
     }
-    inlet.save().await;
-    Ok(inlet.status(&inlet.feed.refused_in(epoch)))
+    inlet.save(EPOCH_PATIENCE).await;
+    blocking(move || Ok(inlet.status(&inlet.feed.refused_in(&update)?))).await
 }
 
 async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
@@ -128,26 +134,30 @@ async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
     let nonce_age = inlet.nonces.age(&nonce).ok_or_else(foreign)?;
     inlet.feed.give_slot(SlotUpdate { slot, values }, nonce_age, inlet.node.clock().unix_time())?;
     inlet.node.feed_changed()?;
-    inlet.save().await;
+    inlet.save(SLOT_PATIENCE).await;
     Ok(inlet.status(&[]))
 }
 
 impl Inlet {
     /// One save at most waits behind the one that runs, and it writes what is then the latest.
-    async fn save(&self) {
-        if !self.is_save_due.swap(true, SeqCst) {
-            let Inlet { feed, disk, is_save_due, .. } = self.clone();
-            let saving = tokio::spawn(async move {
-                let _turn = disk.lock().await;
-                is_save_due.store(false, SeqCst);
-                if let Ok(Err(error)) =
-                    spawn_blocking(move || feed.save_changes().and(feed.save_recent())).await
-                {
-                    warn!(%error, "cannot save what the chain has said; after a restart it must send that again");
-                }
-            });
-            _ = timeout(RECENT_PATIENCE, saving).await;
-        }
+    /// All who come meanwhile share it and its patience, so a disk that hangs holds up only the first few posts.
+    async fn save(&self, patience: Duration) {
+        let (asked_at, saved) = self.next_save.lock().get_or_insert_with(|| self.queue_save()).clone();
+        _ = timeout_at(asked_at + patience, saved).await;
+    }
+
+    fn queue_save(&self) -> Save {
+        let (Inlet { feed, disk, next_save, .. }, (done, saved)) = (self.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            let _turn = disk.lock().await;
+            *next_save.lock() = None;
+            if let Ok(Err(error)) = spawn_blocking(move || feed.save_changes().and(feed.save_recent())).await
+            {
+                warn!(%error, "cannot save what the chain has said; after a restart it must send that again");
+            }
+            _ = done.send(());
+        });
+        (Instant::now(), saved.shared())
     }
 
     fn status(&self, refused: &[Refused]) -> Response {

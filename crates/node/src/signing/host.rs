@@ -200,7 +200,7 @@ impl Host for NodeHost {
     }
 
     fn head(&mut self, slot: Slot) -> Option<AttestationData> {
-        let head = self.node.chain().feed().head(slot);
+        let head = self.node.chain().feed().first_head(slot);
         // In this order, since a head raises its doubt before it is known.
         head.filter(|_| !self.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot)))
     }

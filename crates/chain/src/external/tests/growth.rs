@@ -164,7 +164,9 @@ fn a_bad_roster_record_refuses_only_itself() {
     });
     for _ in 0..2 {
         rig.give(&feed, 5, 0, change.clone()).unwrap();
-        let fields = Vec::from_iter(feed.refused_in(5).into_iter().map(|it| it.field));
+        let fields = Vec::from_iter(
+            feed.refused_in(&update(5, 0, change.clone())).unwrap().into_iter().map(|it| it.field),
+        );
         assert_eq!(
             fields,
             ["nodes[0]", "nodes[1]", "nodes[3]", "nodes[4]", "deposits[0].operator", "moves[1].operator"]

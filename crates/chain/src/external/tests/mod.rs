@@ -9,6 +9,7 @@ use super::*;
 use crate::{Deposit, DevChain, KeyTable, PeerId, RegistrySection, Roster};
 
 mod growth;
+mod restarts;
 
 /// The age of a nonce that was read just before its post.
 const FRESH: Duration = Duration::ZERO;
@@ -50,13 +51,17 @@ impl Rig {
         feed: &ExternalFeed,
         epoch: Epoch,
         changes_before: u64,
-        mut body: Value,
+        body: Value,
     ) -> Result<(), FeedError> {
-        body["epoch"] = json!(epoch.to_string());
-        body["seed"] = json!(DevChain::default().shuffling_seed(epoch));
-        body["changes_before"] = json!(changes_before.to_string());
-        feed.give_epoch(serde_json::from_value(body).unwrap(), self.now())
+        feed.give_epoch(update(epoch, changes_before, body), self.now())
     }
+}
+
+fn update(epoch: Epoch, changes_before: u64, mut body: Value) -> EpochUpdate {
+    body["epoch"] = json!(epoch.to_string());
+    body["seed"] = json!(DevChain::default().shuffling_seed(epoch));
+    body["changes_before"] = json!(changes_before.to_string());
+    serde_json::from_value(body).unwrap()
 }
 
 fn identity() -> PeerId {
@@ -263,7 +268,7 @@ fn the_running_epoch_can_be_given_again_when_a_later_one_has_changes() {
     let feed = rig.open();
     rig.give(&feed, 5, 0, json!({})).unwrap();
     rig.give(&feed, 6, 0, json!({"exits": ["0"]})).unwrap();
-    // The power is lost, and with it `recent.json`, which is never synced.
+    // The epoch without changes has not reached the disk.
     let feed = rig.open();
     rig.give(&feed, 5, 0, json!({})).expect("any call may be repeated");
     assert_eq!(active(&feed, 5), Some(vec![0, 1, 2, 3]));
@@ -301,7 +306,7 @@ fn a_chain_may_send_its_whole_history_again_even_to_a_node_whose_clock_is_behind
             feed.give_epoch(serde_json::from_value(update).unwrap(), at(clock)).unwrap();
         }
         assert_eq!([59, 60].map(|epoch| active(&feed, epoch).unwrap()), [&[0, 3][..], &[0]]);
-        assert_eq!(feed.read().epochs.before_change.len(), 1);
+        assert_eq!(feed.read().epochs.before_change.len(), 3);
     }
 }
 
@@ -349,7 +354,7 @@ fn a_file_with_any_bit_flipped_is_a_gap_that_the_chain_can_fill() {
     rig.give(&feed, 5, 0, json!({})).unwrap();
     rig.give(&feed, 6, 0, json!({"exits": ["2"]})).unwrap();
     feed.save_recent().unwrap();
-    for (name, epoch) in [("recent.json", 5), ("changes-1.log", 6)] {
+    for (name, epoch) in [("epochs.json", 5), ("changes-1.log", 6)] {
         let path = folder(&rig).join(name);
         let whole = std::fs::read(&path).unwrap();
         assert!(rig.open().epoch(epoch).is_some());
@@ -357,7 +362,7 @@ fn a_file_with_any_bit_flipped_is_a_gap_that_the_chain_can_fill() {
             let mut damaged = whole.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             std::fs::write(&path, damaged).unwrap();
-            let held = if epoch == 5 { feed.files.recent().epochs.len() } else { feed.log.read().count() };
+            let held = if epoch == 5 { feed.files.plain_epochs().len() } else { feed.log.read().count() };
             assert_eq!(held, 0, "{name} is believed with bit {bit} flipped");
         }
     }
