@@ -38,8 +38,23 @@ impl CommitteeAggregate {
         Self { committee_index, aggregation_bits, data, signature }
     }
 
-    fn covers(&self, other: &Self) -> bool {
-        self.data == other.data && self.aggregation_bits.covers(&other.aggregation_bits)
+    pub(crate) fn is_of(&self, committee: u32, data: &AttestationData) -> bool {
+        self.committee_index == committee && self.data == *data
+    }
+
+    /// With the votes of another, of which it has none.
+    fn plus(&self, other: &Self) -> Option<Self> {
+        let (bits, more) = (&self.aggregation_bits, &other.aggregation_bits);
+        Some(Self {
+            aggregation_bits: Bitlist::from_positions(bits.len(), bits.positions().chain(more.positions())),
+            signature: self.signature.decode().ok()?.plus(&other.signature.decode().ok()?).into(),
+            ..self.clone()
+        })
+    }
+
+    pub(crate) fn covers(&self, other: &Self) -> bool {
+        self.is_of(other.committee_index, &other.data)
+            && self.aggregation_bits.covers(&other.aggregation_bits)
     }
 }
 
@@ -203,16 +218,18 @@ impl Signer {
             .collect()
     }
 
-    /// Whether a client's aggregate lacks batched votes that our own aggregators have yet to publish.
-    pub(crate) fn would_displace_batch(&self, aggregate: &Attestation) -> bool {
+    /// Whether a client's aggregate lacks votes that our own aggregators have yet to publish.
+    pub(crate) fn would_displace_own_votes(&mut self, aggregate: &Attestation) -> bool {
         let Attestation { data, committee_bits, aggregation_bits, .. } = aggregate;
+        let votes = self.recorded(data.slot).unwrap_or_default();
         let committee = committee_bits.iter().zip(0..).find(|(byte, _)| **byte != 0);
         let plan = self.plans.get(&data.slot).filter(|plan| plan.is_cast && !plan.is_aggregated);
         self.spec.feed == FeedKind::Beacon
             && plan.zip(committee).is_some_and(|(plan, (byte, at))| {
                 Seating::new(plan, None)
-                    .batched(8 * at + byte.trailing_zeros())
-                    .any(|at| !aggregation_bits.get(at))
+                    .voters(8 * at + byte.trailing_zeros())
+                    .filter(|voter| votes.iter().any(|(_, keys)| keys.contains(voter.key)))
+                    .any(|voter| !aggregation_bits.get(voter.duty.position as usize))
             })
     }
 
@@ -230,23 +247,56 @@ impl Signer {
         committees: &[u32],
         held: &[CommitteeAggregate],
     ) -> Vec<CommitteeAggregate> {
+        let Some(seating) = self.seating(slot, Some(now)) else { return Vec::new() };
+        self.sum_recorded(slot, &seating, committees, |committee, data, voters| {
+            let bits = bits_of(voters);
+            if held.iter().any(|it| it.is_of(committee, data) && it.aggregation_bits.covers(&bits)) {
+                voters.clear();
+            }
+        })
+    }
+
+    /// Adds its recorded votes that none of these holds to the first of their committee and value. A node that hands no
+    /// votes over leaves them no other way into a block.
+    fn add_own_votes(&mut self, slot: Slot, seating: &Seating, aggregates: &mut [CommitteeAggregate]) {
+        let committees = Vec::from_iter(seating.committees());
+        let lacking = self.sum_recorded(slot, seating, &committees, |committee, data, voters| {
+            let same =
+                || aggregates.iter().filter(|it| it.is_of(committee, data)).map(|it| &it.aggregation_bits);
+            voters.retain(|Voter { duty, .. }| {
+                same().next().is_some_and(|bits| bits.len() == duty.committee_size as usize)
+                    && !same().any(|bits| bits.get(duty.position as usize))
+            });
+        });
+        for own in lacking {
+            if let Some(first) = aggregates.iter_mut().find(|it| it.is_of(own.committee_index, &own.data))
+                && let Some(both) = first.plus(&own)
+            {
+                *first = both;
+            }
+        }
+    }
+
+    /// Repeats recorded votes, as one sum for each committee and value, of the voters that `narrow` leaves.
+    fn sum_recorded(
+        &mut self,
+        slot: Slot,
+        seating: &Seating,
+        committees: &[u32],
+        narrow: impl Fn(u32, &AttestationData, &mut Vec<Voter>),
+    ) -> Vec<CommitteeAggregate> {
         let (votes, mut sums) = (self.recorded(slot).unwrap_or_default(), Vec::new());
-        let Some(seating) = self.seating(slot, Some(now)) else { return sums };
         let keyring = &self.keyring;
         for (data, keys) in &votes {
             let sum = |&committee_index: &u32| {
                 let members = seating.voters(committee_index);
-                let voters: Vec<Voter> = members.filter(|voter| keys.contains(voter.key)).collect();
+                let mut voters: Vec<Voter> = members.filter(|voter| keys.contains(voter.key)).collect();
                 let size = voters.first()?.duty.committee_size;
                 if voters.iter().any(|voter| voter.duty.committee_size != size) {
                     return None;
                 }
-                let aggregation_bits = bits_of(&voters);
-                let mut same =
-                    held.iter().filter(|it| it.committee_index == committee_index && it.data == *data);
-                if same.any(|it| it.aggregation_bits.covers(&aggregation_bits)) {
-                    return None;
-                }
+                narrow(committee_index, data, &mut voters);
+                let aggregation_bits = (!voters.is_empty()).then(|| bits_of(&voters))?;
                 let secret =
                     keyring.scheme.sum(voters.iter().map(|voter| keyring.secret(voter.duty.validator)))?;
                 let signature = keyring.scheme.sign(&secret, &keyring.scheme.hash(self.spec.vote_root(data)));
@@ -281,24 +331,30 @@ impl Signer {
         offered.retain(|it| it.data.slot == slot && it.committee_index < spec.committees_per_slot);
         offered.sort_by_cached_key(|it| (it.committee_index, Reverse(seating.batched_in(it))));
 
-        let mut signed = Vec::new();
+        let mut taken: (Vec<_>, Vec<_>) = Default::default();
         for all in offered.chunk_by(|a, b| a.committee_index == b.committee_index) {
             let committee = all[0].committee_index;
             let adds_votes = |(at, it): &(usize, &CommitteeAggregate)| {
                 !all[..*at].iter().any(|earlier| earlier.covers(it))
             };
             let chosen = self.selection_proofs.chosen((spec, keyring), slot, seating.members(committee));
-            for ((_, best), (validator, selection_proof)) in
-                all.iter().enumerate().filter(adds_votes).zip(chosen)
-            {
-                let Ok(sum) = Signature::from_bytes(&best.signature.0) else { continue };
-                let aggregate =
-                    Attestation::pack(spec, best.data.clone(), [(committee, &best.aggregation_bits, &sum)]);
-                let message =
-                    AggregateAndProof { aggregator_index: validator.into(), aggregate, selection_proof };
-                let signature = keyring.sign(validator, &Message::hash(message.signing_root(spec))).into();
-                signed.push(SignedAggregateAndProof { message, signature });
-            }
+            taken.extend(all.iter().enumerate().filter(adds_votes).map(|(_, it)| it.clone()).zip(chosen));
+        }
+        let (mut aggregates, aggregators) = taken;
+        // A bit that is placed by duties from before a reorg would spoil the whole aggregate.
+        if now.is_some() {
+            self.add_own_votes(slot, &seating, &mut aggregates);
+        }
+        let (spec, keyring) = (&self.spec, &self.keyring);
+        let mut signed = Vec::new();
+        for (best, (validator, selection_proof)) in aggregates.into_iter().zip(aggregators) {
+            let Ok(sum) = Signature::from_bytes(&best.signature.0) else { continue };
+            let aggregate =
+                Attestation::pack(spec, best.data, [(best.committee_index, &best.aggregation_bits, &sum)]);
+            let message =
+                AggregateAndProof { aggregator_index: validator.into(), aggregate, selection_proof };
+            let signature = keyring.sign(validator, &Message::hash(message.signing_root(spec))).into();
+            signed.push(SignedAggregateAndProof { message, signature });
         }
         signed
     }

@@ -4,7 +4,7 @@
 //! batch and break it up. So a client's vote waits until the signer has voted and the node has the batch, and is then
 //! a repeat that travels no further. Only if the signer has no value well after votes are due is the client's signed anew.
 //!
-//! The chain takes one aggregate from each aggregator. So a client's that lacks the signer's batched votes waits for the
+//! The chain takes one aggregate from each aggregator. So a client's that lacks the signer's votes waits for the
 //! signer's own to have left.
 
 use std::time::Duration;
@@ -100,7 +100,7 @@ impl Dispatcher {
                 let now = (self.clock)();
                 let may_wait = start <= now && now < self.spec.aggregates_due(slot) + wait;
                 let attempt = move |signer: &mut Signer| {
-                    (!(may_wait && signer.would_displace_batch(&aggregate)))
+                    (!(may_wait && signer.would_displace_own_votes(&aggregate)))
                         .then(|| signer.sign_unslashable(&key, root))
                 };
                 match self.signer.ask(attempt).await? {
