@@ -325,10 +325,11 @@ impl Handle {
         self.0.basics.strategy
     }
 
-    /// Whether it has caught up with its peers. That ends when it stands still, hears none while votes spread, or
+    /// Whether it has caught up with its peers. That ends when it stops, stands still, hears none while votes spread, or
     /// could not prepare the running slot.
     pub fn is_ready(&self) -> bool {
-        self.pulse().is_some_and(|pulse| pulse.is_ready)
+        !self.has_stopped()
+            && self.pulse().is_some_and(|pulse| pulse.is_ready)
             && self.view(self.current_slot().unwrap_or_default()).is_some()
     }
 

@@ -118,15 +118,6 @@ async fn serve(
 
     let api = api::Server::bind(&config.api, config.uplink_mbit_s, &handle).await?;
 
-    let signer_hooks = std::mem::take(&mut hooks.signer);
-    let (mut signing, mut opening) = (None, None);
-    // The node is owed votes two seconds after its start (promise 3), and one keystore can take longer than that.
-    if config.signer.keystores.is_some() {
-        opening = Some(Signing::start_aside(&handle, &config.signer, &config.data_dir, signer_hooks)?);
-    } else if config.signer.has_keys() {
-        let started = Signing::start(&handle, &config.signer, &config.data_dir, signer_hooks)?;
-        handle.0.signer.get_or_init(|| signing.insert(started).handle());
-    }
     handle.0.has_keys.store(config.signer.has_keys(), Ordering::Relaxed);
 
     let network_runtime = single_threaded_runtime()?;
@@ -140,21 +131,26 @@ async fn serve(
         })
     };
     let network_runtime = Background(Some(network_runtime));
+    // Before the keys, since the thread that opens them would keep the folder's lock after a failed start.
+    let transport = transport?;
+
+    let signer_hooks = std::mem::take(&mut hooks.signer);
+    let (mut signing, mut opening) = (None, None);
+    // The node is owed votes two seconds after its start (promise 3), and one keystore can take longer than that.
+    if config.signer.keystores.is_some() {
+        opening = Some(Signing::start_aside(&handle, &config.signer, &config.data_dir, signer_hooks)?);
+    } else if config.signer.has_keys() {
+        let started = Signing::start(&handle, &config.signer, &config.data_dir, signer_hooks)?;
+        handle.0.signer.get_or_init(|| signing.insert(started).handle());
+    }
+
     let checker =
         Checker::spawn(config.checker_threads.get(), &verifier, &handle).context("cannot start a thread")?;
     let calendar = Calendar::new(handle.clone(), stack.clone(), verifier);
     let (on_reshuffle, gives_receipts) = (calendar.on_reshuffle(), stack.gives_receipts());
     let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);
-    let parts = Parts {
-        handle: handle.clone(),
-        identity,
-        requests,
-        summaries,
-        stack,
-        checker,
-        transport: transport?,
-        hooks,
-    };
+    let parts =
+        Parts { handle: handle.clone(), identity, requests, summaries, stack, checker, transport, hooks };
 
     let (stop, stopped) = oneshot::channel::<()>();
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
@@ -191,25 +187,27 @@ async fn serve(
         let Some(signing) = &mut signing else { return Ok(()) };
         Err(signing.failed().await.map_or(Failure::Crashed("signer"), |why| Failure::Start(why.into())))
     };
-    tokio::select! {
+    let outcome = tokio::select! {
         biased;
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
-        _ = recent_ended => return Err(Failure::Crashed("recent")),
-        _ = calendar_ended => return Err(Failure::Crashed("calendar")),
-        Err(failure) = signer_failed => return Err(failure),
-        Some(ended) = following => return Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
-        task = handle.0.tasks.crashed() => return Err(Failure::Crashed(task)),
-        Some(_) = OptionFuture::from(boot_ended.as_mut()) => return Err(Failure::Crashed("boot")),
-        _ = told_to_stop => {}
-    }
+        _ = recent_ended => Err(Failure::Crashed("recent")),
+        _ = calendar_ended => Err(Failure::Crashed("calendar")),
+        Err(failure) = signer_failed => Err(failure),
+        Some(ended) = following => Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
+        task = handle.0.tasks.crashed() => Err(Failure::Crashed(task)),
+        Some(_) = OptionFuture::from(boot_ended.as_mut()) => {
+            boot_ended = None;
+            Err(Failure::Crashed("boot"))
+        }
+        _ = told_to_stop => Ok(()),
+    };
     drop(signing);
-    if gives_receipts {
+    if outcome.is_ok() && gives_receipts {
         crate::leave::hand_on_votes(&handle).await;
     }
     drop((stop, stop_boot));
     let _ = (network_ended.await, OptionFuture::from(boot_ended).await);
-    info!("node stopped");
-    Ok(())
+    outcome.inspect(|()| info!("node stopped"))
 }
 
 /// Starts the *boot* thread, which yields to all others. The laboratory's stacks need the TCP port themselves.

@@ -98,3 +98,51 @@ fn a_start_waits_for_the_keystores_and_fails_if_they_do_not_open() {
     std::fs::write(net.path("password"), "another").unwrap();
     assert!(matches!(start(), Err(node::Failure::Start(_))));
 }
+
+/// A chain that is waiting for its genesis.
+struct Waiting(EpochInfo);
+
+impl Feed for Waiting {
+    fn current_slot(&self, _: Duration) -> Option<Slot> {
+        None
+    }
+
+    fn epoch(&self, _: Epoch) -> Option<EpochInfo> {
+        Some(self.0.clone())
+    }
+
+    fn values(&self, _: Slot) -> Vec<AttestationData> {
+        Vec::new()
+    }
+}
+
+#[test]
+fn a_node_that_has_stopped_is_not_ready() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    net.network.spec.feed = FeedKind::External;
+    net.network.save(&net.configs[0].network).unwrap();
+    let genesis = Chain::development(&net.network).unwrap().feed().epoch(0).unwrap();
+    let node = Node::start(net.configs[0].clone(), Arc::new(Waiting(genesis))).unwrap();
+    let handle = node.handle().clone();
+    wait_for("the node", || handle.is_ready().then_some(()));
+    node.stop().unwrap();
+    assert!(!handle.is_ready());
+}
+
+#[test]
+fn a_start_that_fails_keeps_neither_the_folder_nor_a_port() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    net.network.spec.feed = FeedKind::External;
+    net.network.save(&net.configs[0].network).unwrap();
+    crate::keymanager::with_keystores(&mut net, 0..48);
+    let start = || Node::start(net.configs[0].clone(), Arc::new(Silent));
+    let take_port = || std::net::UdpSocket::bind(net.configs[0].listen.unwrap()).unwrap();
+    let taken = take_port();
+    assert!(start().is_err());
+    drop(taken);
+    start().unwrap().stop().unwrap();
+
+    std::fs::write(net.path("password"), "another").unwrap();
+    assert!(start().is_err());
+    take_port();
+}
