@@ -8,6 +8,7 @@ use types::{PublicKeyBytes, SignatureBytes};
 
 /// A public key with its proof of possession. A deposits file is a JSON list of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Deposit {
     /// The key.
     pub pubkey: PublicKeyBytes,

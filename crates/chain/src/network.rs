@@ -97,7 +97,21 @@ impl Network {
         let mut network =
             Self::parse(&text).map_err(|problem| NetworkError::Invalid { path: path.into(), problem })?;
         network.registry.keys = path.parent().unwrap_or(Path::new("")).join(&network.registry.keys);
+        if !network.registry.keys.exists()
+            && let Some(table) = network.table_beside(path)
+        {
+            network.registry.keys = table;
+        }
         Ok(network)
+    }
+
+    /// The key table under another name than the file's keeper has for it. Its digest tells which it is.
+    fn table_beside(&self, path: &Path) -> Option<PathBuf> {
+        let files = crate::disk::folder_of(path).read_dir().ok()?.flatten();
+        files
+            .map(|file| path.with_file_name(file.file_name()))
+            .filter(|file| file.extension().is_some_and(|it| it == "keys") && file.is_file())
+            .find(|file| KeyTable::open(file).is_ok_and(|table| table.digest() == self.registry.keys_digest))
     }
 
     /// Checks the text of a network file.

@@ -1,12 +1,12 @@
-//! Which files a newcomer lacks, and how each is checked. None that exists is ever replaced.
+//! Which files a newcomer lacks, and how each is checked. Nothing that it has is ever lost.
 
-use std::fs::File;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use chain::external::ExternalFeed;
-use chain::{KeyTable, Manifest, Network};
+use chain::{KeyTable, LogPrefix, Manifest, Network};
 use sha2::{Digest, Sha256};
 use tracing::warn;
 use types::{FeedKind, Hash256};
@@ -19,10 +19,15 @@ const MANIFEST_LIMIT: u64 = 1 << 10;
 /// Holds a million validators, of whom no two neighbours have the same operator or stake.
 const NETWORK_LIMIT: u64 = 64 << 20;
 
-/// Where the chain's changes belong, if the node is fed over HTTP and has none.
-pub(super) fn missing_log(config: &Config, network: &Network) -> Option<PathBuf> {
+/// Where the chain's changes belong, if the node is fed over HTTP.
+fn log_path(config: &Config, network: &Network) -> Option<PathBuf> {
     let is_fed = network.spec.feed == FeedKind::External && config.api.chain_token_file.is_some();
-    Some(ExternalFeed::log_path(network, &config.chain_dir())).filter(|path| is_fed && !path.exists())
+    Some(ExternalFeed::log_path(network, &config.chain_dir())).filter(|_| is_fed)
+}
+
+/// The same, if it has none.
+pub(super) fn missing_log(config: &Config, network: &Network) -> Option<PathBuf> {
+    log_path(config, network).filter(|path| !path.exists())
 }
 
 /// The files may be newer than the hash in a service's settings, so this is no reason not to start.
@@ -62,9 +67,8 @@ pub(super) async fn fetch(
     } else if !is_its_table(table) {
         return Err(in_the_way(table));
     }
-    if let Some((changes, path)) = manifest.changes.zip(missing_log(config, &network)) {
-        let is_the_log = |path: &Path| File::open(path).is_ok_and(|file| has_hash(file, changes.sha256));
-        source.save(BootFile::Changes, changes.bytes, &path, is_the_log).await?;
+    if let Some((changes, path)) = manifest.changes.zip(log_path(config, &network)) {
+        fetch_log(source, changes, &path).await?;
     }
     if own.is_none() {
         network.save(&config.network).context("cannot save what the boot node gave")?;
@@ -72,8 +76,46 @@ pub(super) async fn fetch(
     Ok(())
 }
 
+/// A log that is here may be longer than the one wanted. If it is only the start of that, it is completed.
+async fn fetch_log(source: &Source<'_>, wanted: LogPrefix, path: &Path) -> Result<(), Setback> {
+    let is_the_log = |path: &Path| begins_with(path, wanted);
+    if !path.exists() {
+        return source.save(BootFile::Changes, wanted.bytes, path, is_the_log).await;
+    }
+    let failed = || format!("cannot check or complete {}", path.display());
+    let (own, folder) = (prefix_of(path, wanted.bytes).with_context(failed)?, path.with_file_name(""));
+    if own == wanted {
+        return Ok(());
+    }
+    if own.bytes < wanted.bytes {
+        let whole = path.with_extension("whole");
+        if !is_the_log(&whole) {
+            source.save(BootFile::Changes, wanted.bytes, &whole, is_the_log).await?;
+        }
+        if begins_with(&whole, own) {
+            fs::rename(&whole, path).and_then(|()| File::open(&folder)?.sync_all()).with_context(failed)?;
+            return Ok(());
+        }
+        fs::remove_file(&whole).with_context(failed)?;
+    }
+    let folder = folder.display();
+    Err(anyhow!("{folder} has other changes of the chain than the boot hash stands for; move it away").into())
+}
+
+/// A file's first bytes, up to `most`.
+fn prefix_of(path: &Path, most: u64) -> io::Result<LogPrefix> {
+    let mut hash = Sha256::new();
+    let bytes = io::copy(&mut File::open(path)?.take(most), &mut hash)?;
+    Ok(LogPrefix { bytes, sha256: Hash256::new(hash.finalize().into()) })
+}
+
+fn begins_with(path: &Path, prefix: LogPrefix) -> bool {
+    prefix_of(path, prefix.bytes).is_ok_and(|it| it == prefix)
+}
+
 async fn fetch_network(source: &Source<'_>, digest: Hash256, path: &Path) -> Result<Network, Setback> {
-    let checked = |text: Vec<u8>| String::from_utf8(text).ok().filter(|it| has_hash(it.as_bytes(), digest));
+    let checked =
+        |text: Vec<u8>| String::from_utf8(text).ok().filter(|it| Sha256::digest(it)[..] == digest[..]);
     let text = source.read(BootFile::Network, NETWORK_LIMIT, checked).await?;
     let unusable =
         |problem| anyhow!("the boot hash is of a network file that this release cannot use: {problem}");
@@ -83,11 +125,6 @@ async fn fetch_network(source: &Source<'_>, digest: Hash256, path: &Path) -> Res
         return Err(anyhow!("{} is the key table's name; end --network in .toml", path.display()).into());
     }
     Ok(network)
-}
-
-fn has_hash(mut bytes: impl io::Read, sha256: Hash256) -> bool {
-    let mut hash = Sha256::new();
-    io::copy(&mut bytes, &mut hash).is_ok() && hash.finalize()[..] == sha256[..]
 }
 
 fn in_the_way(path: &Path) -> Setback {

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use chain::{Multiaddr, NodeRecord, RosterNode};
 use node::identity;
 use serde_json::json;
+use types::Epoch;
 
 use super::roster::{Edit, Target, address};
 
@@ -41,13 +42,15 @@ pub(super) struct Admit {
 
 pub(super) fn record(args: Record) -> Result<()> {
     let (network, identity) = (node::load_network(&args.file)?, identity::load(&args.identity)?);
+    let peer_id = identity::peer_id(&identity);
+    // By the clock, so that no counter has to be kept. The clock of the last record may have been ahead of this one.
+    let next = network.entry_of(&peer_id, Epoch::MAX).map_or(0, |last| last.seq.saturating_add(1));
     let entry = RosterNode {
         region: args.region.filter(|it| !it.is_empty()),
         active: args.active,
         reachable: args.reachable,
-        // So no counter has to be kept.
-        seq: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
-        ..RosterNode::new(identity::peer_id(&identity), args.address)
+        seq: next.max(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64),
+        ..RosterNode::new(peer_id, args.address)
     };
     println!("{}", entry.to_record(&identity, &network.spec).map_err(anyhow::Error::msg)?);
     Ok(())
@@ -69,7 +72,11 @@ pub(super) fn admit(args: Admit) -> Result<()> {
         taken.into_iter().for_each(|node| _ = edit.roster.upsert(node));
         edit.save(done)?;
     }
-    ensure!(refused.is_empty(), "{path}: {} refused; have their nodes sign new records", refused.len());
+    ensure!(
+        refused.is_empty(),
+        "{path}: {} refused; have their nodes sign new records, each with a copy of this network file",
+        refused.len()
+    );
     Ok(())
 }
 

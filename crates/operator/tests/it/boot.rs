@@ -6,6 +6,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
 
 use bls::SecretKey;
+use chain::external::ExternalFeed;
 use chain::{Deposit, Network};
 use node::BootAddress;
 use rustix::process::Signal;
@@ -211,4 +212,56 @@ fn all_newcomers_together_get_a_quarter_of_the_uplink() {
     });
     // 800 kB at 500 kB a second, less a burst.
     assert!(began.elapsed().as_secs_f64() > 1.5, "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn a_booted_node_starts_on_the_file_of_a_keeper_who_has_another_name_for_the_key_table() {
+    let mut net = with_newcomer(Testnet::new(ONE_AND_A_NEWCOMER));
+    net.configs[1].boot = vec![start_boot_node(&mut net)];
+    net.configs[1].boot_hash = Some(net.network.digest());
+    net.start(1);
+    net.wait_until_ready(1);
+    net.stop(1, Signal::KILL);
+
+    let mut keepers = net.network.clone();
+    keepers.registry.keys = net.path("new/larchmont.keys");
+    keepers.save(&net.configs[1].network).unwrap();
+    std::fs::write(net.path("new/another.keys"), "not it").unwrap();
+    assert_eq!(Network::load(&net.configs[1].network).unwrap().registry.keys, net.path("new/network.keys"));
+    net.configs[1].boot = vec![node_0_at(&net, free_address())];
+    net.start(1);
+    net.wait_until_ready(1);
+}
+
+#[test]
+fn booting_anew_completes_the_chains_changes_and_refuses_anothers() {
+    let mut net = with_newcomer(fed_from_outside(ONE_AND_A_NEWCOMER));
+    net.begin_in(0);
+    net.configs[1].boot = vec![start_boot_node(&mut net)];
+    let publish = |net: &mut Testnet, exits: &[&str]| {
+        tell(net, &[0], None, &Vec::from_iter((0..).zip(exits.iter().map(|it| json!({"exits": [it]})))));
+        let hash = chain_status(net, 0).unwrap()["boot_hash"].take();
+        net.configs[1].boot_hash = serde_json::from_value(hash.clone()).unwrap();
+        hash
+    };
+    let hash = publish(&mut net, &["900", "901"]);
+    let log = ExternalFeed::log_path(&net.network, &net.configs[1].data_dir.join("chain"));
+    for is_cut_short in [true, false, false] {
+        net.start(1);
+        assert_eq!(wait_for("the newcomer", || chain_status(&net, 1))["boot_hash"], hash);
+        net.stop(1, Signal::KILL);
+        std::fs::remove_file(&net.configs[1].network).unwrap();
+        if is_cut_short {
+            let whole = std::fs::read(&log).unwrap();
+            std::fs::write(&log, &whole[..whole.len() / 2]).unwrap();
+        }
+    }
+
+    net.stop(0, Signal::KILL);
+    std::fs::remove_dir_all(&net.configs[0].data_dir).unwrap();
+    start_boot_node(&mut net);
+    publish(&mut net, &["902", "903"]);
+    let before = std::fs::read(&log).unwrap();
+    refuses(&mut net.command(1), &["has other changes of the chain", "move it away"]);
+    assert_eq!(std::fs::read(&log).unwrap(), before);
 }

@@ -10,6 +10,7 @@ use chain::{Deposit, Network, PeerId};
 use types::{NodeId, ValidatorIndex};
 
 use crate::support::{sealcast, unix_time};
+use crate::testnet::{Shape, Testnet};
 
 /// The exit code, and all that was printed.
 fn network(folder: &Path, line: &str) -> (i32, String) {
@@ -301,5 +302,36 @@ fn an_edit_keeps_every_comment_and_every_line_that_it_does_not_change() {
         let kept: HashSet<_> = after.lines().map(str::trim).collect();
         let changed = Vec::from_iter(before.lines().filter(|line| !kept.contains(line.trim())));
         assert!(changed.len() <= may_change, "{edit} has changed {changed:?}");
+    }
+}
+
+#[test]
+fn a_deposits_stake_under_another_name_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut deposits = serde_json::json!([Deposit::new(&SecretKey::interop(1))]);
+    deposits[0]["amount"] = 32.into();
+    std::fs::write(folder.path().join("d.json"), deposits.to_string()).unwrap();
+    let (code, said) = network(folder.path(), "new n.toml --deposits d.json --committees 1");
+    assert!(code == 2 && said.contains("unknown field `amount`"), "{said}");
+}
+
+#[test]
+fn a_node_can_move_after_a_record_from_a_fast_clock() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    let mut entry = net.network.roster.nodes()[0].clone();
+    entry.seq = 2 * unix_time().as_millis() as u64;
+    net.network.roster.upsert(entry.clone());
+    let (file, folder) = (net.path("n.toml"), net.path(""));
+    net.network.save(&file).unwrap();
+    let identity = net.configs[0].identity.as_ref().unwrap().display();
+    for port in [9005, 9006] {
+        let address = format!("/ip4/127.0.0.1/udp/{port}");
+        let (_, record) =
+            network(&folder, &format!("record n.toml --identity {identity} --address {address}"));
+        std::fs::write(net.path("records"), record).unwrap();
+        let (code, said) = network(&folder, "admit n.toml records --from-epoch +900");
+        assert_eq!(code, 0, "{said}");
+        let moved = Network::load(&file).unwrap().entry_of(&entry.peer_id, u64::MAX).unwrap();
+        assert_eq!(moved.address.to_string(), address);
     }
 }
