@@ -120,6 +120,8 @@ paths:
         - The slot has ended, and the node began later than that, or stood still across two-thirds slot and did not catch up.
           A node that began later does answer if it had confirmed or served votes of that slot, has them back, and has caught up.
         - It is past two-thirds slot, and the node's chain has given it no value for the slot, or gave the first in the slot's last eighth.
+        - It is past two-thirds slot, and the node got its first value after that, and under an eighth of a slot ago.
+        - It is past two-thirds slot, and the node holds none of the votes asked for, and has not witnessed the slot. That error has `"witnessed": false`.
         - The slot ended before the node's last start, and a reorg has changed its committees, or they have yet to be read.
       parameters:
         - &slot {name: slot, in: path, required: true, schema: &uint {$ref: "#/components/schemas/Uint"}}
@@ -129,7 +131,7 @@ paths:
           description: In order of committee.
           headers: &witnessed
             Sealcast-Witnessed:
-              description: If false, more may have voted than this node could learn, as when it is cut off, so ask another too. Of an ended slot it is `witnessed` of `/sealcast/v1/slots`.
+              description: If false, more may have voted than this node could learn, as when it is cut off or a peer has votes that it lacks, so ask another too. Just after a slot's end the reply waits for the peers' word, for a second at most. Of an ended slot it is `witnessed` of `/sealcast/v1/slots`.
               schema: {type: boolean}
           content:
             application/json:
@@ -430,7 +432,7 @@ paths:
     post:
       tags: [Signer]
       summary: Which of these keys voted in an epoch that has ended, for a signer that watches for its own elsewhere
-      description: A list that is not empty may lack some. It is empty only if the node witnessed all the epoch's slots and has asked the roster, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain reads its blocks and asks each beacon node's `liveness` too, and gives no empty list until three blocks have followed the keys' duties and each beacon node that could know has answered. A 503 has the header `Sealcast-Blind` if the node has no sign of the keys and only has not seen enough. Any other is a doubt, which another node's empty list does not lift.
+      description: A list that is not empty may lack some. It is empty only if the node was in touch in all the epoch's slots and has asked the roster, as for `liveness`. Otherwise the reply is a 503. A node that follows a beacon chain reads its blocks and asks each beacon node's `liveness` too, and gives no empty list until three blocks have followed the keys' duties and each beacon node that could know has answered. A 503 has the header `Sealcast-Blind` if the node has no sign of the keys and only has not seen enough. Any other is a doubt, which another node's empty list does not lift.
       security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}
@@ -540,9 +542,9 @@ paths:
       tags: [Stock clients]
       summary: Whether this node has counted a vote of each validator in the epoch
       description: |
-        Of a slot that has ended, it says `false` only if it *witnessed* that: it ran from the slot's start, never stood still
+        Of a slot that has ended, it says `false` only if it was in touch throughout: it ran from the slot's start, never stood still
         from one-third slot on, had a head and the chain's committees, and kept hearing roster peers (unless the roster has no other node). Over two thirds
-        of the roster must have been in reach, and over half of the row of the validator's operator. Of the running slot it says
+        of the roster must have been in reach until after the end, and over half of the row of the validator's operator. Of the running slot it says
         so only if that held of the slot before, and while it is ready and hears its peers. Otherwise the answer is 503, as it is
         if the node no longer keeps the slot, or if its peers' clocks show that its own is behind. It is 503 too if a peer has shown more votes
         than it got, while a roster node runs with another network file, release or committees, and for a validator of whom a peer sent a vote
@@ -552,8 +554,9 @@ paths:
         `false` only where these rules would let it say so too.
 
         Before any `false` it asks the roster whose votes entered there in the epoch's ended slots, which can take two seconds. It is
-        503 for a validator that a node names. Of an ended epoch, unless votes are handed over to a beacon chain, it is 503 too until
-        the validator's present and former operators and over two thirds of the roster have answered.
+        503 for a validator that a node names. Once the slot of the validator's duty has ended, it is 503 too until
+        its present and former operators and over two thirds of the roster have answered. Of an ended epoch, unless votes are handed over
+        to a beacon chain, they must also have run since it began.
 
         If any of the validators is live, the answer is 200 all the same, and leaves out those of whom the node cannot tell.
       parameters: [*epoch]
@@ -1013,6 +1016,7 @@ components:
       properties:
         code: {type: integer}
         message: {type: string}
+        witnessed: {type: boolean, description: "False in a 503 of a node that holds none of the votes asked for, and cannot say that there are none."}
         failures:
           type: array
           items:
@@ -1309,7 +1313,7 @@ components:
         voters: {type: integer, description: "Validators with a duty. Beside a beacon chain, only those that the roster names or that voted here."}
         last_vote_ms: &maybe {type: [integer, "null"]}
         peers: {type: integer, description: Roster peers that answered.}
-        witnessed: {type: boolean, description: "As for `liveness`. If not, more may have voted than `votes` says."}
+        witnessed: {type: boolean, description: "As in `aggregates`. If not, more may have voted than `votes` says."}
         own_votes: *number
         own_votes_arrived: *number
         own_votes_late: {type: integer, description: Among those that arrived.}

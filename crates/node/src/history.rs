@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bls::Signature;
 use chain::Assignment;
 use protocol::{Aggregate, CommitteeIndex, SlotView};
+use tokio::sync::watch;
 use types::{Bitlist, Hash256, NodeId, Seats, Slot, Spec, ValidatorIndex};
 
 pub(crate) use crate::best::Best;
@@ -31,8 +32,22 @@ pub(crate) enum Standing {
     Missed,
     /// It has ended, and this is the node's result.
     Final,
-    /// The same, and the node would have seen any vote that is not in it, unless [`Held::may_lack`].
+    /// The same, and it is [asking its peers](crate::inquiry::closing) which of the two it is: that, or the next.
+    Comparing,
+    /// The same, and the node was in touch with the network until after the end.
     Witnessed,
+}
+
+/// How much of a slot's votes the node can speak for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Coverage {
+    /// Anybody may have voted unseen.
+    Unknown,
+    /// It was in touch with the network, and lacks some votes. It can find out whether a validator's is among them.
+    Partial,
+    /// It was in touch, and no peer has shown a vote that it lacks.
+    #[default]
+    Complete,
 }
 
 /// A slot's aggregates. The votes in them are true whatever their standing.
@@ -53,7 +68,11 @@ pub(crate) struct Held {
 /// Those who are in no aggregate, and of whom a peer has sent or offered a vote: for a value that this node's chain
 /// did not know, or in a sum that could not be counted. Its bits are in the chain's order.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Unchecked(Arc<[(CommitteeIndex, Bitlist)]>);
+pub(crate) struct Unchecked {
+    bits: Arc<[(CommitteeIndex, Bitlist)]>,
+    /// The most that such votes, in any of the slot's committees, leave the node to claim.
+    pub(crate) coverage: Coverage,
+}
 
 impl Unchecked {
     pub(crate) fn new<'a>(
@@ -66,22 +85,20 @@ impl Unchecked {
             counted.iter().filter(|it| it.committee == index).for_each(|it| seats.remove(&it.seats));
             view.committee(index).filter(|_| !seats.is_empty()).map(|it| (index, bits(it, &seats)))
         };
-        Self(sent.into_iter().filter_map(left).collect())
+        Self { bits: sent.into_iter().filter_map(left).collect(), coverage: Coverage::Complete }
     }
 
     pub(crate) fn contains(&self, Assignment { committee, position, .. }: Assignment) -> bool {
-        self.0.iter().any(|(index, bits)| u32::from(*index) == committee && bits.get(position as usize))
+        self.bits.iter().any(|(index, bits)| u32::from(*index) == committee && bits.get(position as usize))
     }
 
     pub(crate) fn are_all_in(&self, list: &[Best]) -> bool {
         let has = |index, at| list.iter().any(|it| it.committee == index && it.bits.get(at));
-        self.0.iter().all(|(index, bits)| bits.positions().all(|at| has(*index, at)))
+        self.bits.iter().all(|(index, bits)| bits.positions().all(|at| has(*index, at)))
     }
 
-    /// Whether they are over a third of the slot's votes. Then this node is likely on a fork of its own, where seats
-    /// may be other validators' and it is not sent every vote.
-    pub(crate) fn are_many(&self, counted: usize) -> bool {
-        2 * self.0.iter().map(|(_, bits)| bits.count()).sum::<usize>() > counted
+    pub(crate) fn leaving(self, coverage: Coverage) -> Self {
+        Self { coverage, ..self }
     }
 }
 
@@ -113,12 +130,9 @@ impl Held {
         self.aggregates.iter().chain(&*self.overlapping)
     }
 
-    /// Whether a validator with this duty and operator may have voted, though the slot was witnessed without that.
+    /// Whether a validator with this duty and operator may have voted, though the slot's [`Coverage`] is known.
     pub(crate) fn may_lack(&self, duty: Assignment, operator: Option<NodeId>) -> bool {
-        self.estranged.is_some()
-            || self.is_beyond_reach(operator)
-            || self.unchecked.contains(duty)
-            || !self.overlapping.is_empty()
+        self.is_beyond_reach(operator) || self.unchecked.contains(duty)
     }
 
     /// Whether the validators of this operator may have voted beyond a split, though most of the network was heard.
@@ -181,6 +195,7 @@ pub(crate) struct History {
     /// The clients' votes that earlier lives have counted in their last slots.
     pub(crate) taken_before: BTreeSet<(Slot, ValidatorIndex)>,
     pub(crate) doubts: Doubts,
+    compared: watch::Sender<()>,
 }
 
 impl History {
@@ -209,6 +224,20 @@ impl History {
             self.dropped = self.slots.pop_front().map(|(slot, _, number)| (slot, number));
         }
         self.make_room(slot);
+    }
+
+    /// Ends a slot's [comparing](Standing::Comparing).
+    pub(crate) fn settle(&mut self, slot: Slot, standing: Standing, unchecked: Unchecked) {
+        let is_it = |it: &&mut (Slot, Held, u64)| it.0 == slot && it.1.standing == Standing::Comparing;
+        if let Some((_, held, _)) = self.slots.iter_mut().rfind(is_it) {
+            (held.standing, held.unchecked) = (standing, unchecked);
+        }
+        self.compared.send_replace(());
+    }
+
+    /// Changes each time that a slot is [settled](Self::settle).
+    pub(crate) fn comparisons(&self) -> watch::Receiver<()> {
+        self.compared.subscribe()
     }
 
     /// All that earlier lives have served of a slot, ended or not.

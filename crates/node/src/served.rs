@@ -8,7 +8,7 @@ use std::sync::Arc;
 use protocol::CommitteeIndex;
 use types::Slot;
 
-use crate::history::{Held, Standing};
+use crate::history::Held;
 use crate::{Best, Busy, Handle};
 
 /// A slot's best aggregates, by committee. It dereferences to them.
@@ -32,9 +32,14 @@ impl Deref for Aggregates {
 
 impl Handle {
     /// A slot's best aggregates, by committee. None if the slot is too old or has not been prepared, if the node is
-    /// still catching up with it, or if it has ended and the node was not there for it.
+    /// still catching up with it, if it has ended and the node was not there for it, or if its votes are overdue and the
+    /// node has none and has not witnessed that. Just after its end this waits for the peers, for a second at most.
     pub async fn aggregates(&self, slot: Slot) -> Result<Option<Aggregates>, Busy> {
-        Ok(self.held(slot).await?.or_else(|| self.restored(slot)).and_then(|held| self.served(slot, held)))
+        Ok(self
+            .compared(slot)
+            .await?
+            .or_else(|| self.restored(slot))
+            .and_then(|held| self.served(slot, held)))
     }
 
     /// The same, for some committees only.
@@ -44,29 +49,14 @@ impl Handle {
         committees: Vec<CommitteeIndex>,
     ) -> Result<Option<Aggregates>, Busy> {
         let restored = || Some(self.restored(slot)?.only(&committees));
-        let held = self.held_of(slot, committees.clone()).await?.or_else(restored);
+        let held = self.compared_of(slot, committees.clone()).await?.or_else(restored);
         Ok(held.and_then(|held| self.served(slot, held)))
     }
 
     /// What is held of `slot` with its mark, if that may be given out as the slot's.
     pub(crate) fn served(&self, slot: Slot, held: Held) -> Option<Aggregates> {
         let (witnessed, overlapping) = (self.is_witnessed(slot, &held), held.overlapping.clone());
-        held.served().map(|best| Aggregates { best, overlapping, witnessed })
-    }
-
-    /// Whether it is ready, and nothing so far says that votes of the running slot pass it by.
-    pub(crate) fn is_witnessing(&self) -> bool {
-        self.pulse().is_some_and(|it| it.is_ready && it.is_witnessing)
-    }
-
-    pub(crate) fn is_witnessed(&self, slot: Slot, held: &Held) -> bool {
-        let has_seen_it = match held.standing {
-            Standing::Running => {
-                self.is_witnessing()
-                    && !self.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(slot))
-            }
-            standing => standing == Standing::Witnessed,
-        };
-        has_seen_it && held.estranged.is_none() && held.overlapping.is_empty()
+        let best = held.served().filter(|best| !best.is_empty() || self.may_say_none(slot, witnessed))?;
+        Some(Aggregates { best, overlapping, witnessed })
     }
 }

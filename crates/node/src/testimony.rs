@@ -4,14 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::Registry;
+use chain::{Committees, Registry};
 use tokio::time::timeout;
-use types::{Epoch, NodeId, ValidatorIndex};
+use types::{Epoch, NodeId, Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::handle::Request;
 use crate::history::room;
-use crate::inquiry::{Doubt, Replies, Subject};
+use crate::inquiry::{Demand, Doubt, Replies, Subject};
 
 /// Longer than a round takes in which half of 2,500 nodes do not answer.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -27,60 +27,66 @@ pub(crate) enum Unasked {
     NotKept,
 }
 
-#[derive(Default)]
-pub(crate) struct Testimony {
-    /// None if there was nothing to ask.
-    replies: Option<Arc<Replies>>,
-    /// Set if a node's silence counts as a doubt.
-    registry: Option<(Handle, Epoch, Arc<Registry>)>,
+/// None if there was nothing to ask.
+pub(crate) struct Testimony(Option<Asked>);
+
+struct Asked {
+    node: Handle,
+    /// The epoch's last slot that had ended.
+    slot: Slot,
+    registry: Arc<Registry>,
+    replies: Arc<Replies>,
 }
 
 impl Testimony {
-    /// About the slots of an epoch that have ended. It takes a round trip, or a little over a second if a node is silent.
-    pub(crate) async fn of(node: &Handle, epoch: Epoch) -> Result<Self, Unasked> {
+    /// About these validators, in the slots of an epoch that have ended. It takes a round trip, or a little over a second
+    /// if a node is silent.
+    pub(crate) async fn of(
+        node: &Handle,
+        epoch: Epoch,
+        validators: &[ValidatorIndex],
+    ) -> Result<Self, Unasked> {
         let (spec, now) = (node.chain().spec(), node.current_slot().unwrap_or_default());
-        let has_ended = epoch < spec.epoch_of(now);
-        // A running epoch's "no" is only "not so far". And where votes are handed over, the beacon chain has those of a
-        // silent node, and a client must be able to start while Sealcast's roster is out of reach.
-        let needs_answers = has_ended && node.beacon_chain().is_none_or(|chain| !chain.hands_over);
         let end = now.min(spec.first_slot(epoch.saturating_add(1)));
-        let Some(slot) = end.checked_sub(1).filter(|slot| spec.epoch_of(*slot) == epoch) else {
-            return Ok(Self::default());
-        };
+        let slot = end.checked_sub(1).filter(|slot| spec.epoch_of(*slot) == epoch);
+        let Some((slot, lowest)) = slot.zip(validators.iter().min()) else { return Ok(Self(None)) };
         let is_kept = now.0 - slot.0 <= room(spec.slots_per_epoch as usize) as u64;
-        let Some(info) = node.chain().feed().epoch(epoch).filter(|_| is_kept) else {
-            return if needs_answers { Err(Unasked::NotKept) } else { Ok(Self::default()) };
-        };
+        let info = node.chain().feed().epoch(epoch).filter(|_| is_kept).ok_or(Unasked::NotKept)?;
+        if info.registry.count() <= lowest.0 {
+            return Ok(Self(None));
+        }
         let (registry, roster) = (info.registry, node.schedule().roster_in(epoch, &info.roster));
         let ids = roster.nodes().iter().zip((0..).map(NodeId));
         let subject = Subject {
             slot,
             roster: roster.active().map(|(id, _)| id).collect(),
+            behind_nat: roster.active().filter(|(_, it)| !it.reachable).map(|(id, _)| id).collect(),
             departed: ids.filter(|(it, _)| !it.active).map(|(it, id)| (it.peer_id, id)).collect(),
             stopped: node.stopped_nodes().to_vec(),
             validators: registry.count(),
         };
         let replies = timeout(PATIENCE, node.ask(|client| Request::Inquire(subject, client))).await;
-        Ok(Self {
-            replies: Some(replies.ok().and_then(Result::ok).ok_or(Unasked::Busy)?),
-            registry: needs_answers.then(|| (node.clone(), epoch, registry)),
-        })
+        let replies = replies.ok().and_then(Result::ok).ok_or(Unasked::Busy)?;
+        Ok(Self(Some(Asked { node: node.clone(), slot, registry, replies })))
     }
 
-    /// Fails if a node says that the validator may have voted.
-    pub(crate) fn has_no_sign_of(&self, validator: ValidatorIndex) -> Result<(), Doubt> {
-        self.replies.as_ref().map_or(Ok(()), |replies| replies.have_no_sign_of(validator))
-    }
-
-    /// Fails also if a node that could know has not answered.
+    /// Fails if a node says that the validator may have voted, or one that could know has not answered. It may shuffle.
     pub(crate) fn clears(&self, validator: ValidatorIndex) -> Result<(), Doubt> {
-        self.has_no_sign_of(validator)?;
-        let Some((replies, (node, epoch, registry))) = self.replies.as_ref().zip(self.registry.as_ref())
-        else {
+        let Some(Asked { node, slot, registry, replies }) = &self.0 else { return Ok(()) };
+        replies.have_no_sign_of(validator)?;
+        let (chain, epoch) = (node.chain(), node.chain().spec().epoch_of(*slot));
+        let has_ended = epoch < chain.spec().epoch_of(*slot + 1);
+        let has_had_no_duty =
+            |it: Arc<Committees>| it.assignment(validator).is_none_or(|duty| *slot < duty.slot);
+        if !has_ended && chain.committees(epoch).is_some_and(has_had_no_duty) {
             return Ok(());
-        };
-        let operators = node.schedule().operators_of(validator, node.chain().feed().as_ref(), registry);
-        let operator = node.schedule().operator_in(*epoch, validator, registry);
-        replies.suffice_for(validator, operator, operators.into_iter().flatten())
+        }
+        // A node that has restarted names what it wrote down. That will do for a "no" that is only "not so far", or that a
+        // beacon chain bears out. Else each restart would keep stock clients from starting.
+        let is_last_word = has_ended && node.beacon_chain().is_none_or(|chain| !chain.hands_over);
+        let demand = if is_last_word { Demand::WholeEpoch } else { Demand::AnyAnswer };
+        let operators = node.schedule().operators_of(validator, chain.feed().as_ref(), registry);
+        let operator = node.schedule().operator_in(epoch, validator, registry);
+        replies.suffice_for(validator, demand, operator, operators.into_iter().flatten())
     }
 }

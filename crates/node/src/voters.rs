@@ -19,7 +19,7 @@ use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
 use crate::beacon_chain::BeaconChain;
-use crate::history::Standing;
+use crate::history::Coverage;
 use crate::inclusion::BLOCKS_TO_WAIT;
 use crate::ledger::Place;
 use crate::testimony::Testimony;
@@ -30,6 +30,7 @@ impl Lookout for Handle {
     async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
         let has_ended = self.current_slot().is_some_and(|slot| epoch < self.chain().spec().epoch_of(slot));
         ensure!(has_ended, "epoch {epoch} has not ended by this node's clock");
+        self.compared_of(self.chain().spec().first_slot(epoch + 1).saturating_sub(1), Vec::new()).await?;
         let Some(info) = self.chain().feed().epoch(epoch) else {
             let why = format!("the chain has not given epoch {epoch}");
             // Its beacon nodes cannot be asked about the keys, so any that answers at all may have heard them.
@@ -58,7 +59,8 @@ impl Lookout for Handle {
             }
         }
         if voters.is_empty() {
-            let (node, testimony) = (self.clone(), Testimony::of(self, epoch).await?);
+            let asked = Vec::from_iter(validators.keys().copied());
+            let (node, testimony) = (self.clone(), Testimony::of(self, epoch, &asked).await?);
             tokio::task::spawn_blocking(move || {
                 for doubt in validators.keys().filter_map(|validator| testimony.clears(*validator).err()) {
                     ensure!(doubt.is_silence(), doubt);
@@ -79,8 +81,8 @@ fn slots(spec: &Spec, epoch: Epoch) -> impl Iterator<Item = Slot> {
 
 /// What a beacon chain's blocks say of some validators in an epoch.
 #[derive(Default)]
-struct InBlocks {
-    voters: BTreeSet<ValidatorIndex>,
+pub(crate) struct InBlocks {
+    pub(crate) voters: BTreeSet<ValidatorIndex>,
     /// Those of whom a block of the epoch may hold a vote of the one before. Lodestar calls them live in this one.
     carried_over: BTreeSet<ValidatorIndex>,
     /// Whether enough have followed the last of their duties.
@@ -96,7 +98,7 @@ async fn on_the_chain(
 ) -> Result<Vec<ValidatorIndex>> {
     let asked = Vec::from_iter(validators.keys().copied());
     let (live, in_blocks) =
-        tokio::join!(chain.pool.live(epoch, &asked), in_blocks(chain, epoch, committees, validators));
+        tokio::join!(chain.pool.live(epoch, &asked), in_blocks(chain, epoch, committees, &asked));
     // Without the blocks, a key's own last vote cannot be told from another signer's.
     let InBlocks { mut voters, carried_over, is_complete } = match in_blocks {
         Err(error) if live.is_blank() => bail!(Blind(format!("{error:#}"))),
@@ -118,19 +120,20 @@ async fn on_the_chain(
     Ok(voters.into_iter().collect())
 }
 
-async fn in_blocks(
+pub(crate) async fn in_blocks(
     chain: &BeaconChain,
     epoch: Epoch,
     committees: &Committees,
-    validators: &Validators,
+    validators: &[ValidatorIndex],
 ) -> Result<InBlocks> {
+    let validators = BTreeSet::from_iter(validators.iter().copied());
     let spec = chain.feed.spec();
     let start = spec.first_slot(epoch);
     let read = chain.pool.ask_followed(|node| chain.watched_blocks.read(node, start.saturating_sub(1))).await;
     let blocks = read.context("cannot read the chain's blocks")?;
     ensure!(!chain.feed.awaits_committees(start), "a reorg has put the committees of epoch {epoch} in doubt");
     let mut found = InBlocks::default();
-    let is_asked = |validator: &ValidatorIndex| validators.contains_key(validator);
+    let is_asked = |validator: &ValidatorIndex| validators.contains(validator);
     for (block, attestation) in blocks.iter().flat_map(|it| it.attestations.iter().map(|one| (it.slot, one)))
     {
         let slot = attestation.data.slot;
@@ -140,13 +143,13 @@ async fn in_blocks(
         } else if spec.epoch_of(block) == epoch {
             match chain.prepared_with(slot).and_then(|earlier| attesters(attestation, &earlier)) {
                 Some(voters) => found.carried_over.extend(voters.into_iter().filter(is_asked)),
-                None => found.carried_over.extend(validators.keys()),
+                None => found.carried_over.extend(&validators),
             }
         }
     }
     // An epoch is asked about only during the next.
     let enough = (spec.slots_per_epoch as usize - 1).clamp(1, BLOCKS_TO_WAIT);
-    let last_duty = validators.keys().filter_map(|it| Some(committees.assignment(*it)?.slot)).max();
+    let last_duty = validators.iter().filter_map(|it| Some(committees.assignment(*it)?.slot)).max();
     found.is_complete =
         last_duty.is_none_or(|duty| blocks.iter().filter(|it| it.slot > duty).count() >= enough);
     Ok(found)
@@ -192,7 +195,7 @@ fn could_see(
             blind.get_or_insert(Blind(format!("this node did not run slot {slot}, or has forgotten it")));
             continue;
         };
-        if held.standing != Standing::Witnessed {
+        if node.coverage(slot, &held) == Coverage::Unknown {
             blind.get_or_insert(Blind(format!(
                 "this node did not see all of slot {slot}: it started in it, stood still, had no head or not the voters', was left \
                  behind by its peers, or could not reach over two thirds of the roster"

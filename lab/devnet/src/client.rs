@@ -85,13 +85,16 @@ impl Client {
         reply.ok().map(|reply| reply.status().as_u16())
     }
 
-    /// The body of a slot's aggregates, for [`parse_aggregates`]; `None` if the node has no such slot.
+    /// The body of a slot's aggregates, for [`parse_aggregates`]; `None` if the node has no such slot, or says that it holds
+    /// none of its votes.
     pub(super) async fn aggregates(&self, slot: Slot) -> reqwest::Result<Option<bytes::Bytes>> {
         let reply = self.http.get(format!("{}/sealcast/v1/aggregates/{slot}", self.url)).send().await?;
         if reply.status() == reqwest::StatusCode::NOT_FOUND {
             return Ok(None);
         }
-        reply.error_for_status()?.bytes().await.map(Some)
+        let Err(error) = reply.error_for_status_ref() else { return reply.bytes().await.map(Some) };
+        let holds_none = reply.json::<serde_json::Value>().await.is_ok_and(|it| it["witnessed"] == false);
+        if holds_none { Ok(None) } else { Err(error) }
     }
 
     pub(super) async fn ask_vote(

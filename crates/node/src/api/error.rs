@@ -17,6 +17,8 @@ pub(super) struct ApiError {
     message: String,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     failures: Vec<Failure>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    witnessed: Option<bool>,
 }
 
 /// Why one item of a submitted list was refused.
@@ -33,7 +35,7 @@ pub(super) struct Failure {
 
 impl ApiError {
     pub(super) fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { code: status.as_u16(), message: message.to_string(), failures: Vec::new() }
+        Self { code: status.as_u16(), message: message.to_string(), failures: Vec::new(), witnessed: None }
     }
 
     pub(super) fn bad_request(message: impl Display) -> Self {
@@ -46,6 +48,14 @@ impl ApiError {
 
     pub(super) fn unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, message)
+    }
+
+    /// The node would serve what was asked for, holds none of it, and cannot say that there is none.
+    pub(super) fn unwitnessed(what_it_lacks: impl Display) -> Self {
+        let message = format!(
+            "{what_it_lacks}, but votes may have passed this node by, as when it is cut off; ask another"
+        );
+        Self { witnessed: Some(false), ..Self::unavailable(message) }
     }
 
     /// The items that it lists. None if the whole request has failed.

@@ -57,13 +57,16 @@ struct Follower {
     grown: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
     /// Duties that a builder was told are witnessed before their slot had ended.
     claimed: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
+    /// Those whose slot has ended otherwise. They are told again even if it is not served.
+    taken_back: BTreeMap<Slot, Vec<CommitteeIndex>>,
 }
 
 impl Follower {
     fn new(node: Handle, is_for_builders: bool) -> Self {
         let (ended, slot) = (node.0.history.lock().recorded(), node.current_slot().unwrap_or_default());
-        let (grown, claimed) = Default::default();
-        let mut follower = Self { receiver: node.growth(), node, is_for_builders, ended, grown, claimed };
+        let (grown, claimed, taken_back) = Default::default();
+        let mut follower =
+            Self { receiver: node.growth(), node, is_for_builders, ended, grown, claimed, taken_back };
         // Clocks differ, so the next slot can have votes before it begins here.
         [slot, slot + 1].into_iter().for_each(|slot| follower.note_every_duty(slot));
         follower
@@ -79,6 +82,7 @@ impl Follower {
                 let held = match self.node.held_of(slot, committees.clone()).await {
                     Err(Busy) => break,
                     Ok(Some(Held { standing: Standing::CatchingUp, .. })) if self.is_for_builders => continue,
+                    Ok(Some(Held { standing: Standing::Comparing, .. })) => continue,
                     Ok(None) if self.node.0.history.lock().has_dropped(slot) => return None,
                     Ok(held) => held,
                 };
@@ -93,13 +97,15 @@ impl Follower {
     /// None if there is nothing to tell.
     fn mark(&mut self, slot: Slot, held: Held) -> Option<Aggregates> {
         let is_running = held.standing == Standing::Running;
+        let as_it_is = |held: Held| Aggregates {
+            witnessed: self.node.is_witnessed(slot, &held),
+            best: held.aggregates,
+            overlapping: held.overlapping,
+        };
+        let taken_back = self.taken_back.remove(&slot).unwrap_or_default();
         let marked = match self.is_for_builders {
-            true => self.node.served(slot, held)?,
-            false => Aggregates {
-                witnessed: self.node.is_witnessed(slot, &held),
-                best: held.aggregates,
-                overlapping: held.overlapping,
-            },
+            true => self.node.served(slot, held.clone()).unwrap_or_else(|| as_it_is(held.only(&taken_back))),
+            false => as_it_is(held),
         };
         if self.is_for_builders && is_running && marked.witnessed {
             self.claimed.entry(slot).or_default().extend(marked.iter().map(|best| best.committee));
@@ -110,8 +116,11 @@ impl Follower {
     fn take_back_claims(&mut self) {
         self.claimed.retain(|slot, committees| {
             let ended = self.node.0.history.lock().get(*slot);
-            let is_running = ended.is_none() && self.node.view(*slot).is_some();
+            let is_running = ended
+                .as_ref()
+                .map_or(self.node.view(*slot).is_some(), |it| it.standing == Standing::Comparing);
             if !is_running && !ended.is_some_and(|held| self.node.is_witnessed(*slot, &held)) {
+                self.taken_back.entry(*slot).or_default().extend(&*committees);
                 self.grown.entry(*slot).or_default().append(committees);
             }
             is_running
@@ -185,10 +194,13 @@ mod tests {
         let (_folder, node) = Handle::idle();
         pass(&node, 0..1, Standing::Witnessed);
         pass(&node, 1..2, Standing::Final);
+        pass(&node, 2..3, Standing::Missed);
         let mut follower = Follower::new(node.clone(), true);
-        follower.claimed.extend([0, 1].map(|slot| (Slot(slot), [7].into())));
-        let news = timeout(Duration::from_secs(30), follower.next()).await.unwrap().unwrap();
-        assert_eq!((news.slot, news.aggregates.len(), news.aggregates.witnessed), (Slot(1), 1, false));
+        follower.claimed.extend([0, 1, 2].map(|slot| (Slot(slot), [7].into())));
+        for slot in [1, 2].map(Slot) {
+            let news = timeout(Duration::from_secs(30), follower.next()).await.unwrap().unwrap();
+            assert_eq!((news.slot, news.aggregates.len(), news.aggregates.witnessed), (slot, 1, false));
+        }
         assert!(follower.claimed.is_empty());
     }
 

@@ -15,14 +15,20 @@ use super::format::{Body, Number, data};
 use super::quoted::Quoted;
 use super::state::Api;
 use crate::health;
-use crate::history::{Best, Held, Standing};
+use crate::history::{Best, Coverage, Held, Standing};
 use crate::ledger::Place;
 use crate::testimony::Testimony;
+use crate::voters::in_blocks;
 
 #[derive(Serialize, Deserialize)]
 struct Liveness {
     index: Quoted,
     is_live: bool,
+}
+
+fn unseen(answers: &[(Quoted, ApiResult<bool>)]) -> Vec<ValidatorIndex> {
+    let unseen = answers.iter().filter(|(_, is_live)| matches!(is_live, Ok(false)));
+    unseen.filter_map(|(index, _)| ValidatorIndex::try_from(index.0).ok()).collect()
 }
 
 /// Takes what this node has seen of each validator, and passes a "no" on only if the other nodes bear it out.
@@ -34,10 +40,7 @@ async fn reply(api: Api, epoch: Epoch, mut answers: Vec<(Quoted, ApiResult<bool>
     if !is_any_live && let Some(at) = answers.iter().position(|(_, is_live)| is_live.is_err()) {
         answers.swap_remove(at).1?;
     }
-    let testimony = match answers.iter().any(|(_, is_live)| matches!(is_live, Ok(false))) {
-        true => Testimony::of(&api.node, epoch).await,
-        false => Ok(Testimony::default()),
-    };
+    let testimony = Testimony::of(&api.node, epoch, &unseen(&answers)).await;
     api.slow_read(move |_| {
         let is_idle = |validator| {
             let testimony = testimony.as_ref().map_err(ApiError::unavailable)?;
@@ -59,7 +62,7 @@ async fn held_in(api: &Api, epoch: Epoch) -> ApiResult<BTreeMap<Slot, Held>> {
     let (now, mut held) = (api.slot(), BTreeMap::new());
     let kept = api.node.0.history.lock().room() as u64;
     for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= kept)) {
-        held.extend(api.node.held(slot).await?.map(|held| (slot, held)));
+        held.extend(api.node.compared(slot).await?.map(|held| (slot, held)));
     }
     Ok(held)
 }
@@ -96,14 +99,12 @@ struct Sight {
     now: Slot,
     /// By a clock that is behind, slots seem still to come that are over for everybody else.
     is_behind: bool,
-    is_witnessing: bool,
 }
 
 impl Sight {
     fn of(api: &Api, now: Slot) -> Self {
         let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
-        let is_witnessing = api.node.is_witnessing() && !is_behind;
-        Self { now, is_behind, is_witnessing }
+        Self { now, is_behind }
     }
 
     fn is_to_come(&self, api: &Api, slot: Slot) -> bool {
@@ -123,19 +124,19 @@ impl Sight {
             api.node.schedule().operators_of(validator, api.node.chain().feed().as_ref(), registry);
         let is_doubted = api.node.0.history.lock().doubts.contains(validator, duty.slot)
             || api.node.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(duty.slot));
-        match held
-            .get(&duty.slot)
-            .filter(|held| !is_doubted && !operators.iter().any(|it| held.may_lack(duty, *it)))
-        {
-            Some(Held { standing: Standing::Witnessed, .. }) => Ok(()),
-            Some(Held { standing: Standing::Running, .. }) if self.is_witnessing => Ok(()),
-            _ if self.is_to_come(api, duty.slot) => Ok(()),
-            _ => Err(ApiError::unavailable(format!(
-                "this node did not see all of slot {}, could not reach enough of the network or check all votes in it, \
-                 or no longer keeps it; ask another node, or about a later epoch",
-                duty.slot
-            ))),
+        let shows_it = |held: &Held| {
+            api.node.coverage(duty.slot, held) != Coverage::Unknown
+                && !(self.is_behind && held.standing == Standing::Running)
+                && !operators.iter().any(|it| held.may_lack(duty, *it))
+        };
+        if self.is_to_come(api, duty.slot) || (!is_doubted && held.get(&duty.slot).is_some_and(shows_it)) {
+            return Ok(());
         }
+        Err(ApiError::unavailable(format!(
+            "this node did not see all of slot {}, could not reach enough of the network or check all votes in it, or \
+             no longer keeps it; ask another node, or about a later epoch",
+            duty.slot
+        )))
     }
 }
 
@@ -203,7 +204,24 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
         };
         Ok(listed.into_iter().map(answer).collect())
     });
-    reply(api, epoch, answers.await?).await
+    let mut answers: Vec<_> = answers.await?;
+    correct_by_blocks(&api, epoch, &mut answers).await;
+    reply(api, epoch, answers).await
+}
+
+/// A beacon node forgets who was live when it restarts, and its blocks do not.
+async fn correct_by_blocks(api: &Api, epoch: Epoch, answers: &mut [(Quoted, ApiResult<bool>)]) {
+    let is_recent = (api.epoch().saturating_sub(1)..=api.epoch()).contains(&epoch);
+    let (unseen, committees) = (unseen(answers), api.epoch_info(epoch).ok().and_then(|info| info.committees));
+    let sources = api.node.beacon_chain().zip(committees).filter(|_| is_recent && !unseen.is_empty());
+    let Some((chain, committees)) = sources else { return };
+    let found = in_blocks(chain, epoch, &committees, &unseen).await;
+    for (index, is_live) in answers.iter_mut().filter(|(_, is_live)| matches!(is_live, Ok(false))) {
+        *is_live = match &found {
+            Ok(found) => Ok(ValidatorIndex::try_from(index.0).is_ok_and(|it| found.voters.contains(&it))),
+            Err(error) => Err(ApiError::unavailable(format!("{error:#}"))),
+        };
+    }
 }
 
 pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {

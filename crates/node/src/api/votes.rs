@@ -15,8 +15,9 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Number, Query, data};
 use super::state::Api;
 use crate::KEPT_SLOTS;
+use crate::history::Coverage;
 use crate::ledger::{Fate, LaterBlocks, Outcome, OwnVote, Place, SlotRecord, Stage, commonest};
-use crate::testimony::{Testimony, Unasked};
+use crate::testimony::Testimony;
 
 const MAX_IDS: usize = 1000;
 const LISTED_BY_DEFAULT: usize = 100;
@@ -82,8 +83,9 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
     if slot > api.slot() {
         return Err(ApiError::bad_request(format!("slot {slot} has not come; this is slot {}", api.slot())));
     }
+    api.node.compared_of(slot, Vec::new()).await?;
     // In this order, a slot that has ended by its record has its final aggregates.
-    let (record, held) = (api.node.0.ledger.slot(slot), api.node.held(slot).await?);
+    let (record, held) = (api.node.0.ledger.slot(slot), api.node.compared(slot).await?);
     let answers = api.clone().slow_read(move |api| {
         // It is asked most when the chain is down, and has not given this epoch.
         let known = |epoch: &Epoch| api.node.chain().feed().epoch(*epoch).is_some();
@@ -117,8 +119,9 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                     Fate::FromElsewhere
                 }
                 Some(duty)
-                    if record.end.is_some()
-                        && (operators_of(validator).into_iter().any(|it| held.may_lack(duty, it))
+                    if record.end.is_some_and(|end| end.is_whole)
+                        && (api.node.coverage(slot, held) == Coverage::Unknown
+                            || operators_of(validator).into_iter().any(|it| held.may_lack(duty, it))
                             || api.node.0.history.lock().doubts.contains(validator, slot)) =>
                 {
                     Fate::NotWitnessed
@@ -164,18 +167,17 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
     let mut answers = answers.await?;
     // A vote that was refused here keeps the reason for that.
     let absent = [Fate::NoVote, Fate::NoVoteUnjustified, Fate::NotSeen].map(|fate| fate.reason());
-    let is_absent = |it: &Answer| absent.contains(&it.why.reason);
-    if answers.iter().any(is_absent) {
-        let testimony = Testimony::of(&api.node, api.spec().epoch_of(slot)).await;
-        let may_have_voted = |validator| match &testimony {
-            Ok(testimony) => testimony.has_no_sign_of(validator).is_err(),
-            Err(why) => matches!(why, Unasked::Busy),
-        };
-        for answer in answers.iter_mut().filter(|it| is_absent(it) && may_have_voted(it.validator)) {
+    let is_absent = move |it: &Answer| absent.contains(&it.why.reason);
+    let unseen = Vec::from_iter(answers.iter().filter(|it| is_absent(it)).map(|it| it.validator));
+    let testimony = Testimony::of(&api.node, api.spec().epoch_of(slot), &unseen).await;
+    api.slow_read(move |_| {
+        let is_idle = |validator| testimony.as_ref().is_ok_and(|it| it.clears(validator).is_ok());
+        for answer in answers.iter_mut().filter(|it| is_absent(it) && !is_idle(it.validator)) {
             answer.why = Fate::MayVoteApart.into();
         }
-    }
-    Ok(data(answers))
+        Ok(data(answers))
+    })
+    .await
 }
 
 #[derive(Serialize)]
@@ -210,13 +212,14 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
             let (lateness, late) = record.commonest(Fate::has_arrived_late).unzip();
             let count =
                 |wanted: fn(&OwnVote) -> bool| record.votes.values().filter(|vote| wanted(vote)).count();
+            let held = api.node.0.history.lock().get(slot);
             Some(RecentSlot {
                 slot,
                 votes: end.votes,
                 voters: end.voters,
                 last_vote_ms: end.last_vote_ms,
                 peers: end.peers,
-                witnessed: end.is_witnessed && !record.is_estranged,
+                witnessed: held.is_some_and(|held| api.node.is_witnessed(slot, &held)),
                 own_votes: count(OwnVote::is_ours),
                 own_votes_arrived: record
                     .votes

@@ -7,25 +7,28 @@ use std::task::{Context, Poll};
 
 use chain::PeerId;
 use futures::FutureExt;
-use net::{Quota, Rate};
+use net::{MAX_PAYLOAD, Quota, Rate};
 use protocol::{CommitteeIndex, Peer, Time};
 use rustc_hash::FxHashMap;
 use signer::PeersTime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep_until};
-use types::NodeId;
+use types::{NodeId, Slot};
 
 use super::publisher::Publisher;
 use crate::history::room;
 use crate::identity::Identity;
+use crate::inquiry::closing::{Closing, compared_slot};
 use crate::inquiry::relay::{self, Relay};
-use crate::inquiry::{Answer, Ask, Asker, Question, Replies, Route, Subject, sure_uptime};
+use crate::inquiry::{Answer, Ask, Asker, Question, Replies, Room, Route, Share, Subject, sure_uptime};
 use crate::{Contact, Handle, Inquiry, Transport};
 
 /// Bytes of answers to one peer. An honest one needs a few hundred in an epoch, or 3 for each of many scattered keys.
 const ANSWERS: Rate = Rate { per_second: 64 << 10, burst: 256 << 10 };
 /// What the smallest answer counts as, and so does the check of one that this peer has relayed.
 const LEAST_ANSWER: usize = 1 << 10;
+/// So many questions of each peer are answered in a slot though the share is used up: a comparison's, and an inquiry's.
+const OWED_ANSWERS: usize = 2;
 /// Among how many nodes relays are sought.
 const CANDIDATES: usize = 16;
 /// How this node names itself while it is off the roster. No guest has that number.
@@ -36,7 +39,15 @@ pub(super) struct Inquiries {
     identity: Identity,
     roster: FxHashMap<NodeId, PeerId>,
     asker: Asker,
+    pub(super) closing: Closing,
     relay: Relay,
+    share: Share,
+    /// The core's frames that the share has yet to be told of.
+    pub(super) frames: usize,
+    /// How many datagrams each peer's questions have caused in this slot.
+    caused: FxHashMap<Peer, usize>,
+    /// The comparisons of peers for whom the running slot is over already.
+    early: FxHashMap<Peer, Vec<u8>>,
     /// Emptied in each turn, which reads a bounded number of datagrams.
     received: Vec<(Peer, Inquiry)>,
     /// Of the peers that were answered lately.
@@ -49,7 +60,24 @@ impl Inquiries {
     pub(super) fn new(handle: Handle, identity: Identity) -> Self {
         let (spec, (roster, relay, received, spent, alarm)) = (handle.chain().spec(), Default::default());
         let asker = Asker::new(spec, room(spec.slots_per_epoch as usize));
-        Self { handle, identity, roster, asker, relay, received, spent, began: Instant::now(), alarm }
+        let (share, began) = (Share::new(spec.slot_duration()), Instant::now());
+        let (closing, frames, caused, early) = Default::default();
+        Self {
+            handle,
+            identity,
+            roster,
+            asker,
+            closing,
+            relay,
+            share,
+            frames,
+            caused,
+            early,
+            received,
+            spent,
+            began,
+            alarm,
+        }
     }
 
     pub(super) fn begin(
@@ -72,13 +100,14 @@ impl Inquiries {
 
     pub(super) fn set_roster(&mut self, contacts: &[Contact]) {
         self.roster = contacts.iter().map(|contact| (contact.node, contact.identity)).collect();
+        self.share.nodes = contacts.len();
     }
 
     /// Takes what has come. Ready if there is something to [`send`](Self::send).
     pub(super) fn poll(&mut self, transport: &mut dyn Transport, cx: &mut Context<'_>) -> Poll<()> {
         self.received.extend(std::iter::from_fn(|| transport.take_inquiry()));
         let now = self.began.elapsed();
-        let due = self.asker.next_due(now);
+        let due = self.asker.next_due(now).into_iter().chain(self.closing.next_due()).min();
         if due.is_some_and(|due| due <= now) || !self.received.is_empty() {
             return Poll::Ready(());
         }
@@ -89,32 +118,48 @@ impl Inquiries {
     /// Writes down the witness's new names, and sends what is due.
     ///
     /// The core must have been drained at `now`, so that the witness has all votes of the slots that have ended.
-    pub(super) fn send(&mut self, now: Time, publisher: &Publisher, transport: &mut dyn Transport) {
+    pub(super) fn send(&mut self, now: Time, publisher: &mut Publisher, transport: &mut dyn Transport) {
         let (us, steady) = (self.own_name(), self.began.elapsed());
         let (now, uptime) = (now.since(Time(0)), self.handle.0.started.elapsed());
         let node = self.handle.clone();
         let unwritten = node.0.witness.lock().take_unwritten();
         unwritten.iter().for_each(|(slot, names)| node.recent().keep_names(*slot, names));
+        self.share.spend(std::mem::take(&mut self.frames), steady);
+        let (estranged, running) = (publisher.estranged.first(), node.chain().spec().slot_at(now));
         let answer = |question, peers| {
             // An asker keeps its first answer, which must have the names that are on the disk.
             if node.0.is_restoring.load(Relaxed) {
                 return None;
             }
             let times = (now, sure_uptime(now, uptime, peers));
-            node.0.witness.lock().answer(question, times, publisher.estranged.first())
+            node.0.witness.lock().answer(question, times, estranged)
         };
         for (from, inquiry) in std::mem::take(&mut self.received) {
             let peers = self.handle.peers_time();
             let reply = match inquiry {
-                Inquiry::Question(bytes) => self.on_question(from, bytes, |it| answer(it, peers)),
+                Inquiry::Question(bytes) => self.on_question(from, bytes, running, |it| answer(it, peers)),
                 Inquiry::Answer(bytes) => self.on_answer(from, bytes),
             };
-            reply.into_iter().for_each(|(to, inquiry)| transport.send_inquiry(to, inquiry));
+            if let Some((to, inquiry)) = reply {
+                let (Inquiry::Question(bytes) | Inquiry::Answer(bytes)) = &inquiry;
+                let datagrams = bytes.len().div_ceil(MAX_PAYLOAD);
+                self.share.spend(datagrams, steady);
+                *self.caused.entry(from).or_default() += datagrams;
+                transport.send_inquiry(to, inquiry);
+            }
+        }
+        self.closing.ask(steady, |node, question| {
+            self.share.spend(1, steady);
+            transport.send_inquiry(Peer::Node(node), Inquiry::Question(Route::join(None, question)));
+        });
+        while let Some((slot, compared)) = self.closing.next_result(steady) {
+            publisher.compared(slot, compared);
         }
         while let Some(Ask { to, question, relays }) =
-            self.asker.next_question(steady, |node| called_by(&self.handle, node))
+            self.asker.next_question(steady, self.share.room(steady), |node| called_by(&self.handle, node))
         {
             let mut send = |to, route| {
+                self.share.spend(1, steady);
                 transport.send_inquiry(to, Inquiry::Question(Route::join(route, &question.encode())))
             };
             if to == us {
@@ -136,11 +181,14 @@ impl Inquiries {
         &mut self,
         from: Peer,
         bytes: Vec<u8>,
+        running: Option<Slot>,
         answer: impl Fn(Question) -> Option<Answer>,
     ) -> Option<(Peer, Inquiry)> {
         let (us, now) = (self.own_name(), self.began.elapsed());
         let (route, question) = Route::split(&bytes)?;
-        let question = Question::decode(question)?;
+        if self.share.room(now) == Room::None && self.caused.get(&from) >= Some(&OWED_ANSWERS) {
+            return None;
+        }
         // Only roster nodes relay, and two builders have nothing to ask each other.
         if matches!(from, Peer::Guest(_)) && (route.is_some() || us == OWN_GUEST) {
             return None;
@@ -151,7 +199,14 @@ impl Inquiries {
         }
         let quota =
             Some(self.spent.entry(from).or_default()).filter(|it| it.wait(ANSWERS, 0, now).is_zero())?;
-        let mut answer = answer(question)?.encode();
+        let mut answer = match compared_slot(question).filter(|_| route.is_none()) {
+            Some(slot) if Some(slot) < running => self.closing.answer(slot, question),
+            Some(_) => {
+                self.early.insert(from, bytes);
+                return None;
+            }
+            None => answer(Question::decode(question)?)?.encode(),
+        };
         if route.is_some() {
             answer = relay::sign(&self.identity, self.handle.chain().spec(), &answer);
         }
@@ -176,12 +231,17 @@ impl Inquiries {
                 (Peer::Node(witness), relay::verify(identity, self.handle.chain().spec(), signed)?)
             }
         };
-        self.asker.take(witness, &Answer::decode(answer)?);
+        match (compared_slot(answer), witness) {
+            (Some(slot), Peer::Node(node)) if witness == from => self.closing.take(node, slot, answer),
+            _ => self.asker.take(witness, &Answer::decode(answer)?),
+        }
         None
     }
 
-    /// Forgets the quotas that are full again.
+    /// Turns to the questions that came early, and forgets the quotas that are full again.
     pub(super) fn slot_over(&mut self) {
+        self.received.extend(self.early.drain().map(|(from, bytes)| (from, Inquiry::Question(bytes))));
+        self.caused.clear();
         let now = self.began.elapsed();
         self.spent.retain(|_, quota| !quota.wait(ANSWERS, ANSWERS.burst - 1, now).is_zero());
     }

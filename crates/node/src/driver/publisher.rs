@@ -15,12 +15,14 @@ use tokio::sync::mpsc;
 use types::{Hash256, NodeId, Seats, Slot, ValidatorIndex};
 
 use super::attendance::Attended;
+use super::ending::{Ending, validators, with_their_operators_others};
 use super::own_votes::{OwnVotes, Submitted, millis_into};
-use super::reach::{Estranged, Looks, Reach};
+use super::reach::{Estranged, Looks};
 use super::shown::Shown;
 use super::slots::other_nodes;
-use crate::history::{Ended, Held, Standing, Unchecked};
-use crate::ledger::{Fate, SlotEnd};
+use crate::history::{Coverage, Ended, Held, Standing, Unchecked};
+use crate::inquiry::closing::{Closing, Compared, Voters, union};
+use crate::ledger::SlotEnd;
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
 
@@ -46,9 +48,9 @@ struct Running {
     /// Whether a peer has shown that it holds more, and not whose.
     is_behind: bool,
     shown: Shown,
-    /// Whether a guest's vote was counted. A builder is given those only by a fellow that is cut off from the roster, and
+    /// The guests' votes that were counted. A builder is given those only by a fellow that is cut off from the roster, and
     /// nothing tells it whether all of them have fitted the strangers' share.
-    has_votes_of_fellows: bool,
+    of_guests: Voters,
     /// Whether a batch was refused as an overlap, and so may yet be counted with no client waiting for it.
     had_overlap: bool,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
@@ -72,6 +74,16 @@ impl Running {
         !self.shown.is_within(view, &shared, &seats_in(counted))
     }
 
+    /// The most that the votes for values that it did not know leave a node to claim. If they are over a third of all, it
+    /// is likely on a fork of its own, where seats may be other validators' and it is not sent every vote.
+    fn coverage(&self, counted: &Voters) -> Coverage {
+        match count(&only_unchecked(&self.unchecked, counted)) {
+            0 => Coverage::Complete,
+            few if 2 * few <= count(counted) => Coverage::Partial,
+            _ => Coverage::Unknown,
+        }
+    }
+
     /// Those who are in doubt at the slot's end.
     fn doubted(
         &self,
@@ -91,6 +103,8 @@ pub(super) struct Publisher {
     handle: Handle,
     summaries: mpsc::Sender<SlotSummary>,
     running: BTreeMap<Slot, Running>,
+    /// The slots that are being compared with peers.
+    ending: BTreeMap<Slot, Ending>,
     pub(super) gives_receipts: bool,
     /// Bounded by the core's queues, since every ticket gets a verdict.
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
@@ -113,6 +127,7 @@ impl Publisher {
             handle,
             summaries,
             running: BTreeMap::new(),
+            ending: BTreeMap::new(),
             gives_receipts,
             awaiting_verdict: FxHashMap::default(),
             own_votes: OwnVotes::default(),
@@ -173,7 +188,10 @@ impl Publisher {
     pub(super) fn verdict(&mut self, ticket: Ticket, verdict: &Verdict) {
         let Some(submitted) = self.awaiting_verdict.remove(&ticket) else { return };
         let message = &submitted.message;
-        if submitted.by_signer && !self.running.contains_key(&message.slot()) {
+        if submitted.by_signer
+            && !self.running.contains_key(&message.slot())
+            && !self.ending.contains_key(&message.slot())
+        {
             self.own_too_late += message.seats.len();
         }
         if let (Verdict::Overlap(_), Some(running)) = (verdict, self.running.get_mut(&message.slot())) {
@@ -301,17 +319,20 @@ impl Publisher {
         }
     }
 
-    /// Of these committees of a running slot, whose aggregates are `counted`.
+    /// Of these committees of a running slot, whose aggregates are `counted`. It may need `all` the slot's aggregates.
     pub(super) fn unchecked(
         &self,
         slot: Slot,
         committees: &[CommitteeIndex],
         counted: &[Aggregate<Signature>],
+        all: impl FnOnce(&SlotView) -> Vec<Aggregate<Signature>>,
     ) -> Unchecked {
         let Some((running, view)) = self.running.get(&slot).zip(self.handle.view(slot)) else {
             return Unchecked::default();
         };
+        let voted = if running.unchecked.is_empty() { Voters::new() } else { seats_in(&all(&view)) };
         Unchecked::new(&view, running.sent.iter().filter(|(index, _)| committees.contains(index)), counted)
+            .leaving(running.coverage(&voted))
     }
 
     pub(super) fn split(&self, committee: CommitteeIndex, value: Arc<Value>, seats: Seats) {
@@ -352,7 +373,7 @@ impl Publisher {
             if *self.handle.0.resumed.lock() != Some(message.slot()) {
                 running.spread.entry(message.committee).or_default().add(&message.seats);
             }
-            running.has_votes_of_fellows = true;
+            running.of_guests.entry(message.committee).or_default().add(&message.seats);
             self.own_votes.came_from_a_guest(message);
             self.name_voters(message);
         }
@@ -438,13 +459,15 @@ impl Publisher {
         view.committees.iter().zip(0..).map(expected).sum()
     }
 
+    /// Gives out the final aggregates. If the node may have witnessed the slot, all else waits until it is [compared](Self::compared).
     pub(super) fn slot_over(
         &mut self,
         now: Time,
-        view: &SlotView,
+        view: &Arc<SlotView>,
         aggregates: Vec<Aggregate<Signature>>,
         attended: Attended,
         peers: &[PeerHealth],
+        closing: &mut Closing,
     ) {
         let running = self.running.remove(&view.slot).unwrap_or_default();
         let last_growth = running.last_growth;
@@ -452,8 +475,12 @@ impl Publisher {
         let doubted = running.doubted(view, &voted);
         self.handle.0.witness.lock().note(view.slot, doubted.iter().copied());
         self.handle.0.history.lock().doubts.ended(view.slot, validators(view, &voted), doubted.into_iter());
-        let [for_other_values, unchecked] =
-            [&running.unchecked, &running.sent].map(|seats| Unchecked::new(view, seats, &aggregates));
+        let (mut coverage, mut elsewhere) = (running.coverage(&voted), running.sent.clone());
+        if self.is_builder_in(view) && !running.of_guests.is_empty() {
+            coverage = coverage.min(Coverage::Partial);
+            elsewhere = union(elsewhere, &with_their_operators_others(view, &running.of_guests));
+        }
+        let unchecked = Unchecked::new(view, &elsewhere, &aggregates);
         let aggregates = Best::all(view, aggregates);
 
         let metrics = self.handle.metrics();
@@ -465,23 +492,22 @@ impl Publisher {
         // A node that hears its peers learns little unless they hear it too, and are in the same part of the slot.
         let was_answered = !expects_receipts || roster_peers(PeerState::Answering) > 0;
         let is_in_step = health::out_of_step(&self.handle).is_none();
-        let Reach { has_quorum, unheard } = self.looks.ended(view, self.handle.node_id(), &voted, peers);
+        let reach = self.looks.ended(view, self.handle.node_id(), &voted, peers);
+        let (has_quorum, unheard) = (reach.has_quorum(1.0), reach.unheard.clone());
         self.estranged.ended(view, std::mem::take(&mut *metrics.traffic.estranged.lock()), peers);
-        let votes = voted.values().map(Seats::len).sum();
-        let had_the_head = head.is_some() && !for_other_values.are_many(votes);
+        let votes = count(&voted);
+        let had_the_head = head.is_some() && coverage != Coverage::Unknown;
         let is_starved = expects_receipts
             && self.is_builder_in(view)
-            && (running.has_votes_of_fellows
-                || !running.shown.is_fresh(view)
-                || !running.shown.is_within(view, &voted, &running.sent));
+            && (!running.shown.is_fresh(view) || !running.shown.is_within(view, &voted, &running.sent));
         let was_served = was_answered && has_quorum && !running.is_behind && !is_starved;
         let lacked_committees = running.began_anew_late
             || self.handle.beacon_chain().is_some_and(|chain| chain.may_be_reshuffled(view.slot));
         let is_witnessed =
             attended.is_witnessed && had_the_head && !lacked_committees && is_in_step && was_served;
-        (self.was_witnessed, self.lacked_quorum) = (is_witnessed, !has_quorum);
+        self.lacked_quorum = !has_quorum;
         let standing = match attended.is_final {
-            true if is_witnessed => Standing::Witnessed,
+            true if is_witnessed => Standing::Comparing,
             true => Standing::Final,
             false => Standing::Missed,
         };
@@ -489,14 +515,15 @@ impl Publisher {
         let mut held = Held { unheard, estranged, unchecked, ..Held::new(aggregates.clone(), standing) };
         let committees = self.handle.digest_of(view.slot);
         let reconciled = self.handle.0.history.lock().reconcile(view.slot, committees, &mut held);
-        let is_witnessed = is_witnessed && held.standing != Standing::Final;
+        let is_witnessed = is_witnessed && held.standing == Standing::Comparing;
         // Under a clock that is ahead the slot is still to come, and the next life may be down for it.
         let may_be_to_come = aggregates.is_empty() && !(is_in_step && head.is_some());
+        let mut mark = None;
         if let Some(ended) = reconciled {
             self.handle.recent().keep_slot(view.slot, ended);
         } else if attended.is_final && !may_be_to_come {
-            let is_witnessed = is_witnessed && estranged.is_none();
-            let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed };
+            mark = Some(Ended { aggregates: Arc::default(), committees, is_witnessed: true });
+            let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed: false };
             self.handle.recent().keep_slot(view.slot, ended);
         } else {
             self.handle.recent().keep_partial(view.slot, committees, held.all());
@@ -522,33 +549,50 @@ impl Publisher {
         };
         self.own_votes.slot_over(&self.handle.0.ledger, view);
         self.own_votes.forget_up_to(view.slot);
-        let elsewhere = only_unchecked(&running.sent, &voted);
-        let elsewhere = FxHashSet::from_iter(validators(view, &elsewhere));
-        let history = self.handle.0.history.lock();
-        let may_vote_apart = |it| elsewhere.contains(&it) || history.doubts.contains(it, view.slot);
-        self.handle.0.ledger.doubt(view.slot, estranged.is_some(), may_vote_apart);
-        drop(history);
-        let record = self.handle.0.ledger.close(view.slot, end, aggregates);
-        let left_out = record.commonest(Fate::may_be_left_out);
-        metrics.missed_duties.inc_by(record.fates().filter(Fate::is_missed_duty).count() as u64);
-        let too_late = std::mem::take(&mut self.own_too_late);
-        let (why, left_out) = left_out.unwrap_or((Fate::SignerLate, 0));
-        metrics.own_votes_left_out.inc_by((left_out + too_late) as u64);
         *self.handle.0.last_peers.lock() = peers.to_vec();
         metrics.silent_peers.set(roster_peers(PeerState::Silent) as i64);
-        // If the log is stuck, its lines are what is lost.
-        let _ = self.summaries.try_send(SlotSummary {
+        let summary = SlotSummary {
             slot: view.slot,
             votes: end.votes,
             voters: end.voters,
             last_growth: last_growth.map(|at| at.since(view.start)),
-            own_votes_left_out: Some((why, left_out + too_late)).filter(|(_, votes)| *votes > 0),
-            missed: record.commonest(Fate::got_none_from_a_client),
+            own_votes_left_out: None,
+            missed: None,
             shared_keys: std::mem::take(&mut self.shared_keys),
             possible_peers,
             whole: end.is_whole,
-        });
+        };
+        let (lacking, asked) = (only_unchecked(&elsewhere, &voted), reach.peers.clone());
+        let ending = Ending { view: view.clone(), aggregates, lacking, coverage, reach, end, mark, summary };
+        self.ending.insert(view.slot, ending);
+        closing.ended(view, &union(voted, &running.unchecked));
+        if is_witnessed && expects_receipts {
+            closing.compare(view, self.handle.node_id(), asked);
+        } else {
+            self.stop_comparing(closing);
+            self.compared(view.slot, Compared::default());
+        }
     }
+
+    /// Goes by the answers so far.
+    pub(super) fn stop_comparing(&mut self, closing: &mut Closing) {
+        while let Some((slot, compared)) = closing.give_up() {
+            self.compared(slot, compared);
+        }
+    }
+
+    pub(super) fn compared(&mut self, slot: Slot, compared: Compared) {
+        let Some(ending) = self.ending.remove(&slot) else { return };
+        let summary;
+        (self.was_witnessed, summary) =
+            ending.settle(&self.handle, compared, std::mem::take(&mut self.own_too_late));
+        // If the log is stuck, its lines are what is lost.
+        let _ = self.summaries.try_send(summary);
+    }
+}
+
+fn count(voters: &Voters) -> usize {
+    voters.values().map(Seats::len).sum()
 }
 
 fn seats_in(aggregates: &[Aggregate<Signature>]) -> BTreeMap<CommitteeIndex, Seats> {
@@ -564,17 +608,6 @@ fn only_unchecked(
 ) -> BTreeMap<CommitteeIndex, Seats> {
     let left = |index, seats: &Seats| counted.get(index).map_or(seats.clone(), |it| seats.difference(it));
     unchecked.iter().map(|(index, seats)| (*index, left(index, seats))).collect()
-}
-
-/// Those who have these seats. A reorg may have made a committee smaller since its seats were noted.
-fn validators<'a>(
-    view: &SlotView,
-    seats: impl IntoIterator<Item = (&'a CommitteeIndex, &'a Seats)>,
-) -> impl Iterator<Item = ValidatorIndex> {
-    let known = seats.into_iter().filter_map(|(index, seats)| Some((view.committee(*index)?, seats)));
-    known.flat_map(|(committee, seats)| {
-        seats.iter().take_while(|seat| seat.index() < committee.size()).map(|seat| committee.validator(seat))
-    })
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
 //! Whom to ask and when.
 //!
 //! An inquiry asks all nodes in a *wave*, and then those that have not answered, up to five waves. That is a *round*.
-//! Its replies are given out once all have answered, or at its end. They are kept, so a node that has answered is never
-//! asked again, however many clients ask. A later client may begin a few more rounds for the silent.
+//! Its replies are given out once all have answered, or at its end. They are kept, however many clients ask. A later
+//! client may begin a few more rounds for the silent. A node can learn of a vote after it has answered: one that is late,
+//! or that its clock had taken to be. So an answer goes stale, and the next client has its sender asked again.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::sync::oneshot;
 use types::{NodeId, Slot, Spec};
 
 use super::replies::Replies;
+use super::share::Room;
 use super::wire::{Answer, Question};
 
 /// With a tenth of all datagrams lost, one node in 4,000 is taken for silent.
@@ -27,6 +29,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// For all inquiries together: 4 Mbit/s, and half a second for 2,500 nodes.
 const QUESTIONS: Rate = Rate { per_second: 5000, burst: 64 };
 
+/// Answers are fresh for a pause, or this long for each of them if that is more: ten seconds for 2,500.
+const FRESH_PER_ANSWER: Duration = Duration::from_millis(4);
+
 /// What an inquiry is about.
 #[derive(Clone, Debug)]
 pub(crate) struct Subject {
@@ -34,6 +39,8 @@ pub(crate) struct Subject {
     pub(crate) slot: Slot,
     /// The roster in that epoch.
     pub(crate) roster: Vec<NodeId>,
+    /// Those of them that have no inbound port.
+    pub(crate) behind_nat: BTreeSet<NodeId>,
     /// The nodes that had left it by then. One may still be an operator, and run as a guest.
     pub(crate) departed: FxHashMap<PeerId, NodeId>,
     /// Those that the owner says are stopped. They are asked all the same.
@@ -53,15 +60,22 @@ pub(crate) struct Ask {
 struct Inquiry {
     slot: Slot,
     validators: u32,
+    behind_nat: BTreeSet<NodeId>,
     replies: Arc<Replies>,
     /// Those whose last page has not come.
     pending: BTreeSet<Peer>,
+    /// Those of them that this round asks.
+    in_round: BTreeSet<Peer>,
+    /// When those that have answered were last asked.
+    asked_at: Duration,
     /// Those that this wave has yet to ask.
     unasked: Vec<Peer>,
     waves_left: u32,
     rounds_left: u64,
-    /// When the next wave begins, the round ends, or another round may begin.
+    /// When the next wave begins, or the round ends.
     due: Duration,
+    /// When the silent may be asked again. `MAX` while they are.
+    rests_until: Duration,
     /// Empty between rounds. Bounded by the API's connections.
     waiting: Vec<oneshot::Sender<Arc<Replies>>>,
 }
@@ -73,7 +87,8 @@ impl Inquiry {
 
     fn end_round(&mut self, rests_until: Duration) {
         self.waiting.drain(..).for_each(|client| drop(client.send(self.replies.clone())));
-        (self.unasked, self.waves_left, self.due) = (Vec::new(), 0, rests_until);
+        (self.unasked, self.waves_left, self.rests_until) =
+            (Vec::new(), 0, self.rests_until.min(rests_until));
     }
 }
 
@@ -86,6 +101,8 @@ pub(crate) struct Asker {
     /// Oldest first.
     inquiries: VecDeque<Inquiry>,
     sent: Quota,
+    /// When to look again for room in the node's share.
+    held_up_until: Duration,
 }
 
 impl Asker {
@@ -98,6 +115,7 @@ impl Asker {
             room: kept_slots + spec.slots_per_epoch as usize,
             inquiries: VecDeque::new(),
             sent: Quota::default(),
+            held_up_until: Duration::ZERO,
         }
     }
 
@@ -110,23 +128,25 @@ impl Asker {
         guests: impl FnOnce() -> Vec<(Peer, Option<NodeId>)>,
         client: oneshot::Sender<Arc<Replies>>,
     ) {
-        let Subject { slot, roster, stopped, validators, .. } = subject;
+        let Subject { slot, roster, behind_nat, stopped, validators, .. } = subject;
         let Some(inquiry) = self.inquiries.iter_mut().rfind(|it| it.slot == slot) else {
             let guests = guests();
+            let all = roster.iter().copied().map(Peer::Node).chain(guests.iter().map(|(peer, _)| *peer));
+            // By then the others' clocks have ended the slot too, and the proofs of its last votes have come.
+            let due = now + self.pause.saturating_sub(age);
             self.inquiries.push_back(Inquiry {
                 slot,
                 validators,
+                behind_nat,
                 replies: Arc::new(Replies::new(&roster, stopped, &guests)),
-                pending: roster
-                    .into_iter()
-                    .map(Peer::Node)
-                    .chain(guests.iter().map(|(peer, _)| *peer))
-                    .collect(),
+                pending: all.clone().collect(),
+                in_round: all.collect(),
+                asked_at: due,
                 unasked: Vec::new(),
                 waves_left: WAVES,
                 rounds_left: self.rounds - 1,
-                // By then the others' clocks have ended the slot too, and the proofs of its last votes have come.
-                due: now + self.pause.saturating_sub(age),
+                due,
+                rests_until: Duration::MAX,
                 waiting: vec![client],
             });
             if self.inquiries.len() > self.room {
@@ -135,10 +155,21 @@ impl Asker {
             return;
         };
         if inquiry.waiting.is_empty() {
-            if inquiry.pending.is_empty() || inquiry.rounds_left == 0 || now < inquiry.due {
+            inquiry.in_round.clear();
+            if !inquiry.pending.is_empty() && inquiry.rounds_left > 0 && inquiry.rests_until <= now {
+                (inquiry.in_round, inquiry.rounds_left) = (inquiry.pending.clone(), inquiry.rounds_left - 1);
+                inquiry.rests_until = Duration::MAX;
+            }
+            let answered = inquiry.replies.answered();
+            if inquiry.asked_at + self.pause.max(FRESH_PER_ANSWER * answered.len() as u32) <= now {
+                // One that has since fallen silent is pending already, and its earlier answer stands.
+                inquiry.in_round.extend(answered.filter(|peer| inquiry.pending.insert(*peer)));
+                inquiry.asked_at = now;
+            }
+            if inquiry.in_round.is_empty() {
                 return drop(client.send(inquiry.replies.clone()));
             }
-            (inquiry.waves_left, inquiry.rounds_left) = (WAVES, inquiry.rounds_left - 1);
+            (inquiry.waves_left, inquiry.due) = (WAVES, now);
         }
         inquiry.waiting.retain(|client| !client.is_closed());
         inquiry.waiting.push(client);
@@ -155,7 +186,10 @@ impl Asker {
         let Some(inquiry) = self.inquiries.iter_mut().rfind(is_due) else { return };
         if !Arc::make_mut(&mut inquiry.replies).take(peer, answer, inquiry.validators) {
             inquiry.unasked.push(peer);
-        } else if inquiry.pending.remove(&peer) && inquiry.pending.is_empty() {
+        } else if inquiry.pending.remove(&peer)
+            && inquiry.in_round.remove(&peer)
+            && inquiry.in_round.is_empty()
+        {
             inquiry.end_round(inquiry.due);
         }
     }
@@ -165,6 +199,7 @@ impl Asker {
     pub(crate) fn next_question(
         &mut self,
         now: Duration,
+        room: Room,
         called_by: impl Fn(NodeId) -> Vec<NodeId>,
     ) -> Option<Ask> {
         for inquiry in self.inquiries.iter_mut().filter(|it| it.unasked.is_empty() && !it.waiting.is_empty())
@@ -172,20 +207,29 @@ impl Asker {
             match inquiry.waves_left.checked_sub(1) {
                 _ if now < inquiry.due => {}
                 Some(left) => {
-                    (inquiry.waves_left, inquiry.unasked) = (left, Vec::from_iter(inquiry.pending.clone()))
+                    (inquiry.waves_left, inquiry.unasked) = (left, Vec::from_iter(inquiry.in_round.clone()))
                 }
                 None => inquiry.end_round(now + self.rest),
             }
         }
         let inquiry =
             self.inquiries.iter_mut().filter(|it| !it.unasked.is_empty()).max_by_key(|it| it.slot)?;
+        if room == Room::None {
+            self.held_up_until = now + self.pause;
+            return None;
+        }
         if !self.sent.spend(QUESTIONS, 1, now) {
             return None;
         }
         let peer = inquiry.unasked.pop()?;
         inquiry.due = inquiry.due.max(now + self.pause);
         let mut relays = match peer {
-            Peer::Node(node) if inquiry.waves_left < WAVES - 1 => called_by(node),
+            Peer::Node(node)
+                if inquiry.waves_left < WAVES - 1
+                    && (room == Room::Plenty || inquiry.behind_nat.contains(&node)) =>
+            {
+                called_by(node)
+            }
             _ => Vec::new(),
         };
         relays.retain(|relay| !inquiry.pending.contains(&Peer::Node(*relay)));
@@ -199,7 +243,7 @@ impl Asker {
         let due = |it: &Inquiry| match it.unasked.is_empty() {
             true => (!it.waiting.is_empty()).then_some(it.due),
             // Half a burst at a time, so that the thread is not woken for each.
-            false => Some(now + self.sent.wait(QUESTIONS, QUESTIONS.burst / 2, now)),
+            false => Some(self.held_up_until.max(now + self.sent.wait(QUESTIONS, QUESTIONS.burst / 2, now))),
         };
         self.inquiries.iter().filter_map(due).min()
     }

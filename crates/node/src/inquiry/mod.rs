@@ -6,17 +6,21 @@
 //! - A node that does not answer at once is also asked through a [`relay`].
 //! - A name is a peer's bare word. It can keep a key from being called idle, and never makes one live.
 //!
-//! Nothing is sent unless a client or a signer asks about a key that is in no aggregate. No part has I/O or reads a clock.
+//! None of that is sent unless a client or a signer asks about a key that is in no aggregate, and it keeps to a [`Share`].
+//! Only the [`closing`] comparison follows every slot. No part has I/O or reads a clock.
 
 mod asker;
+pub(crate) mod closing;
 pub(crate) mod relay;
 mod replies;
+mod share;
 #[cfg(test)]
 mod tests;
 mod wire;
 mod witness;
 
 pub(crate) use asker::{Ask, Asker, Subject};
-pub(crate) use replies::{Doubt, Replies};
+pub(crate) use replies::{Demand, Doubt, Replies};
+pub(crate) use share::{Room, Share};
 pub(crate) use wire::{Answer, Question, Route};
 pub(crate) use witness::{Witness, sure_uptime};

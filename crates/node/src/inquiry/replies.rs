@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use protocol::Peer;
 use roaring::RoaringBitmap;
@@ -22,7 +23,7 @@ pub(crate) enum Doubt {
     )]
     Estranged(NodeId),
     #[error(
-        "node {operator}, which is or was the operator of validator {validator}, has not answered for the whole epoch, \
+        "node {operator}, which is or was the operator of validator {validator}, is silent or did not run all epoch, \
          and may be signing; once you know that it is stopped, start this node with `--stopped-node {operator}`"
     )]
     SilentOperator { validator: ValidatorIndex, operator: NodeId },
@@ -47,18 +48,28 @@ impl Doubt {
     }
 }
 
+/// What an answer must cover to count, least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Demand {
+    AnyAnswer,
+    /// Its sender has run since the epoch began.
+    WholeEpoch,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Replies {
     /// The epoch's roster, without the nodes that the owner says are stopped.
     awaited: BTreeSet<NodeId>,
-    /// Those of them that have answered to the last page, and for the whole epoch.
-    whole: BTreeSet<NodeId>,
+    /// The peers that have answered to the last page, and the most that one of their answers covered.
+    answered: BTreeMap<Peer, Demand>,
+    /// How many of the awaited meet each demand.
+    counts: [OnceLock<usize>; 2],
     stopped: Vec<NodeId>,
-    /// The guests that were once on the roster, with their ids there, and whether they have answered as fully.
-    departed: BTreeMap<Peer, (NodeId, bool)>,
+    /// The guests that were once on the roster, with their ids there.
+    departed: Vec<(Peer, NodeId)>,
     named: RoaringBitmap,
     /// From each one's first name to its last. Only to tell the owner whose word it was.
-    spans: Vec<(Peer, RangeInclusive<u32>)>,
+    spans: BTreeMap<Peer, RangeInclusive<u32>>,
     /// Where the next page begins of those that have more to say, and whether all so far were whole.
     unfinished: BTreeMap<Peer, (u32, bool)>,
     /// Who is said to be estranged, and has not answered itself.
@@ -68,7 +79,7 @@ pub(crate) struct Replies {
 impl Replies {
     pub(super) fn new(roster: &[NodeId], stopped: Vec<NodeId>, guests: &[(Peer, Option<NodeId>)]) -> Self {
         let awaited = roster.iter().copied().filter(|node| !stopped.contains(node)).collect();
-        let departed = guests.iter().filter_map(|&(peer, id)| Some((peer, (id?, false)))).collect();
+        let departed = guests.iter().filter_map(|&(peer, id)| Some((peer, id?))).collect();
         Self { awaited, stopped, departed, ..Self::default() }
     }
 
@@ -78,25 +89,33 @@ impl Replies {
 
     /// Takes the page that was due, and says whether it was the last. There are so many `validators`.
     pub(super) fn take(&mut self, peer: Peer, answer: &Answer, validators: u32) -> bool {
+        self.counts = Default::default();
         let is_whole =
             self.unfinished.remove(&peer).is_none_or(|(_, was_whole)| was_whole) && answer.is_whole;
         for run in answer.validators.iter().take_while(|run| *run.start() < validators) {
             self.named.insert_range(*run.start()..=*run.end().min(&(validators - 1)));
         }
         if let Some((first, last)) = answer.validators.first().zip(answer.validators.last()) {
-            self.spans.push((peer, *first.start()..=*last.end()));
+            let span = self.spans.entry(peer).or_insert(first.clone());
+            *span = *span.start().min(first.start())..=*span.end().max(last.end());
         }
         self.estranged.extend(answer.estranged.filter(|node| self.awaited.contains(node)));
         let next_page = answer.next_page().filter(|from| *from < validators);
-        match (next_page, peer) {
-            (Some(from), _) => drop(self.unfinished.insert(peer, (from, is_whole))),
-            (None, Peer::Node(node)) if is_whole && self.awaited.contains(&node) => {
-                self.whole.insert(node);
-            }
-            (None, _) => drop(self.departed.entry(peer).and_modify(|(_, whole)| *whole = is_whole)),
+        if let Some(from) = next_page {
+            self.unfinished.insert(peer, (from, is_whole));
+        } else if !self.meets(peer, Demand::WholeEpoch) {
+            self.answered.insert(peer, if is_whole { Demand::WholeEpoch } else { Demand::AnyAnswer });
         }
-        self.estranged.retain(|node| !self.whole.contains(node));
+        self.estranged.retain(|node| self.answered.get(&Peer::Node(*node)) != Some(&Demand::WholeEpoch));
         next_page.is_none()
+    }
+
+    pub(super) fn meets(&self, peer: Peer, demand: Demand) -> bool {
+        self.answered.get(&peer) >= Some(&demand)
+    }
+
+    pub(super) fn answered(&self) -> impl ExactSizeIterator<Item = Peer> {
+        self.answered.keys().copied()
     }
 
     /// Fails if anybody's word says that the validator may have voted.
@@ -117,15 +136,18 @@ impl Replies {
     pub(crate) fn suffice_for(
         &self,
         validator: ValidatorIndex,
+        demand: Demand,
         operator: Option<NodeId>,
         other_operators: impl IntoIterator<Item = NodeId>,
     ) -> Result<(), Doubt> {
-        let is_silent = |node: &NodeId| self.awaited.contains(node) && !self.whole.contains(node);
-        let (answered, asked) = (self.whole.len(), self.awaited.len());
+        let has_answered = |node: &NodeId| self.meets(Peer::Node(*node), demand);
+        let is_silent = |node: &NodeId| self.awaited.contains(node) && !has_answered(node);
+        let count = || self.awaited.iter().filter(|node| has_answered(node)).count();
+        let (answered, asked) = (*self.counts[demand as usize].get_or_init(count), self.awaited.len());
         let is_accounted_for = |node: &NodeId| {
-            self.whole.contains(node)
+            has_answered(node)
                 || self.stopped.contains(node)
-                || self.departed.values().any(|it| *it == (*node, true))
+                || self.departed.iter().any(|(peer, id)| id == node && self.meets(*peer, demand))
         };
         match operator
             .filter(|it| !is_accounted_for(it))

@@ -28,12 +28,14 @@ struct Node {
 /// An asker and a roster, in virtual time. It begins as [`SLOT`] ends, and datagrams take no time.
 struct Network {
     asker: Asker,
+    share: Share,
     nodes: Vec<Node>,
     stopped: Vec<NodeId>,
     loss: f64,
     rng: StdRng,
     now: Duration,
     questions: usize,
+    to_the_silent: usize,
 }
 
 impl Network {
@@ -46,12 +48,14 @@ impl Network {
         };
         Self {
             asker: Asker::new(&spec(), 64),
+            share: Share::new(spec().slot_duration()),
             nodes: (0..nodes).map(node).collect(),
             stopped: Vec::new(),
             loss: 0.0,
             rng: StdRng::seed_from_u64(seed),
             now: spec().slot_start(SLOT + 1),
             questions: 0,
+            to_the_silent: 0,
         }
     }
 
@@ -64,6 +68,7 @@ impl Network {
         let subject = Subject {
             slot: SLOT,
             roster,
+            behind_nat: Default::default(),
             departed: Default::default(),
             stopped: self.stopped.clone(),
             validators: VALIDATORS,
@@ -71,7 +76,9 @@ impl Network {
         let (client, mut replies) = oneshot::channel();
         self.asker.ask((self.now, Duration::ZERO), subject, Vec::new, client);
         loop {
-            while let Some(Ask { to, question, .. }) = self.asker.next_question(self.now, |_| Vec::new()) {
+            while let Some(Ask { to, question, .. }) =
+                self.asker.next_question(self.now, self.share.room(self.now), |_| Vec::new())
+            {
                 self.exchange(to, question);
             }
             if let Ok(replies) = replies.try_recv() {
@@ -85,6 +92,8 @@ impl Network {
         let Peer::Node(id) = to else { panic!("there are no guests") };
         let (node, question) = (&self.nodes[id.index()], Question::decode(&question.encode()).unwrap());
         self.questions += 1;
+        self.to_the_silent += usize::from(!node.is_reachable);
+        self.share.spend(1, self.now);
         if node.is_reachable && !self.rng.random_bool(self.loss) {
             let answer = node.witness.answer(question, (self.now, self.now - node.started), node.estranged);
             self.asker.take(to, &Answer::decode(&answer.unwrap().encode()).unwrap());
@@ -94,7 +103,7 @@ impl Network {
 
 fn clear(replies: &Replies, validator: u32, operator: usize) -> Result<(), Doubt> {
     replies.have_no_sign_of(ValidatorIndex(validator))?;
-    replies.suffice_for(ValidatorIndex(validator), Some(NodeId(operator as u32)), [])
+    replies.suffice_for(ValidatorIndex(validator), Demand::WholeEpoch, Some(NodeId(operator as u32)), [])
 }
 
 /// Node `n` is the operator of validators `3n` to `3n + 2`. The first votes there, the second anywhere, the third nowhere.
@@ -142,16 +151,48 @@ fn a_node_that_has_restarted_names_the_votes_on_its_disk_with_those_that_came_si
 }
 
 #[test]
-fn a_whole_roster_is_asked_once_however_many_clients_ask_and_within_a_second() {
+fn a_whole_roster_is_asked_once_in_ten_seconds_however_many_clients_ask_and_within_a_second() {
     let mut net = Network::new(2500, 0);
     let began = net.now;
     assert_eq!(clear(&net.ask(), 7, 2499), Ok(()));
     assert!(net.now - began < Duration::from_secs(1));
-    for _ in 0..100 {
-        net.now += Duration::from_secs(1);
+    while net.now < began + Duration::from_secs(95) {
+        net.now += Duration::from_millis(100);
         net.ask();
     }
-    assert_eq!(net.questions, 2500);
+    assert_eq!(net.questions, 10 * 2500);
+}
+
+#[test]
+fn a_vote_that_a_node_learns_of_after_it_has_answered_is_not_denied_for_good() {
+    let mut net = Network::new(4, 0);
+    assert_eq!(clear(&net.ask(), 7, 0), Ok(()));
+    net.vote(2, [7]);
+    // One that has answered need not stay.
+    (net.nodes[0].is_reachable, net.now) = (false, net.now + Duration::from_millis(250));
+    let replies = net.ask();
+    assert_eq!([7, 8].map(|validator| clear(&replies, validator, 0).is_ok()), [false, true]);
+}
+
+#[test]
+fn a_silent_roster_is_asked_within_half_of_the_ceiling() {
+    let mut net = Network::new(2500, 0);
+    net.nodes[4..].iter_mut().for_each(|node| node.is_reachable = false);
+    let began = net.now;
+    assert!(clear(&net.ask(), 7, 0).is_err());
+    let slots = (net.now - began).div_duration_f64(spec().slot_duration()).ceil() as usize;
+    assert!(net.questions <= slots * 12_288 / 2, "{} questions in {slots} slots", net.questions);
+}
+
+#[test]
+fn a_node_that_has_restarted_has_answered_but_not_for_the_whole_epoch() {
+    let mut net = Network::new(7, 0);
+    (net.nodes[0].started, net.nodes[1].is_reachable) = (net.now, false);
+    let replies = net.ask();
+    let suffice = |demand| {
+        [0, 1].map(|it| replies.suffice_for(ValidatorIndex(7), demand, Some(NodeId(it)), []).is_ok())
+    };
+    assert_eq!([Demand::AnyAnswer, Demand::WholeEpoch].map(suffice), [[true, false], [false, false]]);
 }
 
 #[test]
@@ -160,12 +201,12 @@ fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
     (net.loss, net.nodes[0].is_reachable) = (0.1, false);
     let replies = net.ask();
     assert!((1..100).all(|operator| clear(&replies, 7, operator).is_ok()));
-    let before = net.questions;
+    let before = net.to_the_silent;
     for _ in 0..100 {
         net.now += Duration::from_secs(1);
         assert!(clear(&net.ask(), 7, 0).is_err());
     }
-    assert_eq!(net.questions - before, 10);
+    assert_eq!(net.to_the_silent - before, 10);
 }
 
 #[test]
@@ -191,7 +232,7 @@ fn two_thirds_of_the_roster_are_not_enough_unless_the_rest_is_named_as_stopped()
 #[test]
 fn an_empty_roster_leaves_nobody_to_wait_for_but_a_present_operator() {
     let (replies, validator, operator) = (Network::new(0, 0).ask(), ValidatorIndex(7), NodeId(0));
-    assert_eq!(replies.suffice_for(validator, None, [operator]), Ok(()));
+    assert_eq!(replies.suffice_for(validator, Demand::WholeEpoch, None, [operator]), Ok(()));
     assert_eq!(clear(&replies, 7, 0), Err(Doubt::SilentOperator { validator, operator }));
 }
 

@@ -58,7 +58,7 @@ impl Question {
         Self::split(bytes).map(|(question, _)| question)
     }
 
-    fn split(bytes: &[u8]) -> Option<(Self, &[u8])> {
+    pub(super) fn split(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let (slot, bytes) = bytes.split_first_chunk()?;
         let (from, bytes) = bytes.split_first_chunk()?;
         Some((Self { slot: Slot(u64::from_be_bytes(*slot)), from: u32::from_be_bytes(*from) }, bytes))

@@ -222,8 +222,8 @@ impl fmt::Display for Fate {
                  runs, and whether a signer that has restarted asks in its log for `sealcast keys vouch`"
             }
             Self::MayVoteApart => {
-                "no vote was counted for this duty, but the key may be voting on another fork, or at a node with another \
-                 network file or release, or at another node too late or in a batch that overlaps; run \
+                "no vote was counted for this duty, but the key may be voting on another fork, at a node that is silent or \
+                 has another network file or release, or at another node too late or in a batch that overlaps; run \
                  `sealcast doctor`, and start no second signer until the first is stopped"
             }
             Self::OnlyRefused(why) => {

@@ -102,6 +102,7 @@ impl Handle {
 
     pub(crate) async fn to_certify(&self, slot: Slot) -> Result<Option<(Source, Votes)>, Busy> {
         let Some(source) = self.source(slot) else { return Ok(None) };
+        self.compared_of(slot, Vec::new()).await?;
         let all = 0..self.chain().spec().committees_per_slot as CommitteeIndex;
         let Some(held) = self.votes_of(&source, all.collect()).await? else { return Ok(None) };
         let (served, Held { aggregates: best, overlapping, .. }) = (self.served(slot, held.clone()), held);

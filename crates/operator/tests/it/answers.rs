@@ -179,6 +179,8 @@ fn is_witnessed(net: &Testnet, slot: u64) -> Option<bool> {
 #[test]
 fn a_node_that_heard_nobody_says_so_with_the_slots_aggregates_and_after_a_restart_too() {
     let mut net = pair();
+    // With no vote at all, it would serve nothing.
+    net.configs[1].signer.interop_keys = [ValidatorIndex(4)].into_iter().collect();
     (0..2).for_each(|node| net.start(node));
     let ended = |net: &Testnet| net.metric(1, "sealcast_slot").map(|slot| slot as u64);
     wait_for("a running slot", || is_witnessed(&net, net.slot()).filter(|is| *is));

@@ -48,6 +48,9 @@ pub(crate) fn held(net: &Testnet, node: usize, slot: u64) -> Option<u32> {
         serde_json::from_str(&net.get(node, &format!("/sealcast/v1/aggregates/{slot}"))?.1).ok()?;
     let count =
         |best: &Value| serde_json::from_value::<Bitlist>(best["aggregation_bits"].clone()).unwrap().count();
+    if reply["code"] == 503 && reply["witnessed"] == false {
+        return Some(0);
+    }
     Some(reply["data"].as_array()?.iter().map(count).sum::<usize>() as u32)
 }
 

@@ -1,5 +1,7 @@
 //! What a node says of validators that it may not hear, and that it still answers when only a few nodes are gone.
 
+mod witnessed;
+
 use std::time::Duration;
 
 use bls::SecretKey;
@@ -87,11 +89,7 @@ fn a_node_with_one_of_four_down_says_who_did_not_vote_and_of_that_nodes_keys_onc
     let (status, reply) =
         net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!(["0"])).unwrap();
     assert!(status == 503 && reply["message"].as_str().unwrap().contains("--stopped-node 0"), "{reply}");
-    assert_eq!(
-        has_voted(&net, slot, 0),
-        [None, None, Some(false)],
-        "`votes` says only that it has seen none"
-    );
+    assert_eq!(has_voted(&net, slot, 0), [None; 3]);
 
     net.stop(1, Signal::TERM);
     net.configs[1].stopped_nodes.push(NodeId(0));
@@ -285,8 +283,8 @@ fn a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
     for _ in 0..5 {
         let slot = wait_for_a_plain_no(&net, 3);
         assert_eq!(
-            has_voted(&net, slot, 0)[..2],
-            [None; 2],
+            has_voted(&net, slot, 0),
+            [None; 3],
             "it said of a vote beyond the split that there was none"
         );
     }
@@ -563,7 +561,7 @@ fn a_builder_denies_no_vote_if_it_is_shown_more_at_the_end_of_a_slot_or_is_shown
         socket.wait(Duration::from_millis(20), &mut payloads).unwrap();
         while let Some(event) = socket.poll_event() {
             if let net::Event::Inquiry(from, net::Inquiry::Question(question)) = event {
-                let nobody = [&question[..], &[1], &[0xff; 4]].concat();
+                let nobody = [&question[..13], &[1], &[0xff; 4]].concat();
                 let _ = socket.send_inquiry(from, net::Inquiry::Answer(nobody), Duration::from_millis(50));
             }
         }

@@ -3,7 +3,7 @@
 //! A node is *away* before it is given a slot, and while the network thread stands still or the clock leaps ahead.
 //! From that, and from when roster peers were heard, come three answers:
 //! - The running slot is *served* unless the node is catching up from a start in it, or from being away past one third.
-//!   A slot that is owed is served from two thirds on in any case, peers or none.
+//!   A slot that is owed is served from two thirds on, peers or none, but for a moment after a first value that comes later.
 //! - An ended slot is *final* if it was owed: the process began 2 s before its two thirds, and was not away across that
 //!   moment, or caught up afterwards. It must have had a value in time to count votes. That is decided once, at its end.
 //!   One with a later start is final too if the node has *resumed* it, with the votes that its last life wrote down, and
@@ -91,6 +91,10 @@ impl Sight {
             self.missed_deadline |= view.two_thirds() < to.time && (from < view.two_thirds() || was_behind);
             (self.has_gap, self.in_touch_since) = (true, None);
         }
+    }
+
+    fn had_value(&self) -> bool {
+        self.value_at.is_some_and(|at| at <= self.view.two_thirds())
     }
 
     fn is_silent_until(&self, time: Time) -> bool {
@@ -281,7 +285,7 @@ impl Attendance {
         let silence = self.slot_length / 3 + longest_silence(self.slot_length);
         let is_in_touch = is_alone || (self.has_heard_within(silence) && !sight.is_silent_until(now));
         let was_there = !sight.began_in_it && !sight.has_gap;
-        was_there && is_in_touch && (sight.value_at.is_some() || now < sight.view.third())
+        was_there && is_in_touch && (sight.had_value() || now < sight.view.third())
     }
 
     /// Takes the core's word on whether it has caught up, and returns the node's.
@@ -297,14 +301,17 @@ impl Attendance {
     pub(super) fn serves(&self, slot: Slot) -> Option<bool> {
         let sight = self.slots.get(&slot).filter(|it| self.now.time < it.view.end())?;
         let is_owed = !sight.began_too_late && !sight.missed_deadline;
-        Some(sight.behind.is_none() || (is_owed && sight.view.two_thirds() <= self.now.time))
+        let has_caught_up = sight.behind.is_none() || (is_owed && sight.view.two_thirds() <= self.now.time);
+        // What peers sent before an overdue value has to be checked first, or fetched again.
+        let is_fetching = |at| !sight.had_value() && self.now.time < at + patience(sight.view.length);
+        Some(has_caught_up && (sight.began_in_it || !sight.value_at.is_some_and(is_fetching)))
     }
 
     /// `is_alone` if the slot's roster has no other node.
     pub(super) fn ended(&mut self, slot: Slot, is_alone: bool) -> Attended {
         let Some(sight) = self.slots.remove(&slot) else { return Attended::default() };
         let was_in_touch = is_alone || (sight.heard.is_some() && !sight.is_silent_until(sight.view.end()));
-        let had_value = sight.value_at.is_some_and(|at| at <= sight.view.two_thirds());
+        let had_value = sight.had_value();
         let could_count =
             sight.value_at.is_some_and(|at| at + patience(sight.view.length) <= sight.view.end());
         Attended {

@@ -22,11 +22,21 @@ use crate::KEPT_SLOTS;
 const SEATS_PER_NODE: usize = 16;
 
 /// What a slot showed of the roster.
-#[derive(Debug, PartialEq)]
 pub(super) struct Reach {
-    pub(super) has_quorum: bool,
+    /// The share of it that was in reach.
+    share: f64,
+    /// Those among them that the core has dealt with.
+    pub(super) peers: Vec<NodeId>,
     /// The nodes of the rows that were mostly out of reach, in order.
     pub(super) unheard: Arc<[NodeId]>,
+}
+
+impl Reach {
+    /// Whether over two thirds of the roster are in reach, if this share of those who were `still` are.
+    pub(super) fn has_quorum(&self, still: f64) -> bool {
+        // Exactly two thirds must not pass by a rounding.
+        3.0 * self.share * still > 2.0 + 1e-9
+    }
 }
 
 /// The core's word on its peers, taken several times in the running slot, since a split may heal before the end.
@@ -93,10 +103,11 @@ impl Looks {
             unheard.extend(row.iter().filter(|_| share <= 0.5));
         }
         unheard.sort_unstable();
-        // Exactly two thirds must not pass by a rounding.
-        let has_quorum = 3.0 * in_reach > 2.0 * known + 1e-6;
+        let is_in_reach = |node: &NodeId| answered[node] || has_voted.get(node) == Some(&true);
+        let is_listed = |node: &NodeId| view.topology().row_of(*node).is_some();
+        let peers = answered.keys().copied().filter(is_in_reach).filter(is_listed).collect();
         *self = Self::default();
-        Reach { has_quorum, unheard: unheard.into() }
+        Reach { share: in_reach / f64::max(known, 1.0), peers, unheard: unheard.into() }
     }
 }
 

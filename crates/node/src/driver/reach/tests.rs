@@ -22,16 +22,23 @@ fn peers(tried: impl IntoIterator<Item = u32>, answers: impl Fn(u32) -> bool) ->
     tried.into_iter().map(health).collect()
 }
 
+#[derive(Debug, PartialEq)]
+struct Found {
+    has_quorum: bool,
+    unheard: Arc<[NodeId]>,
+}
+
 /// Node 0's slot, given the core's word on its peers at each tenth of it.
-fn slot(view: &SlotView, voters: impl Iterator<Item = u32>, peers: impl Fn(u32) -> Vec<PeerHealth>) -> Reach {
+fn slot(view: &SlotView, voters: impl Iterator<Item = u32>, peers: impl Fn(u32) -> Vec<PeerHealth>) -> Found {
     let mut looks = Looks::default();
     (0..10).for_each(|tenth| looks.look(view, view.at(f64::from(tenth) / 10.0), || peers(tenth)));
     let voted = voters.filter_map(|voter| view.committees[0].seat_of(ValidatorIndex(voter))).collect();
-    looks.ended(view, Some(NodeId(0)), &[(0, voted)].into(), &peers(10))
+    let reach = looks.ended(view, Some(NodeId(0)), &[(0, voted)].into(), &peers(10));
+    Found { has_quorum: reach.has_quorum(1.0), unheard: reach.unheard }
 }
 
-fn quorum(unheard: Range<u32>) -> Reach {
-    Reach { has_quorum: true, unheard: unheard.map(NodeId).collect() }
+fn quorum(unheard: Range<u32>) -> Found {
+    Found { has_quorum: true, unheard: unheard.map(NodeId).collect() }
 }
 
 #[test]

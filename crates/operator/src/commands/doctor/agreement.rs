@@ -100,11 +100,11 @@ fn late_votes(own: &Survey) -> Option<Finding> {
 async fn aggregates(own: &Survey, other: &Survey) -> Result<Finding> {
     let url = &other.api.url;
     let common =
-        own.slots.iter().map(|it| it.slot).find(|slot| other.slots.iter().any(|it| it.slot == *slot));
-    let Some(slot) = common else {
+        own.slots.iter().find_map(|ours| Some((ours, other.slots.iter().find(|it| it.slot == ours.slot)?)));
+    let Some((ours, theirs)) = common else {
         return Ok(Finding::skipped(format!("no recent slot has ended both here and at {url}")));
     };
-    let (ours, theirs) = (own.api.votes(slot).await?, other.api.votes(slot).await?);
+    let (slot, ours, theirs) = (ours.slot, own.api.votes(ours).await?, other.api.votes(theirs).await?);
     let (only_ours, only_theirs) = (ours.difference(&theirs).count(), theirs.difference(&ours).count());
     let what = format!(
         "of slot {slot}, {url} holds {only_theirs} votes that this node lacks, and lacks {only_ours} that it holds"

@@ -208,11 +208,18 @@ impl Node {
     }
 
     /// The committee and position of every vote that it holds for a slot.
-    pub(super) async fn votes(&self, slot: u64) -> Result<BTreeSet<(String, usize)>> {
+    pub(super) async fn votes(
+        &self,
+        &RecentSlot { slot, votes, .. }: &RecentSlot,
+    ) -> Result<BTreeSet<(String, usize)>> {
         #[derive(Deserialize)]
         struct Aggregate {
             committee_index: String,
             aggregation_bits: Bitlist,
+        }
+        // A node that was cut off serves no empty slot.
+        if votes == 0 {
+            return Ok(BTreeSet::new());
         }
         let aggregates: Vec<Aggregate> = self.get(&format!("/sealcast/v1/aggregates/{slot}")).await?;
         let votes = aggregates

@@ -1,0 +1,216 @@
+//! Compares a slot that has ended with a sample of roster peers, before the node says that it has witnessed it.
+//!
+//! What a node hears during a slot says nothing of the slot's last part: a cut may begin then, and the last votes go only
+//! to their column. So it asks afterwards, when no peer can count another vote. Each answer shows that its sender is
+//! still in reach, and whose votes it has that this node lacks. The sample has a merger of each committee, and some nodes
+//! of every row. Times are by a steady clock.
+
+#[cfg(test)]
+mod tests;
+mod wire;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::{CommitteeIndex, SlotView};
+use rand::seq::SliceRandom;
+use types::{NodeId, Seats, Slot};
+
+use self::wire::Mark;
+pub(crate) use self::wire::{Voters, compared_slot};
+
+/// How many are asked beside the mergers.
+const OTHERS: usize = 16;
+/// How often a silent peer is asked.
+const TRIES: u32 = 4;
+/// All tries together outlast the longest round trip that is promised, between clocks that are the furthest apart.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// However short the slots, a peer on a busy machine gets so long.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(125);
+/// A comparison takes no longer than this, unless the node stands still.
+pub(crate) const LONGEST_COMPARISON: Duration = LONGEST_PAUSE.saturating_mul(TRIES);
+/// Of so many slots a node can tell others what it holds.
+const KEPT: usize = 4;
+
+pub(crate) fn union(mut voters: Voters, others: &Voters) -> Voters {
+    others.iter().for_each(|(index, seats)| voters.entry(*index).or_default().add(seats));
+    voters
+}
+
+/// What the sample has said.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Compared {
+    /// The share of those in reach during the slot who still were afterwards.
+    pub(crate) still_in_reach: f64,
+    /// Whether one of them has a vote that this node lacks.
+    pub(crate) has_more: bool,
+    /// Whose those are, as far as the answers had room.
+    pub(crate) lacking: Voters,
+}
+
+impl Default for Compared {
+    /// With nobody to ask.
+    fn default() -> Self {
+        Self { still_in_reach: 1.0, has_more: false, lacking: Voters::new() }
+    }
+}
+
+/// Who had voted in a slot at its end, by committee.
+struct Tally {
+    slot: Slot,
+    seats: Vec<Seats>,
+    marks: Vec<Mark>,
+}
+
+struct Comparison {
+    view: Arc<SlotView>,
+    ours: Arc<Tally>,
+    /// The sample, and whether each has answered. A roster node is in its own.
+    sample: BTreeMap<NodeId, bool>,
+    tries_left: u32,
+    due: Duration,
+    found: Compared,
+}
+
+impl Comparison {
+    fn silent(&self) -> impl Iterator<Item = NodeId> {
+        self.sample.iter().filter(|(_, has_answered)| !**has_answered).map(|(node, _)| *node)
+    }
+
+    fn is_over(&self, now: Duration) -> bool {
+        self.silent().next().is_none() || (self.tries_left == 0 && self.due <= now)
+    }
+
+    /// Most of the sample is of one row, so each row counts by its size.
+    fn share_answering(&self) -> f64 {
+        let (topology, mut rows) = (self.view.topology(), BTreeMap::<_, (f64, f64)>::new());
+        for (row, has_answered) in
+            self.sample.iter().filter_map(|(it, has)| Some((topology.row_of(*it)?, *has)))
+        {
+            let (answered, asked) = rows.entry(row).or_default();
+            (*answered, *asked) = (*answered + f64::from(has_answered), *asked + 1.0);
+        }
+        let size = |row: &_| topology.members(*row).len() as f64;
+        let answering: f64 = rows.iter().map(|(row, (answered, asked))| size(row) * answered / asked).sum();
+        answering / rows.keys().map(size).sum::<f64>().max(1.0)
+    }
+}
+
+/// This node's comparisons, and its part in those of others.
+#[derive(Default)]
+pub(crate) struct Closing {
+    /// Newest first.
+    tallies: VecDeque<Arc<Tally>>,
+    /// Oldest first.
+    open: VecDeque<Comparison>,
+}
+
+impl Closing {
+    /// A slot has ended, and this node knows of these votes.
+    pub(crate) fn ended(&mut self, view: &SlotView, voters: &Voters) {
+        let committees = 0..view.committees.len() as CommitteeIndex;
+        let seats = Vec::from_iter(committees.map(|index| voters.get(&index).cloned().unwrap_or_default()));
+        let marks = seats.iter().map(|seats| Mark::of(view.slot, seats)).collect();
+        self.tallies.truncate(KEPT - 1);
+        self.tallies.push_front(Arc::new(Tally { slot: view.slot, seats, marks }));
+    }
+
+    /// Compares the slot that has just [ended](Self::ended) with some of the peers that were `in_reach` in it.
+    pub(crate) fn compare(&mut self, view: &Arc<SlotView>, us: Option<NodeId>, in_reach: Vec<NodeId>) {
+        let Some(ours) = self.tallies.front().cloned() else { return };
+        let asked = sample(view, in_reach).into_iter().map(|node| (node, false));
+        self.open.push_back(Comparison {
+            view: view.clone(),
+            ours,
+            sample: asked.chain(us.map(|node| (node, true))).collect(),
+            tries_left: TRIES,
+            due: Duration::ZERO,
+            found: Compared::default(),
+        });
+    }
+
+    /// Gives `send` the questions that are due.
+    pub(crate) fn ask(&mut self, now: Duration, mut send: impl FnMut(NodeId, &[u8])) {
+        for open in self.open.iter_mut().filter(|it| it.tries_left > 0 && it.due <= now) {
+            let question = wire::encode_question(open.ours.slot, &open.ours.marks);
+            open.silent().for_each(|node| send(node, &question));
+            open.tries_left -= 1;
+            open.due = now + (open.view.length / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        }
+    }
+
+    /// To a question about a `slot` that is over here. If this node did not run it, it shows no votes.
+    pub(crate) fn answer(&self, slot: Slot, question: &[u8]) -> Vec<u8> {
+        let mut differing = Vec::new();
+        if let Some(Tally { seats, marks, .. }) =
+            self.tallies.iter().map(|it| &**it).find(|it| it.slot == slot)
+        {
+            for (((ours, theirs), seats), index) in
+                marks.iter().zip(wire::marks_in(question)).zip(seats).zip(0..)
+            {
+                let excess = i32::from(ours.count) - i32::from(theirs.count);
+                differing.extend((*ours != theirs).then_some((excess, (index, seats))));
+            }
+        }
+        differing.sort_by_key(|(excess, _)| Reverse(*excess));
+        let has_more = differing.first().is_some_and(|(excess, _)| *excess >= 0);
+        wire::encode_answer(slot, has_more, differing.into_iter().map(|(_, committee)| committee))
+    }
+
+    /// Takes a peer's first answer.
+    pub(crate) fn take(&mut self, from: NodeId, slot: Slot, answer: &[u8]) {
+        let awaits_it = |it: &&mut Comparison| it.view.slot == slot && it.sample.get(&from) == Some(&false);
+        let Some(open) = self.open.iter_mut().find(awaits_it) else { return };
+        open.sample.insert(from, true);
+        let sizes = Vec::from_iter(open.view.committees.iter().map(|it| it.size()));
+        let (has_more, theirs) = wire::decode_answer(slot, answer, &sizes);
+        for (index, seats) in theirs {
+            let lacking = seats.difference(&open.ours.seats[usize::from(index)]);
+            if !lacking.is_empty() {
+                open.found.lacking.entry(index).or_default().add(&lacking);
+            }
+        }
+        open.found.has_more |= has_more || !open.found.lacking.is_empty();
+    }
+
+    /// The oldest comparison, once all have answered or have had their time.
+    pub(crate) fn next_result(&mut self, now: Duration) -> Option<(Slot, Compared)> {
+        self.open.front().filter(|it| it.is_over(now))?;
+        self.give_up()
+    }
+
+    /// Ends the oldest comparison with the answers so far.
+    pub(crate) fn give_up(&mut self) -> Option<(Slot, Compared)> {
+        let over = self.open.pop_front()?;
+        Some((over.view.slot, Compared { still_in_reach: over.share_answering(), ..over.found }))
+    }
+
+    pub(crate) fn is_comparing(&self, slot: Slot) -> bool {
+        self.open.iter().any(|it| it.view.slot == slot)
+    }
+
+    /// When to [ask](Self::ask) again, or to look for a result.
+    pub(crate) fn next_due(&self) -> Option<Duration> {
+        let later = self.open.iter().skip(1).filter(|it| it.tries_left > 0);
+        self.open.front().into_iter().chain(later).map(|it| it.due).min()
+    }
+}
+
+/// Some of these nodes from each row in turn, and a merger of every committee that those do not merge.
+fn sample(view: &SlotView, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+    let (topology, mut taken) = (view.topology(), BTreeMap::<_, usize>::new());
+    nodes.shuffle(&mut rand::rng());
+    nodes.sort_by_cached_key(|node| {
+        *taken.entry(topology.row_of(*node)).and_modify(|it| *it += 1).or_default()
+    });
+    let rest = nodes.split_off(OTHERS.min(nodes.len()));
+    for committee in 0..view.committees.len() as CommitteeIndex {
+        let merges = |node: &NodeId| topology.merges(*node, committee);
+        if !nodes.iter().any(merges) {
+            nodes.extend(rest.iter().copied().find(merges));
+        }
+    }
+    nodes
+}

@@ -1,0 +1,119 @@
+use protocol::{Homes, Shape, Time, Topology};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use types::{Seat, Spec, ValidatorIndex};
+
+use super::*;
+use crate::inquiry::{Question, Witness};
+
+const SEATS: u32 = 1000;
+const COMMITTEES: u32 = 32;
+
+/// Rows of 64, in which each committee has mergers of its own.
+fn view(nodes: u32) -> Arc<SlotView> {
+    let topology = Topology::new((0..nodes).map(|it| (NodeId(it), None)), Shape { row_size: 64, mergers: 2 });
+    let homes = Homes::new(topology.into(), vec![None; (SEATS * COMMITTEES) as usize]);
+    let members = Vec::from_iter(ValidatorIndex::all(SEATS * COMMITTEES));
+    SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes.into(), members.chunks(SEATS as usize))
+        .into()
+}
+
+fn voters(committee: CommitteeIndex, seats: impl IntoIterator<Item = u16>) -> Voters {
+    [(committee, seats.into_iter().map(Seat).collect())].into()
+}
+
+fn holding(view: &SlotView, voters: &Voters) -> Closing {
+    let mut closing = Closing::default();
+    closing.ended(view, voters);
+    closing
+}
+
+/// What node 0 finds, and how long that takes.
+fn compare(
+    view: &Arc<SlotView>,
+    ours: &Voters,
+    mut answer: impl FnMut(NodeId, &[u8]) -> Option<Vec<u8>>,
+) -> (Compared, Duration) {
+    let (mut closing, mut now) = (holding(view, ours), Duration::ZERO);
+    closing.compare(view, Some(NodeId(0)), view.topology().rows().concat()[1..].to_vec());
+    loop {
+        let mut answers = Vec::new();
+        closing.ask(now, |node, question| answers.extend(answer(node, question).map(|it| (node, it))));
+        answers.iter().for_each(|(node, answer)| closing.take(*node, view.slot, answer));
+        if let Some((_, compared)) = closing.next_result(now) {
+            return (compared, now);
+        }
+        now = closing.next_due().unwrap();
+    }
+}
+
+#[test]
+fn a_last_vote_that_only_its_column_has_is_found_by_asking_few() {
+    let view = view(2500);
+    for committee in 0..COMMITTEES as CommitteeIndex {
+        let [others, column] = [0..8, 0..9].map(|seats| holding(&view, &voters(committee, seats)));
+        let mut asked = 0;
+        let found = compare(&view, &voters(committee, 0..8), |node, question| {
+            asked += 1;
+            Some(
+                if view.topology().merges(node, committee) { &column } else { &others }
+                    .answer(Slot(0), question),
+            )
+        });
+        let lacking = voters(committee, [8]);
+        assert_eq!(found, (Compared { still_in_reach: 1.0, has_more: true, lacking }, Duration::ZERO));
+        assert!(asked <= 48);
+    }
+}
+
+#[test]
+fn votes_that_a_peer_lacks_hide_none_of_its_own_and_a_long_list_is_cut_to_one_datagram() {
+    let view = view(2);
+    let has_more = |ours: Voters, theirs: Voters| {
+        let peer = holding(&view, &theirs);
+        let answer = |_, question: &[u8]| Some(peer.answer(Slot(0), question)).filter(|it| it.len() < 1198);
+        compare(&view, &ours, answer).0.has_more
+    };
+    assert!(!has_more(voters(0, 0..8), voters(0, 0..8)) && !has_more(voters(0, 0..8), voters(0, 2..5)));
+    assert!(has_more(voters(0, 0..8), voters(0, 7..9)));
+    assert!(has_more(voters(0, (0..998).step_by(2)), voters(0, (0..1000).step_by(2))));
+}
+
+#[test]
+fn the_nodes_own_row_does_not_speak_for_the_others() {
+    let view = view(256);
+    let (peer, row_of) = (holding(&view, &Voters::new()), |node| view.topology().row_of(node));
+    let (found, took) = compare(&view, &Voters::new(), |node, question| {
+        (row_of(node) == row_of(NodeId(0))).then(|| peer.answer(Slot(0), question))
+    });
+    assert_eq!((found.still_in_reach, took), (0.25, LONGEST_COMPARISON));
+}
+
+#[test]
+fn a_lost_question_is_repeated_and_a_node_that_does_not_compare_shows_that_it_is_in_reach() {
+    let (spec, mut is_lost) = (Spec::larchmont(), true);
+    let (found, _) = compare(&view(2), &voters(0, 0..8), |_, question| {
+        let (question, now) = (Question::decode(question)?, spec.slot_start(Slot(1)));
+        let answer = Witness::new(&spec, 64).answer(question, (now, now), None)?;
+        (!std::mem::take(&mut is_lost)).then(|| answer.encode())
+    });
+    assert_eq!(found, Compared::default());
+}
+
+#[test]
+fn no_answer_names_a_seat_that_there_is_not() {
+    let (view, mut rng) = (view(2), StdRng::seed_from_u64(0));
+    for _ in 0..2000 {
+        let junk = Vec::from_iter(
+            (0..rng.random_range(0..60)).map(|_| [0, 3, rng.random()][rng.random_range(0..3)]),
+        );
+        holding(&view, &voters(0, 0..8)).answer(Slot(0), &junk);
+        let (found, _) = compare(&view, &Voters::new(), |_, _| Some(junk.clone()));
+        assert!(
+            found
+                .lacking
+                .iter()
+                .all(|(index, seats)| seats.is_subset(&view.committee(*index).unwrap().all()))
+        );
+    }
+}

@@ -1,0 +1,152 @@
+//! A node calls no slot witnessed that lacks a vote which others hold, and says "none" only of one that it has witnessed.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use types::{AttestationData, Hash256, Slot, ValidatorIndex};
+
+use crate::answers::{has_voted, post_vote};
+use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell, tell_epochs};
+use crate::signer::{held, without_keys};
+use crate::support::{unix_time, wait_for};
+use crate::testnet::{Shape, Testnet};
+
+/// Node 1's status and body.
+fn get(net: &Testnet, path: &str) -> (u16, Value) {
+    let (status, body) = wait_for("a reply", || net.get(1, path));
+    (status, serde_json::from_str(&body).unwrap())
+}
+
+fn is_witnessed(net: &Testnet, slot: u64) -> bool {
+    get(net, &format!("/sealcast/v1/aggregates/{slot}")).1["witnessed"] == true
+}
+
+/// False if that moment has passed.
+fn wait_until(net: &Testnet, slot: u64, share: f64) -> bool {
+    let spec = &net.network.spec;
+    let left = (spec.slot_start(Slot(slot)) + spec.slot_duration().mul_f64(share)).checked_sub(unix_time());
+    left.map(std::thread::sleep).is_some()
+}
+
+/// Nobody votes. Returns once node 1 has witnessed a slot.
+fn idle(nodes: u32, slot_ms: u64) -> Testnet {
+    let mut net = without_keys(Shape { nodes, builders: 0, validators: 8, committees: 1, slot_ms });
+    (0..nodes as usize).for_each(|node| net.start(node));
+    wait_for("a witnessed slot", || net.slot().checked_sub(1).filter(|slot| is_witnessed(&net, *slot)));
+    net
+}
+
+#[test]
+fn a_node_that_loses_most_peers_in_a_slots_last_moments_has_not_witnessed_it_and_does_not_call_it_empty() {
+    let net = idle(4, 2000);
+    let slot = wait_for("a cut within a slot", || {
+        [2, 3].into_iter().for_each(|node| net.signal(node, Signal::CONT));
+        let slot = net.slot() + 1;
+        wait_until(&net, slot, 0.93);
+        [2, 3].into_iter().for_each(|node| net.signal(node, Signal::STOP));
+        wait_until(&net, slot, 0.97).then_some(slot)
+    });
+    assert_eq!(has_voted(&net, slot, 2), [None; 3]);
+    let root = protocol::Value::new(net.network.development.value(&net.network.spec, Slot(slot), 0)).root;
+    let duty = format!(
+        "/eth/v2/validator/aggregate_attestation?slot={slot}&committee_index=0&attestation_data_root={root}"
+    );
+    let paths = ["aggregates", "attestations", "certificates"].map(|it| format!("/sealcast/v1/{it}/{slot}"));
+    for path in paths.iter().chain([&duty]) {
+        assert_eq!(get(&net, path).0, 503, "{path}");
+    }
+    let slots = get(&net, "/sealcast/v1/slots").1;
+    let listed = slots["data"].as_array().unwrap().iter().find(|it| it["slot"] == slot).unwrap();
+    assert_eq!((&listed["witnessed"], &listed["own_votes_failed"]), (&json!(false), &json!(0)));
+}
+
+#[test]
+fn a_slot_that_ends_without_a_peers_last_vote_is_not_witnessed_and_that_duty_is_not_missed() {
+    let net = idle(2, 2000);
+    // Node 1 is the operator of validators 4 to 7.
+    let slot = wait_for("a slot in which it lacks one vote, and can tell that another was not cast", || {
+        let slot = net.slot() + 1;
+        wait_until(&net, slot, 0.95);
+        // As over a long line, the vote reaches it after the slot's end. So short a pause is no absence.
+        net.signal(1, Signal::STOP);
+        std::thread::scope(|scope| {
+            scope.spawn(|| post_vote(&net, 0, 4, slot));
+            net.wait_for_slot(slot + 1);
+            net.signal(1, Signal::CONT);
+        });
+        let can_tell = has_voted(&net, slot, 5) == [Some(false); 3];
+        (can_tell && [0, 1].map(|node| held(&net, node, slot)) == [Some(1), Some(0)]).then_some(slot)
+    });
+    assert!(!is_witnessed(&net, slot));
+    let own = get(&net, "/sealcast/v1/validators").1;
+    let outcome = |validator: u32| {
+        let own = own["data"]["validators"].as_array()?.iter().find(|it| it["validator"] == validator)?;
+        own["latest"].as_array()?.iter().find(|it| it["slot"] == slot)?["outcome"].as_str()
+    };
+    assert_eq!([4, 5].map(outcome), [Some("unknown"), Some("missed")]);
+}
+
+/// All vote through node 0. In one slot after another that node 1 has witnessed, `feed` is all that it is told.
+fn assert_no_part_is_witnessed(feed: impl Fn(&Testnet, u64)) {
+    let mut net =
+        fed_from_outside(Shape { nodes: 2, builders: 0, validators: 8, committees: 1, slot_ms: 2000 });
+    for (config, keys) in net.configs.iter_mut().zip([0..8, 0..0]) {
+        config.signer.interop_keys = keys.map(ValidatorIndex).collect();
+    }
+    (0..2).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    for _ in 0..2 {
+        let slot = wait_for("a slot that is going well", || {
+            let slot = net.slot() + 1;
+            net.wait_for_slot(slot);
+            tell(&net, &[0, 1], Some(slot), &[]);
+            wait_until(&net, slot, 0.8);
+            (is_witnessed(&net, slot) && held(&net, 1, slot) == Some(8)).then_some(slot + 1)
+        });
+        net.wait_for_slot(slot);
+        tell(&net, &[0], Some(slot), &[]);
+        tell_epochs(&net, &[1], Some(slot), &[]);
+        let were_timely = wait_until(&net, slot, 0.2) && held(&net, 0, slot) == Some(8);
+        feed(&net, slot);
+        let reply = get(&net, &format!("/sealcast/v1/aggregates/{slot}")).1;
+        assert!(!were_timely || reply["data"] != json!([]), "{reply}");
+    }
+}
+
+#[test]
+fn a_running_slot_is_not_called_empty_by_a_node_that_has_another_head() {
+    assert_no_part_is_witnessed(|net, slot| {
+        let theirs = CHAIN.value(&net.network.spec, Slot(slot), 0);
+        let other = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..theirs };
+        post_slot(net, 1, &json!({"slot": slot.to_string(), "values": [other]}));
+        wait_until(net, slot, 0.8);
+    });
+}
+
+#[test]
+fn a_running_slot_is_not_called_empty_by_a_node_that_has_only_just_got_its_head() {
+    assert_no_part_is_witnessed(|net, slot| {
+        wait_until(net, slot, 0.72);
+        let head = CHAIN.value(&net.network.spec, Slot(slot), 0);
+        post_slot(net, 1, &json!({"slot": slot.to_string(), "values": [head]}));
+    });
+}
+
+#[test]
+fn a_silent_operators_keys_are_not_called_idle_in_a_running_epoch_once_their_duty_has_passed() {
+    const SLOTS: u64 = 8;
+    let mut net = without_keys(Shape { nodes: 4, validators: 64, committees: 1, ..Shape::default() });
+    net.network.spec.slots_per_epoch = SLOTS;
+    net.network.save(&net.configs[0].network).unwrap();
+    (1..4).for_each(|node| net.start(node));
+    let ask = |epoch, keys: std::ops::Range<u32>| {
+        let keys = Value::from_iter(keys.map(|it| it.to_string()));
+        Some(net.post(1, &format!("/eth/v1/validator/liveness/{epoch}"), None, &keys)?.0)
+    };
+    let of_node_0 = wait_for("a plain answer for the others' keys", || {
+        let epoch = net.slot() / SLOTS;
+        net.wait_for_slot(epoch * SLOTS + SLOTS / 2);
+        let (others, silent) = (ask(epoch, 16..64)?, ask(epoch, 0..16)?);
+        (others == 200 && net.slot() / SLOTS == epoch).then_some(silent)
+    });
+    assert_eq!(of_node_0, 503);
+}

@@ -1,0 +1,20 @@
+# 580. A slot was called witnessed though it lacked votes that others held
+
+**Found by** models that tested the core and a chain of one's own.
+
+**How it showed.** Two of 20 nodes, cut off at 0.755 of a slot, served it with `witnessed: true` without 40 of its 332 votes, and `votes/{slot}` called those `not_seen` or `missed`.
+With no fault, a node did the same without a vote of the last quarter, or one for a head that few knew. A running slot was `true` and empty at a node with another head, or just after a late one. A cut-off node served an empty list.
+
+**Cause.** The mark came from what was heard during the slot, which says nothing of its last part. Four places each put it together in their own way.
+
+**Fix.** After the end a node [compares the slot](../../docs/datagrams.md#comparing-a-slot) with a sample of peers. `Handle::coverage` then says complete, partial or unknown, and all outlets go by that.
+Only a complete slot is witnessed. In a partial one the node still asks who voted, and takes none of the votes that peers listed for missed. An empty list that is not witnessed is a 503 from the deadline on.
+
+**Why three values.** With two, a large network's last votes would leave no slot in which a watch could count, or else the mark would be wrong in all of them.
+
+**Tests.** `splits/witnessed.rs` in the operator's tests, and `inquiry/closing/tests.rs`.
+
+**Cost** (calculated). 16 to 48 questions a slot and as many answers, of 300 bytes and 50 to 1,200 with 64 committees. The simulator does not count them.
+A reading just after the end waits a round trip, or up to a second if a peer has just gone. Where votes come in the last quarter, most nodes of a large network now say `false`.
+
+**Left.** A vote that no sampled peer has heard of does not spoil the mark. A peer of the last release shows only that it is in reach.

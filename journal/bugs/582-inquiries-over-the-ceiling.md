@@ -1,0 +1,13 @@
+# 582. Requests for `liveness` took a node over its ceiling of datagrams
+
+**Found by** a model that tested the core.
+
+**How it showed.** With 20 of 64 nodes down, 64 requests without a token, about an index that nobody has, made a node send 18,633 datagrams in a slot's length. Its ceiling was 12,367.
+
+**Cause.** Inquiries had a rate of their own, 20,000 a slot, and answers only a quota for each peer.
+
+**Fix.** Questions, answers and the core's frames are counted together. From half of the ceiling on, a node asks nothing and answers each peer twice a slot. An index beyond the registry starts no inquiry.
+
+**Test.** `a_silent_roster_is_asked_within_half_of_the_ceiling`.
+
+**Cost.** With much of a large roster silent, a round takes several slots, and `liveness` is a 503 meanwhile.
