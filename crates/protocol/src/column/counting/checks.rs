@@ -486,14 +486,13 @@ impl<P: Point> SlotState<P> {
                 if !duty.i_merge
                     || !(is_witness(committee, home, scene, io) || is_stranded(from, home, scene)) =>
             {
-                // Rule 2: what a roster node sends unmarked is owed, however late it comes.
-                let is_sent_as_owed = !is_late && matches!(from, Source::Peer(Peer::Node(_)));
+                // Rule 2: what is sent unmarked is owed, however late it comes.
                 duty.carrier.carry(
                     message.clone(),
                     home,
                     times
                         .late_wave(came_at - SLACK)
-                        .filter(|_| came_at < times.deadline && !is_sent_as_owed)
+                        .filter(|_| came_at < times.deadline && is_late)
                         .or(is_late.then_some(io.now)),
                     false,
                 );

@@ -404,10 +404,12 @@ impl Parcel {
         });
     }
 
-    /// Its gatherers may have restarted since they acknowledged it. They may have little room for a guest then, so that
-    /// begins anew with them.
+    /// Its mergers, and the first that acknowledged it, may have restarted since. They may have little room for a guest
+    /// then, so that begins anew with them.
     fn repeat(&mut self, is_guest: bool, peers: &Peers, now: Time) {
-        for it in self.gatherers.iter_mut().take(2) {
+        let holder = self.gatherers.iter().position(|it| it.has_acked);
+        for (_, it) in self.gatherers.iter_mut().enumerate().filter(|(at, _)| *at < 2 || Some(*at) == holder)
+        {
             if is_guest && it.has_acked {
                 (it.tries, it.due, it.has_acked) = (0, now, false);
             } else if self.times_overdue == 0 || !peers.is_silent(it.node) {
