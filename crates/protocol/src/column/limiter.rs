@@ -149,6 +149,12 @@ impl Limiter {
         self.bytes.spend(bytes, None);
     }
 
+    /// The node has sent these outside the core.
+    pub(crate) fn sent_beside(&mut self, datagrams: usize, bytes: usize) {
+        self.frames.spend(datagrams, None);
+        self.bytes.spend(bytes, None);
+    }
+
     /// Anyone may have favours until half of the spare checks are used, or in need until the lanes are about to close.
     /// After that, only those who have had few.
     pub(crate) fn may_do(&self, favour: Favour, sender: Source) -> bool {

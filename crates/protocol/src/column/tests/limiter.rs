@@ -45,3 +45,12 @@ fn favours_end_for_whoever_has_had_many_until_the_next_slot() {
     limiter.begin_slot();
     assert!(limiter.may_do(Favour::Plain, flooder));
 }
+
+#[test]
+fn what_the_node_sends_outside_the_core_counts_against_the_same_ceiling() {
+    let mut limiter = spent(0, at(0));
+    limiter.sent_beside(650, 0);
+    assert!(limiter.may_send(Need::Waves, peer(1)));
+    limiter.sent_beside(50, 0);
+    assert!(!limiter.may_send(Need::Waves, peer(1)));
+}
