@@ -102,6 +102,21 @@ mod tests {
         }
     }
 
+    /// The attacker copies the smallest honest nodes. No draw that gives a node one place can tell them apart.
+    #[test]
+    #[should_panic(expected = "a fifth of the stake has won")]
+    fn known_issue_626_a_fifth_of_uneven_stake_wins_a_fifth_of_the_places() {
+        let honest = Vec::from_iter((1..=200).map(|rank| (1e9 / f64::from(rank).powf(1.1)) as u64));
+        let mut left = honest.iter().sum::<u64>() / 4;
+        let copies =
+            honest.iter().rev().take_while(|it| left.checked_sub(**it).map(|rest| left = rest).is_some());
+        let stakes = Vec::from_iter(honest.iter().chain(copies).copied());
+        let places = (0..100)
+            .flat_map(|epoch| order(epoch, &Validators::new([None; 8]), &stakes, 64).into_iter().take(64));
+        let percent = places.filter(|node| node.index() >= honest.len()).count() / 64;
+        assert!(percent <= 22, "a fifth of the stake has won {percent}% of the places");
+    }
+
     #[test]
     fn every_candidate_stays_in_its_row() {
         for places in [0, 3, 5, 9] {
