@@ -60,6 +60,8 @@ pub(crate) struct Wave<'a, P> {
     pub(crate) is_for_twin: bool,
     /// Whether it is our turn to push merges, which it is not in a column that has taken over.
     pub(crate) may_push_merges: bool,
+    /// Whether an earlier life may have pushed cells. Ours might add no vote to those, so they are only offered.
+    pub(crate) is_inherited: bool,
 }
 
 impl Cells {
@@ -289,7 +291,7 @@ impl Cells {
             if is_merge && !wave.may_push_merges {
                 return self.for_askers.push(sum);
             }
-            if forwards.push(&sum, wave.to, how(&sum), io) {
+            if !wave.is_inherited && forwards.push(&sum, wave.to, how(&sum), io) {
                 return;
             }
         }
