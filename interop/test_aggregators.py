@@ -4,8 +4,12 @@ import time
 
 import pytest
 from eth_consensus_specs.utils import bls
-from faulty_beacon_nodes import SECONDS, Rig
+from faulty_beacon_nodes import SECONDS, SYNCING, VALUE, Rig
 from network import free_ports, wait_for
+from oracle import from_json, spec
+
+GLOAS = {"FULU_FORK_EPOCH": 0, "FULU_FORK_VERSION": "0x06000009", "GLOAS_FORK_EPOCH": 0, "GLOAS_FORK_VERSION": "0x07000009"}
+GLOAS |= {"ATTESTATION_DUE_BPS_GLOAS": 2500, "AGGREGATE_DUE_BPS_GLOAS": 5000}
 
 
 @pytest.fixture
@@ -31,8 +35,7 @@ def published_by(validator, beacon_node, slot):
     return wait_for("its aggregate", look, seconds=(slot + 5) * SECONDS)[0]
 
 
-@pytest.mark.parametrize("is_remote", [True, False])
-def test_an_aggregator_adds_its_own_vote_to_a_beacon_nodes_sum_that_lacks_it(rig, is_remote):
+def sums_that_overlap(rig, is_remote):
     """Of validators 8, 9 and 10, the node has the first two, and the beacon node the last two."""
     [only] = rig.beacon_nodes("main")
 
@@ -46,7 +49,52 @@ def test_an_aggregator_adds_its_own_vote_to_a_beacon_nodes_sum_that_lacks_it(rig
     rig.node(only, name="b", keys="9")
     if is_remote:
         rig.signer(node, keys="8")
+    return node, only
+
+
+@pytest.mark.parametrize("is_remote", [True, False])
+def test_an_aggregator_adds_its_own_vote_to_a_beacon_nodes_sum_that_lacks_it(rig, is_remote):
+    node, only = sums_that_overlap(rig, is_remote)
     published = published_by(8, only, 5)
     [held] = node.get("/sealcast/v1/aggregates/5").json()["data"]
     assert held["aggregation_bits"] == "0x0301"
     assert (published["aggregation_bits"], published["signature"]) == ("0x0701", plus_another_vote(held["signature"]))
+
+
+class OwnVoteLeftOut(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=OwnVoteLeftOut, strict=True, reason="the node keeps no singles to add to the beacon node's sum")
+def test_known_issue_669_a_stock_aggregator_is_given_its_own_vote(rig):
+    node, only = sums_that_overlap(rig, is_remote=True)
+    published_by(8, only, 5)
+    root = bytes(from_json(spec.AttestationData, only.value(5)).hash_tree_root()).hex()
+    given = node.get(f"/eth/v2/validator/aggregate_attestation?slot=5&committee_index=0&attestation_data_root=0x{root}").json()["data"]
+    if given["aggregation_bits"] == "0x0601":
+        raise OwnVoteLeftOut
+    assert given["aggregation_bits"] == "0x0701"
+
+
+def test_an_aggregator_gets_the_votes_of_a_slow_beacon_node(rig):
+    [only] = rig.beacon_nodes("main")
+
+    def pool(path, query, _):
+        if path.endswith("/aggregate_attestation"):
+            time.sleep(0.14 * SECONDS)
+            return aggregate(only.value(int(query["slot"])), "0x0401", "0x" + bytes(bls.Sign(1, bytes(32))).hex())
+
+    only.fault, only.forks = pool, GLOAS
+    rig.node(only, keys="8", more=["--no-hand-over"])
+    assert published_by(8, only, 5)["aggregation_bits"] == "0x0501"
+
+
+def test_a_client_is_given_the_latest_status_of_the_payload(rig):
+    [only] = rig.beacon_nodes("main")
+    only.forks, only.empty, plain = GLOAS, {2}, only.value
+    only.fault = lambda path, *_: path == SYNCING and time.sleep(0.02)
+    node = rig.node(only, keys=None, more=["--no-hand-over"])
+    status = lambda: node.get(f"{VALUE}?slot=2&committee_index=0").json()["data"]["index"]
+    rig.until(2.2)
+    only.value = lambda slot: plain(slot) | {"index": str(int(slot == 2))}
+    assert status() == "1"

@@ -36,7 +36,11 @@ pub async fn latest_head(
             && is_running()
             && let Ok(latest) = pool.ask(|node| node.value(slot)).await
         {
-            while !feed.values(slot).contains(&latest) {
+            // Under Gloas both statuses of a block's payload are among the values, whichever the head has.
+            let has_other_status = |head: AttestationData| {
+                head.beacon_block_root == latest.beacon_block_root && head.index != latest.index
+            };
+            while !feed.values(slot).contains(&latest) || feed.head(slot).is_some_and(has_other_status) {
                 sleep(LOOK_EVERY).await;
             }
         }

@@ -22,8 +22,10 @@ use crate::{Clock, Config, KEPT_SLOTS};
 /// The part of a slot that a beacon node has for an answer. One that hangs is then left before the votes are due.
 const TIMEOUT_DIVISOR: u32 = 4;
 
-/// The part of a slot that it has for an aggregate, so that another can still be published within the slot.
+/// The part of a slot that it has for an aggregate before a spare is asked.
 const PATIENCE_DIVISOR: u32 = 8;
+/// The share of the slot at which an aggregator goes without that. A signer holds a client's aggregate back a little longer.
+const GIVE_UP_AT: f64 = 0.85;
 /// Those whose aggregates are kept, the running one and the next.
 const PREPARED_SLOTS: usize = KEPT_SLOTS + 2;
 
@@ -44,6 +46,7 @@ pub(crate) struct BeaconChain {
     pub(crate) balances: Arc<Balances>,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
+    clock: Clock,
     pub(crate) hands_over: bool,
     /// Whether the last try to read its blocks failed.
     pub(crate) cannot_read_blocks: Arc<AtomicBool>,
@@ -76,14 +79,15 @@ impl BeaconChain {
                  on Sealcast; unless most of the chain's validators are, set hand_over_votes"
             );
         }
-        let clock = clock.clone();
-        let feed = BeaconFeed::new(&network.spec, Arc::new(move || clock.unix_time()));
+        let feeds_clock = clock.clone();
+        let feed = BeaconFeed::new(&network.spec, Arc::new(move || feeds_clock.unix_time()));
         Ok(Some(Self {
             pool: Arc::new(Pool::new(nodes.collect::<Result<_>>()?, &network.spec)),
             feed: Arc::new(feed.in_step_with_clients(config.hand_over_votes)),
             balances: Arc::default(),
             registry: Arc::new(network.open_registry()?),
             roster: Arc::new(network.roster.clone()),
+            clock: clock.clone(),
             hands_over: config.hand_over_votes,
             cannot_read_blocks: Arc::default(),
             watched_blocks: Arc::default(),
@@ -96,11 +100,15 @@ impl BeaconChain {
         self.pool.hand_over(self.feed.spec(), singles)
     }
 
-    /// What a beacon node would give an aggregator. While votes are not handed over, a slow one is not waited for.
+    /// What a beacon node would give an aggregator. While votes are not handed over, a slow one is waited for only
+    /// as long as this node's own can still be published within the slot.
     pub(crate) async fn aggregate(&self, slot: Slot, committee: u32, root: Hash256) -> Option<Attestation> {
-        let patience = self.feed.spec().slot_duration() / PATIENCE_DIVISOR;
+        let length = self.feed.spec().slot_duration();
+        let patience = length / PATIENCE_DIVISOR;
         let asking = self.pool.aggregate(slot, committee, root, patience);
-        if self.hands_over { asking.await } else { timeout(patience, asking).await.ok()? }
+        let end = self.feed.spec().slot_start(slot).saturating_add(length.mul_f64(GIVE_UP_AT));
+        let left = end.saturating_sub(self.clock.unix_time());
+        if self.hands_over { asking.await } else { timeout(left.max(patience), asking).await.ok()? }
     }
 
     pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {
