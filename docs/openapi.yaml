@@ -944,11 +944,12 @@ paths:
                 properties:
                   data:
                     type: object
-                    required: [changes, boot_hash, epoch, slot, nonce, refused]
+                    required: [changes, boot_hash, epoch, missing_epochs, slot, nonce, refused]
                     properties:
                       changes: *uint
                       boot_hash: {description: The hash of its network file and those changes., $ref: "#/components/schemas/Root"}
                       epoch: &latest {oneOf: [*uint, {type: "null"}]}
+                      missing_epochs: {description: "Those that it lacks, from 64 slots back up to `epoch`.", type: array, items: *uint}
                       slot: *latest
                       nonce: {type: string}
                       refused:

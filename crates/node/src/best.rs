@@ -92,13 +92,15 @@ impl Joined {
     }
 
     /// Takes this life's aggregate, in any order. Where that overlaps an earlier life's, the step by which it has grown
-    /// since the last call may still fit.
+    /// since the last call may still fit, and so may a part of it that is given by itself.
     pub(crate) fn add(&mut self, own: &Best) {
         let before = self.own.iter().find(|it| own.holds(it)).cloned();
         if enter(&mut self.own, own) {
             let others = self.list.iter().filter(|it| !own.holds(it));
             let sums = Vec::from_iter(others.filter_map(|it| it.plus_growth(before.as_ref(), own)));
             sums.iter().chain([own]).for_each(|it| _ = enter(&mut self.list, it));
+        } else if let Some(sum) = self.list.iter().find_map(|it| it.plus_growth(None, own)) {
+            enter(&mut self.list, &sum);
         }
     }
 

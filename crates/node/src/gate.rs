@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bls::Signature;
 use parking_lot::Mutex;
-use protocol::{Message, Origin, Verdict};
+use protocol::{Form, Message, Origin, Verdict};
 use tokio::sync::oneshot;
-use types::AttestationData;
+use types::{AttestationData, Slot};
 
 /// As many as may wait for the core itself.
 const MAX_WAITING: usize = 4096;
@@ -18,22 +18,34 @@ pub(crate) type Submission = (Arc<Message>, Origin<Signature>);
 /// One caller's messages, and the way to give it their verdicts.
 pub(crate) type Post = (Vec<Submission>, oneshot::Sender<Vec<Verdict>>);
 
+/// The confirmed votes that are not back yet.
+#[derive(Default)]
+pub(crate) enum Awaited {
+    #[default]
+    Any,
+    /// The disk is slow, and may have some of this slot or an earlier one. Singles pass, since they keep nothing out.
+    UpTo(Slot),
+    For(Vec<AttestationData>),
+}
+
 /// It is closed to all at first.
 #[derive(Default)]
 pub(crate) struct Gate(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// The values of which confirmed votes are not back yet. None until that is known.
-    awaited: Option<Vec<AttestationData>>,
+    awaited: Awaited,
     waiting: Vec<Post>,
 }
 
 impl State {
     fn holds_back(&self, (messages, _): &Post) -> bool {
-        let is_awaited =
-            |value: &AttestationData| messages.iter().any(|(message, _)| message.value.data == *value);
-        self.awaited.as_ref().is_none_or(|values| values.iter().any(is_awaited))
+        let mut messages = messages.iter().map(|(message, _)| message);
+        match &self.awaited {
+            Awaited::Any => true,
+            Awaited::UpTo(last) => messages.any(|it| it.form != Form::Single && it.slot() <= *last),
+            Awaited::For(values) => messages.any(|it| values.contains(&it.value.data)),
+        }
     }
 }
 
@@ -50,10 +62,10 @@ impl Gate {
         None
     }
 
-    /// From now on only votes for these values wait. Gives the posts that need wait no longer, oldest first.
-    pub(crate) fn await_only(&self, values: Vec<AttestationData>) -> Vec<Post> {
+    /// From now on only the rivals of these wait. Gives the posts that need wait no longer, oldest first.
+    pub(crate) fn await_only(&self, awaited: Awaited) -> Vec<Post> {
         let mut state = self.0.lock();
-        state.awaited = Some(values);
+        state.awaited = awaited;
         let (waiting, free) =
             std::mem::take(&mut state.waiting).into_iter().partition(|it| state.holds_back(it));
         state.waiting = waiting;

@@ -422,6 +422,7 @@ impl Handle {
         slot: Slot,
         committees: Vec<CommitteeIndex>,
     ) -> Result<Option<Held>, Busy> {
+        self.verify_earlier(slot).await?;
         let mut held = self.held_in_this_life(slot, &committees).await?;
         if let Some(held) =
             held.as_mut().filter(|it| matches!(it.standing, Standing::Running | Standing::CatchingUp))

@@ -245,6 +245,16 @@ impl History {
         [self.restored(slot), self.served_before.get(&slot).cloned()].into_iter().flatten().reduce(Ended::and)
     }
 
+    /// Drops all that earlier lives had of a slot, and a result that this life has made from it.
+    pub(crate) fn forget_earlier(&mut self, slot: Slot) {
+        self.restored.retain(|(kept, _)| *kept != slot);
+        self.served_before.remove(&slot);
+        if self.joined.extract_if(.., |(of, _), _| *of == slot).count() > 0 {
+            let results = self.slots.iter_mut().filter(|(kept, ..)| *kept == slot);
+            results.for_each(|(_, held, _)| *held = Held::new(Arc::default(), Standing::Missed));
+        }
+    }
+
     /// Whether an earlier life had this vote, in a slot that only a wrong clock has this life run too.
     pub(crate) fn had_under_another_clock(&self, validator: ValidatorIndex, duty: Assignment) -> bool {
         let has_it =

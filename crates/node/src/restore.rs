@@ -13,24 +13,29 @@ use tracing::info;
 use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
+use crate::gate::Awaited;
 use crate::recent::{KeptVote, Left};
 
 const TRY_EVERY: Duration = Duration::from_millis(20);
 /// A small part of the core's queue for the API, so that clients' new votes still fit.
 const AT_ONCE: usize = 4096;
-/// How long a disk that hangs at a start keeps the node from taking votes and serving. Nothing is owed for twice as long.
+/// How long a disk that hangs at a start keeps the node from taking any vote. Nothing is owed for twice as long.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Serves again what they had served, and submits the votes that they kept, each when its slot runs. The node has not
-/// caught up, and takes no new vote, before it has done so for the running slot, unless the disk or the chain keeps it waiting.
+/// caught up, and takes no new vote, before it has done so for the running slot, unless the chain keeps it waiting.
+/// For a disk that hangs, it gives up the slot in which it started.
 pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     let hold = Hold(&node);
     node.0.history.lock().began_in = node.current_slot().unwrap_or_default();
+    let last_shared = node.chain().spec().slot_at(node.clock().unix_time() + signer::CLOCK_MARGIN);
     let left = match timeout(READ_PATIENCE, &mut left).await {
         Ok(left) => left,
         Err(_) => {
-            hold.only_for(&[]);
-            left.await
+            tokio::select! {
+                left = &mut left => left,
+                () = hold.through(last_shared) => left.await,
+            }
         }
     };
     let Left { mut votes, slots, served, quorums, names } = left.unwrap_or_default();
@@ -39,6 +44,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     node.0.witness.lock().restore_names(names);
     let confirmed = votes.iter().filter(|vote| !vote.is_refused());
     let (voters, has_served) = (confirmed.flat_map(voters).collect(), !served.is_empty());
+    node.0.weighing.unverified.lock().extend(slots.iter().chain(&served).map(|(slot, _)| *slot));
     {
         let mut history = node.0.history.lock();
         (history.taken_before, history.served_before) = (voters, served.into_iter().collect());
@@ -53,6 +59,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     let (until, mut stuck, mut has_begun) = (Instant::now() + 2 * length, FxHashSet::default(), false);
     while !votes.is_empty() || (has_served && !has_begun) {
         if let Some(view) = node.current_slot().and_then(|slot| node.view(slot)) {
+            _ = node.verify_earlier(view.slot).await;
             votes = submit(&node, &view, votes, &mut stuck).await;
             if !std::mem::replace(&mut has_begun, true) {
                 node.tell_of_earlier(view.slot);
@@ -79,6 +86,16 @@ fn voters(vote: &KeptVote) -> impl Iterator<Item = (Slot, ValidatorIndex)> {
 struct Hold<'a>(&'a Handle);
 
 impl Hold<'_> {
+    /// Lets singles go now, and all once the `last` slot has ended in which an earlier life may have confirmed or served any.
+    async fn through(&self, last: Option<Slot>) {
+        let node = self.0;
+        if let Some(last) = last {
+            node.0.gate.await_only(Awaited::UpTo(last)).into_iter().for_each(|post| node.give_the_core(post));
+            sleep(node.chain().spec().slot_start(last + 1).saturating_sub(node.clock().unix_time())).await;
+        }
+        self.only_for(&[]);
+    }
+
     /// From now on only the new votes wait that could take the place of one of these.
     fn only_for(&self, votes: &[KeptVote]) {
         let (node, mut values) = (self.0, Vec::new());
@@ -88,7 +105,7 @@ impl Hold<'_> {
                 values.push(vote.data().clone());
             }
         }
-        node.0.gate.await_only(values).into_iter().for_each(|post| node.give_the_core(post));
+        node.0.gate.await_only(Awaited::For(values)).into_iter().for_each(|post| node.give_the_core(post));
         if node.0.is_restoring.swap(false, Ordering::Relaxed) {
             // Only to wake the network thread.
             let _ = node.feed_changed();

@@ -205,6 +205,7 @@ pub(super) async fn attestation_data(
         Some(chain) if trust.is_granted() => {
             beacon::latest_head(&chain.pool, &chain.feed, slot, headers.contains_key(FROM_SIGNER)).await
         }
+        _ if headers.contains_key(FROM_SIGNER) => api.node.chain().feed().first_head(slot),
         _ => api.node.chain().feed().head(slot),
     };
     let value =

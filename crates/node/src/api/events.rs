@@ -160,12 +160,16 @@ fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &
 }
 
 /// One event for each slot from `from` on that has a quorum, in order. Its id is the slot, which any node can go on from.
+/// It ends if its client reads so slowly that the next slot is no longer kept.
 fn quorums(node: Handle, from: Slot) -> Events {
-    let events = stream::unfold((node, from), |(node, from)| async move {
-        let Quorum { data, stake, total_stake } = node.next_quorum(from).await.ok()?;
+    let events = stream::unfold((node, None), move |(node, next)| async move {
+        if next.is_some_and(|next| next < node.oldest_kept()) {
+            return None;
+        }
+        let Quorum { data, stake, total_stake } = node.next_quorum(next.unwrap_or(from)).await.ok()?;
         let body =
             json!({ "slot": quoted(data.slot), "data": data, "stake": stake, "total_stake": total_stake });
-        Some((event("quorum", body).id(data.slot.to_string()), (node, data.slot + 1)))
+        Some((event("quorum", body).id(data.slot.to_string()), (node, Some(data.slot + 1))))
     });
     events.boxed()
 }

@@ -161,11 +161,12 @@ impl Inlet {
     }
 
     fn status(&self, refused: &[Refused]) -> Response {
-        let status = self.feed.status();
+        let (status, missing) = (self.feed.status(), self.feed.missing_epochs(self.node.clock().unix_time()));
         data(json!({
             "changes": quoted(status.changes),
             "boot_hash": status.boot_hash,
             "epoch": status.epoch.map(quoted),
+            "missing_epochs": Vec::from_iter(missing.into_iter().map(quoted)),
             "slot": status.slot.map(quoted),
             "nonce": self.nonces.issue(),
             "refused": refused,

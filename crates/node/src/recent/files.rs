@@ -133,26 +133,24 @@ impl Files {
         self.files.iter().rposition(|(_, of)| *of == Some(slot))
     }
 
-    /// Adds a line to the file at this place, or else begins the oldest anew.
+    /// Adds a line to the file at this place, or else begins anew the oldest that opens.
     fn write(&mut self, slot: Slot, item: &impl Encode, its_own: Option<usize>) -> io::Result<()> {
-        let (at, appends) = (its_own.unwrap_or(0), its_own.is_some());
-        let (number, _) = self.files[at];
-        let open = |creates| {
-            File::options()
-                .create(creates)
-                .write(true)
-                .append(appends)
-                .truncate(!appends)
-                .open(self.path(number))
-        };
-        let mut file = match open(false) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                let made = self.make_folder().and_then(|()| open(true));
-                self.has_new_names.store(true, Ordering::Relaxed);
-                made
+        let others = (0..self.files.len()).filter(|at| self.files[*at].1 != Some(slot));
+        let mut opened = Err(ErrorKind::StorageFull.into());
+        for at in its_own.into_iter().chain(others) {
+            opened = self.open(self.files[at].0, its_own == Some(at)).map(|file| (at, file));
+            // That a new file cannot be made is the fault of the whole disk, and no reason to give up a kept slot.
+            let is_absent = || {
+                self.path(self.files[at].0)
+                    .symlink_metadata()
+                    .is_err_and(|it| it.kind() == ErrorKind::NotFound)
+            };
+            if opened.is_ok() || is_absent() {
+                break;
             }
-            opened => opened,
-        }?;
+        }
+        let (at, mut file) = opened?;
+        let (number, _) = self.files[at];
         self.files.remove(at);
         self.files.push_back((number, Some(slot)));
 
@@ -165,6 +163,25 @@ impl Files {
         }
         self.touched.insert(self.path(number));
         file.write_all(line.as_bytes())
+    }
+
+    fn open(&self, number: usize, appends: bool) -> io::Result<File> {
+        let open = |creates| {
+            File::options()
+                .create(creates)
+                .write(true)
+                .append(appends)
+                .truncate(!appends)
+                .open(self.path(number))
+        };
+        match open(false) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let made = self.make_folder().and_then(|()| open(true));
+                self.has_new_names.store(true, Ordering::Relaxed);
+                made
+            }
+            opened => opened,
+        }
     }
 
     fn decode<T: Decode>(&self, line: &[u8]) -> Option<(u64, Slot, T)> {

@@ -11,6 +11,7 @@ pub(crate) mod state;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod unverified;
 
 pub use certificates::Certificates;
 pub(crate) use certificates::Votes;

@@ -55,6 +55,11 @@ impl Handle {
         Err(Busy)
     }
 
+    pub(crate) fn oldest_kept(&self) -> Slot {
+        let now = self.current_slot().unwrap_or_default();
+        now.saturating_sub(self.0.history.lock().room() as u64)
+    }
+
     /// A beacon node soon forgets an epoch's stakes. So slots are weighed for as long as a reader that is away may ask for them.
     fn follow_for_a_while(&self) {
         let now = |node: &Handle| node.current_slot().unwrap_or_default();
@@ -80,9 +85,8 @@ impl Handle {
     /// If it finds none, it returns once another look is worth it.
     pub(super) async fn look_or_wait(&self, from: Slot) -> Option<Quorum> {
         let (mut growth, now) = (self.growth(), self.current_slot().unwrap_or_default());
-        let oldest = now.saturating_sub(self.0.history.lock().room() as u64);
         // Clocks differ, so the next slot can have votes before it begins here.
-        let mut slots = Slot::range(from.max(oldest)..now + 2);
+        let mut slots = Slot::range(from.max(self.oldest_kept())..now + 2);
         for slot in slots.by_ref() {
             match self.look_at(slot).await {
                 Ok(Finding::Quorum(quorum)) => return Some(quorum),

@@ -28,21 +28,24 @@ pub(crate) struct Source {
 impl Source {
     /// This may shuffle, so keep it off the async threads.
     pub(crate) fn electorate(&self, node: &Handle) -> Electorate {
-        let (chain, info) = (node.chain(), &self.info);
-        let [epoch, now] =
-            [self.slot, node.current_slot().unwrap_or_default()].map(|it| chain.spec().epoch_of(it));
-        // Questions about the past must not push the shuffles that the node needs out of their cache.
-        let committees = if epoch + 1 < now && info.committees.is_none() {
-            Arc::new(Committees::draw(chain.spec(), epoch, &info.seed, info.registry.validators()))
-        } else {
-            chain.committees_of(epoch, info)
-        };
         Electorate {
             slot: self.slot,
-            committees,
-            registry: info.registry.clone(),
+            committees: committees_of(node, self.slot, &self.info),
+            registry: self.info.registry.clone(),
             stakes: self.stakes.clone(),
         }
+    }
+}
+
+/// This may shuffle too.
+pub(super) fn committees_of(node: &Handle, slot: Slot, info: &EpochInfo) -> Arc<Committees> {
+    let chain = node.chain();
+    let [epoch, now] = [slot, node.current_slot().unwrap_or_default()].map(|it| chain.spec().epoch_of(it));
+    // Questions about the past must not push the shuffles that the node needs out of their cache.
+    if epoch + 1 < now && info.committees.is_none() {
+        Arc::new(Committees::draw(chain.spec(), epoch, &info.seed, info.registry.validators()))
+    } else {
+        chain.committees_of(epoch, info)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What all readers of quorums and certificates share, so that many cost little more than one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use certificate::ValidatorSet;
@@ -19,6 +19,9 @@ pub(crate) struct Weighing {
     pub(super) found: parking_lot::Mutex<Found>,
     /// Until which slot it looks for quorums with no reader, if it does.
     pub(super) follows_until: parking_lot::Mutex<Option<Slot>>,
+    /// The slots whose stored aggregates have yet to be verified, and the turn to do so.
+    pub(crate) unverified: parking_lot::Mutex<BTreeSet<Slot>>,
+    pub(super) verifying: Mutex<()>,
     /// The last that was asked for.
     pub(super) validator_set: parking_lot::Mutex<Arc<ValidatorSet>>,
 }
@@ -42,8 +45,8 @@ pub(super) struct Found {
 impl Weighing {
     pub(crate) fn new() -> Self {
         let runtime = runtime::Handle::try_current().ok();
-        let (tallies, found, follows_until, validator_set) = Default::default();
-        Self { runtime, tallies, found, follows_until, validator_set }
+        let (tallies, found, follows_until, unverified, verifying, validator_set) = Default::default();
+        Self { runtime, tallies, found, follows_until, unverified, verifying, validator_set }
     }
 
     /// Takes the quorums of earlier lives, once their aggregates are in the history.

@@ -138,3 +138,30 @@ async fn where_it_holds_two_quorums_it_certifies_both() {
     hold(&node, slot, Standing::Missed, &[votes(&node, slot, 0, 0..3), votes(&node, slot, 1, 1..64)]);
     assert_eq!(weighed(&node, slot).await.1, [125, 124]);
 }
+
+#[tokio::test]
+async fn a_stored_aggregate_is_served_only_if_its_signature_holds() {
+    let (_folder, node, slot) = node();
+    let mut forged = votes(&node, slot + 1, 0, 0..64);
+    forged[0].signature = votes(&node, slot + 1, 0, 0..20)[0].signature;
+    let stored = |list: Vec<Best>| Ended { aggregates: list.into(), committees: None, is_witnessed: true };
+    let slots = vec![(slot, stored(votes(&node, slot, 0, 0..64))), (slot + 1, stored(forged))];
+    let (tell, left) = tokio::sync::oneshot::channel();
+    assert!(tell.send(crate::recent::Left { slots, ..Default::default() }).is_ok());
+    crate::restore::run(node.clone(), left).await;
+    assert_eq!(node.aggregates(slot).await.unwrap().map(|it| it.len()), Some(2));
+    assert_eq!(
+        (node.aggregates(slot + 1).await.unwrap(), node.quorum(slot + 1).await.unwrap()),
+        (None, None)
+    );
+}
+
+#[tokio::test]
+async fn a_reader_does_not_go_past_a_running_slot() {
+    let (_folder, node, _) = node();
+    let slot = node.current_slot().unwrap();
+    hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
+    assert!(node.look_or_wait(slot).await.is_none() || node.current_slot() > Some(slot));
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..2)]);
+    assert_eq!(node.look_or_wait(slot).await.unwrap().data.slot, slot);
+}

@@ -1,6 +1,7 @@
 //! A network fed by a chain of its own, whose validators and nodes come and go.
 
 use std::net::UdpSocket;
+use std::time::Duration;
 
 use bls::SecretKey;
 use chain::{Deposit, DevChain, RosterNode};
@@ -9,8 +10,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::{Epoch, FeedKind, Slot, ValidatorIndex};
 
-use crate::signer::held;
-use crate::support::{http, refuses, wait_for};
+use crate::signer::{held, start_signer};
+use crate::support::{http, refuses, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
 pub(crate) const TOKEN: &str = "chain-secret";
@@ -235,4 +236,47 @@ fn a_node_that_its_chain_has_never_fed_says_that_nobody_can_vote_there() {
     let mut net = fed_from_outside(Shape { nodes: 2, slot_ms: 500, ..Shape::default() });
     net.start(0);
     wait_for("a 503", || net.get(0, "/eth/v1/node/health").filter(|(status, _)| *status == 503));
+}
+
+#[test]
+fn signers_in_a_node_and_apart_vote_for_the_first_of_two_heads_that_came_before_the_slot() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 1, validators: 8, committees: 1, slot_ms: 2000, ..Shape::default() });
+    net.configs[0].signer.interop_keys = (0..4).map(ValidatorIndex).collect();
+    net.start(0);
+    let (_apart, spec) = (start_signer(&net, "4-7", &[0]), &net.network.spec);
+    let is_whole = |slot: u64| {
+        tell_epochs(&net, &[0], Some(slot), &[]);
+        let early = spec.slot_start(Slot(slot)) - Duration::from_millis(240);
+        std::thread::sleep(early.saturating_sub(unix_time()));
+        for head in 0..2 {
+            let body = json!({"slot": slot.to_string(), "values": [CHAIN.value(spec, Slot(slot), head)]});
+            post(0, &body, || post_slot(&net, 0, &body));
+        }
+        let Some(last) = slot.checked_sub(1) else { return false };
+        let second = CHAIN.value(spec, Slot(last), 1).beacon_block_root.to_string();
+        assert!(!net.get(0, &format!("/sealcast/v1/aggregates/{last}")).unwrap().1.contains(&second));
+        held(&net, 0, last) == Some(8)
+    };
+    assert!((0..20).any(is_whole));
+}
+
+#[test]
+#[should_panic(expected = "neither node has noticed")]
+fn known_issue_609_nodes_notice_that_their_chain_has_told_them_other_stakes() {
+    let mut net = fed_from_outside(Shape { nodes: 2, ..Shape::default() });
+    (0..2).for_each(|node| net.start(node));
+    for slot in [None, Some(0), Some(1), Some(2), Some(3)] {
+        slot.inspect(|slot| net.wait_for_slot(*slot));
+        for node in 0..2 {
+            tell(
+                &net,
+                &[node],
+                slot,
+                &[(1, json!({"stakes": [{"validator": "0", "stake": node.to_string()}]}))],
+            );
+        }
+    }
+    let about = |node| serde_json::from_str::<Value>(&net.get(node, "/sealcast/v1/node").unwrap().1).unwrap();
+    assert!((0..2).any(|node| about(node)["data"]["disagreements"] != json!([])), "neither node has noticed");
 }

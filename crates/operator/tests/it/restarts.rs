@@ -1,6 +1,9 @@
 //! What a node has confirmed or served of a slot comes first in its next life, and stays.
 
+use std::fs;
 use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use bls::{Message, SecretKey};
@@ -37,6 +40,18 @@ fn confirm(net: &Testnet, node: usize, slot: u64, members: &[u32]) {
 fn restart(net: &mut Testnet, node: usize) {
     net.stop(node, Signal::KILL);
     net.start(node);
+}
+
+/// Node 0's folder of recent votes and slots.
+fn recent(net: &Testnet) -> PathBuf {
+    net.configs[0].data_dir.join("recent").read_dir().unwrap().next().unwrap().unwrap().path()
+}
+
+/// As if the votes had come from a peer that is gone too.
+fn restart_without_the_votes(net: &mut Testnet) {
+    net.stop(0, Signal::KILL);
+    fs::remove_file(recent(net).join("votes-0")).unwrap();
+    net.start(0);
 }
 
 fn read(net: &Testnet, node: usize, path: &str) -> Value {
@@ -113,13 +128,6 @@ fn what_was_served_stays_on_every_outlet_whatever_later_lives_count() {
     net.start(0);
     confirm(&net, 0, 1, &[0, 1, 2]);
     assert_every_outlet_has(&net, &[0, 1, 2], &[]);
-    // As if the votes had come from a peer that is gone too.
-    let restart_without_the_votes = |net: &mut Testnet| {
-        net.stop(0, Signal::KILL);
-        let folder = net.configs[0].data_dir.join("recent").read_dir().unwrap().next().unwrap().unwrap();
-        std::fs::remove_file(folder.path().join("votes-0")).unwrap();
-        net.start(0);
-    };
     restart_without_the_votes(&mut net);
     assert_every_outlet_has(&net, &[0, 1, 2], &[]);
 
@@ -230,4 +238,43 @@ fn a_confirmed_vote_is_counted_again_when_a_slow_clock_comes_to_its_slot() {
     with_hooks(&net.configs[0], Hooks { clock: Clock::skewed(|| -4_000_000), ..Hooks::default() }, || {
         wait_for("the vote", || held(&net, 0, slot).filter(|votes| *votes == 1));
     });
+}
+
+#[test]
+fn votes_that_are_sent_apart_join_the_best_aggregate_though_their_batch_did_not_fit_it() {
+    let mut net = in_a_long_slot(1);
+    net.start(0);
+    confirm(&net, 0, 1, &[0, 1, 2]);
+    assert_every_outlet_has(&net, &[0, 1, 2], &[]);
+    restart_without_the_votes(&mut net);
+    confirm(&net, 0, 1, &[2, 3, 4, 5]);
+
+    // It adds nothing to the core, which therefore need not check it.
+    let mut forged = json!(batch_in(&net, 1, &[4, 5]));
+    forged[0]["signature"] = json!(batch_in(&net, 1, &[6, 7]))[0]["signature"].take();
+    let reply = http().post(net.url(0, BATCHES)).json(&forged).send().unwrap().text().unwrap();
+    assert!(reply.is_empty() || reply.contains("bad_signature"), "{reply}");
+    assert_every_outlet_has(&net, &[0, 1, 2], &[&[2, 3, 4, 5]]);
+    confirm(&net, 0, 1, &[3]);
+    confirm(&net, 0, 1, &[4, 5]);
+    assert_every_outlet_has(&net, &[0, 1, 2, 3, 4, 5], &[]);
+}
+
+#[test]
+fn a_rival_keeps_out_no_confirmed_batch_however_slowly_the_disk_is_read() {
+    let mut net = in_a_long_slot(1);
+    net.start(0);
+    confirm(&net, 0, 1, &[0, 1, 2]);
+    net.stop(0, Signal::KILL);
+    // Reading a pipe takes until somebody has opened its other end.
+    let pipe = recent(&net).join("votes-1");
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    net.start(0);
+    wait_for("the API", || net.get(0, "/eth/v1/node/health"));
+    for _ in 0..3 {
+        let rival = http().post(net.url(0, BATCHES)).json(&batch_in(&net, 1, &[3, 2, 4]));
+        _ = rival.timeout(Duration::from_secs(1)).send();
+    }
+    fs::write(pipe, "").unwrap();
+    assert_every_outlet_has(&net, &[0, 1, 2], &[]);
 }

@@ -9,7 +9,8 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::{Slot, ValidatorIndex};
 
-use crate::own_chain::{CHAIN, fed_from_outside, post_slot};
+use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell, tell_epochs};
+use crate::signer::held;
 use crate::support::{http, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
@@ -126,4 +127,26 @@ fn the_quorums_of_slots_in_which_a_node_started_or_stopped_outlast_later_restart
     let again = Vec::from_iter(subscribe(&net, 1, Some(0)).take_while(|slot| Some(slot) <= told.last()));
     assert!(told.iter().all(|slot| again.contains(slot)), "first {told:?}, and then {again:?}");
     assert!(told.iter().all(|slot| certificate(&net, 1, *slot).is_quorum()));
+}
+
+#[test]
+fn a_quorum_is_told_again_when_the_chain_no_longer_has_its_epoch() {
+    let mut net = fed_from_outside(Shape { nodes: 1, ..Shape::default() });
+    net.start(0);
+    tell(&net, &[0], None, &[]);
+    let has_all_votes = |slot: &u64| {
+        net.wait_for_slot(*slot);
+        tell(&net, &[0], Some(*slot), &[]);
+        net.wait_for_slot(slot + 1);
+        held(&net, 0, *slot) == Some(48)
+    };
+    let [told, _, last] = Vec::from_iter((0..30).filter(has_all_votes).take(3))[..] else {
+        panic!("no votes")
+    };
+    let first = Vec::from_iter(subscribe(&net, 0, Some(told)).take_while(|slot| *slot < last));
+    net.stop(0, Signal::KILL);
+    std::fs::remove_dir_all(net.configs[0].data_dir.join("chain")).unwrap();
+    net.start(0);
+    tell_epochs(&net, &[0], Some(last), &[]);
+    assert_eq!(Vec::from_iter(subscribe(&net, 0, Some(told)).take_while(|slot| *slot < last)), first);
 }

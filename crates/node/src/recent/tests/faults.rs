@@ -73,3 +73,16 @@ async fn a_reader_waits_until_what_it_gets_outlives_a_power_cut_or_the_disk_has_
     let (waited, left) = (began.elapsed(), platter.lock().left(node.network()));
     assert!((left.slots.len(), left.served.len()) == (1, 1) || waited >= READERS_PATIENCE);
 }
+
+#[test]
+fn a_file_that_cannot_be_opened_keeps_no_other_from_being_written() {
+    let (folder, node) = Handle::idle();
+    for name in ["aggregates-2", "votes-1"] {
+        fs::create_dir_all(folder.path().join("recent/builder").join(name)).unwrap();
+    }
+    let slots = Vec::from_iter(0..9);
+    life(folder.path(), node.network(), &Vec::from_iter(slots.iter().map(|it| counted(*it, 0..1))), &slots);
+    let left = life(folder.path(), node.network(), &[], &[]);
+    assert_eq!(Vec::from_iter(left.slots.iter().map(|(slot, _)| slot.0)), slots);
+    assert_eq!(Vec::from_iter(left.votes.iter().map(|it| it.data().slot.0)), [7, 8]);
+}

@@ -1,0 +1,108 @@
+//! Checks the signatures that no core of this life has checked, before they are served.
+//!
+//! Stored aggregates have only a checksum. Verifying all at a start would take seconds of CPU from the votes, so a slot's
+//! are verified when it is first read. That takes its committees, and one whose epoch the chain has not given stays as it is.
+
+use bls::{KeySum, Message, Signature, Statement, Verdict, check_jointly};
+use chain::EpochInfo;
+use rustc_hash::FxHashMap;
+use tracing::warn;
+use types::Slot;
+
+use super::source::committees_of;
+use crate::best::{Best, bits};
+use crate::handle::{Busy, Handle};
+use crate::recent::Counted;
+
+impl Handle {
+    /// Forgets what earlier lives had of a slot, if any of it is false.
+    pub(crate) async fn verify_earlier(&self, slot: Slot) -> Result<(), Busy> {
+        let is_due = move |node: &Handle| node.0.weighing.unverified.lock().contains(&slot);
+        let Some(info) = is_due(self).then(|| self.epoch_of(slot)).flatten() else { return Ok(()) };
+        let verify = move |node: &Handle| {
+            let earlier = node.0.history.lock().earlier(slot);
+            // Those of other committees are not served, unless a reorg brings those back.
+            let Some(earlier) = earlier.filter(|it| {
+                node.beacon_chain().is_none_or(|chain| {
+                    !chain.may_be_reshuffled(slot) && chain.lists_no_others(slot, it.committees, slot)
+                })
+            }) else {
+                return;
+            };
+            if node.valid(slot, &info, earlier.aggregates.to_vec()).len() < earlier.aggregates.len() {
+                warn!(%slot, "a stored aggregate is false, so its slot is dropped; check who can write to data_dir");
+                node.0.history.lock().forget_earlier(slot);
+            }
+            node.0.weighing.unverified.lock().remove(&slot);
+        };
+        self.in_task(async move |node| {
+            let _turn = node.0.weighing.verifying.lock().await;
+            if is_due(&node) { node.on_thread(verify).await } else { Ok(()) }
+        })
+        .await?
+    }
+
+    /// Adds a client's counted messages to a best aggregate from before a restart, where the core's sum does not fit it.
+    /// The core checks no message that it has no use for.
+    pub(crate) async fn add_to_earlier(&self, counted: Vec<&Counted>) -> Result<(), Busy> {
+        for of_slot in counted.chunk_by(|a, b| a.0.slot == b.0.slot) {
+            let slot = of_slot[0].0.slot;
+            if self.earlier(slot).is_empty() {
+                continue;
+            }
+            let Some((held, info)) = self.held(slot).await?.zip(self.epoch_of(slot)) else { continue };
+            let if_lacking = |(view, message): &&Counted| {
+                let (committee, value) = (message.committee, message.value.clone());
+                let piece = Best {
+                    committee,
+                    value,
+                    bits: bits(view.committee(committee)?, &message.seats),
+                    signature: message.signature,
+                };
+                let best = held.aggregates.iter().find(|it| it.is_like(&piece))?;
+                let fits = !piece.bits.positions().any(|at| best.bits.get(at));
+                fits.then_some(piece)
+            };
+            let pieces = Vec::from_iter(
+                of_slot.iter().take_while(|_| !held.overlapping.is_empty()).filter_map(if_lacking),
+            );
+            if pieces.is_empty() {
+                continue;
+            }
+            let add = move |node: &Handle| {
+                let (valid, digest) = (node.valid(slot, &info, pieces), node.digest_of(slot));
+                node.0.history.lock().join(slot, digest, || valid.into());
+                node.tell_of_earlier(slot);
+            };
+            self.on_thread(add).await?;
+        }
+        Ok(())
+    }
+
+    fn epoch_of(&self, slot: Slot) -> Option<EpochInfo> {
+        self.chain().feed().epoch(self.chain().spec().epoch_of(slot))
+    }
+
+    /// Those that are signed by exactly the members that they name, and for this slot.
+    fn valid(&self, slot: Slot, info: &EpochInfo, aggregates: Vec<Best>) -> Vec<Best> {
+        let (committees, mut messages) = (committees_of(self, slot, info), FxHashMap::default());
+        for Best { value, .. } in &aggregates {
+            messages
+                .entry(value.root)
+                .or_insert_with(|| Message::hash(self.chain().spec().vote_root(&value.data)));
+        }
+        let statement = |(best, sender): (Best, u64)| {
+            let members = committees.of_slot(slot).nth(best.committee.into());
+            let members = members.filter(|it| it.len() == best.bits.len() && best.value.data.slot == slot)?;
+            let keys: Vec<_> =
+                best.bits.positions().map(|at| info.registry.key(members[at])).collect::<Option<_>>()?;
+            let (message, signature) =
+                (&messages[&best.value.root], Signature::from_bytes(&best.signature).ok()?);
+            Some((best, Statement { key: KeySum::of(keys), message, signature, sender }))
+        };
+        let (sound, statements): (Vec<_>, Vec<_>) =
+            aggregates.into_iter().zip(0..).filter_map(statement).unzip();
+        let judged = sound.into_iter().zip(check_jointly(&statements));
+        judged.filter(|(_, verdict)| *verdict == Verdict::Valid).map(|(best, _)| best).collect()
+    }
+}
