@@ -22,7 +22,19 @@ The others are at the ends of `late_reports.rs` and `time_poll.rs`.
 **Cost.** A majority of answers that is behind now silences a signer, as one that is ahead always could. For keystores that can be one peer, unless the node was told a time earlier in this boot that its clock bears out.
 After a reboot on the small side of a split, keystores need `keys confirm-time`. A healthy node sends no more datagrams.
 
+**Still open.** With no peer, nothing shows that clock and feed are wrong alike. `known_issue_500_a_signer_with_no_peer_whose_clock_and_feed_were_ahead_votes_once` shows it.
+
 **What failed.** At first a built-in signer remembered for good that its node had once been alone. Every node seems so until its transport starts, so keystores that opened quickly could skip the wait. It was found by reading, and has no test.
+
+**Attacked.** A model that had not written the fix found five new ways to silence a signer, on real processes. All are mended.
+
+| what silenced it | now |
+| --- | --- |
+| Over half of the roster had no inbound port, and so could never answer | Such peers are asked last, and are not needed |
+| An older node's one figure served as the ceiling, and was one slow peer's | Such a node sets no ceiling |
+| One slow peer answered and died, and `confirm-time` was not read | The note is read all the time |
+| A lone node took an old note for its ceiling | There it is only a floor |
+| A dead spare's low ceiling stayed | It lapses while another node gives one |
 
 **What was not taken.** None of these was built.
 

@@ -8,9 +8,10 @@
 
 **Fix.** It covers watched keys too, from the moment at which they pass. Before it is taken, the nodes are asked about the 8 epochs up to the start and the 8 up to now. It is refused if a key voted after the last vote in its record.
 A remote signer also keeps its peers' time in `known-time`, as a node does, and an export covers the later of that and the clock.
+If the note is over a minute ahead, the export is refused. At first it was not, and a tester got a peer's clock that was a day fast into the history for good.
 
 **Tests.** `a_vouch_covers_a_key_that_is_still_watched_for`, `a_vouch_is_refused_if_a_node_has_seen_a_vote_that_the_record_lacks` and `an_export_under_a_slow_clock_covers_the_time_that_the_signer_was_told`.
 
 **Cost.** A vouch takes up to 2 s longer, and up to 16 inquiries of the roster.
 
-**Still open.** A node that cannot tell within those 2 s does not stop a vouch. Nor does anything correct a slow clock in an export if the signer has not run since the boot.
+**Still open.** A node that cannot tell within those 2 s does not stop a vouch, as the test `known_issue_506_` shows. Nor does anything correct a slow clock in an export if the signer has not run since the boot.

@@ -27,29 +27,26 @@ fn write(data_dir: &Path, booted_at: BootTime) -> Result<()> {
     booted_at.write(data_dir)
 }
 
-/// Writes the note while enough peers tell the time, and else reads it. A node's own clock alone never goes into it.
+/// Reads the note, and writes it while enough peers tell the time. A node's own clock alone never goes into it.
 pub(crate) async fn keep(node: Handle, data_dir: PathBuf) {
-    let read = || async {
-        let dir = data_dir.clone();
-        if let Ok(Some(noted)) = spawn_blocking(move || BootTime::read(&dir)).await {
-            *node.0.booted_at.lock() = Some(noted);
-        }
-    };
     // The note serves for both ends of the time, so slow answers will not do.
     let is_from_peers = |it: &PeersClocks| {
         it.backing > Backing::Few && it.age.is_some() && it.latest.saturating_sub(it.earliest) <= CLOCK_MARGIN
     };
     // If the answers are evenly split, the two ends cross, and the half that agrees with our clock is believed.
     let time_by = |it: PeersClocks| it.earliest.min(node.clock().unix_time()).max(it.latest);
-    let (mut written, mut has_warned) = (None, false);
-    read().await;
+    let mut has_warned = false;
     loop {
+        // The operator may confirm the time at any moment.
+        let dir = data_dir.clone();
+        let noted = spawn_blocking(move || BootTime::read(&dir)).await.ok().flatten();
+        noted.inspect(|noted| *node.0.booted_at.lock() = Some(*noted));
         match node.peers_clocks().told().filter(is_from_peers).map(time_by).map(BootTime::if_it_is) {
-            Some(new) if new.differs_from(written) => {
+            Some(new) if new.differs_from(noted) => {
                 *node.0.booted_at.lock() = Some(new);
                 let dir = data_dir.clone();
                 match spawn_blocking(move || write(&dir, new)).await {
-                    Ok(Ok(())) => (written, has_warned) = (Some(new), false),
+                    Ok(Ok(())) => has_warned = false,
                     Ok(Err(error)) if !std::mem::replace(&mut has_warned, true) => {
                         warn!(
                             error = format!("{error:#}"),
@@ -59,8 +56,7 @@ pub(crate) async fn keep(node: Handle, data_dir: PathBuf) {
                     _ => {}
                 }
             }
-            Some(_) => {}
-            None => read().await,
+            _ => {}
         }
         tokio::time::sleep(LOOK_EVERY).await;
     }

@@ -7,10 +7,11 @@
 //! There is one round of questions at the start. More follow, one a slot, only while most peers have not answered or our
 //! clock seems to differ from theirs. See `journal/peers-time.md`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chain::Monotonic;
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use signer::{Backing, PeersClocks, PeersTime, Reached};
 use types::NodeId;
 
@@ -66,7 +67,9 @@ fn weigh(told: PeersTime<PeersClocks>, noted: Option<Duration>, clock: Duration)
         }
         PeersTime::Asking | PeersTime::Told(_) => return told,
     };
-    PeersTime::Told(PeersClocks { earliest: noted, latest, backing: Backing::Weak, age: None })
+    // Nobody would ever renew a lone node's note, so that must not hold it back once its clock has been put forward.
+    let earliest = if told == PeersTime::Alone { noted.max(clock) } else { noted };
+    PeersTime::Told(PeersClocks { earliest, latest, backing: Backing::Weak, age: None })
 }
 
 struct Answer {
@@ -98,6 +101,8 @@ pub(super) struct TimePoll {
     slot: Duration,
     /// The roster's other nodes.
     peers: Vec<NodeId>,
+    /// The nodes that the roster lists with no inbound port. They can answer only those whom they call.
+    portless: BTreeSet<NodeId>,
     /// One for each node, the newest last.
     answers: Vec<Answer>,
     /// Those of this round's sample that have not answered promptly yet.
@@ -116,6 +121,7 @@ impl TimePoll {
         Self {
             slot,
             peers,
+            portless: BTreeSet::new(),
             answers,
             awaited,
             tries_left: 0,
@@ -129,6 +135,10 @@ impl TimePoll {
         self.answers.retain(|answer| peers.contains(&answer.node));
         self.has_waited |= peers.is_empty();
         self.peers = peers;
+    }
+
+    pub(super) fn set_portless(&mut self, portless: BTreeSet<NodeId>) {
+        self.portless = portless;
     }
 
     pub(super) fn answered(&mut self, now: Monotonic, node: NodeId, time: Duration, round_trip: Duration) {
@@ -158,7 +168,10 @@ impl TimePoll {
                 self.due = now + self.slot;
                 return Vec::new();
             }
-            self.awaited = self.peers.choose_multiple(&mut rand::rng(), SAMPLE).copied().collect();
+            self.awaited.clone_from(&self.peers);
+            self.awaited.shuffle(&mut rand::rng());
+            self.awaited.sort_by_key(|peer| self.portless.contains(peer));
+            self.awaited.truncate(SAMPLE);
             // Nobody waits for a later round, so one try will do.
             (self.is_round_open, self.tries_left) = (true, if self.has_waited { 1 } else { TRIES });
         } else if overdue > PROMPT / 2 {
@@ -211,8 +224,9 @@ impl TimePoll {
         self.answers.iter().filter(|answer| answer.is_prompt()).count()
     }
 
+    /// How many answers a healthy network is sure to give.
     fn sample_size(&self) -> usize {
-        self.peers.len().min(SAMPLE)
+        self.peers.iter().filter(|peer| !self.portless.contains(peer)).take(SAMPLE).count()
     }
 }
 
@@ -369,6 +383,22 @@ mod tests {
         ] {
             assert_eq!(answered_by(peers, &vec![0; answers], MS).1.backing, backing, "{answers} of {peers}");
         }
+    }
+
+    #[test]
+    fn peers_with_no_inbound_port_are_asked_last_and_are_not_needed() {
+        let mut rig = Rig::new(500);
+        rig.poll.set_portless((2..500).map(NodeId).collect());
+        assert_eq!(
+            rig.run(10 * SLOT, |node| (node < 2).then_some(0)),
+            SAMPLE + (TRIES as usize - 1) * (SAMPLE - 2)
+        );
+        assert_eq!(rig.poll.clocks(rig.now).unwrap().backing, Backing::Firm);
+    }
+
+    #[test]
+    fn a_lone_nodes_note_does_not_hold_back_a_clock_that_has_been_put_forward() {
+        assert_eq!(weigh(PeersTime::Alone, Some(TODAY), TODAY + SLOT).told().unwrap().earliest, TODAY + SLOT);
     }
 
     #[test]

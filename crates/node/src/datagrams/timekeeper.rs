@@ -48,11 +48,21 @@ impl Timekeeper {
     /// Asks what is due, and sees to it that the task is woken when more is.
     pub(super) fn poll(&mut self, socket: &mut Socket, seems_ahead_s: f64, cx: &mut Context<'_>) {
         while self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
+            self.note_ports();
             let due = self.poll.take_due(steady_time(), self.node.clock().unix_time(), seems_ahead_s);
             due.into_iter().for_each(|node| socket.ask_time(node));
             let next = Instant::now() + self.poll.next_due().since(steady_time());
             self.timer.iter_mut().for_each(|timer| timer.as_mut().reset(next.into()));
             self.publish();
+        }
+    }
+
+    fn note_ports(&mut self) {
+        let (chain, slot) = (self.node.chain(), self.node.current_slot().unwrap_or_default());
+        if let Some(epoch) = chain.feed().epoch(chain.spec().epoch_of(slot)) {
+            self.poll.set_portless(
+                epoch.roster.active().filter(|(_, it)| !it.reachable).map(|(id, _)| id).collect(),
+            );
         }
     }
 

@@ -188,6 +188,10 @@ impl Knowledge {
         if let Some(last) = last.filter(|_| was_enough && !is_enough) {
             word = PeersWord { latest: max_by_key(word.latest, last.latest, |it| it.at(given.end)), ..last };
         }
+        // A node that has gone cannot take back a limit that was too low.
+        for heard in known.peers_time.values_mut().filter(|it| given.start.since(it.at) > GONE_AFTER) {
+            heard.word.earliest.take_if(|_| word.earliest.is_some());
+        }
         // What the peers have said since replaces what they told a node that has gone, as it would have there.
         if let Some(age) = clocks.age.filter(|_| clocks.backing == Backing::Firm) {
             known.peers_time.retain(|_, heard| given.start.since(heard.at) <= age.max(GONE_AFTER));
@@ -483,6 +487,16 @@ mod tests {
         assert_eq!(ahead_after(1, 60, 0, Backing::Weak, None), 3600, "the operator's word has lifted it");
         assert_eq!(ahead_after(1, 60, 0, Backing::Few, Some(0)), 3600);
         assert_eq!(ahead_after(1, 60, 0, Backing::Firm, Some(30)), 0);
+    }
+
+    #[test]
+    fn a_node_that_has_gone_holds_nothing_back_while_another_gives_a_limit() {
+        let knowledge = Knowledge::new(&[]).with_keystores(true);
+        for (rank, now, told) in [(1, 10, 100), (0, 20, 120)] {
+            knowledge.hear_peers(rank, PeersTime::Told(clocks(told, Backing::Weak, None)), at(now)..at(now));
+        }
+        let limits = knowledge.peers_time().unwrap().into_iter().filter_map(|it| it.earliest);
+        assert_eq!(Vec::from_iter(limits.map(|it| it.at(at(20)).as_secs())), [120]);
     }
 
     #[test]

@@ -79,8 +79,8 @@ impl Status {
         };
         let limit = (peers.told().is_some() && headers.contains_key(PEERS_LIMIT)).then(limit).transpose()?;
         let peers = peers.map(|latest| {
-            // Without it, the one time serves for both ends.
-            let (earliest, backing, age) = limit.unwrap_or((latest, Backing::Weak, None));
+            // The other time may be one slow peer's, and is no limit.
+            let (earliest, backing, age) = limit.unwrap_or((Duration::MAX, Backing::Weak, None));
             PeersClocks { earliest, latest, backing, age }
         });
         Ok(Status { slot, unsure_by, bounds, peers })
@@ -111,7 +111,10 @@ mod tests {
             PeersTime::Told(PeersClocks { earliest: ms(from), latest: ms(7), backing, age })
         };
         let without_limit = read(&time_headers(None, told(6, Backing::Firm, None))[..2]);
-        assert_eq!(without_limit.unwrap().peers, told(7, Backing::Weak, None));
+        assert_eq!(
+            without_limit.unwrap().peers.told().map(|it| (it.earliest, it.latest)),
+            Some((Duration::MAX, ms(7)))
+        );
         for (bounds, peers) in [
             (None, PeersTime::Asking),
             (None, PeersTime::Alone),

@@ -277,3 +277,18 @@ fn a_true_report_bars_for_good_whatever_the_feed_says_next() {
         }
     }
 }
+
+/// Each life sees just what it would under a right clock.
+#[test]
+#[should_panic(expected = "voted twice")]
+fn known_issue_500_a_signer_with_no_peer_whose_clock_and_feed_were_ahead_votes_once() {
+    let rig = Rig::new();
+    assert_eq!(vote_while_ahead(&rig, &mut rig.start_in(Slot(1), 0), 10..11, 5), 0);
+    fs::remove_file(rig.file()).unwrap();
+    rig.clock_error_ms.store(0, Relaxed);
+    let mut signer = rig.start_in(Slot(11), 0);
+    rig.enter(&mut signer, Slot(15));
+    let other =
+        AttestationData { beacon_block_root: types::Hash256::repeat_byte(7), ..rig.value(Slot(15), 0) };
+    assert_eq!(refusal(signer.vote(&ALL[..1], &other)), Some(Refusal::Barred { first: Slot(16) }));
+}

@@ -226,3 +226,10 @@ fn a_key_that_may_have_aggregated_for_a_client_is_not_taken_for_idle() {
     signer.sign_unslashable(&key, Default::default()).unwrap();
     assert_eq!(signer.idle_since(8, &[key]), []);
 }
+
+/// The lost vote was cast in slot 12, out of the node's sight.
+#[tokio::test]
+#[should_panic(expected = "the vouch is taken")]
+async fn known_issue_506_a_vouch_for_an_old_record_is_refused_though_no_node_has_seen_a_later_vote() {
+    assert!(!vouch_during_a_watch(SawIn(10)).await.1, "the vouch is taken");
+}

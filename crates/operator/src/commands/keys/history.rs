@@ -49,6 +49,19 @@ pub(super) fn latest_time(data_dir: &Path) -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().ok().max(node::known_time::noted(data_dir)).unwrap_or_default()
 }
 
+/// The same, unless the two are far apart. An export binds for good, and either may be the wrong one.
+fn time_of_export(data_dir: &Path) -> Result<Duration> {
+    let latest = latest_time(data_dir);
+    let ahead = latest.saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?).as_secs();
+    ensure!(
+        ahead <= 60,
+        "this machine's clock is {ahead} s behind the time that its peers, or `sealcast keys confirm-time`, last gave; set \
+         the clock. Only if it is surely right, remove the files named known-time under {}, and try again",
+        data_dir.display()
+    );
+    Ok(latest)
+}
+
 /// The public keys that a folder's keystores state. It needs no password.
 pub(super) fn stated_keys(keystores: &Path) -> Result<Vec<PublicKeyBytes>> {
     let mut held = Vec::new();
@@ -116,7 +129,7 @@ impl History {
             self.data_dir().display()
         );
         ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let history = record.export_at(&spec, latest_time(self.data_dir()), is_vouched);
+        let history = record.export_at(&spec, time_of_export(self.data_dir())?, is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
         let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));

@@ -246,7 +246,13 @@ fn the_time_is_confirmed_only_on_a_nodes_folder() {
 #[test]
 fn an_export_under_a_slow_clock_covers_the_time_that_the_signer_was_told() {
     let desk = Desk::exported();
-    let told = crate::support::unix_time() + std::time::Duration::from_secs(3600);
+    let ahead = |seconds| crate::support::unix_time() + std::time::Duration::from_secs(seconds);
+    node::known_time::confirm(&desk.dir.path().join("data"), ahead(3600)).unwrap();
+    let mut export = crate::support::sealcast();
+    export.current_dir(desk.dir.path()).args(["keys", "export-history", "late.json"]);
+    crate::support::refuses(&mut export, &["behind", "known-time"]);
+
+    let told = ahead(59);
     node::known_time::confirm(&desk.dir.path().join("data"), told).unwrap();
     desk.run("keys export-history late.json");
     let slot = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec.slot_at(told);
