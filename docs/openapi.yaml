@@ -406,14 +406,14 @@ paths:
       security: *write
       responses:
         "200":
-          description: Its Ed25519 public key. It wants one if it has none, or one that is half expired or whose validator has exited.
+          description: Its Ed25519 public key. It wants one if it has none, or one that is half expired or whose validator is exiting. `key_in_use` is that validator, while roster nodes say that another node has its place.
           content:
             application/json:
               schema:
                 type: object
                 required: [data]
                 properties:
-                  data: {type: object, required: [identity, wanted], properties: {identity: {$ref: "#/components/schemas/Root"}, wanted: {type: boolean}}}
+                  data: {type: object, required: [identity, wanted], properties: {identity: {$ref: "#/components/schemas/Root"}, wanted: {type: boolean}, key_in_use: *uint}}
         default: *error
     post:
       tags: [Signer]

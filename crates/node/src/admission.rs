@@ -42,6 +42,10 @@ impl Admission {
         self.refusals.lock().insert((why, by), Instant::now());
     }
 
+    pub(crate) fn is_refused_for(&self, reason: Refusal) -> bool {
+        self.refusals.lock().iter().any(|((why, _), at)| *why == reason && at.elapsed() < REFUSAL_LASTS)
+    }
+
     pub(crate) fn refusals(&self) -> Vec<Refused> {
         let mut refusals = self.refusals.lock();
         refusals.retain(|_, at| at.elapsed() < REFUSAL_LASTS);

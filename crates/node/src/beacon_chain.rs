@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use beacon::{Balances, BeaconFeed, BeaconNode, KeptBlocks, Pool, Sending};
 use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
@@ -59,18 +59,10 @@ pub(crate) struct BeaconChain {
 impl BeaconChain {
     /// None under any other feed. It calls no beacon node yet, so a node can start while they are down.
     pub(crate) fn open(config: &Config, network: &Network, clock: &Clock) -> Result<Option<Self>> {
+        config.check_beacon_nodes(network.spec.feed)?;
         if network.spec.feed != FeedKind::Beacon {
-            ensure!(
-                config.beacon_nodes.is_empty(),
-                "--beacon-node is set, but the network file does not have `feed = \"beacon\"`; \
-                 make one with `sealcast network new --beacon-node URL`"
-            );
             return Ok(None);
         }
-        ensure!(
-            !config.beacon_nodes.is_empty(),
-            "this network follows a beacon chain: give --beacon-node, such as http://127.0.0.1:9596"
-        );
         let timeout = network.spec.slot_duration() / TIMEOUT_DIVISOR;
         let nodes = config.beacon_nodes.iter().map(|url| BeaconNode::new(url, timeout));
         if !config.hand_over_votes {

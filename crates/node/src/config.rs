@@ -4,10 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use chain::PeerId;
 use serde::{Deserialize, Serialize};
-use types::{Hash256, NodeId};
+use types::{FeedKind, Hash256, NodeId};
 
 use crate::{BootAddress, identity};
 
@@ -159,6 +159,21 @@ impl Default for ApiConfig {
     }
 }
 
+impl ApiConfig {
+    /// It must be set exactly if the feed `is_external`.
+    pub(crate) fn chain_token_file(&self, is_external: bool) -> anyhow::Result<Option<&Path>> {
+        match (is_external, self.chain_token_file.as_deref()) {
+            (false, Some(_)) => {
+                bail!("--chain-token-file is set, but the network file does not have `feed = \"external\"`")
+            }
+            (true, None) => bail!(
+                "this network's feed is external: give --chain-token-file, with the token that the chain sends"
+            ),
+            (_, file) => Ok(file),
+        }
+    }
+}
+
 impl Config {
     /// Reads a settings file.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
@@ -182,7 +197,26 @@ impl Config {
                 "guests.named: {guest} holds no Ed25519 key; give what `sealcast identity show` prints"
             );
         }
-        Ok(())
+        if self.signer.has_keys() { self.signer.check() } else { Ok(()) }
+    }
+
+    /// Fails unless they give a node what it needs to follow a chain through this kind of feed, and nothing for another.
+    pub fn check_feed(&self, feed: FeedKind) -> anyhow::Result<()> {
+        self.check_beacon_nodes(feed)?;
+        self.api.chain_token_file(feed == FeedKind::External).map(drop)
+    }
+
+    pub(crate) fn check_beacon_nodes(&self, feed: FeedKind) -> anyhow::Result<()> {
+        match (feed == FeedKind::Beacon, !self.beacon_nodes.is_empty()) {
+            (false, true) => bail!(
+                "--beacon-node is set, but the network file does not have `feed = \"beacon\"`; \
+                 make one with `sealcast network new --beacon-node URL`"
+            ),
+            (true, false) => bail!(
+                "this network follows a beacon chain: give --beacon-node, such as http://127.0.0.1:9596"
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Where an external chain's changes are kept.
@@ -190,7 +224,8 @@ impl Config {
         self.data_dir.join("chain")
     }
 
-    fn paths(&mut self) -> Vec<&mut PathBuf> {
+    /// The settings that are paths.
+    pub fn paths(&mut self) -> Vec<&mut PathBuf> {
         [&mut self.network, &mut self.data_dir]
             .into_iter()
             .chain(&mut self.identity)

@@ -1,11 +1,14 @@
 //! What makes a credential good, and when this node needs a new one.
 
+use std::sync::Arc;
+
 use anyhow::Context;
 use bls::Message;
-use chain::EpochInfo;
+use chain::{Chain, EpochInfo};
 use net::Refusal;
+use serde_utils::quoted_u32::Quoted;
 use signer::credentials::{Holder, Need};
-use types::{Credential, Epoch, Hash256, Spec, ValidatorIndex};
+use types::{Credential, Epoch, Hash256, PublicKeyBytes, Spec, ValidatorIndex};
 
 use crate::{Handle, identity};
 
@@ -14,12 +17,14 @@ use crate::{Handle, identity};
 pub(crate) struct ValidatorSet {
     epoch: Epoch,
     info: EpochInfo,
+    /// For the next epoch, which may be given later.
+    chain: Arc<Chain>,
 }
 
 impl ValidatorSet {
     /// None until the chain has given that epoch.
     pub(crate) fn of(node: &Handle, epoch: Epoch) -> Option<Self> {
-        Some(Self { epoch, info: node.chain().feed().epoch(epoch)? })
+        Some(Self { epoch, info: node.chain().feed().epoch(epoch)?, chain: node.chain().clone() })
     }
 
     /// Whether it votes in this epoch or one beside it. Slots are prepared ahead, and clocks differ.
@@ -27,9 +32,29 @@ impl ValidatorSet {
         let lifetime = self.info.registry.validators().lifetime(validator);
         match &self.info.committees {
             // A beacon chain's registry has no lifetimes.
-            Some(committees) => committees.assignment(validator).is_some(),
+            Some(committees) => {
+                committees.assignment(validator).is_some() || self.votes_next(validator) == Some(true)
+            }
             None => (self.epoch.saturating_sub(1)..=self.epoch + 1).any(|epoch| lifetime.contains(&epoch)),
         }
+    }
+
+    /// Whether it votes in the next epoch, if that is known.
+    fn votes_next(&self, validator: ValidatorIndex) -> Option<bool> {
+        let next = self.chain.feed().epoch(self.epoch + 1)?;
+        Some(match &next.committees {
+            Some(committees) => committees.assignment(validator).is_some(),
+            None => next.registry.validators().lifetime(validator).contains(&(self.epoch + 1)),
+        })
+    }
+
+    /// Whether it is active, and not known to have exited by the next epoch.
+    fn stays(&self, validator: ValidatorIndex) -> bool {
+        let has_no_exit = || {
+            self.info.committees.is_some()
+                || self.info.registry.validators().lifetime(validator).contains(&(self.epoch + 1))
+        };
+        self.is_active(validator) && self.votes_next(validator).unwrap_or_else(has_no_exit)
     }
 
     /// Takes about a millisecond.
@@ -65,15 +90,22 @@ impl Handle {
         let (now, validators) = (self.clock().unix_time(), self.validator_set());
         let will_last = |credential: Credential| {
             [now, now + Credential::LIFETIME / 2].into_iter().all(|time| credential.is_current(time))
-                && validators.zip(credential.validator()).is_none_or(|(all, own)| all.is_active(own))
+                && validators.zip(credential.validator()).is_none_or(|(all, own)| all.stays(own))
         };
-        Need { identity: self.public_key(), wanted: !self.0.admission.credential().is_some_and(will_last) }
+        let held = self.0.admission.credential();
+        let displaced = held.filter(|_| self.0.admission.is_refused_for(Refusal::KeyInUse));
+        let key_in_use = displaced.and_then(|it| it.validator()).map(|value| Quoted { value });
+        Need { identity: self.public_key(), wanted: !held.is_some_and(will_last), key_in_use }
     }
 }
 
 impl Holder for Handle {
     async fn need(&self) -> anyhow::Result<Need> {
         Ok(self.need_of_credential())
+    }
+
+    async fn validator(&self, key: PublicKeyBytes) -> Option<ValidatorIndex> {
+        self.validator_set()?.info.registry.index_of(&key.decode().ok()?)
     }
 
     /// The error is a [`Refusal`] if the credential is at fault.

@@ -1,6 +1,7 @@
 //! The keys that one signer holds.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::watch;
 use types::{Hash256, ValidatorIndex};
 
 use crate::record::{KeyId, KeySet, Record};
@@ -8,6 +9,8 @@ use crate::{Key, Scheme};
 
 pub(crate) struct Keyring<S: Scheme> {
     pub scheme: S,
+    /// Keys that are being watched for elsewhere. They sign nothing but credentials.
+    pub watched: watch::Receiver<Vec<Key<S>>>,
     keys: Vec<Key<S>>,
     /// Each key's number in the record, once that has been read.
     ids: Vec<KeyId>,
@@ -21,7 +24,14 @@ impl<S: Scheme> Keyring<S> {
         let mut seen = FxHashSet::default();
         keys.retain(|key| seen.insert(S::name(key.public())));
         let unidentified = (0..keys.len()).collect();
-        Keyring { scheme, keys, ids: Vec::new(), validators: FxHashMap::default(), unidentified }
+        Keyring {
+            scheme,
+            watched: watch::channel(Vec::new()).1,
+            keys,
+            ids: Vec::new(),
+            validators: FxHashMap::default(),
+            unidentified,
+        }
     }
 
     pub(crate) fn enrol(&mut self, record: &mut Record) {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{FeedKind, Spec};
@@ -97,7 +97,7 @@ pub fn read_settings<T: DeserializeOwned>(
 pub fn read_token(path: &Path) -> anyhow::Result<String> {
     let text = text::read(path).with_context(|| format!("API token file {}", path.display()))?;
     let token = text.trim();
-    anyhow::ensure!(
+    ensure!(
         !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
         "API token file {} must hold one word of ASCII; `openssl rand -hex 32` makes a good one",
         path.display()
@@ -124,6 +124,36 @@ impl Settings {
     /// Whether it names any keys, or a way to get some.
     pub fn has_keys(&self) -> bool {
         self.keystores.is_some() || self.keymanager_api.is_some() || !self.interop_keys.is_empty()
+    }
+
+    /// Fails if no signer can start with them, whatever its files hold.
+    pub fn check(&self) -> anyhow::Result<()> {
+        if let Some(address) = self.keymanager_api {
+            ensure!(
+                self.keystores.is_some(),
+                "--keymanager-api needs --keystores, a folder to keep the keys in"
+            );
+            ensure!(self.keymanager_token_file.is_some(), "--keymanager-api needs --keymanager-token-file");
+            ensure!(
+                address.ip().to_canonical().is_loopback(),
+                "--keymanager-api {address} would take keys and their passwords from other machines in plain HTTP; \
+                 give 127.0.0.1:{}, and reach it through a tunnel or a proxy with TLS",
+                address.port()
+            );
+        } else {
+            ensure!(self.keymanager_token_file.is_none(), "--keymanager-token-file needs --keymanager-api");
+        }
+        if let Some(address) = self.signing_api {
+            ensure!(
+                address.ip().is_loopback(),
+                "--signing-api {address} would let other machines sign blocks with no password; \
+                 give 127.0.0.1:{}, and reach it through a tunnel",
+                address.port()
+            );
+        } else {
+            ensure!(!self.sign_exits, "--sign-exits needs --signing-api");
+        }
+        Ok(())
     }
 
     /// The settings that are paths.

@@ -5,7 +5,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -68,14 +67,11 @@ type Save = (Instant, Shared<oneshot::Receiver<()>>);
 
 /// No routes under the development feed.
 pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router<Api>> {
-    let Some(feed) = node.external_feed().cloned() else {
-        let problem = "--chain-token-file is set, but the network file does not have `feed = \"external\"`";
-        ensure!(config.chain_token_file.is_none(), problem);
+    let feed = node.external_feed().cloned();
+    let Some((token_file, feed)) = config.chain_token_file(feed.is_some())?.zip(feed) else {
         return Ok(Router::new());
     };
-    let missing =
-        "this network's feed is external: give --chain-token-file, with the token that the chain sends";
-    let token = signer::read_token(config.chain_token_file.as_deref().context(missing)?)?;
+    let token = signer::read_token(token_file)?;
     Ok(Router::new()
         .route("/sealcast/v1/chain", get(async |State(inlet): State<Inlet>| inlet.status(&[])))
         .route("/sealcast/v1/chain/boot", post(boot))

@@ -22,6 +22,17 @@ pub(super) struct Files {
     pub(super) data_dir: Option<PathBuf>,
 }
 
+/// Readies the `paths` of settings that are to be printed. If those were read from a `file` in another folder, they may be
+/// saved there or here, and a relative path would be right in only one.
+pub(super) fn anchor(file: Option<&Path>, paths: Vec<&mut PathBuf>) -> anyhow::Result<()> {
+    if file.is_some_and(|file| chain::disk::folder_of(file) != Path::new(".")) {
+        for path in paths {
+            *path = std::path::absolute(&path)?;
+        }
+    }
+    Ok(())
+}
+
 pub(super) fn refuse_to_replace(path: &Path) -> anyhow::Result<()> {
     anyhow::ensure!(
         !path.exists() && !path.is_symlink(),

@@ -97,7 +97,7 @@ impl Args {
     fn into_config(self) -> anyhow::Result<Config> {
         let mut config = self.files.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
         config.network = self.files.network.unwrap_or(config.network);
-        config.boot.extend(self.boot);
+        override_list(&mut config.boot, self.boot);
         config.boot_hash = self.boot_hash.or(config.boot_hash);
         config.boot_service &= !self.no_boot_service;
         config.identity = self.identity.or(config.identity);
@@ -105,7 +105,7 @@ impl Args {
         config.listen = self.listen.or(config.listen);
         config.inbound_port &= !self.no_inbound_port;
         config.uplink_mbit_s = self.uplink_mbit_s.unwrap_or(config.uplink_mbit_s);
-        config.guests.named.extend(self.guest);
+        override_list(&mut config.guests.named, self.guest);
         config.guests.meet_others |= self.meet_others;
         config.region = self.region.or(config.region);
         config.checker_threads = self.checker_threads.unwrap_or(config.checker_threads);
@@ -113,7 +113,7 @@ impl Args {
             config.beacon_nodes = self.beacon_nodes.iter().flat_map(|list| addresses(list)).collect();
         }
         config.hand_over_votes &= !self.no_hand_over;
-        config.stopped_nodes.extend(self.stopped_node.into_iter().map(types::NodeId));
+        override_list(&mut config.stopped_nodes, self.stopped_node.into_iter().map(types::NodeId).collect());
         config.api.listen = self.api.unwrap_or(config.api.listen);
         config.api.token_file = self.api_token_file.or(config.api.token_file);
         config.api.certificate_file = self.api_certificate_file.or(config.api.certificate_file);
@@ -122,6 +122,12 @@ impl Args {
         config.api.signer_endpoints |= self.signer_endpoints;
         self.keys.apply_to(&mut config.signer);
         Ok(config)
+    }
+}
+
+fn override_list<T>(setting: &mut Vec<T>, flags: Vec<T>) {
+    if !flags.is_empty() {
+        *setting = flags;
     }
 }
 
@@ -146,9 +152,10 @@ fn addresses(list: &str) -> Vec<String> {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let print_only = args.files.print_config;
-    let config = args.into_config()?;
+    let (print_only, file) = (args.files.print_config, args.files.config.clone());
+    let mut config = args.into_config()?;
     if print_only {
+        super::files::anchor(file.as_deref(), config.paths())?;
         print!("{}", config.to_toml()?);
         return Ok(ExitCode::SUCCESS);
     }

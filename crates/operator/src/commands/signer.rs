@@ -44,6 +44,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.metrics = args.metrics.or(config.metrics);
     args.keys.apply_to(&mut config.signer);
     if args.files.print_config {
+        super::files::anchor(args.files.config.as_deref(), config.paths())?;
         print!("{}", config.to_toml()?);
         return Ok(ExitCode::SUCCESS);
     }

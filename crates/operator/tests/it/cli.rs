@@ -90,3 +90,46 @@ fn the_version_names_the_wire() {
         "{said}"
     );
 }
+
+#[test]
+fn doctor_fails_what_a_start_would_refuse() {
+    let (desk, _) = crate::keys::Desk::new();
+    let record = signer::Record::open(&desk.dir.path().join("foreign/signer"), types::Hash256::ZERO);
+    record.unwrap().begin(&[]).unwrap();
+    let keys = "signer.interop_keys = '0'";
+    for (settings, words) in [
+        ("signer.keystores = 'keystores'\nsigner.keymanager_api = '127.0.0.1:9'", "--keymanager-token-file"),
+        ("signer.signing_api = '0.0.0.0:9'", "other machines"),
+        ("signer.sign_exits = true", "needs --signing-api"),
+        ("beacon_nodes = ['http://127.0.0.1:9']", "--beacon-node is set"),
+        ("data_dir = 'foreign'", "another network"),
+    ] {
+        let api = crate::testnet::free_address();
+        desk.write("node.toml", format!("api.listen = '{api}'\n{keys}\n{settings}"));
+        refuses(&mut desk.command("node --config node.toml"), &[words]);
+        let report =
+            String::from_utf8(desk.command("doctor --config node.toml").output().unwrap().stdout).unwrap();
+        assert!(report.lines().any(|line| line.starts_with("FAIL") && line.contains(words)), "{report}");
+    }
+}
+
+#[test]
+fn printed_settings_name_the_same_files_wherever_they_are_saved() {
+    let (desk, _) = crate::keys::Desk::new();
+    desk.write("conf/old.toml", "signer.keystores = 'keystores'");
+    for (command, saved) in [("node", "conf/new.toml"), ("signer", "conf/new.toml"), ("node", "new.toml")] {
+        let printed = desk.run(&format!("{command} --config conf/old.toml --data-dir here --print-config"));
+        desk.write(saved, &printed);
+        assert_eq!(desk.run(&format!("{command} --config {saved} --print-config")), printed);
+    }
+}
+
+#[test]
+fn a_flag_overrides_a_list_in_the_settings_file() {
+    let (desk, _) = crate::keys::Desk::new();
+    desk.write("node.toml", "stopped_nodes = [1]");
+    for (flags, list) in [("", "[1]"), (" --stopped-node 2", "[2]")] {
+        let printed = desk.run(&format!("node --config node.toml --print-config{flags}"));
+        assert!(printed.contains(&format!("stopped_nodes = {list}")), "{printed}");
+    }
+}

@@ -9,8 +9,9 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::ValidatorIndex;
 
+use crate::own_chain::{fed_from_outside, tell};
 use crate::own_votes::{assert_says, doctor};
-use crate::signer::start_signer;
+use crate::signer::{Apart, signer_command, start_signer};
 use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
@@ -42,6 +43,7 @@ fn members_vote_and_get_totals_through_restarts_and_a_stranger_is_told_why_it_do
     }
     assert!(net.metric(0, "sealcast_members") >= Some(3.0));
     assert_says(&doctor(&net, apart, None).1, &["a member is running", "none refuses it"]);
+    assert_says(&doctor(&net, apart, Some(0)).1, &["-- reachability whether", "names only roster nodes"]);
 
     assert_eq!(net.logged(stranger, REFUSED).last().unwrap()["reason"], "no_room");
     let (code, report) = doctor(&net, stranger, None);
@@ -123,4 +125,45 @@ fn no_api_ties_a_member_s_address_to_its_validators_and_a_false_credential_is_re
     let body = json!({"validator_index": "40", "issued_ms": unix_time().as_millis().to_string(), "signature": signature});
     let status = |token| net.post(1, "/sealcast/v1/credential", token, &body).unwrap().0;
     assert_eq!([None, Some("sesame")].map(status), [401, 400]);
+}
+
+#[test]
+fn keys_that_are_being_watched_for_make_their_nodes_members_and_then_vote() {
+    let mut net = closed_to_strangers(Shape { builders: 2, ..Shape::default() }, 4);
+    net.configs[1].signer.watch_epochs = 1;
+    (0..3).for_each(|node| net.start(node));
+    let _signer = Apart(signer_command(&net, "44-47", &[2]).args(["--watch-epochs", "1"]).spawn().unwrap());
+    net.wait_for_votes(0, 0, ALL);
+}
+
+#[test]
+fn a_node_whose_credentials_key_has_moved_gets_one_from_a_key_that_is_left() {
+    for is_first_there in [false, true] {
+        let mut net = closed_to_strangers(Shape { builders: 2, ..Shape::default() }, 0);
+        (0..3).for_each(|node| net.start(node));
+        let stays = is_first_there.then(|| start_signer(&net, "41", &[1]));
+        let votes = 40 + u32::from(is_first_there);
+        net.wait_for_votes(0, 0, votes);
+        let moves = start_signer(&net, "40", &[1]);
+        net.wait_for_votes(0, net.slot(), votes + 1);
+        drop(moves);
+        let _signers =
+            [start_signer(&net, "40", &[2]), stays.unwrap_or_else(|| start_signer(&net, "41", &[1]))];
+        net.wait_for_votes(0, net.slot() + 3, 42);
+    }
+}
+
+#[test]
+fn a_node_wants_another_credential_before_its_validators_exit_is_in_force() {
+    let mut net = fed_from_outside(Shape { nodes: 1, builders: 1, ..Shape::default() });
+    net.configs[1].signer.interop_keys = "47".parse().unwrap();
+    net.start(1);
+    let changes = [(2, json!({"exits": ["47"]}))];
+    let wants = || net.get(1, "/sealcast/v1/credential").unwrap().1.contains("\"wanted\":true");
+    tell(&net, &[1], None, &changes);
+    let is_slot_1 = || unix_time() > net.network.spec.slot_start(types::Slot(1));
+    wait_for("a credential", || (!wants() || is_slot_1()).then_some(()));
+    wait_for("slot 1", || is_slot_1().then_some(()));
+    tell(&net, &[1], Some(1), &changes);
+    assert!(wants());
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use axum::body::to_bytes;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
@@ -61,25 +61,13 @@ struct Api {
 impl Server {
     /// Reads the token and takes the port, if the settings ask for the API.
     pub(super) fn bind(settings: &Settings) -> Result<Option<Self>> {
-        let Some(address) = settings.keymanager_api else {
-            ensure!(
-                settings.keymanager_token_file.is_none(),
-                "--keymanager-token-file needs --keymanager-api"
-            );
+        settings.check()?;
+        let Some((address, token_file)) =
+            settings.keymanager_api.zip(settings.keymanager_token_file.as_deref())
+        else {
             return Ok(None);
         };
-        ensure!(
-            settings.keystores.is_some(),
-            "--keymanager-api needs --keystores, a folder to keep the keys in"
-        );
-        let token_file = settings.keymanager_token_file.as_deref();
-        let token = read_token(token_file.context("--keymanager-api needs --keymanager-token-file")?)?;
-        ensure!(
-            address.ip().to_canonical().is_loopback(),
-            "--keymanager-api {address} would take keys and their passwords from other machines in plain HTTP; \
-             give 127.0.0.1:{}, and reach it through a tunnel or a proxy with TLS",
-            address.port()
-        );
+        let token = read_token(token_file)?;
         let listener = listen_on(address, "--keymanager-api")?;
         info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the Keymanager API");
         let threads =

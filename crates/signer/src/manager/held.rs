@@ -17,6 +17,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashSet;
 use strum::VariantNames;
+use tokio::sync::watch;
 use tracing::{error, info, warn};
 use types::{Epoch, Hash256, PublicKeyBytes};
 
@@ -99,6 +100,8 @@ pub(super) struct HeldKeys {
     counts: KeyCounts,
     /// Of the keys in the folder's opened keystores.
     digest: Gauge,
+    /// The keys that are being watched for.
+    sponsors: watch::Sender<Vec<Key>>,
     /// Whether another folder has taken the place of ours, and is not ours to use.
     is_displaced: bool,
 }
@@ -147,6 +150,7 @@ impl HeldKeys {
             network,
             counts: KeyCounts::default(),
             digest: Gauge::default(),
+            sponsors: watch::Sender::default(),
             is_displaced: false,
         };
         keys.count();
@@ -159,6 +163,12 @@ impl HeldKeys {
 
     pub(super) fn digest(&self) -> Gauge {
         self.digest.clone()
+    }
+
+    /// Lets the signer make credentials with the keys that are being watched for, whichever those are from now on.
+    pub(super) fn lend_watched(&mut self, signer: &Mailbox) -> Result<(), Failure> {
+        let watched = self.sponsors.subscribe();
+        Ok(signer.call(move |signer| signer.keyring.watched = watched)?)
     }
 
     pub(super) fn folder(&self) -> Option<&Folder> {
@@ -388,6 +398,10 @@ impl HeldKeys {
             let count = self.held.values().filter(|held| <&str>::from(&held.state) == *name).count();
             self.counts.get_or_create(&[("state", name)]).set(count as i64);
         }
+        let watched = |held: &Held| {
+            if let State::Watching { key, .. } = &held.state { Some(Key::clone(key)) } else { None }
+        };
+        self.sponsors.send_replace(self.held.values().filter_map(watched).collect());
         self.digest.set(digest(self.folder.iter().flat_map(Folder::opened).map(|it| it.key.name())));
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chain::Registry;
+use futures::FutureExt;
 use tokio::sync::Mutex;
 use types::Spec;
 
@@ -116,6 +117,7 @@ impl KeyManager {
             serve,
             copy_history(&keys, &signer),
             hold_folder(&keys, &signer),
+            aside(&keys, &signer, HeldKeys::lend_watched).map(drop),
             self.watch.keep(&keys, &signer, &lookout),
             self.vouches.serve(&signer, || async { keys.lock().await.watched(|_| true) }, &lookout)
         );

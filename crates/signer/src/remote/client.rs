@@ -508,6 +508,10 @@ impl Holder for Client {
         self.get(CREDENTIAL).await?.context("it is busy")
     }
 
+    async fn validator(&self, key: PublicKeyBytes) -> Option<ValidatorIndex> {
+        self.indices(&[key]).await.ok()??.first().map(|(_, validator)| *validator)
+    }
+
     async fn take(&self, credential: Credential) -> Result<()> {
         let reply = self.call(self.http.post(self.at(CREDENTIAL)).json(&credential)).await?;
         Self::reply_in(reply)

@@ -106,10 +106,13 @@ impl Default for Config {
 impl Config {
     /// Reads a settings file.
     pub fn load(path: &Path) -> Result<Self> {
-        crate::read_settings(path, |config: &mut Self| {
-            let paths = [&mut config.network, &mut config.data_dir].into_iter().chain(&mut config.token_file);
-            paths.chain(&mut config.ca_file).chain(config.signer.paths()).collect()
-        })
+        crate::read_settings(path, Self::paths)
+    }
+
+    /// The settings that are paths.
+    pub fn paths(&mut self) -> Vec<&mut PathBuf> {
+        let paths = [&mut self.network, &mut self.data_dir].into_iter().chain(&mut self.token_file);
+        paths.chain(&mut self.ca_file).chain(self.signer.paths()).collect()
     }
 
     /// The text of a settings file.

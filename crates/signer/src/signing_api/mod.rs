@@ -15,7 +15,7 @@ mod tests;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -49,20 +49,14 @@ pub struct SigningApi {
 impl SigningApi {
     /// Takes the port, if the settings name one. Call it in a Tokio runtime.
     pub fn bind(settings: &Settings, spec: &Spec, clock: Clock) -> Result<Self> {
+        settings.check()?;
         let listener = match settings.signing_api {
             Some(address) => {
-                ensure!(
-                    address.ip().is_loopback(),
-                    "--signing-api {address} would let other machines sign blocks with no password; \
-                     give 127.0.0.1:{}, and reach it through a tunnel",
-                    address.port()
-                );
                 let listener = listen_on(address, "--signing-api")?;
                 info!(url = %format_args!("http://{}", listener.local_addr()?), "serving the Remote Signing API");
                 Some(listener)
             }
             None => {
-                ensure!(!settings.sign_exits, "--sign-exits needs --signing-api");
                 if spec.feed == FeedKind::Beacon {
                     warn!(
                         "these validators will propose no blocks and miss their sync committees; \

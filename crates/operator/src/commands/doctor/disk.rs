@@ -26,9 +26,14 @@ struct Measured {
     is_in_memory: bool,
 }
 
-pub(super) fn check(data_dir: &Path) -> Vec<Finding> {
+pub(super) fn check(data_dir: &Path, chain: Option<types::Hash256>) -> Vec<Finding> {
     let folder = data_dir.to_owned();
-    within(PATIENCE, move || examine(&folder))
+    within(PATIENCE, move || {
+        examine(&folder)
+            .into_iter()
+            .chain(chain.and_then(|chain| super::record::check(&folder, chain)))
+            .collect()
+    })
 }
 
 /// A disk that hangs must not keep back the other findings.

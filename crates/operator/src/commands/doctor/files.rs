@@ -18,7 +18,13 @@ pub(super) struct Files {
 }
 
 impl Files {
-    pub(super) fn read(config: &Config) -> (Self, Vec<Finding>) {
+    /// The network's `genesis_validators_root`.
+    pub(super) fn chain(&self) -> Option<types::Hash256> {
+        self.network.as_ref().map(|network| network.spec.genesis_validators_root)
+    }
+
+    /// Settings that are not from a file say nothing of the node's feed.
+    pub(super) fn read(config: &Config, is_from_file: bool) -> (Self, Vec<Finding>) {
         let mut findings = Vec::new();
         let mut note = |what: Result<String>| {
             let broken =
@@ -36,7 +42,8 @@ impl Files {
                     .map(|key| format!("{} is {}", path.display(), identity.insert(identity::peer_id(&key)))),
             );
         }
-        if let Err(error) = config.check() {
+        let feed = network.as_ref().filter(|_| is_from_file).map(|it| it.spec.feed);
+        if let Err(error) = config.check().and(feed.map_or(Ok(()), |feed| config.check_feed(feed))) {
             note(Err(error));
         }
         let (api, signer) = (&config.api, &config.signer);

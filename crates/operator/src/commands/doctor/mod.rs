@@ -10,6 +10,7 @@ mod disk;
 mod files;
 mod finding;
 mod reachability;
+mod record;
 mod strain;
 mod tokens;
 
@@ -65,7 +66,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     own.token = config.api.token_file.as_deref().and_then(|file| signer::read_token(file).ok());
     let peers = args.peer.iter().map(|url| Node::new(url, args.ca_file.as_deref())).collect::<Result<_>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let checks = runtime.block_on(examine(&config, own, keymanager, peers));
+    let checks = runtime.block_on(examine(&config, args.config.is_some(), own, keymanager, peers));
     runtime.shutdown_background();
     for (subject, findings) in &checks {
         findings.iter().for_each(|finding| finding.print(subject));
@@ -76,12 +77,13 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 
 async fn examine(
     config: &Config,
+    is_from_file: bool,
     own: Node,
     keymanager: Option<Node>,
     peers: Vec<Node>,
 ) -> Vec<(&'static str, Vec<Finding>)> {
-    let (files, on_files) = Files::read(config);
-    let (on_disk, own) = (disk::check(&config.data_dir), own.survey().await);
+    let (files, on_files) = Files::read(config, is_from_file);
+    let (on_disk, own) = (disk::check(&config.data_dir, files.chain()), own.survey().await);
     let on_disk = if own.is_ok() { disk::beside_a_running_node(config, on_disk) } else { on_disk };
     let mut checks = vec![("files", on_files), ("disk", on_disk)];
     let own = match own {

@@ -21,7 +21,21 @@ pub(super) async fn check(config: &Config, own: &Survey, others: &[Survey]) -> V
         findings.extend(own_address(config, &entry).await);
     }
     for other in others {
-        let Some(us) = other.peers.iter().find(|peer| peer.node == own.about.node) else { continue };
+        let Some(us) = other.peers.iter().find(|peer| peer.node == own.about.node) else {
+            let url = &other.api.url;
+            findings.push(match own.about.node {
+                _ if other.about.peer_id == own.about.peer_id => {
+                    Finding::skipped(format!("{url} is this node itself"))
+                }
+                None => Finding::skipped(format!(
+                    "whether {url} hears this node was not checked, since it names only roster nodes"
+                )),
+                Some(_) => Finding::skipped(format!(
+                    "whether {url} hears this node was not checked, since it does not list it"
+                )),
+            });
+            continue;
+        };
         findings.push(match us.answers() {
             true => Finding::ok(format!("{} hears this node", other.api.url)),
             false => Finding::fail(

@@ -7,6 +7,8 @@
 //! In `0.1.0-changes`, the same binary took epochs 2 to 6 of a chain, with every kind of change. In `0.1.0-import`
 //! it only imported a history.
 
+mod a812170d;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -23,6 +25,9 @@ use types::Slot;
 
 use crate::support::{exclusive, http, unix_time, wait_for};
 use crate::testnet::free_address;
+
+/// Of the chain in `0.1.0-changes`.
+const BOOT_HASH: &str = "0x72ffaa2e5f430890e09b8c5b82c1f48b9782ee66ecf01831380d645b13359023";
 
 pub(crate) fn copy_of(release: &str) -> TempDir {
     let from = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/it/released").join(release).join(".");
@@ -78,10 +83,7 @@ fn the_chain_changes_of_0_1_0_are_whole_before_and_after_they_move_into_the_log(
     for _ in 0..2 {
         let feed = ExternalFeed::open(&network, &dir, now).unwrap();
         // A chain may have published it, so every release must arrive at the same.
-        assert_eq!(
-            (feed.status().changes, &*feed.status().boot_hash.to_string()),
-            (3, "0x72ffaa2e5f430890e09b8c5b82c1f48b9782ee66ecf01831380d645b13359023")
-        );
+        assert_eq!((feed.status().changes, &*feed.status().boot_hash.to_string()), (3, BOOT_HASH));
         let active = |epoch| json!(feed.epoch(epoch).unwrap().registry.validators().active_in(epoch));
         assert_eq!(
             json!([3, 4, 6].map(active)),
@@ -134,7 +136,11 @@ fn while_running(config: &Config, clock: Clock, story: impl FnOnce()) {
 
 #[test]
 fn a_node_that_is_upgraded_from_0_1_0_serves_its_last_slots() {
-    let (_turn, copy) = (exclusive(), copy_of("0.1.0"));
+    serves_its_last_slots("0.1.0");
+}
+
+fn serves_its_last_slots(release: &str) {
+    let (_turn, copy) = (exclusive(), copy_of(release));
     let (config, micros) = (config_in(copy.path()), |time: Duration| time.as_micros() as i64);
     let offset =
         micros(Network::load(&config.network).unwrap().spec.slot_start(Slot(10))) - micros(unix_time());
@@ -147,7 +153,11 @@ fn a_node_that_is_upgraded_from_0_1_0_serves_its_last_slots() {
 
 #[test]
 fn a_node_that_is_upgraded_from_0_1_0_votes_with_all_but_the_barred_key_and_keeps_its_history() {
-    let (_turn, copy) = (exclusive(), copy_of("0.1.0"));
+    votes_with_four_keys_and_keeps_their_history("0.1.0");
+}
+
+fn votes_with_four_keys_and_keeps_their_history(release: &str) {
+    let (_turn, copy) = (exclusive(), copy_of(release));
     let (mut config, keystores) = (config_in(copy.path()), copy.path().join("keystores"));
     config.signer.keystores = Some(keystores.clone());
     config.signer.password_file = Some(copy.path().join("password"));
