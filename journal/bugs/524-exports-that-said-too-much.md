@@ -10,8 +10,12 @@ Reviving only keys that the operator names was the other option. It breaks the d
 
 **An export that was given other keystores did not retire the signer's.** It noted them beside the record, and a start ignored that for any key with a keystore. A start now takes over the retirements of an export that its keystores have not heard of.
 
+**The first fix was too narrow,** as a second model showed on real processes. A key that leaves by export leaves its keystore behind, so "has a keystore" did not mean "signs here": it moved on with the folder's other keys, and voted twice.
+Retired keys are now marked too, and `keys import` of a folder passes over a key that left before the others. A leftover file of seals no longer turns off the rule for other clients, and a missed export also ends an earlier move.
+Two causes of silence went too: a signer notes where its data folder has moved to, if its keystores are writable, and a copied folder inherits the list of exports.
+
 **Tests.** `crates/operator/tests/it/keys/retired.rs`, from `the_export_of_a_signer_that_no_longer_has_a_key_does_not_bring_it_back` on.
 
-**Cost.** A key that was idle in another client while its other keys voted needs `keys import` to come back.
+**Cost.** A key that was idle in another client while its other keys voted needs `keys import` to come back. So does one whose export was repeated, if the first file is lost.
 
 **What is left.** Without its file of seals, or from an earlier release, a passing history cannot be told from the last signer's. Neither can a `DELETE` that says `not_active`.

@@ -146,6 +146,29 @@ impl KeptHistory {
         for entry in other.entries.values().filter(|entry| is_coming(&entry.pubkey)) {
             self.raise(entry.genesis_validators_root, &Floors::from_iter([(entry.pubkey, entry.imported)]));
         }
+        // A new folder takes that one's place, and must not seem to have missed its exports.
+        if self.exports.is_empty() {
+            self.exports.clone_from(&other.exports);
+        }
+    }
+
+    /// Those of its folder's `keys` that went their own way: they have left, and others have stayed or left later.
+    pub(super) fn gone_apart(&self, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
+        let away =
+            |it: &Entry| Some((it.pubkey.0, it.exported.as_ref().filter(|it| it.is_away())?.left_earlier()));
+        let away = BTreeMap::from_iter(self.entries.values().filter_map(away));
+        let have_some_stayed = keys.iter().any(|key| !away.contains_key(&key.0));
+        keys.iter()
+            .copied()
+            .filter(|key| away.get(&key.0).is_some_and(|earlier| *earlier || have_some_stayed))
+            .collect()
+    }
+
+    /// Notes where a data folder is now, so that an empty disk in its place has its keys too.
+    pub(crate) fn follow(&mut self, folder: &DataFolder) {
+        for retirement in self.entries.values_mut().filter_map(|it| it.exported.as_mut()) {
+            self.is_changed |= retirement.follow(folder);
+        }
     }
 
     /// Whether it knows of every import and export that `other` does.
@@ -163,9 +186,11 @@ impl KeptHistory {
         if other.exports.is_subset(&self.exports) {
             return;
         }
-        for theirs in other.entries.values().filter(|it| it.exported.is_some()) {
-            let ours = self.entry(theirs.genesis_validators_root, theirs.pubkey);
-            ours.exported = ours.exported.take().or(theirs.exported.clone());
+        for theirs in other.entries.values() {
+            let is_missed = |it: &Retirement| !self.exports.iter().any(|known| it.is_by(*known));
+            let Some(missed) = theirs.exported.clone().filter(is_missed) else { continue };
+            let ours = &mut self.entry(theirs.genesis_validators_root, theirs.pubkey).exported;
+            *ours = ours.take().into_iter().chain([missed]).reduce(Retirement::followed_by);
         }
         self.exports.extend(&other.exports);
     }

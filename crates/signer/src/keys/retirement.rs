@@ -94,6 +94,9 @@ struct Details {
     departures: Vec<Visit>,
     /// Since the last export.
     arrivals: Vec<Visit>,
+    /// Whether it had left before the last export, and so did not leave with that one's keys.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    left_earlier: bool,
 }
 
 impl Retirement {
@@ -112,6 +115,7 @@ impl Retirement {
             if could_sign_here { Some(digest) } else { details.export.filter(|it| *it != digest) };
         details.departures.extend(folder.visit());
         details.arrivals.clear();
+        details.left_earlier = !could_sign;
         this.from.insert(folder.path.clone());
         Retirement { has_moved: false, ..this }
     }
@@ -132,6 +136,38 @@ impl Retirement {
             || floor.target() == self.target && floor.source() >= source && floor.block >= block;
         let has_left = self.from.contains(&folder.path) || self.has_stamped(folder);
         is_as_late && !(has_left && own_export.is_some() && own_export != export)
+    }
+
+    /// What follows once it has been exported again, as the `later` one says, which knew nothing of this one.
+    pub(super) fn followed_by(self, mut later: Self) -> Self {
+        if !self.has_moved {
+            return self;
+        }
+        later.from.extend(self.from);
+        later
+            .details
+            .get_or_insert_default()
+            .departures
+            .extend(self.details.into_iter().flat_map(|it| it.departures));
+        later
+    }
+
+    /// Notes the path to which a folder that has the key was moved. Says whether that is news.
+    pub(super) fn follow(&mut self, folder: &DataFolder) -> bool {
+        let Some(Details { arrivals, .. }) = &mut self.details else { return false };
+        let is_new = arrivals.iter().all(|it| it.path != folder.path);
+        let Some(moved) = arrivals.iter().find(|it| is_new && folder.has_had(it)) else { return false };
+        arrivals.push(Visit { path: folder.path.clone(), stamp: moved.stamp.clone() });
+        true
+    }
+
+    /// Whether no signer on these keystores has the key.
+    pub(super) fn is_away(&self) -> bool {
+        !self.has_moved
+    }
+
+    pub(super) fn left_earlier(&self) -> bool {
+        self.details.as_ref().is_some_and(|it| it.left_earlier)
     }
 
     pub(super) fn is_by(&self, export: Hash256) -> bool {

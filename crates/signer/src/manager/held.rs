@@ -119,6 +119,7 @@ impl HeldKeys {
         if let Some(folder) = &mut folder {
             // An export may have been given other keystores. If this is not saved, the next start does the same.
             elsewhere.iter().for_each(|other| folder.history.catch_up_with(other));
+            folder.history.follow(data_dir);
             let _ = folder.save_history();
         }
         let mut retired = FxHashSet::from_iter(elsewhere.iter().flat_map(|it| it.retired(network, data_dir)));

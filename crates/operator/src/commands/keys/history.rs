@@ -133,12 +133,12 @@ impl History {
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
         let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));
-        sealed.note_keystores(|key| stored.contains(key));
+        let mut data_folder = DataFolder::at(self.data_dir())?;
+        let retired = HashSet::<PublicKeyBytes>::from_iter(kept.retired(network, &data_folder));
+        sealed.note_keystores(|key| stored.contains(key) && !retired.contains(key));
         let (publish, publish_seals) = (draft(&self.file, &history)?, draft(&seals, &sealed)?);
         let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
         let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
-        let mut data_folder = DataFolder::at(self.data_dir())?;
-        let retired = kept.retired(network, &data_folder).len();
         // Keys must be able to leave a full disk. The folder is then known by its path.
         let _ = data_folder.stamp();
         for (mut kept, keys) in [(kept, &all), (self.beside_record()?, &others)] {
@@ -155,9 +155,9 @@ impl History {
                 keystores.display()
             );
         }
-        if retired > 0 {
+        if let retired @ 1.. = retired.len() {
             eprintln!(
-                "{retired} keys had left with an earlier export, and this file does not bring them back here."
+                "{retired} keys had left with an earlier export, and this file does not bring them back."
             );
         }
         let others = others.len();

@@ -79,7 +79,8 @@ fn moved_keys_sign_only_on_the_folder_that_got_their_history_whatever_its_path()
     desk.rename("data", "old");
     desk.rename("new", "mounted");
     assert_eq!(["old", "unnamed", "mounted"].map(|it| desk.signs_on(it)), [false, false, true]);
-    assert!(desk.signs_on("new"), "an empty disk in its place needs no operator");
+    desk.rename("mounted", "lost");
+    assert!(desk.signs_on("new") && desk.signs_on("mounted"), "an empty disk in its place needs no operator");
     desk.rename("new", "empty");
     desk.rename("old", "new");
     assert!(!desk.signs_on("new"), "the folder that they left passes for the one whose path it has");
@@ -102,12 +103,17 @@ fn a_backup_brings_back_only_the_keys_that_it_retired() {
 }
 
 #[test]
-fn an_export_that_was_repeated_still_moves_the_keys() {
+fn a_key_that_left_earlier_does_not_move_on_with_the_others() {
     let desk = Desk::exported();
+    desk.run("keys new --kdf pbkdf2 --password-file password");
+    let copied_to = |to| {
+        desk.run(&format!("keys import keystores --keystores {to} --password-file password")).lines().count()
+    };
+    assert_eq!(copied_to("before"), 1);
     desk.age();
     desk.run("keys export-history again.json");
     desk.run("keys import-history again.json --data-dir new");
-    assert_eq!(["data", "new"].map(|it| desk.signs_on(it)), [false, true]);
+    assert_eq!((desk.signing(&format!("{STORED} --data-dir new")), copied_to("after")), (1, 1));
 }
 
 #[test]
@@ -170,6 +176,10 @@ fn the_export_of_a_signer_that_no_longer_has_a_key_does_not_bring_it_back() {
 
     desk.run("keys import keystores --password-file password --keystores b-keys");
     desk.run(&format!("keys export-history last.json {there}"));
+    desk.age();
+    desk.run(&format!("keys export-history after.json {there}"));
+    desk.run("keys import-history after.json");
+    assert!(!desk.signs_on("data"));
     desk.run("keys import-history last.json");
     assert!(desk.signs_on("data"));
 }
@@ -185,14 +195,15 @@ fn another_clients_history_does_not_bring_back_a_key_that_stopped_there_long_bef
     (0..10).for_each(|_| desk.age());
     let spec = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec;
     let now = spec.epoch_of(spec.slot_at(crate::support::unix_time()).unwrap());
+    // It has the name of our own export, whose seals are still there.
     for (last, is_back) in [(now - 9, false), (now - 1, true)] {
         let mut history = desk.json("in.json");
         history["data"][0]["signed_attestations"][0]["target_epoch"] = json!(now.to_string());
         let votes = json!([{"source_epoch": "3", "target_epoch": last.to_string()}]);
         let entry = json!({"pubkey": key, "signed_blocks": [], "signed_attestations": votes});
         history["data"].as_array_mut().unwrap().push(entry);
-        desk.write("theirs.json", history.to_string());
-        desk.run("keys import-history theirs.json");
+        desk.write("out.json", history.to_string());
+        desk.run("keys import-history out.json");
         assert_eq!(desk.signs_on("data"), is_back);
     }
 }
@@ -212,6 +223,14 @@ fn an_export_that_was_given_other_keystores_retires_the_signers_own_too() {
         desk.run(&format!("keys {back}"));
         assert!(desk.signs_on("data"), "{back}");
     }
+    desk.run("keys import keystores --keystores copy --password-file password");
+    assert_eq!(desk.signing("--keystores copy --password-file password"), 1, "an ended retirement is back");
+
+    desk.run("keys export-history 3.json");
+    desk.run("keys import-history 3.json --data-dir new");
+    desk.age();
+    desk.run("keys export-history 4.json --data-dir new --keystores empty");
+    assert!(!desk.signs_on("new"));
 }
 
 #[test]

@@ -17,7 +17,7 @@ use self::lighthouse::{DEFINITIONS_FILE, Definition};
 use super::error::{KeyError, blame};
 use super::files::aside_names;
 use super::finding::{A_CACHE, Content, Found, content_of, is_hidden, name_of, read_keystore};
-use super::history::{GUARD_FILE, HISTORY_FILE};
+use super::history::{GUARD_FILE, HISTORY_FILE, KeptHistory};
 use super::passwords::Passwords;
 use super::unlock::{Key, stretch_each};
 use crate::keystore::{Contents, Keystore, KeystoreError, Password};
@@ -66,6 +66,7 @@ impl Foreign {
                 _ => named.push((path.clone(), read_keystore(path)?)),
             }
         }
+        leave_out_retired(&mut foreign.found)?;
         let definitions = lists.iter().map(|list| lighthouse::read(list));
         let mut definitions = definitions.collect::<Result<Vec<_>, _>>()?.concat();
         // A list that was given for its passwords adds no keystore, but still says which are switched off.
@@ -200,6 +201,22 @@ fn walk(dir: &Path, found: &mut Found, lists: &mut Vec<PathBuf>) -> Result<(), K
             found.add(path, content);
         }
     }
+    Ok(())
+}
+
+/// A signer keeps the keystores of keys that have left it, and those must not move on with the others.
+fn leave_out_retired(found: &mut Found) -> Result<(), KeyError> {
+    let (mut folders, mut gone) = (FxHashMap::<_, Vec<_>>::default(), FxHashSet::default());
+    for (path, keystore) in &found.keystores {
+        folders.entry(chain::disk::folder_of(path)).or_default().extend(keystore.public_key());
+    }
+    for (folder, keys) in folders {
+        gone.extend(KeptHistory::read(folder)?.gone_apart(&keys));
+    }
+    let why = "its key left with an earlier export; name it, to import it";
+    let retired =
+        found.keystores.extract_if(.., |(_, it)| it.public_key().is_some_and(|key| gone.contains(&key)));
+    found.passed_over.extend(retired.map(|(path, _)| (path, why.into())));
     Ok(())
 }
 
