@@ -2185,3 +2185,44 @@ def test_569_a_slow_reading_of_the_next_epoch_does_not_hold_up_the_running_one_a
     only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "2" and rig.until(8)
     rig.node(only, keys="8-31")
     rig.assert_all_voted(only, range(6, 8))
+
+
+@story
+def test_565_clients_are_not_sent_away_for_want_of_committees_while_their_votes_are_handed_over(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] != "0" and refuse(500)
+    node = rig.node(only, keys=None)
+    rig.until(5)
+    wait_for("its health", lambda: node.get("/eth/v1/node/health").status_code == 206 and not node.data(SYNCING)["is_syncing"])
+
+
+@story
+def test_570_a_spare_is_given_a_clients_payload_until_it_takes_it(rig):
+    (first, spare, node), path, offers = with_a_spare(rig), "/eth/v1/beacon/execution_payload_envelopes", []
+    of_first = note_posts(first, path)
+    spare.fault = lambda asked, _, body: asked == path and (offers.append(body) or len(offers) < 2 and refuse(400))
+    assert node.post(path, "payload").ok
+    wait_for("a second offer", lambda: offers[:2] == ["payload"] * 2)
+    assert of_first == ["payload"]
+
+
+@story
+def test_571_under_gloas_a_last_resort_is_cast_before_aggregates_are_due(rig):
+    """That leaves a twentieth of a slot, which a busy machine may miss, so one epoch of five will do."""
+    (stuck, spare), slots = rivals_as_the_chain_justifies(rig), range(8, 28, 4)
+    spare.fault = lambda path, query, _: path == VALUE and int(query["slot"]) in slots and refuse(503)
+    deadlines = {"ATTESTATION_DUE_BPS_GLOAS": 2500, "AGGREGATE_DUE_BPS_GLOAS": 5000}
+    stuck.forks = spare.forks = {"GLOAS_FORK_EPOCH": 0, "GLOAS_FORK_VERSION": "0x07000009"} | deadlines
+    rig.node(stuck, spare)
+    assert any(rig.until(slot + 0.5) or any(it["at"] < slot + 0.5 for it in spare.votes(slot)) for slot in slots)
+
+
+@story
+def test_572_a_beacon_node_whose_restart_shows_only_as_timeouts_is_told_the_fee_recipients_again(rig):
+    _, spare, node = with_a_spare(rig)
+    paths, told = [FEE_RECIPIENTS, "/eth/v1/validator/proposer_preferences"], set()
+    assert all(node.post(path, []).ok for path in paths)
+    wait_for("the posts", lambda: set(paths) <= set(spare.asked))
+    back_at = rig.now() + 3
+    spare.fault = lambda path, *_: told.add(path) if rig.now() >= back_at else rig.until(back_at)
+    wait_for("them again", lambda: set(paths) <= told)

@@ -3,18 +3,20 @@
 //! A node must end up with a validator's latest [settings](SETTINGS). So when such a post has been sent, all later ones to
 //! its path that may have got there before it count as missed again.
 //!
-//! [Preferences](PREFERENCES) are sent up to two epochs ahead and never again. So they are kept twice as long, even once they
-//! have arrived, for a node that loses them in a restart.
+//! Fee recipients and [preferences](PREFERENCES) are kept even once they have arrived, for a node that loses them in a
+//! restart, which their client does not see. Preferences are sent up to two epochs ahead and never again, so they are kept
+//! twice as long.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::post::{PREFERENCES, Post, SETTINGS};
+use crate::post::{FEE_RECIPIENTS, PREFERENCES, Post, SETTINGS};
 
 /// An epoch's aggregates for all of Ethereum's committees take 2.5 MB. Beyond either bound, the oldest are dropped. Each
 /// path has the bounds to itself, and its newest post always stays.
 const MAX_BYTES: usize = 8 << 20;
 const MAX_POSTS: usize = 2048;
+const KEPT_FOR_A_RESTART: [&str; 2] = [FEE_RECIPIENTS, PREFERENCES];
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -105,13 +107,14 @@ impl Backlog {
             if *state != State::Arrived && SETTINGS.contains(&post.path) && !open.contains(&post.path) {
                 open.push(post.path);
             }
-            *state != State::Arrived || open.contains(&post.path) || post.path == PREFERENCES
+            *state != State::Arrived || open.contains(&post.path) || KEPT_FOR_A_RESTART.contains(&post.path)
         });
     }
 
     /// The node is out of use, and may come back without what it was told.
     pub(crate) fn note_outage(&mut self) {
-        let is_lost = |it: &&mut Entry| it.state == State::Arrived && it.post.path == PREFERENCES;
+        let is_lost =
+            |it: &&mut Entry| it.state == State::Arrived && KEPT_FOR_A_RESTART.contains(&it.post.path);
         self.entries.values_mut().filter(is_lost).for_each(|entry| entry.state = State::Missed);
     }
 
@@ -181,13 +184,13 @@ mod tests {
     }
 
     #[test]
-    fn only_preferences_are_sent_again_after_an_outage_and_for_twice_as_long() {
+    fn fee_recipients_are_sent_again_after_an_outage_and_preferences_for_twice_as_long() {
         let mut backlog = Backlog::new(Duration::from_secs(20));
-        for (path, size) in [(SETTINGS[0], 1), (PREFERENCES, 2), (PREFERENCES, 3)] {
+        for (path, size) in [(SETTINGS[1], 0), (FEE_RECIPIENTS, 1), (PREFERENCES, 2), (PREFERENCES, 3)] {
             let number = backlog.push(post(path, size), true);
             backlog.settle(number, false);
         }
-        for (seconds_later, again) in [(0, vec![2, 3]), (20, vec![2, 3]), (20, vec![])] {
+        for (seconds_later, again) in [(0, vec![1, 2, 3]), (20, vec![2, 3]), (20, vec![])] {
             assert_eq!(replayed(&mut backlog), [0; 0]);
             backlog.entries.values_mut().for_each(|entry| entry.at -= Duration::from_secs(seconds_later));
             backlog.note_outage();
@@ -207,7 +210,7 @@ mod tests {
 
     #[test]
     fn a_setting_that_was_under_way_beside_an_earlier_one_is_sent_again() {
-        for (path, again) in [(SETTINGS[0], vec![2]), ("", vec![])] {
+        for (path, again) in [(SETTINGS[1], vec![2]), ("", vec![])] {
             let mut backlog = Backlog::new(Duration::MAX);
             let numbers = [1, 2].map(|size| backlog.push(post(path, size), true));
             numbers.into_iter().for_each(|number| backlog.settle(number, false));
@@ -223,7 +226,7 @@ mod tests {
         for (order, story) in orders.into_iter().flat_map(|order| (0..27 * 8).map(move |it| (order, it))) {
             let (mut backlog, mut told) = (Backlog::new(Duration::MAX), Vec::new());
             let fate = |nth: usize| story / 8 / 3_usize.pow(nth as u32) % 3;
-            let numbers = [0, 1, 2].map(|nth| backlog.push(post(SETTINGS[0], nth), fate(nth) > 0));
+            let numbers = [0, 1, 2].map(|nth| backlog.push(post(SETTINGS[1], nth), fate(nth) > 0));
             for nth in order {
                 if fate(nth) > 0 {
                     told.extend((fate(nth) == 2).then_some(nth));

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use reqwest::header::{ACCEPT, AUTHORIZATION, DATE, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
@@ -420,14 +420,15 @@ impl BeaconNode {
         Ok(())
     }
 
-    /// Posts another program's block of `slot`, unless it has a block that late already. False if it did not take it.
-    pub(crate) async fn copy_block(&self, slot: Slot, path: &str, headers: HeaderMap, body: Bytes) -> bool {
+    /// Posts another program's block or payload. False if it did not take it.
+    pub(crate) async fn post_copy(&self, path: &str, headers: HeaderMap, body: Bytes) -> bool {
         // One that hangs may take it when it wakes.
-        self.syncing().await.is_ok_and(|it| it.head_slot >= slot)
-            || self
-                .send(self.http.post(self.at(path)).headers(headers).body(body).timeout(SLOW))
-                .await
-                .is_ok()
+        self.send(self.http.post(self.at(path)).headers(headers).body(body).timeout(SLOW)).await.is_ok()
+    }
+
+    pub(crate) async fn has_payload(&self, slot: Slot) -> bool {
+        let path = format!("/eth/v1/beacon/execution_payload_envelopes/{slot}");
+        self.get::<IgnoredAny>(&path, self.timeout).await.is_ok()
     }
 
     /// Passes on another program's request. Only a stream of events has no deadline.

@@ -36,13 +36,18 @@ const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 
 /// The part of a slot by which the last question comes before the deadline.
 const LAST_LOOK_DIVISOR: u32 = 32;
-/// In step with clients, the part of a slot that the followed node has for its last answer.
-const LAST_ANSWER_DIVISOR: u32 = 8;
+/// In step with clients, the share of the time from votes to aggregates that the followed node has for its last answer.
+const LAST_ANSWER: f64 = 0.375;
 /// The share of a slot until which it waits for an answer that no beacon node has given since the votes were due.
 const WAIT_UNTIL: f64 = 0.9;
-/// The share of a slot until which a last resort waits if its source may be old. A signer signs a client's own value from
-/// half the slot on, and aggregates are due at two thirds.
-const AFTER_CLIENTS: f64 = 0.6;
+/// The share of the time from votes to aggregates for which a last resort waits if its source may be old. By then a signer
+/// has had time to sign a client's own value.
+const AFTER_CLIENTS: f64 = 0.8;
+
+/// The moment at this share of the time from when the slot's votes are due until its aggregates are.
+fn before_aggregates(spec: &Spec, slot: Slot, share: f64) -> Duration {
+    spec.votes_due(slot) + spec.aggregates_due(slot).saturating_sub(spec.votes_due(slot)).mul_f64(share)
+}
 
 /// When validators stop waiting for the block of `slot`.
 fn deadline(spec: &Spec, slot: Slot) -> Duration {
@@ -143,7 +148,7 @@ impl BeaconFeed {
     fn head_due_in(&self, state: &State, slot: Slot) -> Duration {
         let due =
             if self.is_in_step { self.last_answer_due(state, slot) } else { deadline(&self.spec, slot) };
-        let after_clients = self.spec.slot_start(slot) + self.spec.slot_duration().mul_f64(AFTER_CLIENTS);
+        let after_clients = before_aggregates(&self.spec, slot, AFTER_CLIENTS);
         if self.may_have_old_source(state, slot) { due.max(after_clients) } else { due }
     }
 
@@ -163,7 +168,7 @@ impl BeaconFeed {
         if !state.open_questions.is_empty() && !has_answer {
             self.spec.slot_start(slot) + self.spec.slot_duration().mul_f64(WAIT_UNTIL)
         } else {
-            self.spec.votes_due(slot) + self.spec.slot_duration() / LAST_ANSWER_DIVISOR
+            before_aggregates(&self.spec, slot, LAST_ANSWER)
         }
     }
 

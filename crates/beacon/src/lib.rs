@@ -39,6 +39,6 @@ pub use chain::Clock;
 pub use client::{BeaconNode, FROM_NODE, Reply, contained};
 pub use feed::BeaconFeed;
 pub use follow::follow;
-pub use pool::{Errand, Live, Pool, Relayed};
+pub use pool::{Errand, Live, Pool, Proposed, Relayed};
 pub use post::{AGGREGATES, FOR_ALL};
 pub use sending::{NotTaken, Sending};

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use serde::Serialize;
+use types::Slot;
 
 use crate::Handle;
 use crate::report::TOLERATED_SKEW;
@@ -59,7 +60,26 @@ pub(crate) fn trouble(node: &Handle, is_trusted: bool) -> Option<Trouble> {
 }
 
 fn counts_nothing(node: &Handle) -> Option<Trouble> {
-    outdated(node).filter(|it| it.has_begun).map(|it| it.message).or_else(|| unread_committees(node))
+    outdated(node)
+        .filter(|it| it.has_begun)
+        .map(|it| it.message)
+        .or_else(|| unread_committees(node))
+        .or_else(|| no_committees(node))
+}
+
+fn no_committees(node: &Handle) -> Option<Trouble> {
+    let slot = slot_once_fed(node)?;
+    node.chain().feed().epoch(node.chain().spec().epoch_of(slot)).is_none().then(|| {
+        format!(
+            "the chain has given no committees for slot {slot}, so this node counts no vote; check its feed"
+        )
+    })
+}
+
+/// The running slot, once the node has run for long enough to have heard from its chain.
+fn slot_once_fed(node: &Handle) -> Option<Slot> {
+    let has_run_long = node.0.started.elapsed() > node.chain().spec().slot_duration() * (SILENT_SLOTS + 1);
+    node.current_slot().filter(|_| has_run_long)
 }
 
 /// After an ordinary reorg they are read well within a slot.
@@ -91,13 +111,10 @@ pub(crate) fn stoppage(node: &Handle, is_trusted: bool) -> Option<Trouble> {
     if let Some(trouble) = counts_nothing(node).filter(|_| !hands_over(node)) {
         return Some(trouble);
     }
-    let (spec, feed, slot) = (node.chain().spec(), node.chain().feed(), node.current_slot()?);
+    let slot = slot_once_fed(node)?;
     let mut recent = slot.checked_sub(SILENT_SLOTS.into())?.through(slot);
-    let has_run_long = node.0.started.elapsed() > spec.slot_duration() * (SILENT_SLOTS + 1);
-    let is_unfed =
-        feed.epoch(spec.epoch_of(slot)).is_none() || recent.all(|slot| feed.values(slot).is_empty());
-    (has_run_long && is_unfed).then(|| {
-        format!("the chain has given no head or no committees for slot {slot}, so no validator can vote here; check its feed")
+    recent.all(|slot| node.chain().feed().values(slot).is_empty()).then(|| {
+        format!("the chain has given no head for slot {slot}, so no validator can vote here; check its feed")
     })
 }
 

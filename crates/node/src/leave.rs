@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use protocol::SlotView;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
@@ -17,6 +18,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const TIMELY_WAIT: Duration = Duration::from_secs(1);
 /// For the check of what a merger has acknowledged, its cells and its totals, and for a source's last copies.
 const HANDING_ON: Duration = Duration::from_millis(150);
+/// Guests are given sums only from a quarter of a second after one-third slot, and must ask for them.
+const GUESTS_WAIT: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Confirms no more votes, and waits for a while until others have those that it holds.
@@ -45,6 +48,7 @@ async fn to_beacon_nodes(node: &Handle, longest_wait: Duration) {
 async fn to_peers(node: &Handle, longest_wait: Duration) {
     let Some(view) = node.current_slot().and_then(|slot| node.view(slot)) else { return };
     if view.topology().rows().iter().flatten().all(|it| Some(*it) == node.node_id()) {
+        _ = timeout(longest_wait, to_guests(node, &view)).await;
         return;
     }
     if node.pulse().is_none_or(|pulse| pulse.is_in_touch) && timeout(TIMELY_WAIT, node.leave()).await.is_ok()
@@ -77,6 +81,17 @@ async fn to_peers(node: &Handle, longest_wait: Duration) {
         }
         drop(record);
         sleep(LOOK_EVERY).await;
+    }
+}
+
+/// The only roster node has nobody but its guests to leave the running slot's votes with, and they give no receipts.
+async fn to_guests(node: &Handle, view: &SlotView) {
+    let has_guests = node.peers().await.is_ok_and(|peers| !peers.is_empty());
+    if has_guests && node.held(view.slot).await.ok().flatten().is_some_and(|held| !held.aggregates.is_empty())
+    {
+        node.leave().await;
+        let until = (view.third() + GUESTS_WAIT).max(node.now()) + HANDING_ON;
+        sleep(until.min(view.end()).since(node.now())).await;
     }
 }
 

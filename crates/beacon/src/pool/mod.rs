@@ -16,7 +16,7 @@ use tracing::info;
 use types::{Epoch, Hash256, Slot, Spec};
 
 pub use self::live::Live;
-pub use self::relay::{Errand, Relayed};
+pub use self::relay::{Errand, Proposed, Relayed};
 use crate::backlog::Backlog;
 use crate::client::Syncing;
 use crate::{BeaconNode, Sending};
@@ -158,13 +158,18 @@ impl Pool {
         self.standings.borrow()[rank]
     }
 
+    /// The node may come back without what it was told.
+    pub(crate) fn note_outage(&self, rank: usize) {
+        self.backlogs[rank].lock().note_outage();
+    }
+
     pub(crate) fn set_standing(&self, rank: usize, standing: Standing) {
         let before = self.followed();
         self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
         if standing == Usable {
             self.replay(rank);
         } else if standing < Slow {
-            self.backlogs[rank].lock().note_outage();
+            self.note_outage(rank);
         }
         if let Some(followed) = self.followed().filter(|now| Some(*now) != before) {
             info!(beacon_node = %self.nodes[followed], "following");

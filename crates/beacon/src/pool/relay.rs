@@ -16,10 +16,10 @@ use super::Pool;
 use crate::client::{Reply, SLOW};
 use crate::refusal::is_busy;
 
-/// The part of a slot that a node has to itself for what is published. No harm comes of a second copy.
-const PUBLISHING_DIVISOR: u32 = 8;
+/// The share of the time until votes are due that a node has to itself for what is published. A second copy does no harm.
+const PUBLISHING_PATIENCE: f64 = 0.375;
 /// The same for a question, whose answer from a spare may be of another fork. A spare's block still comes before the votes.
-const QUESTION_DIVISOR: u32 = 5;
+const QUESTION_PATIENCE: f64 = 0.6;
 
 /// Another program's request.
 #[derive(Clone, Copy)]
@@ -32,6 +32,8 @@ pub struct Errand<'a> {
     pub headers: &'a HeaderMap,
     /// The whole of it.
     pub body: &'a Bytes,
+    /// How long after the running slot's start its votes are due.
+    pub votes_due: Duration,
 }
 
 /// The reply to an [`Errand`].
@@ -40,6 +42,17 @@ pub struct Relayed {
     pub reply: Reply,
     /// Whether it is the followed node's, and no failure. A spare may be on another fork.
     pub is_firsthand: bool,
+    /// The place of that node in the list.
+    rank: Option<usize>,
+}
+
+/// What a proposer publishes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Proposed {
+    /// Its block.
+    Block,
+    /// From Gloas on, that block's payload.
+    Payload,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,10 +84,10 @@ impl Kind {
         }
     }
 
-    fn patience(self, slot: Duration) -> Duration {
+    fn patience(self, votes_due: Duration) -> Duration {
         match self {
-            Self::Publication => slot / PUBLISHING_DIVISOR,
-            Self::Duty | Self::Reading => slot / QUESTION_DIVISOR,
+            Self::Publication => votes_due.mul_f64(PUBLISHING_PATIENCE),
+            Self::Duty | Self::Reading => votes_due.mul_f64(QUESTION_PATIENCE),
             Self::GuardedBlock => SLOW,
             Self::Events => Duration::MAX,
         }
@@ -89,34 +102,48 @@ impl Kind {
 
 impl Pool {
     /// Passes on a request, to the next node too if one fails or is slow.
-    pub async fn relay(&self, Errand { method, path, headers, body }: Errand<'_>) -> Result<Relayed> {
+    pub async fn relay(
+        &self,
+        Errand { method, path, headers, body, votes_due }: Errand<'_>,
+    ) -> Result<Relayed> {
         let (kind, refusals) = (Kind::of(method, path), &Mutex::new(BTreeMap::new()));
-        let relayed = self.in_turn(Unusable, kind.patience(self.slot), |node| async move {
+        let relayed = self.in_turn(Unusable, kind.patience(votes_due), |node| async move {
             let reply =
                 node.relay(method.clone(), path, headers.clone(), body.clone(), kind == Kind::Events).await?;
             if !kind.will_do(reply.status) {
                 refusals.lock().insert(self.rank_of(node), reply);
                 bail!("it has failed");
             }
-            Ok(Relayed { reply, is_firsthand: self.is_preferred(node) })
+            Ok(Relayed { reply, is_firsthand: self.is_preferred(node), rank: self.rank_of(node) })
         });
-        let refusal = |(_, reply)| Relayed { reply, is_firsthand: false };
+        let refusal = |(rank, reply)| Relayed { reply, is_firsthand: false, rank };
         relayed.await.or_else(|error| refusals.lock().pop_first().map(refusal).ok_or(error))
     }
 
-    /// Posts a block that one node has taken to those that gossip has not brought it to after `wait`, and again for two
-    /// slots until they have it. One that lacks it would refuse the votes for it, and after a failover build without it.
+    /// Posts what one node has `taken` to those that gossip has not brought it to after `wait`, and again for two slots
+    /// until they have it. One that lacks it would refuse the votes for it, and after a failover build without it.
     ///
     /// Not at once: Lodestar stumbles over a block that comes by both ways together.
-    pub fn copy_block(&self, slot: Slot, wait: Duration, Errand { path, headers, body, .. }: Errand<'_>) {
-        let until = Instant::now() + 2 * self.slot;
-        for node in self.nodes.iter().filter(|_| self.nodes.len() > 1) {
-            let (node, path, headers, body) = (node.clone(), path.to_owned(), headers.clone(), body.clone());
+    pub fn copy(&self, part: Proposed, slot: Slot, wait: Duration, errand: Errand<'_>, taken: &Relayed) {
+        let (until, Errand { path, headers, body, .. }) = (Instant::now() + 2 * self.slot, errand);
+        // A node's head shows whether it has kept a block that it took.
+        let may_lack = |rank: &usize| part == Proposed::Block || Some(*rank) != taken.rank;
+        for rank in (0..self.nodes.len()).filter(|_| self.nodes.len() > 1).filter(may_lack) {
+            let (node, path) = (self.nodes[rank].clone(), path.to_owned());
+            let (headers, body) = (headers.clone(), body.clone());
             tokio::spawn(async move {
                 sleep(wait).await;
-                while !node.copy_block(slot, &path, headers.clone(), body.clone()).await
-                    && Instant::now() < until
-                {
+                loop {
+                    let posting = node.post_copy(&path, headers.clone(), body.clone());
+                    let has_it = match part {
+                        Proposed::Block => {
+                            node.syncing().await.is_ok_and(|it| it.head_slot >= slot) || posting.await
+                        }
+                        Proposed::Payload => node.has_payload(slot).await || posting.await,
+                    };
+                    if has_it || Instant::now() >= until {
+                        return;
+                    }
                     sleep(2 * wait).await;
                 }
             });

@@ -15,7 +15,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
-use beacon::{Errand, FROM_NODE, Pool, Reply};
+use beacon::{Errand, FROM_NODE, Pool, Proposed, Reply};
 use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -46,9 +46,7 @@ const PEER_COUNT: &str = "/eth/v1/node/peer_count";
 /// Holds the largest payload with over a hundred blobs, as JSON.
 const BODY_LIMIT: usize = 64 << 20;
 
-/// Where a client publishes a block.
-const BLOCKS: [&str; 2] = ["/eth/v2/beacon/blocks", "/eth/v2/beacon/blinded_blocks"];
-/// Where it asks whether its validators run elsewhere.
+/// Where a client asks whether its validators run elsewhere.
 const LIVENESS: &str = "/eth/v1/validator/liveness/";
 /// Where it asks for an epoch's duties.
 const DUTIES: &str = "/eth/v1/validator/duties/attester/";
@@ -147,9 +145,9 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
         // Vero opens a stream again the moment that it ends, whatever the status, so a refusal must take its time.
         _ = timeout(STREAM_TIMEOUT, pool.any_usable()).await;
     }
-    let errand = Errand { method: &parts.method, path, headers: &headers, body: &body };
+    let votes_due = spec.deadlines(slot).votes(spec.slot_duration());
+    let errand = Errand { method: &parts.method, path, headers: &headers, body: &body, votes_due };
     let posted_to = Some(parts.uri.path()).filter(|_| parts.method == Method::POST);
-    let is_block = posted_to.is_some_and(|path| BLOCKS.contains(&path));
     let epoch_after = |prefix| posted_to.and_then(|path| path.strip_prefix(prefix)?.parse::<Epoch>().ok());
     if let Some(epoch) = epoch_after(LIVENESS) {
         return live_anywhere(api.clone(), &pool, epoch, decodable(&parts, &body).await?).await;
@@ -177,11 +175,11 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     } else {
         pool.relay(errand).await
     };
-    let Reply { status, headers, body } =
-        relayed.map_err(|error| ApiError::unavailable(format!("{error:#}")))?.reply;
-    if is_block && status.is_success() {
-        pool.copy_block(slot, spec.slot_duration() / GOSSIP_DIVISOR, errand);
+    let relayed = relayed.map_err(|error| ApiError::unavailable(format!("{error:#}")))?;
+    if let Some(part) = posted_to.and_then(proposed_at).filter(|_| relayed.reply.status.is_success()) {
+        pool.copy(part, slot, spec.slot_duration() / GOSSIP_DIVISOR, errand, &relayed);
     }
+    let Reply { status, headers, body } = relayed.reply;
     // A client opens a stream again when it ends, and so comes to hear the beacon node that is followed then.
     let body = if is_stream {
         Body::from_stream(body.take_until(pool.failed_over()))
@@ -189,6 +187,14 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
         Body::from_stream(body)
     };
     Ok((status, end_to_end(&headers), is_stream.then_some(UNBUFFERED), body).into_response())
+}
+
+fn proposed_at(path: &str) -> Option<Proposed> {
+    match path {
+        "/eth/v2/beacon/blocks" | "/eth/v2/beacon/blinded_blocks" => Some(Proposed::Block),
+        "/eth/v1/beacon/execution_payload_envelopes" => Some(Proposed::Payload),
+        _ => None,
+    }
 }
 
 /// Each beacon node knows only what it has heard since it started. So all are asked, and one's failure leaves no "not live".

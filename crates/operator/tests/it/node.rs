@@ -26,6 +26,16 @@ fn nodes_and_a_builder_gather_every_vote_and_stop_cleanly() {
 }
 
 #[test]
+fn the_only_roster_node_leaves_its_votes_with_its_builder_when_it_is_stopped() {
+    let mut net = Testnet::running(Shape { nodes: 1, builders: 1, slot_ms: 4000, ..Shape::default() });
+    net.wait_for_votes(1, 0, ALL);
+    let slot = net.slot() + 1;
+    wait_for("its votes", || (crate::signer::held(&net, 0, slot) == Some(ALL)).then_some(()));
+    assert!(net.stop(0, Signal::TERM).success());
+    wait_for("the builder's", || (crate::signer::held(&net, 1, slot) == Some(ALL)).then_some(()));
+}
+
+#[test]
 fn killed_and_paused_nodes_rejoin() {
     let mut net = Testnet::running(Shape::default());
     net.wait_for_votes(0, 0, ALL);
