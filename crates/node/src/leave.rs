@@ -56,7 +56,7 @@ async fn to_peers(node: &Handle, longest_wait: Duration) {
         sleep(HANDING_ON.min(view.end().since(node.now()))).await;
     }
     let hands_over = node.beacon_chain().is_some_and(|chain| chain.hands_over);
-    let is_only_here = |vote: &&OwnVote| is_only_here(vote, hands_over);
+    let is_only_here = |vote: &OwnVote| is_only_here(vote, hands_over);
     let began = Instant::now();
     loop {
         let (now, record) = (node.now(), node.0.ledger.slot(view.slot).unwrap_or_default());
@@ -66,7 +66,7 @@ async fn to_peers(node: &Handle, longest_wait: Duration) {
         };
         let left = Vec::from_iter(record.votes.values().filter(is_only_here));
         let is_in_touch = node.pulse().is_none_or(|pulse| pulse.is_in_touch);
-        if !(is_in_touch && left.iter().copied().any(may_yet_leave))
+        if !(is_in_touch && left.iter().any(may_yet_leave))
             || now >= view.end()
             || began.elapsed() >= longest_wait
         {

@@ -134,7 +134,7 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
             let unknown = || format!("there is no validator {id}; `sealcast keys list` shows yours");
             let validator = validator.ok_or_else(|| ApiError::not_found(unknown()))?;
             let own = record.as_ref().and_then(|record| record.votes.get(&validator));
-            let fate = record.as_ref().and_then(|record| match own {
+            let fate = record.as_ref().and_then(|record| match &own {
                 Some(vote) => Some(match record.fate(vote) {
                     fate if fate.outcome() == Outcome::Missed && may_run_beyond_reach(validator) => {
                         Fate::NotWitnessed
@@ -144,10 +144,10 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 None => of_anothers(validator, record),
             });
             let OwnVote { in_batch, head_ms, submitted_ms, is_signers, confirmation, .. } =
-                own.cloned().unwrap_or_default();
+                own.clone().unwrap_or_default();
             let (confirmed_ms, confirmed_by) = confirmation.map(|it| (it.at_ms, it.by)).unzip();
             let why = fate.unwrap_or(Fate::NotKept).into();
-            let block = record.as_ref().zip(own).and_then(|(record, vote)| InBlock::of(slot, record, vote));
+            let block = record.as_ref().zip(own).and_then(|(record, vote)| InBlock::of(slot, record, &vote));
             let sync_ms = record.as_ref().filter(|_| is_signers).map(|record| record.sync_ms);
             Ok(Answer {
                 validator,
@@ -210,8 +210,7 @@ pub(super) async fn slots(State(api): State<Api>, query: Query) -> ApiResult {
         let slots = newest_first.filter_map(|(slot, record)| {
             let (end, (failure, failed)) = (record.end?, record.commonest(Fate::is_failure).unzip());
             let (lateness, late) = record.commonest(Fate::has_arrived_late).unzip();
-            let count =
-                |wanted: fn(&OwnVote) -> bool| record.votes.values().filter(|vote| wanted(vote)).count();
+            let count = |wanted: fn(&OwnVote) -> bool| record.votes.values().filter(wanted).count();
             let held = api.node.0.history.lock().get(slot);
             Some(RecentSlot {
                 slot,
@@ -285,15 +284,15 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
     api.slow_read(move |api| {
         let mut all = BTreeMap::new();
         for (slot, record) in api.node.0.ledger.ended().into_iter().rev() {
-            for (&validator, vote) in &record.votes {
+            for (&validator, vote) in record.votes.iter() {
                 let own = all.entry(validator).or_insert(OwnValidator { validator, ..Default::default() });
-                let fate = record.fate(vote);
+                let fate = record.fate(&vote);
                 own.duties += 1;
                 own.arrived += usize::from(fate.has_arrived());
                 let is_refused = fate.outcome() == Outcome::Refused;
                 own.failed += usize::from(fate.is_failure() || is_refused);
                 own.is_ours |= vote.is_ours();
-                let block = InBlock::of(slot, &record, vote);
+                let block = InBlock::of(slot, &record, &vote);
                 if own.latest.len() < LATEST_VOTES {
                     own.latest.push(LatestVote {
                         slot,

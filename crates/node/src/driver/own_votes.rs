@@ -195,8 +195,8 @@ mod tests {
         own.confirmed(&ledger, &view, (0, &seats(0, 3)), (NodeId(9), ReceiptKind::Shown, Time(4000)));
 
         let record = ledger.slot(Slot(0)).unwrap();
-        let entry = |index| &record.votes[&ValidatorIndex(index)];
-        assert_eq!(record.votes.len(), 4);
+        let entry = |index| &record.votes.get(&ValidatorIndex(index)).unwrap();
+        assert_eq!(record.votes.iter().count(), 4);
         assert_eq!([1, 2, 3].map(|index| entry(index).confirmation.unwrap().by.0), [7, 9, 8]);
         assert_eq!(
             [2, 3, 4].map(|index| Fate::of(entry(index), None)),
@@ -215,7 +215,9 @@ mod tests {
             third_ms: 1333,
             ..SlotEnd::default()
         };
-        let fate = |index| Fate::of(&ledger.slot(Slot(0)).unwrap().votes[&ValidatorIndex(index)], Some(&end));
+        let fate = |index| {
+            Fate::of(&ledger.slot(Slot(0)).unwrap().votes.get(&ValidatorIndex(index)).unwrap(), Some(&end))
+        };
         assert_eq!([6, 7].map(fate), [Fate::FromElsewhere, Fate::Unconfirmed]);
     }
 
@@ -256,7 +258,9 @@ mod tests {
             peers: 1,
             ..SlotEnd::default()
         };
-        let fate = |index| Fate::of(&ledger.slot(Slot(0)).unwrap().votes[&ValidatorIndex(index)], Some(&end));
+        let fate = |index| {
+            Fate::of(&ledger.slot(Slot(0)).unwrap().votes.get(&ValidatorIndex(index)).unwrap(), Some(&end))
+        };
         assert_eq!([2, 3, 4].map(fate), [Fate::ShownByPeer, Fate::CutAcross, Fate::NotMerged]);
         assert!(!Fate::CutAcross.is_failure());
     }

@@ -7,7 +7,8 @@ use protocol::{ReceiptKind, Refusal};
 use serde::Serialize;
 
 use super::lateness::Lateness;
-use super::record::{LaterBlocks, OwnVote, SlotEnd, SlotRecord, Stage};
+use super::record::{LaterBlocks, SlotEnd, SlotRecord};
+use super::vote::{OwnVote, Stage};
 use crate::meaning::meaning;
 
 /// The short answer.
@@ -320,7 +321,7 @@ impl SlotRecord {
     }
 
     pub(crate) fn fates(&self) -> impl Iterator<Item = Fate> {
-        self.votes.values().map(|vote| self.fate(vote))
+        self.votes.values().map(|vote| self.fate(&vote))
     }
 
     /// The commonest of the fates that `wanted` picks, and how many votes it picks in all.

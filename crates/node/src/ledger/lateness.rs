@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use super::record::{OwnVote, SlotEnd};
+use super::record::SlotEnd;
+use super::vote::OwnVote;
 
 /// What took most of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]

@@ -12,6 +12,8 @@ mod lateness;
 mod record;
 #[cfg(test)]
 mod tests;
+mod vote;
+mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,10 +26,11 @@ use types::{Slot, ValidatorIndex};
 
 pub(crate) use self::fate::{Fate, Outcome, commonest};
 pub(crate) use self::lateness::Delay;
-pub(crate) use self::record::{Confirmation, LaterBlocks, OwnVote, Place, SlotEnd, SlotRecord, Stage};
+pub(crate) use self::record::{LaterBlocks, SlotEnd, SlotRecord};
+pub(crate) use self::vote::{Confirmation, OwnVote, Place, Stage};
 use crate::history::{Best, KEPT_SLOTS};
 
-/// About 20 MB. A node with over 4,000 votes a slot keeps fewer slots.
+/// 10 MB, or 30 if no two fare alike. A node with over 4,000 votes a slot keeps fewer slots.
 const KEPT_VOTES: usize = 256_000;
 /// The next slot and the running one, beside those that have ended.
 const OPEN_SLOTS: usize = 2;
@@ -50,10 +53,10 @@ impl Ledger {
         record.opened = latest + 1;
         // One that ended empty is given again if the clock had only leapt over it.
         record.end.take_if(|end| end.votes == 0);
-        let mut votes: usize = slots.values().map(|record| record.votes.len()).sum();
+        let mut votes: usize = slots.values().map(|record| record.votes.count()).sum();
         while slots.len() > KEPT_SLOTS + OPEN_SLOTS || (votes > KEPT_VOTES && slots.len() > 2 * OPEN_SLOTS) {
             let oldest = slots.iter().min_by_key(|(_, record)| record.opened).map(|(slot, _)| *slot);
-            votes -= oldest.and_then(|slot| slots.remove(&slot)).map_or(0, |record| record.votes.len());
+            votes -= oldest.and_then(|slot| slots.remove(&slot)).map_or(0, |record| record.votes.count());
         }
     }
 
@@ -73,7 +76,7 @@ impl Ledger {
     ) {
         if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
             for (validator, place) in voters {
-                change(record.votes.entry(validator).or_insert(OwnVote { place, ..OwnVote::default() }));
+                record.votes.change(validator, Some(place), &change);
             }
         }
     }
@@ -135,7 +138,7 @@ impl Ledger {
         let stage = Stage::NotSigned(why.clone().into());
         if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
             for validator in validators {
-                record.votes.entry(*validator).and_modify(|vote| vote.reach(stage.clone(), true));
+                record.votes.change(*validator, None, |vote| vote.reach(stage.clone(), true));
             }
         }
     }
@@ -145,8 +148,7 @@ impl Ledger {
         if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
             record
                 .votes
-                .entry(validator)
-                .and_modify(|vote| vote.handed_over = vote.handed_over.max(Some(is_taken)));
+                .change(validator, None, |vote| vote.handed_over = vote.handed_over.max(Some(is_taken)));
         }
     }
 
@@ -156,7 +158,7 @@ impl Ledger {
         let closed = Arc::make_mut(record);
         (closed.end, closed.aggregates) = (Some(end), aggregates);
         let mut clients = self.clients.lock();
-        for (validator, vote) in &record.votes {
+        for (validator, vote) in record.votes.iter() {
             if vote.is_counted() && !vote.is_signers {
                 clients.insert(*validator);
             } else if vote.is_signers || vote.place.is_in(&record.aggregates) {
@@ -175,10 +177,10 @@ impl Ledger {
     ) {
         if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
             record.is_estranged = is_estranged;
-            record
-                .votes
-                .iter_mut()
-                .for_each(|(validator, vote)| vote.may_vote_apart = may_vote_apart(*validator));
+            record.votes.retain(|validator, vote| {
+                vote.may_vote_apart = may_vote_apart(*validator);
+                true
+            });
         }
     }
 
@@ -206,7 +208,7 @@ impl Ledger {
     }
 
     pub(crate) fn oldest_with_votes(&self) -> Option<Slot> {
-        self.slots.lock().iter().find(|(_, record)| !record.votes.is_empty()).map(|(slot, _)| *slot)
+        self.slots.lock().iter().find(|(_, record)| record.votes.count() > 0).map(|(slot, _)| *slot)
     }
 
     /// The block of slot `block` holds these validators' votes. Give blocks in order.
@@ -214,12 +216,13 @@ impl Ledger {
         let mut slots = self.slots.lock();
         let Some(record) = slots.get_mut(&slot).map(Arc::make_mut) else { return };
         for validator in voters {
-            let Some(vote) = record.votes.get_mut(validator) else { continue };
-            vote.block = Some(vote.block.map_or(block, |first| first.min(block)));
-            if matches!(vote.stage, Stage::Due) {
-                // Its client has moved to another node.
-                self.clients.lock().remove(validator);
-            }
+            record.votes.change(*validator, None, |vote| {
+                vote.block = Some(vote.block.map_or(block, |first| first.min(block)));
+                if matches!(vote.stage, Stage::Due) {
+                    // Its client has moved to another node.
+                    self.clients.lock().remove(validator);
+                }
+            });
         }
     }
 
@@ -227,10 +230,10 @@ impl Ledger {
     pub(crate) fn forget_blocks_after(&self, common: Slot) {
         for record in self.slots.lock().values_mut() {
             if record.votes.values().any(|vote| vote.block > Some(common)) {
-                Arc::make_mut(record)
-                    .votes
-                    .values_mut()
-                    .for_each(|vote| _ = vote.block.take_if(|block| *block > common));
+                Arc::make_mut(record).votes.retain(|_, vote| {
+                    vote.block.take_if(|block| *block > common);
+                    true
+                });
             }
         }
     }

@@ -113,7 +113,10 @@ fn a_vote_that_was_not_signed_here_and_came_from_a_peer_is_no_failure() {
     let (value, bits) = (protocol::Value::new(Default::default()), types::Bitlist::from_positions(2, [1]));
     let record =
         ledger.close(Slot(0), HEALTHY, [Best { committee: 3, value, bits, signature: [0; 96] }].into());
-    assert_eq!(validators.map(|it| record.fate(&record.votes[&it]).reason()), ["barred", "from_elsewhere"]);
+    assert_eq!(
+        validators.map(|it| record.fate(&record.votes.get(&it).unwrap()).reason()),
+        ["barred", "from_elsewhere"]
+    );
 }
 
 #[test]
