@@ -14,7 +14,7 @@ Only a complete slot is witnessed. In a partial one the node still asks who vote
 
 **Tests.** `splits/witnessed.rs` in the operator's tests, and `inquiry/closing/tests.rs`.
 
-**Cost** (calculated). 16 to 48 questions a slot and as many answers, of 300 bytes and 50 to 1,200 with 64 committees. The simulator does not count them.
+**Cost** (calculated). 16 to 48 questions a slot and as many answers, of 300 bytes and 50 to 1,200 with 64 committees. The simulator does not count them. A witnessed slot is written to the disk twice.
 A reading just after the end waits a round trip, or up to a second if a peer has just gone. Where votes come in the last quarter, most nodes of a large network now say `false`.
 
 **Left.** A vote that no sampled peer has heard of does not spoil the mark. A peer of the last release shows only that it is in reach.

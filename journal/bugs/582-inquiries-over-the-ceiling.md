@@ -6,7 +6,7 @@
 
 **Cause.** Inquiries had a rate of their own, 20,000 a slot, and answers only a quota for each peer.
 
-**Fix.** Questions, answers and the core's frames are counted together. From half of the ceiling on, a node asks nothing and answers each peer twice a slot. An index beyond the registry starts no inquiry.
+**Fix.** Questions, answers and the core's frames are counted together, and the core's own limits count the inquiries too. From half of the ceiling on, a node asks nothing and answers each peer twice a slot. An index beyond the registry starts no inquiry.
 
 **Test.** `a_silent_roster_is_asked_within_half_of_the_ceiling`.
 

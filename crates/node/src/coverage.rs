@@ -35,7 +35,12 @@ impl Handle {
 
     /// Whether a reply with this mark may say that there are no votes. Before they are due, that is only "none so far".
     pub(crate) fn may_say_none(&self, slot: Slot, witnessed: bool) -> bool {
-        witnessed || self.clock().unix_time() < self.chain().spec().aggregates_due(slot)
+        self.has_begun(slot)
+            && (witnessed || self.clock().unix_time() < self.chain().spec().aggregates_due(slot))
+    }
+
+    pub(crate) fn has_begun(&self, slot: Slot) -> bool {
+        slot <= self.current_slot().unwrap_or_default()
     }
 
     /// [Whatever it holds](Self::held) of a slot. If that has just ended, it waits to hear what its peers hold.

@@ -26,7 +26,7 @@ use crate::datagrams::Tally;
 pub(crate) use crate::gate::Submission;
 use crate::gate::{Gate, Post};
 use crate::history::{Ended, Held, History, Standing, Unchecked};
-use crate::inquiry::{Replies, Subject, Witness};
+use crate::inquiry::{Replies, Signed, Subject, Witness};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
 use crate::signing::SignerHandle;
@@ -79,6 +79,8 @@ pub(crate) enum Request {
     /// The same, for a slot that was prepared before a reorg gave its epoch these committees.
     Reshuffled(Prepared, Arc<Committees>, oneshot::Sender<()>),
     Inquire(Subject, oneshot::Sender<Arc<Replies>>),
+    /// Clients' votes that never got to the core.
+    Refused(Vec<Signed>),
     /// Votes will soon leave for these nodes.
     Call(BTreeSet<NodeId>),
     FeedChanged,
@@ -374,6 +376,16 @@ impl Handle {
         if let Some(own) = self.0.ledger.slot(view.slot).filter(|_| self.node_id().is_none()) {
             let duties = own.votes.iter().map(|(validator, vote)| (*validator, vote.place.committee));
             let _ = self.tell(Request::Call(view.mergers_of(duties)));
+        }
+    }
+
+    /// A vote shows that its key is running, whether or not it can be counted. A name makes no key live, so the signatures
+    /// are not checked.
+    pub(crate) fn name_to_watches(&self, votes: Vec<Signed>) {
+        let now = self.current_slot().unwrap_or_default();
+        votes.iter().for_each(|it| self.0.witness.lock().note_untimely(it.data.slot, now, &it.validators));
+        if !votes.is_empty() {
+            let _ = self.tell(Request::Refused(votes));
         }
     }
 

@@ -31,6 +31,9 @@ pub(super) async fn of_slot(
     }
     let (slot, is_ssz) = (Slot(slot), wants_ssz(&headers));
     let with_proofs = query.only(&["proofs"])?.optional("proofs")?.unwrap_or(false);
+    if !api.node.has_begun(slot) {
+        held_for_chain(&api, slot, None).await?;
+    }
     wait_for_stakes(&api, slot).await?;
     let Some((source, votes)) = api.node.to_certify(slot).await? else {
         return held_for_chain(&api, slot, None).await.and(Err(unknown_stakes(slot)));

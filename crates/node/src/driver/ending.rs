@@ -22,7 +22,7 @@ pub(super) struct Ending {
     pub(super) coverage: Coverage,
     pub(super) reach: Reach,
     pub(super) end: SlotEnd,
-    /// What to add to the slot's file if it is witnessed.
+    /// What to add to the slot's file if it is witnessed. It has all votes again, since the line before it may be lost.
     pub(super) mark: Option<Ended>,
     pub(super) summary: SlotSummary,
 }

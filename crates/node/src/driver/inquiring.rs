@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 
 use chain::PeerId;
 use futures::FutureExt;
-use net::{MAX_PAYLOAD, Quota, Rate};
+use net::{Quota, Rate};
 use protocol::{CommitteeIndex, Peer, Time};
 use rustc_hash::FxHashMap;
 use signer::PeersTime;
@@ -41,7 +41,7 @@ pub(super) struct Inquiries {
     asker: Asker,
     pub(super) closing: Closing,
     relay: Relay,
-    share: Share,
+    pub(super) share: Share,
     /// The core's frames that the share has yet to be told of.
     pub(super) frames: usize,
     /// How many datagrams each peer's questions have caused in this slot.
@@ -141,16 +141,14 @@ impl Inquiries {
                 Inquiry::Answer(bytes) => self.on_answer(from, bytes),
             };
             if let Some((to, inquiry)) = reply {
-                let (Inquiry::Question(bytes) | Inquiry::Answer(bytes)) = &inquiry;
-                let datagrams = bytes.len().div_ceil(MAX_PAYLOAD);
-                self.share.spend(datagrams, steady);
-                *self.caused.entry(from).or_default() += datagrams;
+                *self.caused.entry(from).or_default() += self.share.spend_on(&inquiry, steady);
                 transport.send_inquiry(to, inquiry);
             }
         }
         self.closing.ask(steady, |node, question| {
-            self.share.spend(1, steady);
-            transport.send_inquiry(Peer::Node(node), Inquiry::Question(Route::join(None, question)));
+            let inquiry = Inquiry::Question(Route::join(None, question));
+            self.share.spend_on(&inquiry, steady);
+            transport.send_inquiry(Peer::Node(node), inquiry);
         });
         while let Some((slot, compared)) = self.closing.next_result(steady) {
             publisher.compared(slot, compared);
@@ -159,8 +157,9 @@ impl Inquiries {
             self.asker.next_question(steady, self.share.room(steady), |node| called_by(&self.handle, node))
         {
             let mut send = |to, route| {
-                self.share.spend(1, steady);
-                transport.send_inquiry(to, Inquiry::Question(Route::join(route, &question.encode())))
+                let inquiry = Inquiry::Question(Route::join(route, &question.encode()));
+                self.share.spend_on(&inquiry, steady);
+                transport.send_inquiry(to, inquiry)
             };
             if to == us {
                 // A node that is the whole roster has only its own clock.

@@ -195,11 +195,11 @@ mod tests {
         own.confirmed(&ledger, &view, (0, &seats(0, 3)), (NodeId(9), ReceiptKind::Shown, Time(4000)));
 
         let record = ledger.slot(Slot(0)).unwrap();
-        let entry = |index| &record.votes.get(&ValidatorIndex(index)).unwrap();
+        let entry = |index| record.votes.get(&ValidatorIndex(index)).unwrap();
         assert_eq!(record.votes.iter().count(), 4);
         assert_eq!([1, 2, 3].map(|index| entry(index).confirmation.unwrap().by.0), [7, 9, 8]);
         assert_eq!(
-            [2, 3, 4].map(|index| Fate::of(entry(index), None)),
+            [2, 3, 4].map(|index| Fate::of(&entry(index), None)),
             [Fate::ShownByPeer, Fate::Running, Fate::SignersRefused(Refusal::Overlap)]
         );
 

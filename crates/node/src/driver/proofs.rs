@@ -13,17 +13,24 @@ use bls::{KeySum, Signature};
 use chain::Registry;
 use futures::FutureExt;
 use net::{MAX_SPLIT_PAYLOAD, Quota, Rate};
-use protocol::{Aggregate, FairQueue, Message, Peer, SignatureBytes, SlotView, Time};
+use protocol::{Aggregate, FairQueue, Peer, SignatureBytes, SlotView, Time};
+use rand::seq::SliceRandom;
 use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::{Decode, Encode};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
-use types::{AttestationData, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, NodeId, Slot, Spec, ValidatorIndex};
+
+use crate::inquiry::Signed;
 
 /// A proof costs one pairing, and is lost if one of its datagrams is. Only a single batch makes one longer than this.
 const USUAL_BYTES: usize = 4 * 1198;
-/// No more are begun at one time once so much is made. A doubt lasts long, so what is left out has other turns.
+/// No more are begun for one recipient once so much is made. A doubt lasts long, so what is left out has other turns.
 const BYTES_AT_ONCE: usize = 32 << 10;
+/// How many roster nodes are sent each proof. One that checks it tells all who ask.
+pub(super) const RECIPIENTS: usize = 3;
+/// To how many such groups at one time.
+const LOTS: usize = 8;
 pub(super) const QUEUED_PER_SENDER: usize = 16;
 /// Microseconds of CPU for all senders' proofs together: 2% of a core.
 const CHECKS: Rate = Rate { per_second: 20_000, burst: 40_000 };
@@ -40,6 +47,8 @@ pub(super) struct Outcome {
 pub(super) struct Proofs {
     /// When the running slot's owed votes should all have been confirmed, until then.
     pub(super) due: Option<Time>,
+    /// The own votes that were refused here and have yet to be proved, and how many were taken in this slot.
+    pub(super) refused: (Vec<Signed>, usize),
     pub(super) waiting: FairQueue<Vec<u8>>,
     pub(super) checking: Option<(Peer, Slot, JoinHandle<Outcome>)>,
     spent: Quota,
@@ -52,8 +61,8 @@ pub(super) struct Proofs {
 
 impl Proofs {
     pub(super) fn new() -> Self {
-        let (due, waiting, checking, spent, rest, last_ended, proven) = Default::default();
-        Self { due, waiting, checking, spent, began: Instant::now(), rest, last_ended, proven }
+        let (due, refused, waiting, checking, spent, rest, last_ended, proven) = Default::default();
+        Self { due, refused, waiting, checking, spent, began: Instant::now(), rest, last_ended, proven }
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
@@ -88,23 +97,33 @@ pub(super) fn voters<'a>(
 }
 
 /// Each original stays as it is, since a sum of them would be another forward with no new vote (promise 2).
-pub(super) fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
-    let mut proofs: Vec<Vec<u8>> = Vec::new();
-    for original in originals {
-        let Some(members) = view.committee(original.committee) else { continue };
-        let validators = original.seats.iter().filter_map(|seat| members.validators().get(seat.index()));
-        let indices = Vec::from_iter(validators.flat_map(|it| it.0.to_be_bytes()));
+/// It takes as many as one recipient is sent at a time.
+pub(super) fn encode(originals: impl IntoIterator<Item = Signed>) -> Vec<Vec<u8>> {
+    let (mut proofs, mut originals) = (Vec::<Vec<u8>>::new(), originals.into_iter());
+    while proofs.iter().map(Vec::len).sum::<usize>() < BYTES_AT_ONCE
+        && let Some(original) = originals.next()
+    {
+        let indices = Vec::from_iter(original.validators.iter().flat_map(|it| it.0.to_be_bytes()));
         let entry = [&original.signature[..], &((indices.len() / 4) as u16).to_be_bytes(), &indices].concat();
-        let value = original.value.data.as_ssz_bytes();
-        let is_full = proofs.iter().map(Vec::len).sum::<usize>() >= BYTES_AT_ONCE;
+        let value = original.data.as_ssz_bytes();
         match proofs.iter_mut().find(|it| it.starts_with(&value) && it.len() + entry.len() <= USUAL_BYTES) {
             Some(proof) => proof.extend(entry),
-            None if is_full => break,
             None if value.len() + entry.len() > MAX_SPLIT_PAYLOAD => {}
             None => proofs.push([value, entry].concat()),
         }
     }
     proofs
+}
+
+/// Gives `send` proofs for the first few of these nodes, and of what those have no room for, for the next few.
+pub(super) fn deal(mut originals: Vec<Signed>, nodes: &[NodeId], mut send: impl FnMut(NodeId, &[u8])) {
+    originals.shuffle(&mut rand::rng());
+    let mut originals = originals.into_iter();
+    for recipients in nodes.chunks(RECIPIENTS).take(LOTS) {
+        for proof in encode(&mut originals) {
+            recipients.iter().for_each(|node| send(*node, &proof));
+        }
+    }
 }
 
 pub(super) struct Proof {
@@ -178,8 +197,8 @@ impl Proof {
 mod tests {
     use bls::SecretKey;
     use chain::{KeyTable, Validators};
-    use protocol::{Form, Homes, Shape, Topology, Value};
-    use types::{NodeId, Seat, Seats};
+    use protocol::{Form, Homes, Message, Shape, Topology, Value};
+    use types::{Seat, Seats};
 
     use super::*;
 
@@ -191,6 +210,31 @@ mod tests {
         let homes = Arc::new(Homes::new(topology.into(), vec![None; MEMBERS as usize]));
         let members = Vec::from_iter(ValidatorIndex::all(MEMBERS));
         Arc::new(SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [members]))
+    }
+
+    fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
+        super::encode(originals.iter().filter_map(|it| Signed::of(view, it)))
+    }
+
+    #[test]
+    #[should_panic(expected = "no proof holds the batch")]
+    fn known_issue_93_a_batch_of_ten_thousand_keys_is_proved() {
+        let batch = Signed {
+            data: Default::default(),
+            signature: [0; 96],
+            validators: ValidatorIndex::all(10_000).collect(),
+        };
+        assert!(!super::encode([batch]).is_empty(), "no proof holds the batch");
+    }
+
+    #[test]
+    fn singles_that_one_node_has_no_room_for_are_proved_to_others() {
+        let single = |it| Signed { data: Default::default(), signature: [0; 96], validators: vec![it] };
+        let (nodes, mut proved) = (Vec::from_iter((0..30).map(NodeId)), FxHashSet::default());
+        deal(ValidatorIndex::all(2000).map(single).collect(), &nodes, |_, it| {
+            proved.extend(Proof::decode(it).unwrap().new)
+        });
+        assert_eq!(proved.len(), 2000);
     }
 
     fn original(index: u64, seats: std::ops::Range<u16>, signature: Signature) -> Arc<Message> {

@@ -41,6 +41,8 @@ struct Running {
     unchecked: BTreeMap<CommitteeIndex, Seats>,
     /// Those, and all others that roster peers have sent. A sum that partly overlaps another may never be counted.
     sent: BTreeMap<CommitteeIndex, Seats>,
+    /// What `sent` was at the deadline, if more has come since.
+    sent_in_time: Option<Voters>,
     /// Those that came in such a sum.
     crossed: BTreeMap<CommitteeIndex, Seats>,
     /// Own votes that a peer has shown that it counts, and guests' votes.
@@ -185,8 +187,9 @@ impl Publisher {
         !self.awaiting_verdict.is_empty()
     }
 
-    pub(super) fn verdict(&mut self, ticket: Ticket, verdict: &Verdict) {
-        let Some(submitted) = self.awaiting_verdict.remove(&ticket) else { return };
+    /// Gives the message if it was refused, and not for being false.
+    pub(super) fn verdict(&mut self, ticket: Ticket, verdict: &Verdict) -> Option<Arc<Message>> {
+        let submitted = self.awaiting_verdict.remove(&ticket)?;
         let message = &submitted.message;
         if submitted.by_signer
             && !self.running.contains_key(&message.slot())
@@ -209,6 +212,7 @@ impl Publisher {
         if let Some(view) = self.handle.view(message.slot()) {
             self.own_votes.judged(&self.handle.0.ledger, &view, &submitted, refused);
         }
+        refused.filter(|(why, _)| !why.convicts()).map(|_| message.clone())
     }
 
     pub(super) fn receipt(&mut self, now: Time, receipt: &Receipt) {
@@ -330,9 +334,18 @@ impl Publisher {
         let Some((running, view)) = self.running.get(&slot).zip(self.handle.view(slot)) else {
             return Unchecked::default();
         };
+        // From the deadline on, it should have counted all that peers had sent by then.
+        let mut overdue = Voters::new();
+        if view.two_thirds() <= self.handle.now() {
+            overdue.clone_from(running.sent_in_time.as_ref().unwrap_or(&running.sent));
+            overdue.retain(|index, _| committees.contains(index));
+        }
+        let is_behind = count(&only_unchecked(&overdue, &seats_in(counted))) > 0;
         let voted = if running.unchecked.is_empty() { Voters::new() } else { seats_in(&all(&view)) };
+        let coverage =
+            running.coverage(&voted).min(if is_behind { Coverage::Partial } else { Coverage::Complete });
         Unchecked::new(&view, running.sent.iter().filter(|(index, _)| committees.contains(index)), counted)
-            .leaving(running.coverage(&voted))
+            .leaving(coverage)
     }
 
     pub(super) fn split(&self, committee: CommitteeIndex, value: Arc<Value>, seats: Seats) {
@@ -387,6 +400,11 @@ impl Publisher {
         if let Event::Arrived { from: Source::Peer(Peer::Node(_)), message } = event
             && let Some(running) = self.running.get_mut(&message.slot())
         {
+            if running.sent_in_time.is_none()
+                && self.handle.chain().spec().aggregates_due(message.slot()) < now.since(Time(0))
+            {
+                running.sent_in_time = Some(running.sent.clone());
+            }
             running.sent.entry(message.committee).or_default().add(&message.seats);
         }
         let metrics = self.handle.metrics();
@@ -522,7 +540,7 @@ impl Publisher {
         if let Some(ended) = reconciled {
             self.handle.recent().keep_slot(view.slot, ended);
         } else if attended.is_final && !may_be_to_come {
-            mark = Some(Ended { aggregates: Arc::default(), committees, is_witnessed: true });
+            mark = Some(Ended { aggregates: aggregates.clone(), committees, is_witnessed: true });
             let ended = Ended { aggregates: aggregates.clone(), committees, is_witnessed: false };
             self.handle.recent().keep_slot(view.slot, ended);
         } else {

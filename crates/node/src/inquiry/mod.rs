@@ -14,6 +14,7 @@ pub(crate) mod closing;
 pub(crate) mod relay;
 mod replies;
 mod share;
+mod signed;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -22,5 +23,6 @@ mod witness;
 pub(crate) use asker::{Ask, Asker, Subject};
 pub(crate) use replies::{Demand, Doubt, Replies};
 pub(crate) use share::{Room, Share};
+pub(crate) use signed::Signed;
 pub(crate) use wire::{Answer, Question, Route};
 pub(crate) use witness::{Witness, sure_uptime};

@@ -3,6 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use net::Inquiry;
+
+/// The bytes of an answer that one datagram holds, and those that it adds.
+const PIECE: usize = 1198;
+const HEADER: usize = 34;
 /// The ceiling of a node with no votes and no roster, as `docs/timing.md` gives it.
 const LEAST_CEILING: usize = 12_288;
 /// A slot's length is counted in so many parts.
@@ -22,13 +27,28 @@ pub(crate) struct Share {
     slot: Duration,
     /// The roster's size, by which the ceiling grows.
     pub(crate) nodes: usize,
+    /// The inquiries' datagrams and bytes that the core has yet to be told of.
+    pub(crate) beside_the_core: (usize, usize),
     /// Oldest first: when each part ends, and what was sent in it.
     parts: VecDeque<(Duration, usize)>,
 }
 
 impl Share {
     pub(crate) fn new(slot: Duration) -> Self {
-        Self { slot, nodes: 0, parts: VecDeque::new() }
+        Self { slot, nodes: 0, beside_the_core: (0, 0), parts: VecDeque::new() }
+    }
+
+    /// Counts a question or an answer, and gives its datagrams.
+    pub(crate) fn spend_on(
+        &mut self,
+        (Inquiry::Question(bytes) | Inquiry::Answer(bytes)): &Inquiry,
+        now: Duration,
+    ) -> usize {
+        let datagrams = bytes.len().div_ceil(PIECE);
+        self.spend(datagrams, now);
+        self.beside_the_core.0 += datagrams;
+        self.beside_the_core.1 += bytes.len() + datagrams * HEADER;
+        datagrams
     }
 
     pub(crate) fn spend(&mut self, datagrams: usize, now: Duration) {

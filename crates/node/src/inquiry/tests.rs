@@ -352,3 +352,11 @@ fn what_a_later_release_adds_to_a_question_or_an_answer_is_passed_over() {
         assert_eq!(Answer::decode(&bytes), Some(answer));
     }
 }
+
+#[test]
+#[should_panic(expected = "one node's bare word holds the key up")]
+fn known_issue_588_a_roster_node_that_names_every_key_holds_up_none() {
+    let mut net = Network::new(10, 0);
+    net.vote(9, 0..VALIDATORS);
+    assert!(clear(&net.ask(), 7, 0).is_ok(), "one node's bare word holds the key up");
+}

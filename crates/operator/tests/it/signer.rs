@@ -48,7 +48,8 @@ pub(crate) fn held(net: &Testnet, node: usize, slot: u64) -> Option<u32> {
         serde_json::from_str(&net.get(node, &format!("/sealcast/v1/aggregates/{slot}"))?.1).ok()?;
     let count =
         |best: &Value| serde_json::from_value::<Bitlist>(best["aggregation_bits"].clone()).unwrap().count();
-    if reply["code"] == 503 && reply["witnessed"] == false {
+    let is_prepared = reply["message"].as_str().is_some_and(|it| it.contains("about to begin"));
+    if is_prepared || (reply["code"] == 503 && reply["witnessed"] == false) {
         return Some(0);
     }
     Some(reply["data"].as_array()?.iter().map(count).sum::<usize>() as u32)

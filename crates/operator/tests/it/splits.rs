@@ -652,9 +652,13 @@ fn no_node_denies_a_vote_on_the_fork_of_a_node_that_it_never_deals_with() {
 
 /// The test plays a builder that is cut off from the roster. Its share lets only validator 0's vote through.
 #[test]
-fn a_builder_that_is_given_votes_by_a_fellow_denies_none_in_that_slot() {
+fn a_builder_that_is_given_votes_by_a_fellow_denies_none_of_their_operators_in_that_slot() {
     let mut net =
         without_keys(Shape { nodes: 1, builders: 1, validators: 8, committees: 1, ..Shape::default() });
+    // The first four have no operator on record.
+    net.network.registry.operators =
+        vec![chain::OperatorRun { first: ValidatorIndex(4), count: 4, node: NodeId(0) }];
+    net.network.save(&net.configs[0].network).unwrap();
     let (identity, file, address) = (Identity::generate(), net.path("builder.key"), free_address());
     identity::save(&identity, net.configs[1].identity.insert(file)).unwrap();
     (net.configs[1].listen, net.configs[1].guests.meet_others) = (Some(address), true);
@@ -665,7 +669,8 @@ fn a_builder_that_is_given_votes_by_a_fellow_denies_none_in_that_slot() {
     let mut socket = net::Socket::bind(([127, 0, 0, 1], 0).into(), config, Default::default()).unwrap();
     let key = net::PublicKey(identity::public_key(&identity::peer_id(&identity)).unwrap());
     socket.set_roster(&[net::Contact { node: NodeId(0), key, address: Some(address.to_string()) }]).unwrap();
-    for _ in 0..3 {
+    let mut plain = 0;
+    wait_for("plain answers for another operator's key", || {
         let slot = wait_for("a slot in which it has counted that vote", || {
             let (spec, slot) = (&net.network.spec, Slot(net.slot()));
             let data = net.network.development.value(spec, slot, 0);
@@ -680,6 +685,8 @@ fn a_builder_that_is_given_votes_by_a_fellow_denies_none_in_that_slot() {
             (held(&net, 1, slot.0) == Some(1)).then_some(slot.0)
         });
         assert_eq!(has_voted(&net, slot, 1), [None; 3], "it took a fellow's first votes for all");
-    }
+        plain += u32::from(has_voted(&net, slot, 4) == [Some(false); 3]);
+        (plain == 3).then_some(())
+    });
     wait_for_a_plain_no(&net, 1);
 }

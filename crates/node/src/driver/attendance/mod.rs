@@ -77,6 +77,8 @@ struct Sight {
     behind: Option<Instant>,
     missed_deadline: bool,
     has_gap: bool,
+    /// How long it has stood still from one third on, in stalls of any length.
+    lost: Duration,
     value_at: Option<Time>,
     heard: Option<Time>,
     /// Since when it has heard peers with no long silence, and has not been away.
@@ -142,6 +144,11 @@ impl Attendance {
         if gap > sleep + patience(self.slot_length) {
             self.slots.values_mut().for_each(|sight| sight.was_away(last.time, now));
         }
+        if gap > sleep + SHORTEST_STALL / 2 {
+            for Sight { view, lost, .. } in self.slots.values_mut() {
+                *lost += (gap - sleep).min(now.time.since(view.third()));
+            }
+        }
         // A shorter stall is made up for afterwards, unless the slot is over by then.
         if gap > sleep + (self.slot_length / 20).max(SHORTEST_STALL) {
             for Sight { view, has_gap, .. } in self.slots.values_mut() {
@@ -188,6 +195,7 @@ impl Attendance {
             behind: None,
             missed_deadline: false,
             has_gap: false,
+            lost: Duration::ZERO,
             value_at: None,
             heard: None,
             in_touch_since: None,
@@ -284,7 +292,7 @@ impl Attendance {
         // Peers may have nothing to say from one slot's end until the next one's third.
         let silence = self.slot_length / 3 + longest_silence(self.slot_length);
         let is_in_touch = is_alone || (self.has_heard_within(silence) && !sight.is_silent_until(now));
-        let was_there = !sight.began_in_it && !sight.has_gap;
+        let was_there = !sight.began_in_it && !sight.has_gap && sight.lost <= patience(self.slot_length);
         was_there && is_in_touch && (sight.had_value() || now < sight.view.third())
     }
 

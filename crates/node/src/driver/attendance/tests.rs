@@ -280,3 +280,12 @@ fn a_lone_node_does_not_witness_the_running_slot_if_it_began_in_it() {
         [true, false]
     );
 }
+
+#[test]
+fn short_stalls_add_up_in_a_running_slot() {
+    let mut story = Story::begun(-1000);
+    story.runs_until(1500);
+    let marks = [1940, 2430]
+        .map(|ms| story.stands_still_until(ms).runs_until(ms + 1).attendance.is_witnessing(false));
+    assert_eq!(marks, [true, false]);
+}

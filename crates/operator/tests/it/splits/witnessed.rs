@@ -150,3 +150,30 @@ fn a_silent_operators_keys_are_not_called_idle_in_a_running_epoch_once_their_dut
     });
     assert_eq!(of_node_0, 503);
 }
+
+#[test]
+fn a_slot_that_has_not_begun_is_not_called_empty() {
+    let net = idle(2, 2000);
+    let statuses = wait_for("replies before the slot", || {
+        let slot = net.slot() + 1;
+        wait_until(&net, slot - 1, 0.8);
+        let statuses = ["aggregates", "attestations", "certificates"]
+            .map(|it| get(&net, &format!("/sealcast/v1/{it}/{slot}")).0);
+        (net.slot() < slot).then_some(statuses)
+    });
+    assert_eq!(statuses, [404; 3]);
+}
+
+#[test]
+fn a_vote_that_a_node_off_the_roster_refuses_as_late_is_not_denied() {
+    let mut net = without_keys(Shape { nodes: 2, builders: 1, validators: 8, committees: 1, slot_ms: 2000 });
+    (0..3).for_each(|node| net.start(node));
+    net.wait_until_ready(2);
+    wait_for("a doubt of that key alone", || {
+        let slot = net.slot();
+        net.wait_for_slot(slot + 1);
+        assert_eq!(post_vote(&net, 2, 0, slot)?.0, 400);
+        wait_until(&net, slot + 1, 0.5);
+        ([0, 1].map(|it| has_voted(&net, slot, it)) == [[None; 3], [Some(false); 3]]).then_some(())
+    });
+}

@@ -1,0 +1,15 @@
+# 585. A vote that a node off the roster refused was denied everywhere else
+
+**Found by** a model that tested the core.
+
+**How it showed.** A client posted a valid vote to a member 60 ms after its slot. Every roster node then called the key not live, which lets a second signer start.
+
+**Cause.** The member noted the name, but nobody asks a member, and it proved only votes that it had counted.
+
+**Fix.** It also [proves](../../docs/datagrams.md#proofs) those that its API or its core refuses, at once. And what three roster nodes have no room for now goes to the next three, up to about 2,600 singles in place of 330.
+
+**Tests.** `a_vote_that_a_node_off_the_roster_refuses_as_late_is_not_denied` and `singles_that_one_node_has_no_room_for_are_proved_to_others`.
+
+**Cost.** Such a key is in doubt until a vote of it is counted, or for 64 slots at least. A client's false signature spoils the proof that it is in.
+
+**Left.** A vote that comes over a slot late is not proved, since anyone can repeat an old one. Nor is a batch of over 9,500 keys: `known_issue_93_a_batch_of_ten_thousand_keys_is_proved`.
