@@ -10,7 +10,7 @@ when the next slot's quorum came first; and, with no end of the stream, for a re
 **Fix.** It has three. The stream stops at a slot that has not ended, that the disk may still hold, or whose stakes the chain may still tell. Each quorum that is found is written down, and is sent from there once its stakes are gone.
 Beside a beacon chain the node goes on weighing for 64 slots after its last subscriber. A stream whose next slot is no longer kept ends.
 
-**Tests.** `a_reader_does_not_go_past_a_slot_that_a_slow_disk_may_still_hold`, `a_reader_does_not_go_past_a_running_slot` and `a_quorum_is_told_again_when_the_chain_no_longer_has_its_epoch`. The end of a slow reader's stream was checked only by the tester's script, which takes two minutes.
+**Tests.** `interop/test_quorum_stream.py`, `a_reader_does_not_go_past_a_slot_that_a_slow_disk_may_still_hold`, `a_reader_does_not_go_past_a_running_slot` and `a_quorum_is_told_again_when_the_chain_no_longer_has_its_epoch`. The end of a slow reader's stream was checked only by the tester's script, which takes two minutes.
 
 **Cost.** A quorum that comes early waits for the slot before it to end, if that has none. While a slot's balances cannot be read the stream waits, until the end of the next epoch at most. Balances are read for 64 more slots.
 
