@@ -12,6 +12,8 @@ Beside a beacon chain the node goes on weighing for 64 slots after its last subs
 
 **Tests.** `interop/test_quorum_stream.py`, `a_reader_does_not_go_past_a_slot_that_a_slow_disk_may_still_hold`, `a_reader_does_not_go_past_a_running_slot` and `a_quorum_is_told_again_when_the_chain_no_longer_has_its_epoch`. The end of a slow reader's stream was checked only by the tester's script, which takes two minutes.
 
+**What failed.** The first form waited for the disk without end. A tester showed that one which hung at a start then kept all new quorums from a subscriber that came back. It now has 10 s (`a_disk_that_hangs_at_a_start_keeps_new_quorums_from_a_reader_only_for_a_while`).
+
 **Cost.** A quorum that comes early waits for the slot before it to end, if that has none. While a slot's balances cannot be read the stream waits, until the end of the next epoch at most. Balances are read for 64 more slots.
 
 **What stays.** A slot from before a beacon chain's previous epoch, which this node never weighed, is passed over. Ending the stream there would keep `EventSource` reconnecting, always 64 slots behind.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use futures::future::join;
 use protocol::{Origin, Refusal, SlotView, Verdict};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
@@ -21,6 +22,8 @@ const TRY_EVERY: Duration = Duration::from_millis(20);
 const AT_ONCE: usize = 4096;
 /// How long a disk that hangs at a start keeps the node from taking any vote. Nothing is owed for twice as long.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it holds up a reader of quorums that has missed some.
+const QUORUMS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Serves again what they had served, and submits the votes that they kept, each when its slot runs. The node has not
 /// caught up, and takes no new vote, before it has done so for the running slot, unless the chain keeps it waiting.
@@ -32,9 +35,13 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     let left = match timeout(READ_PATIENCE, &mut left).await {
         Ok(left) => left,
         Err(_) => {
+            let give_up = async {
+                sleep(QUORUMS_PATIENCE - READ_PATIENCE).await;
+                node.0.weighing.give_up_restoring();
+            };
             tokio::select! {
                 left = &mut left => left,
-                () = hold.through(last_shared) => left.await,
+                _ = join(hold.through(last_shared), give_up) => left.await,
             }
         }
     };

@@ -123,7 +123,8 @@ impl Handle {
     fn may_grow(&self, slot: Slot) -> bool {
         let now = self.current_slot().unwrap_or_default();
         let is_running = self.view(slot).is_some() && self.0.history.lock().get(slot).is_none();
-        slot >= now || is_running || self.may_be_unread(slot)
+        let awaits_the_disk = !self.0.weighing.found.lock().is_given_up;
+        slot >= now || is_running || (awaits_the_disk && self.may_be_unread(slot))
     }
 
     fn may_be_unread(&self, slot: Slot) -> bool {

@@ -40,6 +40,8 @@ pub(super) struct Found {
     pub(super) quorums: VecDeque<KeptQuorum>,
     /// Whether what earlier lives have left is back.
     pub(super) is_restored: bool,
+    /// Whether readers go on without that.
+    pub(super) is_given_up: bool,
 }
 
 impl Weighing {
@@ -47,6 +49,11 @@ impl Weighing {
         let runtime = runtime::Handle::try_current().ok();
         let (tallies, found, follows_until, unverified, verifying, validator_set) = Default::default();
         Self { runtime, tallies, found, follows_until, unverified, verifying, validator_set }
+    }
+
+    /// The disk hangs, and must not keep new quorums from readers.
+    pub(crate) fn give_up_restoring(&self) {
+        self.found.lock().is_given_up = true;
     }
 
     /// Takes the quorums of earlier lives, once their aggregates are in the history.

@@ -165,3 +165,14 @@ async fn a_reader_does_not_go_past_a_running_slot() {
     hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..2)]);
     assert_eq!(node.look_or_wait(slot).await.unwrap().data.slot, slot);
 }
+
+#[tokio::test]
+#[ignore = "long"]
+async fn a_disk_that_hangs_at_a_start_keeps_new_quorums_from_a_reader_only_for_a_while() {
+    let (_folder, node, slot) = node_that_reads_its_disk();
+    let (_never_read, left) = tokio::sync::oneshot::channel();
+    tokio::spawn(crate::restore::run(node.clone(), left));
+    hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
+    let told = async { while node.look_or_wait(slot).await.is_none() {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), told).await.unwrap();
+}
