@@ -17,8 +17,8 @@ use std::time::Duration;
 use bls::SecretKey;
 use futures::StreamExt;
 use signer::{
-    CommitteeAggregate, Duty, Key, Membership, Monotonic, Options, PeersTime, Progress, Signer, credentials,
-    manager,
+    Backing, CommitteeAggregate, Duty, Key, Membership, Monotonic, Options, PeersClocks, PeersTime, Progress,
+    Signer, credentials, manager,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
