@@ -12,6 +12,6 @@
 
 Asking for a new credential at every `key_in_use` was the simpler option. Two nodes with one key would then take the place from each other in every slot.
 
-**Tests.** The last tests in `crates/operator/tests/it/members.rs`.
+**Tests.** The last tests in `crates/operator/tests/it/members.rs` show the first three rows. The last two were checked only with the testers' scripts.
 
 **Cost.** One more check of a signature at each roster node when a signer connects, and one in each slot for a member's last two epochs if all its keys exit. A signer with many keys and no active one signs up to ten credentials a second.
