@@ -9,6 +9,8 @@
 
 mod a812170d;
 
+mod fed;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::path::Path;
