@@ -12,6 +12,8 @@ Only a complete slot is witnessed. In a partial one the node still asks who vote
 
 **Why three values.** With two, a large network's last votes would leave no slot in which a watch could count, or else the mark would be wrong in all of them.
 
+**What failed.** A model that tested the first version found two new wrong answers. The mark was saved in a line with no votes, which damage could leave alone. And a peer that had just restarted answered as if it agreed.
+
 **Tests.** `splits/witnessed.rs` in the operator's tests, and `inquiry/closing/tests.rs`.
 
 **Cost** (calculated). 16 to 48 questions a slot and as many answers, of 300 bytes and 50 to 1,200 with 64 committees. The simulator does not count them. A witnessed slot is written to the disk twice.

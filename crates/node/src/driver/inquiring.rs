@@ -169,7 +169,8 @@ impl Inquiries {
                 continue;
             }
             send(to, None);
-            if let (Peer::Node(asker), Peer::Node(witness)) = (us, to) {
+            if let Peer::Node(witness) = to {
+                let asker = node.node_id().unwrap_or(Route::GUEST);
                 relays.into_iter().for_each(|relay| send(Peer::Node(relay), Some(Route { asker, witness })));
             }
         }
@@ -189,11 +190,13 @@ impl Inquiries {
             return None;
         }
         // Only roster nodes relay, and two builders have nothing to ask each other.
-        if matches!(from, Peer::Guest(_)) && (route.is_some() || us == OWN_GUEST) {
+        if matches!(from, Peer::Guest(_))
+            && (us == OWN_GUEST || route.is_some_and(|it| Peer::Node(it.witness) == us))
+        {
             return None;
         }
         if let Some(route) = route.filter(|route| Peer::Node(route.witness) != us) {
-            let passes = from == Peer::Node(route.asker) && self.relay.passes_question(route, now);
+            let passes = self.relay.passes_question(from, route, now);
             return passes.then_some((Peer::Node(route.witness), Inquiry::Question(bytes)));
         }
         let quota =
@@ -217,9 +220,9 @@ impl Inquiries {
     fn on_answer(&mut self, from: Peer, bytes: Vec<u8>) -> Option<(Peer, Inquiry)> {
         let (witness, answer) = match Route::split(&bytes)? {
             (None, answer) => (from, answer),
-            (Some(route), _) if Peer::Node(route.asker) != self.own_name() => {
-                let passes = from == Peer::Node(route.witness) && self.relay.passes_answer(route);
-                return passes.then_some((Peer::Node(route.asker), Inquiry::Answer(bytes)));
+            (Some(route), _) if route.asker != self.handle.node_id().unwrap_or(Route::GUEST) => {
+                let asker = self.relay.asker_of(Some(route).filter(|it| from == Peer::Node(it.witness))?)?;
+                return Some((asker, Inquiry::Answer(bytes)));
             }
             (Some(Route { witness, .. }), signed) => {
                 let (now, quota) = (self.began.elapsed(), self.spent.entry(from).or_default());
@@ -252,7 +255,7 @@ impl Inquiries {
 
 /// The first of a node's row for some committee, and then of any row. It brings its votes to those that it can reach.
 fn called_by(handle: &Handle, node: NodeId) -> Vec<NodeId> {
-    let (Some(us), Some(view)) = (handle.node_id(), handle.0.views.borrow().last().cloned()) else {
+    let (us, Some(view)) = (handle.node_id(), handle.0.views.borrow().last().cloned()) else {
         return Vec::new();
     };
     let (topology, committee) = (view.topology(), rand::random_range(0..view.committees.len().max(1)));
@@ -260,7 +263,7 @@ fn called_by(handle: &Handle, node: NodeId) -> Vec<NodeId> {
         topology.row_of(node).into_iter().flat_map(|row| topology.ranking(row, committee as CommitteeIndex));
     let mut nodes = Vec::new();
     for other in row.chain(topology.rows().iter().flatten().copied()).take(CANDIDATES) {
-        nodes.extend((other != us && !nodes.contains(&other)).then_some(other));
+        nodes.extend((Some(other) != us && !nodes.contains(&other)).then_some(other));
     }
     nodes
 }

@@ -7,37 +7,48 @@ use std::time::Duration;
 
 use libp2p_identity::{PeerId, ed25519};
 use net::{Quota, Rate};
+use protocol::Peer;
 use types::Spec;
 
 use super::wire::Route;
 use crate::identity::{self, Identity};
 
-/// Questions that are passed on, for all askers together. That is half of the least that a peer takes from us.
+/// Questions that are passed on, for all roster nodes together. That is half of the least that a peer takes from us.
 const PASSED_ON: Rate = Rate { per_second: 64, burst: 128 };
+/// The same for all guests, so that they take nothing from the roster.
+const PASSED_ON_FOR_GUESTS: Rate = Rate { per_second: 16, burst: 32 };
 /// As many as can be passed on in two seconds.
-const AWAITED: usize = 256;
+const AWAITED: usize = 320;
 const SIGNATURE_BYTES: usize = 64;
 
 /// What a node passes on for others.
 #[derive(Default)]
 pub(crate) struct Relay {
     spent: Quota,
+    spent_on_guests: Quota,
     /// Newest first. Each lets one answer through, so nobody can have us send to a node that has not asked.
-    awaited: VecDeque<Route>,
+    awaited: VecDeque<(Route, Peer)>,
 }
 
 impl Relay {
-    pub(crate) fn passes_question(&mut self, route: Route, now: Duration) -> bool {
-        let has_room = self.spent.spend(PASSED_ON, 1, now);
+    pub(crate) fn passes_question(&mut self, from: Peer, route: Route, now: Duration) -> bool {
+        let has_room = match from {
+            Peer::Node(node) => route.asker == node && self.spent.spend(PASSED_ON, 1, now),
+            Peer::Guest(_) => {
+                route.asker == Route::GUEST && self.spent_on_guests.spend(PASSED_ON_FOR_GUESTS, 1, now)
+            }
+        };
         if has_room {
             self.awaited.truncate(AWAITED - 1);
-            self.awaited.push_front(route);
+            self.awaited.push_front((route, from));
         }
         has_room
     }
 
-    pub(crate) fn passes_answer(&mut self, route: Route) -> bool {
-        self.awaited.iter().position(|it| *it == route).and_then(|at| self.awaited.remove(at)).is_some()
+    /// To whom an answer is to be passed, if anybody awaits it.
+    pub(crate) fn asker_of(&mut self, route: Route) -> Option<Peer> {
+        let at = self.awaited.iter().position(|(it, _)| *it == route)?;
+        self.awaited.remove(at).map(|(_, asker)| asker)
     }
 }
 

@@ -255,9 +255,16 @@ fn a_relay_can_neither_alter_an_answer_nor_give_one_of_its_own_or_of_another_cha
 #[test]
 fn a_relay_passes_on_few_questions_and_one_answer_for_each() {
     let (mut relay, route) = (relay::Relay::default(), Route { asker: NodeId(0), witness: NodeId(1) });
-    assert_eq!((0..1000).filter(|_| relay.passes_question(route, Duration::ZERO)).count(), 128);
-    assert!(!relay.passes_answer(Route { asker: NodeId(2), ..route }));
-    assert_eq!((0..1000).filter(|_| relay.passes_answer(route)).count(), 128);
+    assert_eq!(
+        (0..1000).filter(|_| relay.passes_question(Peer::Node(route.asker), route, Duration::ZERO)).count(),
+        128
+    );
+    assert!(relay.asker_of(Route { asker: NodeId(2), ..route }).is_none());
+    assert_eq!((0..1000).filter(|_| relay.asker_of(route).is_some()).count(), 128);
+    let (guest, of_a_guest) = (Peer::Guest(7), Route { asker: Route::GUEST, ..route });
+    assert!(!relay.passes_question(guest, route, Duration::ZERO));
+    assert_eq!((0..1000).filter(|_| relay.passes_question(guest, of_a_guest, Duration::ZERO)).count(), 32);
+    assert_eq!(relay.asker_of(of_a_guest), Some(guest));
 }
 
 #[test]

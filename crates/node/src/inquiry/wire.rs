@@ -17,6 +17,9 @@ pub(crate) struct Route {
 }
 
 impl Route {
+    /// The asker, if it is off the roster. Its relay knows which guest that is.
+    pub(crate) const GUEST: NodeId = NodeId(NO_NODE);
+
     /// Puts a route before a message, or the byte that says that it has none.
     pub(crate) fn join(route: Option<Self>, message: &[u8]) -> Vec<u8> {
         match route {

@@ -141,18 +141,17 @@ impl Closing {
         }
     }
 
-    /// To a question about a `slot` that is over here. If this node did not run it, it shows no votes.
+    /// To a question about a `slot` that is over here. If this life did not run it, an earlier one may have had any vote.
     pub(crate) fn answer(&self, slot: Slot, question: &[u8]) -> Vec<u8> {
+        let Some(Tally { seats, marks, .. }) = self.tallies.iter().map(|it| &**it).find(|it| it.slot == slot)
+        else {
+            return wire::encode_answer(slot, true, std::iter::empty());
+        };
         let mut differing = Vec::new();
-        if let Some(Tally { seats, marks, .. }) =
-            self.tallies.iter().map(|it| &**it).find(|it| it.slot == slot)
+        for (((ours, theirs), seats), index) in marks.iter().zip(wire::marks_in(question)).zip(seats).zip(0..)
         {
-            for (((ours, theirs), seats), index) in
-                marks.iter().zip(wire::marks_in(question)).zip(seats).zip(0..)
-            {
-                let excess = i32::from(ours.count) - i32::from(theirs.count);
-                differing.extend((*ours != theirs).then_some((excess, (index, seats))));
-            }
+            let excess = i32::from(ours.count) - i32::from(theirs.count);
+            differing.extend((*ours != theirs).then_some((excess, (index, seats))));
         }
         differing.sort_by_key(|(excess, _)| Reverse(*excess));
         let has_more = differing.first().is_some_and(|(excess, _)| *excess >= 0);

@@ -80,6 +80,12 @@ fn votes_that_a_peer_lacks_hide_none_of_its_own_and_a_long_list_is_cut_to_one_da
 }
 
 #[test]
+fn a_peer_that_has_restarted_since_the_slot_does_not_agree() {
+    let answer = |_, question: &[u8]| Some(Closing::default().answer(Slot(0), question));
+    assert!(compare(&view(2), &voters(0, 0..8), answer).0.has_more);
+}
+
+#[test]
 fn the_nodes_own_row_does_not_speak_for_the_others() {
     let view = view(256);
     let (peer, row_of) = (holding(&view, &Voters::new()), |node| view.topology().row_of(node));
