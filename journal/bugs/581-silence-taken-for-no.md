@@ -10,7 +10,7 @@ A node's first answer was kept for good, though a late vote or a clock that came
 **Fix.** Once a key's duty has ended, every "no" needs its operators and over two thirds of the roster. Answers go stale, and are asked for again. Beside a beacon chain `liveness` also reads the blocks.
 In the two new cases the answer of a node that has restarted counts, or each healthy restart would refuse clients for two epochs.
 
-**Tests.** `a_silent_operators_keys_are_not_called_idle_...`, `a_node_that_is_cut_off_is_not_taken_for_one_that_is_down` and `a_vote_that_a_node_learns_of_after_it_has_answered_...`.
+**Tests.** `interop/test_liveness.py`, `a_silent_operators_keys_are_not_called_idle_...`, `a_node_that_is_cut_off_is_not_taken_for_one_that_is_down` and `a_vote_that_a_node_learns_of_after_it_has_answered_...`.
 
 **Cost.** A client with doppelganger protection waits while its key's operator or a third of the roster is silent, and Vero exits on that 503. Such a client can ask its beacon node instead.
 A dead operator's keys are `unknown` in `votes/{slot}` until it is named as stopped. An epoch that clients keep asking about costs 250 questions a second at most.
