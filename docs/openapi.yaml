@@ -550,7 +550,8 @@ paths:
         than it got, while a roster node runs with another network file, release or committees, and for a validator of whom a peer sent a vote
         that it could not count. After a vote for an unknown head it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator
         is counted. Beside a beacon chain the
-        request is relayed, and the node itself never says `false`. If votes are not handed over, it passes on the beacon node's
+        request goes to all beacon nodes, and there is no `false` while one that may know has not answered.
+        The node itself never says `false`. If votes are not handed over, it passes on the beacon node's
         `false` only where these rules would let it say so too.
 
         Before any `false` it asks the roster whose votes entered there in the epoch's ended slots, which can take two seconds. It is

@@ -45,7 +45,7 @@ def outcomes(request, tmp_path_factory):
                 raise
 
     names = [it.name for it in request.session.items if it.module is request.module]
-    ports = free_ports(4 * len(names))
+    ports = free_ports(4 * len(names) + 2)
     with ThreadPoolExecutor(AT_ONCE) as pool:
         yield {name: pool.submit(tell, name, tmp_path_factory.mktemp("story")) for name in names}
 
@@ -1873,6 +1873,9 @@ def test_551_a_client_is_told_of_a_key_that_only_a_spare_has_heard_and_of_no_idl
     spare.fault = lambda path, *_: "/liveness/" in path and refuse(500)
     assert ask("2").status_code == 503
     assert ask("1", "2").json()["data"] == [{"index": "1", "is_live": True}]
+    spare.fault = lambda path, *_: "/liveness/" in path and {"data": [{"index": "2", "is_live": True}]}
+    assert ask("2", "3").json()["data"] == [{"index": "2", "is_live": True}]
+    assert node.post(f"/eth/v1/validator/liveness/{2**64 - 1}", ["1"]).status_code == 400
 
 
 @story
@@ -1890,14 +1893,16 @@ def test_552_a_node_that_starts_reads_the_epoch_before_and_has_its_certificates(
 
 @story
 def test_553_a_client_is_asked_for_json_unless_every_beacon_node_takes_its_ssz(rig):
-    first, _, node = with_a_spare(rig)
+    first, spare, node = with_a_spare(rig)
     status = lambda body: node.post("/eth/v1/validator/register_validator", body).status_code
     wait_for("both to take it", lambda: status(bytes(180)) == 200)
     first.fault = lambda _, __, body: isinstance(body, bytes) and refuse(415)
     assert [status(bytes(180)), status([])] == [415, 200]
     first.is_syncing = True
     wait_for("its outage", lambda: usable(node) == [False, True])
-    assert [status(bytes(180)), status([])] == [415, 200]
+    posted = note_posts(spare, "/eth/v1/validator/register_validator")
+    assert [status(bytes(360)), status([])] == [415, 200]
+    wait_for("the post all the same", lambda: bytes(360) in posted)
 
 
 def not_handed_over(rig, node, beacon_node):
@@ -1985,7 +1990,7 @@ def assert_no_circle(rig, upstream):
         flags = ["--identity", f"{name}.key", "--data-dir", name, "--api", f"127.0.0.1:{port}", "--beacon-node", first + real.url]
         rig.start(name, SEALCAST, "node", *flags, *(["--interop-keys", ALL] if name == "a" else []))
     rig.assert_all_voted(real, range(4, 6))
-    assert len(real.votes(4)) <= 4 * 8
+    assert len(real.votes(4)) <= 4 * 8 * len(upstream)
     return Node(ports["a"])
 
 
@@ -2001,8 +2006,8 @@ def test_558_two_nodes_do_not_follow_each_other(rig):
 
 
 @story
-def test_558_a_node_may_follow_one_that_follows_a_real_beacon_node(rig):
-    node = assert_no_circle(rig, {"a": "b", "b": None})
+def test_558_a_node_may_follow_others_in_a_row(rig):
+    node = assert_no_circle(rig, {"a": "b", "b": "c", "c": None})
     wait_for("both", lambda: all(usable(node)))
 
 
@@ -2126,7 +2131,7 @@ def test_564_a_stop_waits_for_votes_that_no_beacon_node_has_taken_yet(rig):
     def fault(path, *_):
         if path == SINGLES and rig.now() > 4 and len(tries) < 4:
             tries.append(tries or rig.started["a"].terminate())
-            refuse(503)
+            refuse(404 if len(tries) == 2 else 503)
 
     only.fault = fault
     rig.node(only)
@@ -2226,3 +2231,35 @@ def test_572_a_beacon_node_whose_restart_shows_only_as_timeouts_is_told_the_fee_
     back_at = rig.now() + 3
     spare.fault = lambda path, *_: told.add(path) if rig.now() >= back_at else rig.until(back_at)
     wait_for("them again", lambda: set(paths) <= told)
+
+
+@story
+def test_556_a_slow_answer_is_beaten_neither_by_a_spare_on_another_fork_nor_by_a_spares_refusal(rig):
+    first, forked, refusing = rig.beacon_nodes("main", "minority", "main")
+    first.fault = lambda path, *_: path.endswith("/blocks/7") and (time.sleep(SECONDS / 2) or {"data": "first"})
+    refusing.fault = lambda path, *_: path.endswith("/blocks/7") and refuse(404)
+    node = rig.node(first, forked, refusing, keys=None)
+    rig.until(3)
+    for path in "/eth/v3/validator/blocks/7", "/eth/v2/beacon/blocks/7":
+        wait_for("all three", lambda: all(usable(node)))
+        wait_for("the first's answer", lambda: node.get(path).json().get("data") == "first")
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="its stakes can be read only once the node has dropped its committees")
+@story
+def test_known_issue_550_the_first_of_two_epochs_with_no_block_gets_its_certificates(rig):
+    [only] = rig.beacon_nodes("main")
+    only.advances_states, only.empty = False, set(range(4, 13))
+    node = rig.node(only)
+    rig.until(6)
+    wait_for("a certificate", lambda: node.get("/sealcast/v1/certificates/5"), seconds=9 * SECONDS)
+
+
+@story
+def test_557_balances_that_are_only_slow_to_come_are_not_asked_for_twice(rig):
+    """A busy machine may make one read last a slot, so one of four will do."""
+    [only], reads = rig.beacon_nodes("main"), []
+    node = rig.node(only, keys=None)
+    rig.until(4.2)
+    only.fault = lambda path, _, body: path.endswith("/validators") and (reads.append(int(body["ids"][0])) or time.sleep(SECONDS / 2))
+    assert any(total_stake(node, slot) and reads.count(only.members(slot)[0]) == 1 for slot in range(4, 8))

@@ -13,3 +13,5 @@
 **Cost.** Two small requests a slot. Beside Lighthouse, an epoch has no quorum or certificate until it has a block.
 
 **Not chosen.** Going by the head alone would also have delayed empty slots' quorums beside beacon nodes that do bring states forward. The second proof would be fooled by one that gives its head's balances and yet lists committees two epochs on. None is known, but no real one was run.
+
+**Attacked** by a model that did not write the fix, on real processes. Beside such a beacon node, the first of two epochs with no block gets no quorum at all: its committees are dropped before its stakes can be read. That is not mended, and `test_known_issue_550_` shows it.

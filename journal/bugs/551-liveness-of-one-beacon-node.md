@@ -11,3 +11,5 @@
 **Test.** `test_551_` in `interop/test_faulty_beacon_nodes.py`.
 
 **Cost.** A fallback that is out of reach holds up a client's check, as it does a watch. One that refuses connections does not.
+
+**Attacked** by a model that did not write the fix, on real processes. The largest epoch caused a panic, and now gets a 400. A reply that left out some validators hid the live ones, which now count.

@@ -13,3 +13,5 @@
 **Cost.** A client that cannot send JSON fails on these routes while a beacon node is away.
 
 **Not chosen.** Turning SSZ into JSON needs every fork's containers in the node.
+
+**Attacked** by a model that did not write the fix, on real processes. With a spare down, the list was not posted to the others either. Now it is, and aggregates need only the nodes that are there.

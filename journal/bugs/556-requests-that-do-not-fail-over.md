@@ -10,6 +10,8 @@
 
 **Test.** `test_556_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** A reply is held in memory up to 32 MB. A request that takes a fifth of a slot also loads the spare, and may be answered from the spare's fork.
+**Cost.** A reply is held in memory up to 32 MB. A request that takes a fifth of a slot also loads the spare.
 
 **Changed tests.** `test_37_the_relay_...` and `test_170_` demanded that a 400 to a request for a block be final. They now demand that of a request to read one.
+
+**Attacked** by a model that did not write the fix, on real processes. A spare on another fork gave the block while the first was only slow, and a spare's 405 beat the first's 200. A spare's answer now waits until the followed node has failed, unless it is a success from the same fork.

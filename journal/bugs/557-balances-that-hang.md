@@ -10,4 +10,6 @@
 
 **Test.** `test_557_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** A read that takes over a quarter of a slot is made twice or more.
+**Cost.** A read that takes over a quarter of a slot also goes to the spare.
+
+**Attacked** by a model that did not write the fix, on real processes. Repeats after a quarter of a slot swamped a lone beacon node that took 0.7 slot over balances, until no vote was cast. Balances are now asked for again only after a slot, or twice the last read's time.

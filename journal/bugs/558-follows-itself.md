@@ -6,8 +6,10 @@
 
 **Cause.** Nothing kept a relayed request or a hand-over from going round in a circle.
 
-**Fix.** Requests to beacon nodes carry `sealcast-node`, and so do a node's replies to them. A node that gets such replies refuses such requests with a 508. That breaks every circle, with no id to pass along with each vote.
+**Fix.** Requests to beacon nodes carry a random id in `sealcast-node`. A node's reply has its own id and those upstream of it, and it refuses any of those with a 508.
 
 **Test.** `test_558_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** Three Sealcast nodes can no longer follow each other in a row; two can. A proxy that drops the header hides a circle.
+**Cost.** Two nodes cannot be each other's spare. A proxy that drops the header hides a circle.
+
+**Attacked** by a model that did not write the fix, on real processes. The first fix had no ids: a node that had any Sealcast node on its list refused all others. That shut out followers who were in no circle.

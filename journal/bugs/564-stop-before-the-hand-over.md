@@ -11,3 +11,5 @@
 **Test.** `test_564_` in `interop/test_faulty_beacon_nodes.py`.
 
 **Cost.** While no beacon node takes votes, a stop takes up to its five seconds. What has waited for over a slot is not kept.
+
+**Attacked** by a model that did not write the fix, on real processes. A proxy's 404 ended the tries at once, and so the wait. Votes are now tried for a slot after a 401, 403 or 404. A stop does not wait after a 400.

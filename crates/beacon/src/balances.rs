@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use chain::{Feed, Stakes};
@@ -81,7 +82,7 @@ impl Balances {
     }
 
     async fn keep_reading(&self, pool: &Pool, feed: &BeaconFeed, reader: usize) -> Infallible {
-        let mut warned = None;
+        let (mut warned, mut wait) = (None, feed.spec().slot_duration());
         loop {
             let now = feed.spec().slot_at(feed.now()).unwrap_or_default();
             let is_ours = |slot: &Slot| reader_of(feed, *slot) == reader;
@@ -93,7 +94,13 @@ impl Balances {
             };
             let outcome = match self.held(feed, slot) {
                 Some(_) => Ok(()),
-                None => contained(pool.ask(|node| self.read(pool, feed, node, slot))).await,
+                None => {
+                    let began = Instant::now();
+                    let read =
+                        contained(pool.ask_again_after(wait, |node| self.read(pool, feed, node, slot))).await;
+                    wait = feed.spec().slot_duration().max(2 * began.elapsed());
+                    read
+                }
             };
             self.wanted.lock().remove(&slot);
             let epoch = feed.spec().epoch_of(now);

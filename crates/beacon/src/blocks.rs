@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use types::{Attestation, Hash256, Slot, ValidatorIndex};
 
 use crate::client::Header;
-use crate::{BeaconNode, Pool};
+use crate::pool::Precedence;
+use crate::{BeaconFeed, BeaconNode, Pool};
 
 /// The chain's recent blocks, and which of them have been read.
 #[derive(Default)]
@@ -33,8 +34,16 @@ pub struct Block {
 impl Blocks {
     /// Learns of the blocks after the slot `after`. Returns the last slot up to which the chain is as it was: later blocks
     /// are to be read, and any others that were known there are orphans. With it comes why a gap is left, if one is.
-    pub async fn follow(&mut self, pool: &Pool, after: Slot) -> Result<(Slot, Option<anyhow::Error>)> {
-        let head = pool.ask(|node| node.header("head")).await?;
+    pub async fn follow(
+        &mut self,
+        pool: &Pool,
+        feed: &BeaconFeed,
+        after: Slot,
+    ) -> Result<(Slot, Option<anyhow::Error>)> {
+        let precedence = &Precedence::new(pool, feed);
+        let head = pool
+            .ask(|node| async move { precedence.admit(node, node.header("head").await, true).await })
+            .await?;
         let mut common = self.link(&head, Slot(u64::MAX), after).unwrap_or(head.slot);
         self.roots.retain(|slot, _| after < *slot);
         self.gaps.retain(|slot, _| after < *slot);

@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,6 +11,7 @@ use bls::ProvenKey;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, future};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use reqwest::header::{ACCEPT, AUTHORIZATION, DATE, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
@@ -29,13 +28,16 @@ use crate::post::Post;
 use crate::refusal::Refused;
 use crate::secrets::Secrets;
 
-/// The header on a Sealcast node's requests to its beacon nodes, and on a Sealcast node's replies to those.
+/// A header. On a Sealcast node's request to a beacon node it has that Sealcast node's id, and on a Sealcast node's reply its
+/// [upstream](crate::Pool::upstream), with commas.
 pub const FROM_NODE: &str = "sealcast-node";
 
 /// For answers that a beacon node may have to load a state for.
 pub(crate) const SLOW: Duration = Duration::from_secs(60);
 /// The committees of as many validators as a registry holds take 42 MB.
 const MAX_REPLY_BYTES: usize = 64 << 20;
+/// Of the ids in a reply. In a circle, those of earlier lives would add up.
+const MAX_UPSTREAM: usize = 32;
 /// A head takes about 400.
 const MAX_EVENT_BYTES: usize = 1 << 20;
 /// About 2.5 MB a reply.
@@ -66,6 +68,11 @@ pub struct Reply {
     /// Unless it is very long or a stream of events, it has arrived whole.
     pub body: BoxStream<'static, Result<Bytes>>,
 }
+
+/// An answer about liveness that denies nobody. It has those that are live.
+#[derive(Debug, thiserror::Error)]
+#[error("its liveness leaves out validators that were asked for")]
+pub(crate) struct PartlyListed(pub Vec<ValidatorIndex>);
 
 /// How far a beacon node has come.
 #[derive(Clone, Copy, Deserialize)]
@@ -134,8 +141,9 @@ pub struct BeaconNode {
     url: Url,
     http: reqwest::Client,
     secrets: Secrets,
-    /// Whether its last reply was a Sealcast node's.
-    is_sealcast: Arc<AtomicBool>,
+    /// Our id, and those in its last reply. See [`FROM_NODE`].
+    pub(crate) asker: u64,
+    upstream: Arc<Mutex<Vec<u64>>>,
     /// For answers that a vote waits for. After that it is slow, and has this long three times more.
     pub(crate) timeout: Duration,
 }
@@ -172,11 +180,11 @@ impl BeaconNode {
             .as_ref()
             .and_then(|it| it.headers().get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Basic "));
         let secrets = Secrets::of(&url, credentials.unwrap_or_default());
-        Ok(Self { url, http, secrets, is_sealcast: Arc::default(), timeout })
+        Ok(Self { url, http, secrets, asker: 0, upstream: Arc::default(), timeout })
     }
 
-    pub(crate) fn is_sealcast(&self) -> bool {
-        self.is_sealcast.load(Relaxed)
+    pub(crate) fn upstream(&self) -> Vec<u64> {
+        self.upstream.lock().clone()
     }
 
     /// The chain's genesis, constants and forks, and its name.
@@ -226,11 +234,11 @@ impl BeaconNode {
         let request = request.json(&asked).timeout(3 * self.timeout);
         let listed = self.read::<Data<List<Liveness>>>(request).await?.data.0;
         let named = BTreeSet::from_iter(listed.iter().map(|it| &it.index.value));
-        ensure!(
-            named == BTreeSet::from_iter(validators),
-            "its liveness lists other validators than were asked for"
-        );
-        Ok(listed.iter().filter(|it| it.is_live).map(|it| it.index.value).collect())
+        let asked = BTreeSet::from_iter(validators);
+        ensure!(named.is_subset(&asked), "its liveness lists other validators than were asked for");
+        let seen = Vec::from_iter(listed.iter().filter(|it| it.is_live).map(|it| it.index.value));
+        ensure!(named == asked, PartlyListed(seen));
+        Ok(seen)
     }
 
     async fn page_of_keys(&self, page: Range<u32>) -> Result<Vec<ProvenKey>> {
@@ -353,7 +361,7 @@ impl BeaconNode {
     pub(crate) fn heads(&self) -> impl Stream<Item = Result<Head>> + use<> {
         let [first, second] = ["head", "head_v2"].map(|topic| {
             let request = self.http.get(self.at(&format!("/eth/v1/events?topics={topic}")));
-            let request = request.header(ACCEPT, "text/event-stream").header(FROM_NODE, "true");
+            let request = request.header(ACCEPT, "text/event-stream").header(FROM_NODE, self.asker);
             async move { request.send().await?.error_for_status() }
         });
         let node = self.clone();
@@ -489,8 +497,11 @@ impl BeaconNode {
     }
 
     async fn call(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.header(FROM_NODE, "true").send().await.map_err(|error| self.unsent(error))?;
-        self.is_sealcast.store(response.headers().contains_key(FROM_NODE), Relaxed);
+        let response =
+            request.header(FROM_NODE, self.asker).send().await.map_err(|error| self.unsent(error))?;
+        let ids = response.headers().get(FROM_NODE).and_then(|it| it.to_str().ok()).unwrap_or_default();
+        let (ids, mut seen) = (ids.split(',').filter_map(|it| it.parse::<u64>().ok()), BTreeSet::new());
+        *self.upstream.lock() = ids.filter(|it| seen.insert(*it)).take(MAX_UPSTREAM).collect();
         Ok(response)
     }
 

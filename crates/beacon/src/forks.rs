@@ -6,7 +6,7 @@
 //! does. If both do, a fork that we have once had is kept.
 //!
 //! A node that is far behind one on another fork is *left*, and the next decides. A rare block does not bring it back:
-//! it must come to the other's fork, or get well ahead. A node's word stands for an epoch, so that a short failure
+//! it must come to the other's fork, or get more blocks than it. A node's word stands for an epoch, so that a short failure
 //! changes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,7 @@ use types::{Epoch, Fork, ForkVersion, KNOWN_FORKS, Slot, Spec};
 
 /// A node with no block for this many slots is left for any that has one, on whichever fork.
 pub(crate) const FAR_BEHIND: u64 = 16;
-/// One that was left for its schedule is believed again once it is this many slots ahead.
+/// One that was left for its schedule is believed again once it has got this many more blocks than the others.
 const WELL_AHEAD: u64 = 4;
 
 /// What a beacon node that is synced says.
@@ -37,7 +37,8 @@ pub(crate) struct Schedules {
     synced: BTreeMap<usize, (Slot, Schedule)>,
     /// Every fork that each has ever listed.
     listed: BTreeSet<(usize, ForkVersion)>,
-    left: BTreeSet<usize>,
+    /// Those that were left, each with how many more blocks than the others it has got lately.
+    left: BTreeMap<usize, u64>,
     /// The most forks that we have had.
     most: usize,
     has_decided: bool,
@@ -48,8 +49,10 @@ impl Schedules {
     pub(crate) fn hear(&mut self, spec: &Spec, now: Slot, rank: usize, schedule: Schedule) {
         self.synced.retain(|_, (heard, _)| heard.0.abs_diff(now.0) <= spec.slots_per_epoch);
         self.listed.extend(schedule.forks.iter().map(|fork| (rank, fork.version)));
+        self.count_block(rank, schedule.head_slot);
         self.synced.insert(rank, (now, schedule));
-        self.left = self.synced.keys().copied().filter(|it| self.is_left(*it, spec.epoch_of(now))).collect();
+        let left = self.synced.keys().filter(|it| self.is_left(**it, spec.epoch_of(now)));
+        self.left = left.map(|it| (*it, self.left.get(it).copied().unwrap_or(0))).collect();
         let ours = spec.forks.to_vec();
         self.most = self.most.max(ours.len());
         let chosen = self.choose(spec, now, &ours).to_vec();
@@ -77,15 +80,24 @@ impl Schedules {
         self.listed.iter().any(|(_, version)| *version == spec.version_at(spec.epoch_of(now)))
     }
 
+    fn count_block(&mut self, rank: usize, head: Slot) {
+        let is_news_to = |rank: &usize| self.synced.get(rank).is_some_and(|(_, it)| it.head_slot < head);
+        if let Some(lead) = self.left.get_mut(&rank) {
+            *lead += u64::from(is_news_to(&rank));
+        } else if self.synced.keys().filter(|it| !self.left.contains_key(it)).all(is_news_to) {
+            self.left.values_mut().for_each(|lead| *lead = lead.saturating_sub(1));
+        }
+    }
+
     fn is_left(&self, rank: usize, epoch: Epoch) -> bool {
         let (heard, own) = &self.synced[&rank];
         let mut rivals = self.synced.values().filter(|(_, it)| it.fork_at(epoch) != own.fork_at(epoch));
         // Neither is blamed for blocks that have come since it was heard.
         let lead =
             |of: &Schedule, over: &Schedule, heard: Slot| of.head_slot.min(heard).since(over.head_slot);
-        rivals.any(|(rival_heard, rival)| match self.left.contains(&rank) {
-            true => lead(own, rival, *rival_heard) < Some(WELL_AHEAD),
-            false => lead(rival, own, *heard) >= Some(FAR_BEHIND),
+        rivals.any(|(rival_heard, rival)| match self.left.get(&rank) {
+            Some(blocks) => *blocks < WELL_AHEAD && lead(own, rival, *rival_heard) < Some(FAR_BEHIND),
+            None => lead(rival, own, *heard) >= Some(FAR_BEHIND),
         })
     }
 
@@ -97,7 +109,7 @@ impl Schedules {
     }
 
     fn choose<'a>(&'a self, spec: &Spec, now: Slot, ours: &'a [Fork]) -> &'a [Fork] {
-        let believed = self.synced.iter().filter(|(rank, _)| !self.left.contains(rank));
+        let believed = self.synced.iter().filter(|(rank, _)| !self.left.contains_key(rank));
         let mut synced = believed.map(|(_, (_, schedule))| schedule);
         let Some(first) = synced.next() else { return ours };
         let lacked = first.forks.len();
@@ -188,12 +200,12 @@ mod tests {
         for (firsts, spares) in [(&[0][..], &[0, 5][..]), (&[0, 5], &[0, 99]), (&[0, 5], &[0])] {
             let words =
                 [(175, 0, firsts, 160), (175, 1, spares, 175), (176, 0, firsts, 160), (176, 1, spares, 176)];
-            let later =
-                [(177, 1, spares, 176), (177, 0, firsts, 177), (180, 1, spares, 176), (180, 0, firsts, 180)];
-            let words = [words, later].concat();
+            let later = [(177, 1, spares, 176), (177, 0, firsts, 177)];
+            let words = [&words[..], &later].concat();
             assert_eq!([2, 4, 6].map(|count| learnt_from(firsts, &words[..count])), [firsts, spares, spares]);
-            // If both get blocks, a fork that we have once had is kept.
-            assert_eq!(learnt_from(firsts, &words), [0, 5]);
+            // The first then gets every block, and the spare every third. A fork that we have once had is kept.
+            let both = (178..186).flat_map(|now| [(now, 1, spares, now / 3 * 3), (now, 0, firsts, now)]);
+            assert_eq!(learnt_from(firsts, &[words, both.collect()].concat()), [0, 5]);
         }
     }
 

@@ -192,7 +192,8 @@ async fn offer(
         };
         let is_wanted = tally.borrow().takers == 0 || (to.standing)() >= Standing::Slow;
         let is_verdict = failure.is_verdict();
-        if failure.status.is_some() || !is_wanted || began.elapsed() >= slot {
+        let is_refused = if post.has_votes() { is_verdict } else { failure.status.is_some() };
+        if is_refused || !is_wanted || began.elapsed() >= slot {
             stage = Stage::GivenUp;
         } else if began.elapsed() >= slot / LONGEST_PAUSE_DIVISOR {
             // A client must not wait for a second timeout.

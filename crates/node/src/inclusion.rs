@@ -44,7 +44,7 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
     let (ledger, spec) = (&node.0.ledger, node.chain().spec());
     let Some(oldest) = ledger.oldest_with_votes() else { return Ok(()) };
     let epoch = spec.epoch_of(node.current_slot().unwrap_or_default());
-    let (unchanged, gap) = blocks.follow(&chain.pool, oldest).await?;
+    let (unchanged, gap) = blocks.follow(&chain.pool, &chain.feed, oldest).await?;
     ledger.forget_blocks_after(unchanged);
     // A block's bits mean nothing by the committees of another fork.
     let is_in_doubt = || {

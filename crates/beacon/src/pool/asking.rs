@@ -11,14 +11,43 @@ use chain::ranking::Standing::{self, Slow, Unusable};
 use chain::ranking::is_asked;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use types::{Attestation, Epoch, Hash256, Slot};
 
 use super::{NONE_USABLE, Pool};
-use crate::BeaconNode;
+use crate::{BeaconFeed, BeaconNode};
 
 /// The part of a slot that a node has to itself for one of our own questions.
 const PATIENCE_DIVISOR: u32 = 4;
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// For one question whose answer depends on the fork, keeps a spare from overriding a followed node that is only slow.
+pub(crate) struct Precedence<'a> {
+    pool: &'a Pool,
+    feed: &'a BeaconFeed,
+    failed: Mutex<BTreeSet<usize>>,
+}
+
+impl<'a> Precedence<'a> {
+    pub(crate) fn new(pool: &'a Pool, feed: &'a BeaconFeed) -> Self {
+        Self { pool, feed, failed: Mutex::default() }
+    }
+
+    /// Holds a spare's answer back until the followed node has failed, unless it `is_good` and the spare is on that one's fork.
+    pub(crate) async fn admit<T>(&self, node: &BeaconNode, answer: Result<T>, is_good: bool) -> Result<T> {
+        let Some(rank) = self.pool.rank_of(node) else { return answer };
+        self.failed.lock().extend(answer.is_err().then_some(rank));
+        let comes_first = |followed: usize| {
+            let has_failed = self.failed.lock().contains(&followed);
+            followed != rank && !has_failed && !(is_good && self.feed.keeps_up_with(rank, followed))
+        };
+        while answer.is_ok() && self.pool.preferred().is_some_and(comes_first) {
+            sleep(LOOK_EVERY).await;
+        }
+        answer
+    }
+}
 
 impl Pool {
     /// Asks the usable nodes, until one answers. One request can be lost while its node is well. So once all have had
@@ -27,9 +56,18 @@ impl Pool {
         &'a self,
         question: impl Fn(&'a BeaconNode) -> F,
     ) -> Result<T> {
+        self.ask_again_after(Duration::ZERO, question).await
+    }
+
+    /// The same for a costly question, whose repeats could swamp a node. The first round has at least `wait` to itself.
+    pub(crate) async fn ask_again_after<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        wait: Duration,
+        question: impl Fn(&'a BeaconNode) -> F,
+    ) -> Result<T> {
         let patience = self.slot / PATIENCE_DIVISOR;
         let again = async {
-            let mut round = patience * self.nodes.len() as u32;
+            let mut round = wait.max(patience * self.nodes.len() as u32);
             sleep(round).await;
             loop {
                 round *= 2;
@@ -138,7 +176,6 @@ impl Pool {
 mod tests {
     use chain::ranking::Standing::Usable;
     use futures::poll;
-    use parking_lot::Mutex;
     use types::Spec;
 
     use super::*;

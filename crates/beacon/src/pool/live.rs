@@ -11,6 +11,7 @@ use tracing::warn;
 use types::{Epoch, ValidatorIndex};
 
 use super::{NONE_USABLE, Pool};
+use crate::client::PartlyListed;
 use crate::constants::check_same_chain;
 use crate::refusal::{Refused, is_busy};
 
@@ -57,6 +58,8 @@ impl Pool {
             let node = &self.nodes[rank];
             let unanswered = || format!("{node} has not answered about liveness");
             live.is_any_up |= !is_syncing && answer.as_ref().err().is_none_or(is_unserved);
+            let part = answer.as_ref().err().and_then(|it| it.downcast_ref::<PartlyListed>());
+            live.seen.extend(part.into_iter().flat_map(|it| &it.0));
             match answer {
                 Ok(seen) => live.seen.extend(seen),
                 Err(error) if is_syncing || https::is_not_listening(&error) => {}
@@ -99,7 +102,9 @@ impl Pool {
         let until = tokio::time::Instant::now() + node.timeout * 7 / 2;
         let answer = node.live(epoch, validators).await;
         let refused = answer.as_ref().err().and_then(|it| it.downcast_ref::<Refused>());
-        if node.is_sealcast() && refused.is_some_and(|it| it.status == StatusCode::LOOP_DETECTED) {
+        if node.upstream().contains(&self.id)
+            && refused.is_some_and(|it| it.status == StatusCode::LOOP_DETECTED)
+        {
             return None;
         }
         if answer.is_ok() && !self.progress.lock()[rank].is_some_and(|it| it.is_syncing) {

@@ -5,6 +5,7 @@ mod live;
 mod posts;
 mod relay;
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 use tracing::info;
 use types::{Epoch, Hash256, Slot, Spec};
 
+pub(crate) use self::asking::Precedence;
 pub use self::live::Live;
 pub use self::relay::{Errand, Proposed, Relayed};
 use crate::backlog::Backlog;
@@ -25,6 +27,8 @@ const NONE_USABLE: &str = "no beacon node is usable; the node's log says why";
 
 /// A beacon node is *usable* while it answers, is synced, and is on our chain and fork.
 pub struct Pool {
+    /// Random. Sealcast nodes that follow each other know a circle by it.
+    id: u64,
     nodes: Vec<BeaconNode>,
     standings: watch::Sender<Vec<Standing>>,
     /// The slot of each one's head, and all that it last said of its progress.
@@ -44,7 +48,9 @@ pub struct Pool {
 
 impl Pool {
     /// None is usable until [`follow`](crate::follow) has heard from it.
-    pub fn new(nodes: Vec<BeaconNode>, spec: &Spec) -> Self {
+    pub fn new(mut nodes: Vec<BeaconNode>, spec: &Spec) -> Self {
+        let id = RandomState::new().hash_one(());
+        nodes.iter_mut().for_each(|node| node.asker = id);
         let epoch = Duration::from_millis(spec.slot_ms * spec.slots_per_epoch);
         let backlogs = nodes.iter().map(|_| Arc::new(Mutex::new(Backlog::new(epoch)))).collect();
         let problems = Mutex::new(vec!["it has not answered yet".into(); nodes.len()]);
@@ -55,6 +61,7 @@ impl Pool {
             deciders: nodes.iter().map(|_| watch::Sender::default()).collect(),
             handing_over: Mutex::default(),
             foreign: Mutex::new(vec![false; nodes.len()]),
+            id,
             nodes,
             backlogs,
             problems,
@@ -114,9 +121,10 @@ impl Pool {
         self.deciders[rank].send_replace(deciders);
     }
 
-    /// Whether one of them is a Sealcast node, as this one is.
-    pub fn has_sealcast_node(&self) -> bool {
-        self.nodes.iter().any(BeaconNode::is_sealcast)
+    /// The ids of this Sealcast node, and of those that a request to it may be passed on to.
+    pub fn upstream(&self) -> Vec<u64> {
+        let others = self.nodes.iter().flat_map(BeaconNode::upstream).filter(|it| *it != self.id);
+        [self.id].into_iter().chain(others).collect()
     }
 
     pub(crate) fn followed(&self) -> Option<usize> {

@@ -64,10 +64,10 @@ impl Pool {
         if self.nodes.len() == 1 || kind.is_none_or(|it| !it.starts_with(b"application/octet-stream")) {
             return self.post(&post).answer().await;
         }
-        let are_all_synced = self.standings.borrow().iter().all(|it| *it >= Slow);
-        if are_all_synced
-            && timeout(self.slot / SSZ_DIVISOR, self.post(&post).taken_by_all()).await == Ok(true)
-        {
+        // One that is away needs settings when it is back. Aggregates have reached the chain without it.
+        let may_do = post.has_votes() || self.standings.borrow().iter().all(|it| *it >= Slow);
+        let sending = self.post(&post);
+        if may_do && timeout(self.slot / SSZ_DIVISOR, sending.taken_by_all()).await == Ok(true) {
             return Ok(());
         }
         let mut refusal =

@@ -13,6 +13,8 @@ use tokio::time::sleep;
 use types::Slot;
 
 use super::Pool;
+use super::asking::Precedence;
+use crate::BeaconFeed;
 use crate::client::{Reply, SLOW};
 use crate::refusal::is_busy;
 
@@ -79,6 +81,8 @@ impl Kind {
             ["beacon", ..] | ["validator", "contribution_and_proofs"] if method == Method::POST => {
                 Self::Publication
             }
+            // Only the node that built the block has it.
+            ["validator", "execution_payload_envelopes", ..] => Self::Publication,
             ["validator", ..] => Self::Duty,
             _ => Self::Reading,
         }
@@ -102,18 +106,25 @@ impl Kind {
 
 impl Pool {
     /// Passes on a request, to the next node too if one fails or is slow.
-    pub async fn relay(
-        &self,
-        Errand { method, path, headers, body, votes_due }: Errand<'_>,
-    ) -> Result<Relayed> {
+    pub async fn relay(&self, feed: &BeaconFeed, errand: Errand<'_>) -> Result<Relayed> {
+        let Errand { method, path, headers, body, votes_due } = errand;
         let (kind, refusals) = (Kind::of(method, path), &Mutex::new(BTreeMap::new()));
+        let precedence = &Precedence::new(self, feed);
         let relayed = self.in_turn(Unusable, kind.patience(votes_due), |node| async move {
             let reply =
-                node.relay(method.clone(), path, headers.clone(), body.clone(), kind == Kind::Events).await?;
-            if !kind.will_do(reply.status) {
-                refusals.lock().insert(self.rank_of(node), reply);
-                bail!("it has failed");
-            }
+                node.relay(method.clone(), path, headers.clone(), body.clone(), kind == Kind::Events).await;
+            let reply = reply.and_then(|reply| {
+                if !kind.will_do(reply.status) {
+                    refusals.lock().insert(self.rank_of(node), reply);
+                    bail!("it has failed");
+                }
+                Ok(reply)
+            });
+            let is_success = reply.as_ref().is_ok_and(|it| it.status.is_success());
+            let reply = match kind {
+                Kind::Duty | Kind::Reading => precedence.admit(node, reply, is_success).await,
+                _ => reply,
+            }?;
             Ok(Relayed { reply, is_firsthand: self.is_preferred(node), rank: self.rank_of(node) })
         });
         let refusal = |(rank, reply)| Relayed { reply, is_firsthand: false, rank };

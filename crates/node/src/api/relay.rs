@@ -74,25 +74,25 @@ pub(super) fn handler(api: Api, pool: Arc<Pool>, writers: Writers) -> Handler {
 
 /// Sends a request to the [`handler`] or to the node's own routes.
 ///
-/// A node that has a Sealcast node among its beacon nodes is itself the beacon node of none. So no request or vote can go
-/// round in a circle.
+/// A node serves no Sealcast node that is upstream of it, itself included. So no request or vote can go round in a circle.
 pub(super) async fn divert(
     State((mut relay, pool)): State<Handler>,
     request: Request,
     next: Next,
 ) -> Response {
-    let is_from_node = request.headers().contains_key(FROM_NODE);
-    let mut response = if is_from_node && pool.has_sealcast_node() {
-        let message = "this is a Sealcast node that follows itself or another Sealcast node; give --beacon-node the \
-                       address of a beacon node, and --api another port than that";
+    let asker = request.headers().get(FROM_NODE).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+    let mut response = if asker.is_some_and(|it| pool.upstream().contains(&it)) {
+        let message = "this is a Sealcast node, by way of which yours follows itself; give --beacon-node the address of \
+                       a beacon node, and --api another port than that";
         ApiError::new(StatusCode::LOOP_DETECTED, message).into_response()
     } else if is_relayed(request.uri().path()) {
         relay.call(request).await.into_response()
     } else {
         next.run(request).await
     };
-    if is_from_node {
-        response.headers_mut().insert(FROM_NODE, HeaderValue::from_static("true"));
+    let upstream = asker.map(|_| Vec::from_iter(pool.upstream().iter().map(u64::to_string)).join(","));
+    if let Some(Ok(upstream)) = upstream.map(HeaderValue::try_from) {
+        response.headers_mut().insert(FROM_NODE, upstream);
     }
     response
 }
@@ -100,10 +100,14 @@ pub(super) async fn divert(
 /// The beacon nodes in order of preference, and the forks that the node signs and verifies under.
 pub(super) async fn status(State(api): State<Api>) -> ApiResult {
     let pool = api.node.beacon_nodes();
-    let pool = pool.ok_or_else(|| ApiError::not_found("this network does not follow a beacon chain"))?;
+    let pool = pool.ok_or_else(no_beacon_chain)?;
     let nodes =
         pool.states().into_iter().map(|(node, usable)| json!({ "url": node.to_string(), "usable": usable }));
     Ok(data(json!({ "nodes": Vec::from_iter(nodes), "forks": api.spec().forks })))
+}
+
+fn no_beacon_chain() -> ApiError {
+    ApiError::not_found("this network does not follow a beacon chain")
 }
 
 fn is_relayed(path: &str) -> bool {
@@ -116,6 +120,7 @@ fn is_relayed(path: &str) -> bool {
 
 async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) -> ApiResult {
     let node = &api.node;
+    let feed = &node.beacon_chain().ok_or_else(no_beacon_chain)?.feed;
     let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
     let (parts, body) = request.into_parts();
     // `Intake` has read it already, within the limits.
@@ -150,6 +155,12 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     let posted_to = Some(parts.uri.path()).filter(|_| parts.method == Method::POST);
     let epoch_after = |prefix| posted_to.and_then(|path| path.strip_prefix(prefix)?.parse::<Epoch>().ok());
     if let Some(epoch) = epoch_after(LIVENESS) {
+        if epoch > api.epoch() + 1 {
+            return Err(ApiError::bad_request(format!(
+                "epoch {epoch} has not come; this is epoch {}",
+                api.epoch()
+            )));
+        }
         return live_anywhere(api.clone(), &pool, epoch, decodable(&parts, &body).await?).await;
     }
     let relayed = if let Some(epoch) = epoch_after(DUTIES) {
@@ -163,7 +174,7 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
         };
         let relayed = tokio::select! {
             biased;
-            relayed = pool.relay(errand) => relayed,
+            relayed = pool.relay(feed, errand) => relayed,
             Some(own) = late => return Ok(own),
         };
         if !relayed.as_ref().is_ok_and(|it| it.is_firsthand)
@@ -173,7 +184,7 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
         }
         relayed
     } else {
-        pool.relay(errand).await
+        pool.relay(feed, errand).await
     };
     let relayed = relayed.map_err(|error| ApiError::unavailable(format!("{error:#}")))?;
     if let Some(part) = posted_to.and_then(proposed_at).filter(|_| relayed.reply.status.is_success()) {
