@@ -17,10 +17,7 @@ In the node:
 - With no block, a signer that hands its votes to a beacon node votes just after one-third slot, so none of them is owed.
 - A restarted node may be ready only in the next slot. `cargo bench -p sealcast-operator --bench restart` asks for 2 s, and failed when it was last run.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).
-- The core compares digests by count, so only the node around it knows when it has caught up. A chain's change in which the last node leaves is not checked again under a corrected network file ([wrong-answers-verdict](wrong-answers-verdict.md#the-mends)).
 - Homes by index count exited validators, so on a real chain the rows would be uneven.
-- A header that no beacon node can give stops the reading of blocks until it is 64 slots old.
-- A remote signer takes a node that answers slowly for a silent one ([bug 313](bugs/313-a-clients-vote-by-an-old-time.md)).
 
 In the checks:
 

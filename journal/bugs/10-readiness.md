@@ -64,3 +64,6 @@ keeps a node from being ready until the next slot begins.
 **What is left** has [no fix](no-fix.md#where-no-node-can-know) either: an honest peer outside the sample, and votes that only their source holds while its mergers lie.
 
 **Attacked once more**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). In rosters of 2 and 6, a node was killed and restarted at 0.45 of a slot. It was ready by 0.75 of that slot or the next, and stayed ready. One dead peer of six made no other unready. Lying peers were not tried.
+
+**Tried: asking the whole roster.** On 800 nodes short of CPU, of which a fifth pause for 680 ms before one-third slot, it caused no miss on two seeds. Frames rose from 490 to 552 and from 482 to 504, and settle p99 by 60 ms (simulated).
+It is not merged yet. It was not run at full size, and a member would have every roster node check its credential at each start, so guests need a rule of their own.

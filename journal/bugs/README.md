@@ -35,6 +35,14 @@ last section says what they found. The file of a bug that is still open says so 
 | 360 to 369 | the operator's commands, and how a signer apart posts its votes and stops; 365 to 369 are votes that are lost or late beside a beacon chain |
 | 375 to 380 | imports, passwords, an empty record and slow aggregates; 375 and 378 are risks of slashing |
 | 400 to 405 | votes that mergers lose, delay or call left out, and the slots that a restart keeps |
+| 500 to 519 | the signer's time, its watch, and remote signers; 500 and 501 are risks of slashing |
+| 520 to 549 | retired keys, imported history, passwords, commands and credentials; most are risks of slashing |
+| 550 to 579 | beacon nodes: balances, failing over, the backlog of votes, and forks |
+| 580 to 599 | when a slot is witnessed, and when a key is said not to have voted |
+| 600 to 619 | quorums, recent slots and a chain's epochs across a restart |
+| 620 to 639 | ports, the roster and the core |
+| 640 to 659 | what strangers can cost a node |
+| 660 to 679 | aggregators, embedding, booting and network files |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.

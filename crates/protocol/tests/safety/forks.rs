@@ -71,3 +71,22 @@ fn nothing_is_noted_of_votes_that_are_counted_or_that_a_stranger_has_made_up() {
         assert!(world.nodes.iter().all(|node| node.unchecked.is_empty()));
     }
 }
+
+#[test]
+#[should_panic(expected = "lacks votes for a head that it knows")]
+fn known_issue_627_votes_for_a_head_that_few_know_reach_all_who_know_it() {
+    for seed in 0..4 {
+        let fork = [20, 21, 30, NODES, NODES + 1];
+        let mut world = network(seed, true, &fork);
+        let seats = run_a_slot(&mut world, fork[0], 500);
+        for (at, (committee, seats)) in
+            fork.into_iter().flat_map(|at| (0..).zip(&seats).map(move |it| (at, it)))
+        {
+            let held = world.held(at, world.slot(1), committee);
+            assert!(
+                seats.is_subset(&held),
+                "node {at} lacks votes for a head that it knows, with seed {seed}"
+            );
+        }
+    }
+}
