@@ -7,7 +7,9 @@
 **Cause.** There were two. A source repeated an unshown vote only to its first two gatherers, the mergers, which the members could not reach. The open node had acknowledged it, and so never got it again.
 With that mended, the vote came to the open node after one-third slot, and there it waited for a late wave at the deadline, because only a roster node's unmarked vote was carried as owed.
 
-**Fix.** The first gatherer that acknowledged a vote gets it again too. Any peer's unmarked vote is carried at once, as a merger has always gathered it at once.
+**Fix.** The first gatherer that acknowledged a node's own vote gets it again too. Any peer's unmarked vote is carried at once, as a merger has always gathered it at once.
+
+**What failed.** At first a node also repeated others' votes so. Under an attack with overlapping batches, that raised the misses of the attackers' validators from 1,782 to 1,928 on 14 seeds, where the old code had 1,855 (simulated).
 
 **What we did not do.** The report also proposed that closed nodes never merge while one is open. That changes the layout, so two releases on one roster would disagree on it.
 

@@ -133,8 +133,7 @@ fn harvest(world: &World, me: u32, order: Order, sealed: bool) -> Toll {
     let mut core = cores::start(world, me, 0);
     let links = peers.iter().copied().map(Input::LinkUp);
     for input in [Input::Slot(view.clone()), Input::Value(value.clone())].into_iter().chain(links) {
-        // One that started with the slot would push no cell.
-        core.handle(view.start - view.length / 4, input);
+        core.handle(view.start, input);
     }
 
     let mut victim = Victim { world, view, value, core, toll: Toll::default() };

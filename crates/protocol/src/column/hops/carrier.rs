@@ -404,10 +404,10 @@ impl Parcel {
         });
     }
 
-    /// Its mergers, and the first that acknowledged it, may have restarted since. They may have little room for a guest
-    /// then, so that begins anew with them.
+    /// Its mergers, and the first that acknowledged one of our own, may have restarted since. They may have little room
+    /// for a guest then, so that begins anew with them.
     fn repeat(&mut self, is_guest: bool, peers: &Peers, now: Time) {
-        let holder = self.gatherers.iter().position(|it| it.has_acked);
+        let holder = self.gatherers.iter().position(|it| self.is_own && it.has_acked);
         for (_, it) in self.gatherers.iter_mut().enumerate().filter(|(at, _)| *at < 2 || Some(*at) == holder)
         {
             if is_guest && it.has_acked {

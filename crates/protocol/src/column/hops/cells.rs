@@ -60,8 +60,6 @@ pub(crate) struct Wave<'a, P> {
     pub(crate) is_for_twin: bool,
     /// Whether it is our turn to push merges, which it is not in a column that has taken over.
     pub(crate) may_push_merges: bool,
-    /// Whether an earlier life may have pushed cells. Ours might add no vote to those, so they are only offered.
-    pub(crate) is_inherited: bool,
 }
 
 impl Cells {
@@ -291,7 +289,7 @@ impl Cells {
             if is_merge && !wave.may_push_merges {
                 return self.for_askers.push(sum);
             }
-            if !wave.is_inherited && forwards.push(&sum, wave.to, how(&sum), io) {
+            if forwards.push(&sum, wave.to, how(&sum), io) {
                 return;
             }
         }

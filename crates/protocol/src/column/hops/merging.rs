@@ -127,17 +127,8 @@ impl<P: Point> SlotState<P> {
             let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
             let (owed, may_push_merges) = (duty.holding.owed(), place.i_merge_first(committee));
             let stragglers = &duty.stragglers(pool.seen(), scene);
-            let wave = Wave {
-                stragglers,
-                committee,
-                pool,
-                held_back,
-                to: &to,
-                owed,
-                is_for_twin,
-                may_push_merges,
-                is_inherited: scene.view.start < io.inherited_until,
-            };
+            let wave =
+                Wave { stragglers, committee, pool, held_back, to: &to, owed, is_for_twin, may_push_merges };
             duty.cells.send(&wave, &mut duty.forwards, scene, io);
             duty.takeover.add_cells(duty.cells.take_for_askers());
             // Other rows' pieces wait for one-third slot.

@@ -37,7 +37,6 @@ impl Merger {
         }
         let (pool, held_back) = (&self.pool, &self.held_back);
         let wave = Wave {
-            is_inherited: false,
             stragglers: &Seats::new(),
             committee: 0,
             pool,

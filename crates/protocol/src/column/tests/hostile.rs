@@ -25,7 +25,7 @@ pub(super) fn check(claim: &Claim<Sum>) -> Outcome<Sum> {
 
 impl Node {
     fn new(me: u32) -> Self {
-        let mut core = long_running(me, 25.0);
+        let mut core = Column::new(Role::Member(NodeId(me)), 25.0, 1);
         core.handle(at(0), Input::Slot(scene(me).0.view));
         core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
         Node { core, now: at(0), outputs: Vec::new() }
@@ -197,7 +197,7 @@ fn a_clients_single_that_we_asked_for_lets_in_the_batch_that_overlaps() {
 fn a_slot_that_the_clock_leapt_into_begins_again_when_it_truly_comes() {
     let mut view = Arc::into_inner(scene(23).0.view).unwrap();
     view.start = at(4000);
-    let mut core = long_running(23, 25.0);
+    let mut core = Column::new(Role::Member(NodeId(23)), 25.0, 1);
     core.handle(at(3000), Input::Slot(Arc::new(view)));
     let mut node = Node { core, now: at(7000), outputs: Vec::new() };
     node.run_until(at(7300), |_| true);

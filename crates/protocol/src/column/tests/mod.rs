@@ -242,10 +242,3 @@ fn round(duty: &mut Duty<Sum>, is_widespread: bool, scene: &Scene, io: &mut Io<S
     }
     asked(duty, scene, io)
 }
-
-/// A roster node's core that started long before slot 0, so that no earlier life can have served that.
-fn long_running(me: u32, uplink_mbit_s: f64) -> super::Column<Sum> {
-    let mut core = super::Column::new(Role::Member(NodeId(me)), uplink_mbit_s, 1);
-    core.io.inherited_until = Time(0);
-    core
-}

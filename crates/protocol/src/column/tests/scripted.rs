@@ -104,7 +104,7 @@ impl Node {
         let operators = members.iter().map(|validator| Some(NodeId(validator.0 / 8))).collect();
         let homes = Arc::new(Homes::new(Arc::new(topology), operators));
         let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [&members]);
-        let mut core = long_running(me, 1000.0);
+        let mut core = Column::new(Role::Member(NodeId(me)), 1000.0, 1);
         core.handle(at(0), Input::Slot(Arc::new(view)));
         core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
         let (
