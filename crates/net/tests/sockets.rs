@@ -197,6 +197,20 @@ fn a_name_is_resolved_and_stays_so_through_a_change_of_roster() {
 }
 
 #[test]
+fn a_node_whose_address_becomes_a_name_keeps_it_until_that_resolves_unless_its_port_changes() {
+    for has_moved in [false, true] {
+        let mut sockets = pair();
+        let [own, other] = sockets.each_ref().map(Socket::local_address);
+        let name = format!("localhost:{}", if has_moved { own.port() } else { other.port() });
+        // Nothing here takes in a lookup's result.
+        for _ in 0..2 {
+            sockets[0].set_roster(&roster(&[own.to_string(), name.clone()])).unwrap();
+            assert_eq!(sockets[0].endpoint().address_of(ONE), (!has_moved).then_some(other));
+        }
+    }
+}
+
+#[test]
 fn one_socket_serves_ipv6_and_ipv4() {
     if UdpSocket::bind("[::1]:0").is_err() {
         return eprintln!("SKIPPED: this machine has no IPv6");

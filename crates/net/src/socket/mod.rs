@@ -110,6 +110,8 @@ pub struct Socket {
     waker: Waker,
     names: Vec<(PublicKey, String)>,
     resolved: FxHashMap<PublicKey, SocketAddr>,
+    /// The addresses that the roster gives as such.
+    written: FxHashMap<PublicKey, SocketAddr>,
     resolver: Resolver,
     datagrams: Batch<SocketAddr>,
     last_read: Duration,
@@ -135,6 +137,7 @@ impl Socket {
             waker,
             names: Vec::new(),
             resolved: FxHashMap::default(),
+            written: FxHashMap::default(),
             datagrams: Batch::default(),
             last_read: Duration::ZERO,
             read_from: None,
@@ -157,21 +160,25 @@ impl Socket {
 
     /// Replaces the roster. Names are looked up in the background; until then a node keeps the address that it had.
     pub fn set_roster(&mut self, contacts: &[Contact]) -> io::Result<()> {
-        let (mut names, mut resolved) = (Vec::new(), FxHashMap::default());
+        let (mut names, mut resolved, mut written) = (Vec::new(), FxHashMap::default(), FxHashMap::default());
         let listed = |&Contact { node, key, ref address }: &Contact| {
             let address = address.as_ref().and_then(|text| {
-                text.parse().ok().or_else(|| {
+                text.parse().ok().inspect(|&it| _ = written.insert(key, it)).or_else(|| {
                     names.push((key, text.clone()));
-                    self.resolved.get(&key).copied().inspect(|&last| _ = resolved.insert(key, last))
+                    // With another port it has moved, and is not merely called by a name now.
+                    let has_stayed = |it: &&SocketAddr| text.ends_with(&format!(":{}", it.port()));
+                    let last = self.resolved.get(&key).or(self.written.get(&key).filter(has_stayed));
+                    last.copied().inspect(|&last| _ = resolved.insert(key, last))
                 })
             });
             Listed { node, key, address }
         };
         let roster: Vec<Listed> = contacts.iter().map(listed).collect();
         if names != self.names {
-            self.resolver = Resolver::start(&names, self.udp.local())?;
+            let in_order = resolver::in_order(&names, &self.names, |key| resolved.contains_key(key));
+            self.resolver = Resolver::start(&in_order, self.udp.local())?;
         }
-        (self.names, self.resolved) = (names, resolved);
+        (self.names, self.resolved, self.written) = (names, resolved, written);
         self.endpoint.set_roster(self.now(), &roster);
         Ok(())
     }

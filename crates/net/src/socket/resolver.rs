@@ -4,7 +4,7 @@
 //! The system's resolver blocks, for 10 s or more if a name's server is silent. So each lookup has a thread of its
 //! own, one that is overdue no longer counts against the others, and names that were slow last time have their own line.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
@@ -144,6 +144,17 @@ impl Schedule {
     }
 }
 
+/// The order of lookups after a change of roster: new names, then those with an address, and last those that never had one.
+pub(super) fn in_order(
+    names: &[(PublicKey, String)],
+    before: &[(PublicKey, String)],
+    has_address: impl Fn(&PublicKey) -> bool,
+) -> Vec<(PublicKey, String)> {
+    let (mut names, before) = (names.to_vec(), HashSet::<_>::from_iter(before));
+    names.sort_by_cached_key(|it| before.contains(it).then(|| !has_address(&it.0)));
+    names
+}
+
 /// Only `[::]` serves both families.
 fn can_send(local: SocketAddr, to: SocketAddr) -> bool {
     local.is_ipv4() == to.is_ipv4() || (local.is_ipv6() && local.ip().is_unspecified())
@@ -166,17 +177,40 @@ mod tests {
         resolver.found().count();
     }
 
+    /// More silent names than there are threads, and then a good one.
+    fn crowd() -> Vec<(PublicKey, String)> {
+        let mut names = vec![(PublicKey([0; 32]), "silent".to_owned()); MAX_THREADS + 1];
+        names.push((PublicKey([1; 32]), "192.0.2.1:9000".into()));
+        names
+    }
+
+    /// How many of the `wanted` are found, while no lookup of a silent name ends.
+    fn found_of(names: &[(PublicKey, String)], wanted: usize, patience: Duration) -> usize {
+        let outage = Arc::new(RwLock::new(()));
+        let (_until_the_end, server) = (outage.write().unwrap(), outage.clone());
+        let look_up = move |name: &str| name.parse().inspect_err(|_| drop(server.read())).ok();
+        let resolver = Resolver::start_with(names, Arc::new(look_up)).unwrap();
+        (0..wanted).take_while(|_| resolver.found.recv_timeout(patience).is_ok()).count()
+    }
+
+    #[test]
+    fn after_a_change_of_roster_neither_a_new_name_nor_a_good_one_waits_for_the_silent() {
+        let names = crowd();
+        let as_new = in_order(&names, &names[..names.len() - 1], |_| false);
+        let as_good = in_order(&names, &names, |key| key.0 == [1; 32]);
+        assert_eq!([as_new, as_good].map(|it| found_of(&it, 1, Duration::from_secs(20))), [1, 1]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a good name waits for the silent")]
+    fn known_issue_54_at_a_start_no_number_of_silent_names_holds_up_a_good_one() {
+        assert_eq!(found_of(&crowd(), 1, Duration::from_secs(3)), 1, "a good name waits for the silent");
+    }
+
     #[test]
     fn names_whose_servers_are_silent_hold_up_no_others() {
         let name = |index: usize| if index.is_multiple_of(5) { "silent" } else { "192.0.2.1:9000" };
         let names = Vec::from_iter((0..2500).map(|index| (PublicKey([0; 32]), name(index).to_owned())));
-        let outage = Arc::new(RwLock::new(()));
-        let (_until_the_end, server) = (outage.write().unwrap(), outage.clone());
-        let look_up = move |name: &str| name.parse().inspect_err(|_| drop(server.read())).ok();
-        let resolver = Resolver::start_with(&names, Arc::new(look_up)).unwrap();
-        for found in 0..2000 {
-            let next = resolver.found.recv_timeout(Duration::from_secs(20));
-            assert!(next.is_ok(), "only {found} of the 2,000 good names were found");
-        }
+        assert_eq!(found_of(&names, 2000, Duration::from_secs(20)), 2000);
     }
 }

@@ -222,6 +222,31 @@ fn false_credentials_buy_few_checks_and_do_not_hold_up_a_member_from_another_sub
 }
 
 #[test]
+#[should_panic(expected = "the member's vote is lost")]
+fn known_issue_54_false_credentials_from_many_subnets_do_not_hold_up_a_member() {
+    let mut network = with_places(0);
+    for validator in 1..=1500 {
+        let host = network.start_showing(network.credential(0, validator));
+        network.hosts[host].address = ([10, (host >> 8) as u8, host as u8, 1], 9).into();
+    }
+    network.run_checking(2 * SECOND);
+    let host = network.start_member(0);
+    network.run_checking(SECOND);
+    assert_eq!(network.carries(host, node(0), 0), Some(member(0)), "the member's vote is lost");
+}
+
+#[test]
+#[should_panic(expected = "the newcomer's vote is lost")]
+fn known_issue_54_idle_strangers_leave_a_place_for_one_with_a_vote() {
+    let mut network = Network::new(1);
+    (0..Limits::default().max_strangers).for_each(|_| _ = network.start_guest());
+    network.run(20 * SECOND);
+    let host = network.start_guest();
+    network.run(2 * SECOND);
+    assert!(network.carries(host, node(0), 0).is_some(), "the newcomer's vote is lost");
+}
+
+#[test]
 fn members_that_have_stopped_calling_give_way_to_a_new_one() {
     let mut network = with_places(0);
     let (credential, keys) = (network.credential(0, 0), identity(0).agree(&identity(1).public()).unwrap());
