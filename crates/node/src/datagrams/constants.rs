@@ -61,6 +61,10 @@ impl Follower {
         Self { node, last: None, since: Slot(0) }
     }
 
+    pub(super) fn time_until(&self, slot: Slot) -> Duration {
+        self.node.chain().spec().slot_start(slot).saturating_sub(self.node.clock().unix_time())
+    }
+
     /// The constants in this slot and its start, unless the last that were given hold in it.
     pub(super) fn change_at(&mut self, slot: Slot) -> anyhow::Result<Option<(Duration, Constants)>> {
         let (network, spec) = (self.node.schedule().network(), self.node.chain().spec());

@@ -230,7 +230,8 @@ impl Transport for Datagrams {
 
     fn slot_prepared(&mut self, slot: Slot) {
         if let Some(own_port) = &mut self.own_port {
-            own_port.slot_prepared(&mut self.socket, &mut self.reader);
+            let begins_in = self.follower.as_ref().map_or(Duration::ZERO, |it| it.time_until(slot));
+            own_port.slot_prepared(begins_in, &mut self.socket, &mut self.reader);
         }
         if let Some(credentials) = &mut self.credentials {
             credentials.slot_prepared(slot, &mut self.socket);

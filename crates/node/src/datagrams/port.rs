@@ -4,6 +4,7 @@
 //! - The port that it leaves is read until the next slot is prepared, since its peers' clocks differ. If it has called
 //!   from there, it is read until those return paths have lapsed.
 //! - One that goes to another node of this machine is closed at once, or as soon as that node's name has resolved.
+//!   But a node that leaves the roster has no other at which guests could reach it, and keeps it to its last slot's end.
 //! - A port that is in use is tried again and again. Meanwhile it holds none that another node may be waiting for.
 
 use std::io;
@@ -94,14 +95,17 @@ impl OwnPort {
         self.heirs = contacts.iter().filter(is_heir).map(|contact| contact.node).collect();
     }
 
-    pub(super) fn slot_prepared(&mut self, socket: &mut Socket, reader: &mut Reader) {
+    /// That slot `begins_in` so long.
+    pub(super) fn slot_prepared(&mut self, begins_in: Duration, socket: &mut Socket, reader: &mut Reader) {
         if self.keeps_former_until <= Instant::now() {
             socket.leave_former_port();
             if self.due.is_none() {
                 self.heirs.clear();
             }
         }
-        if let Err(error) = self.try_to_move(socket, reader) {
+        if self.own_node.is_some() && self.due.is_some_and(|due| due.to == ANY) {
+            self.retry = Some(Box::pin(sleep(begins_in)));
+        } else if let Err(error) = self.try_to_move(socket, reader) {
             let port = self.due.map(|due| due.to);
             error!(port, %error, "cannot listen on the port that the roster now gives, so no peer is heard there; free it");
         }
@@ -133,7 +137,7 @@ impl OwnPort {
         reader.port_changed();
         if due.is_awaited {
             socket.leave_former_port();
-        } else if !socket.endpoint().is_reachable() {
+        } else if !socket.endpoint().is_reachable() && !(due.to == ANY && self.inbound_port) {
             self.keeps_former_until = Instant::now() + net::LEASE;
         }
         self.has_rosters_port = due.to != ANY;

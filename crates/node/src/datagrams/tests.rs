@@ -213,3 +213,18 @@ async fn nodes_take_over_each_others_ports_though_the_roster_has_two_names_for_t
         net.until(|net| net.ports() == [second, first, third]).await;
     }
 }
+
+#[tokio::test]
+async fn a_node_that_leaves_keeps_its_port_to_its_last_slots_end_and_then_frees_it() {
+    let mut net = Net::with_guest(2);
+    net.prepare_slot_with_ports(&net.ports());
+    let (leaver, identity) = (&mut net.hosts[0], identity::peer_id(&key(0)));
+    let address = leaver.local_address();
+    leaver.set_roster(vec![Contact { node: NodeId(0), identity, address: String::new() }]);
+    leaver.own_port.as_mut().unwrap().slot_prepared(PATIENCE, &mut leaver.socket, &mut leaver.reader);
+    assert_eq!(leaver.local_address(), address);
+
+    leaver.set_roster(Vec::new());
+    [2, 3].into_iter().for_each(|slot| leaver.slot_prepared(Slot(slot)));
+    UdpSocket::bind(address).expect("the port is free a slot after it has left");
+}

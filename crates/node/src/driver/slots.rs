@@ -151,9 +151,9 @@ impl Slots {
     }
 
     /// The nodes that are active in either slot, at their latest addresses, if that has changed. So a node that
-    /// joins can link before its first slot, and one that leaves can finish its last. If its address has gone to
-    /// another node, it has none, and calls its peers.
-    pub(super) fn changed_contacts(&mut self) -> Option<Vec<Contact>> {
+    /// joins can link before its first slot, and one that leaves can finish its last. If we leave, and our address
+    /// goes to another node, we have none.
+    pub(super) fn changed_contacts(&mut self, us: &PeerId) -> Option<Vec<Contact>> {
         let mut rosters: Vec<_> = self.rosters().cloned().collect();
         rosters.dedup_by(|one, other| Arc::ptr_eq(one, other));
         if rosters.iter().map(Arc::as_ptr).eq(self.told.iter().map(Arc::as_ptr)) {
@@ -169,7 +169,7 @@ impl Slots {
                 warn!(node = node.0, problem, "this roster address cannot be used");
             }
             let mut contact = Contact::new(node, entry);
-            if !staying.contains(&node) && taken.contains(&contact.address) {
+            if contact.identity == *us && !staying.contains(&node) && taken.contains(&contact.address) {
                 contact.address.clear();
             }
             contact
