@@ -755,8 +755,11 @@ paths:
               required: true
               schema: {type: string}
             Sealcast-Peers-Time:
-              description: The time that most of the roster peers which answered have reached, in the same unit. It is `asking` until they have had half a second to answer, and `none` if the node is the whole roster. If none has answered, it is the time that the node was told earlier in this boot of its machine, or else `silent`, and keystores then sign nothing new. A remote signer needs this header too.
+              description: The time that most of the roster peers which answered may have reached, in the same unit. It is `asking` until they have had half a second to answer, and `none` if the node is the whole roster. If none has answered, it is the time that the node was told earlier in this boot of its machine, or else `silent`, and keystores then sign nothing new. A remote signer needs this header too.
               required: true
+              schema: {type: string}
+            Sealcast-Peers-Limit:
+              description: A time that most of those answers do not pass, who backs it, and the answers' median age in milliseconds, as in `10020 firm 950`. The backing is `few` if under half of the peers answered, `firm` if half and at least two did so promptly, and else `weak`. A time from earlier in this boot has no age. It is `none` if the header above has no time. A remote signer signs no slot that begins over 250 ms later.
               schema: {type: string}
           content:
             application/json:

@@ -60,3 +60,5 @@ The step now runs first, alone and with `--frozen`, which rules out both. If the
 | `pip` and `npm` need their registries in every fresh clone, and Python's indirect dependencies are not pinned | unchanged |
 | A commit in the checkout during a run makes the next Cargo command link `sealcast` again, under the tests that start it | unchanged: do not commit there |
 | Any change to a Rust file gives the property tests a new seed | by design. A run speaks only for the sources that it ran on |
+
+`test_signing_api.py` later passed 15 of 15 runs at a load of about 100, and its cause was still not found. Once the whole machine stood still for 31 s, and 17 tests in three separate runs failed together.

@@ -13,4 +13,4 @@ And each change of names began all lookups again in the roster's order, so a new
 
 **Cost.** If one change gives a node a name and moves it to another node's machine and port, under the port number that it had, that other node may free the port a slot later.
 
-**Left.** At a start nothing is known of any name, and no address outlives a restart: `known_issue_54_at_a_start_no_number_of_silent_names_holds_up_a_good_one`.
+**Left.** At a start nothing is known of any name, and no address outlives a restart: `known_issue_640_at_a_start_no_number_of_silent_names_holds_up_a_good_one`.

@@ -203,7 +203,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a good name waits for the silent")]
-    fn known_issue_54_at_a_start_no_number_of_silent_names_holds_up_a_good_one() {
+    fn known_issue_640_at_a_start_no_number_of_silent_names_holds_up_a_good_one() {
         assert_eq!(found_of(&crowd(), 1, Duration::from_secs(3)), 1, "a good name waits for the silent");
     }
 

@@ -223,7 +223,7 @@ fn false_credentials_buy_few_checks_and_do_not_hold_up_a_member_from_another_sub
 
 #[test]
 #[should_panic(expected = "the member's vote is lost")]
-fn known_issue_54_false_credentials_from_many_subnets_do_not_hold_up_a_member() {
+fn known_issue_641_false_credentials_from_many_subnets_do_not_hold_up_a_member() {
     let mut network = with_places(0);
     for validator in 1..=1500 {
         let host = network.start_showing(network.credential(0, validator));
@@ -237,7 +237,7 @@ fn known_issue_54_false_credentials_from_many_subnets_do_not_hold_up_a_member() 
 
 #[test]
 #[should_panic(expected = "the newcomer's vote is lost")]
-fn known_issue_54_idle_strangers_leave_a_place_for_one_with_a_vote() {
+fn known_issue_641_idle_strangers_leave_a_place_for_one_with_a_vote() {
     let mut network = Network::new(1);
     (0..Limits::default().max_strangers).for_each(|_| _ = network.start_guest());
     network.run(20 * SECOND);

@@ -282,7 +282,7 @@ fn an_export_under_a_slow_clock_covers_the_time_that_the_signer_was_told() {
 /// EIP-3076 has no place to say which keys its exporter still had.
 #[test]
 #[should_panic(expected = "the key is back")]
-fn known_issue_53_a_passing_history_brings_no_key_back_without_its_seals() {
+fn known_issue_524_a_passing_history_brings_no_key_back_without_its_seals() {
     let (desk, there) = (Desk::exported(), "--data-dir b --keystores empty");
     fs::create_dir(desk.dir.path().join("empty")).unwrap();
     desk.run(&format!("keys import-history out.json {there}"));
