@@ -137,7 +137,7 @@ impl OwnPort {
         reader.port_changed();
         if due.is_awaited {
             socket.leave_former_port();
-        } else if !socket.endpoint().is_reachable() && !(due.to == ANY && self.inbound_port) {
+        } else if !(socket.endpoint().is_reachable() || (due.to == ANY && self.inbound_port)) {
             self.keeps_former_until = Instant::now() + net::LEASE;
         }
         self.has_rosters_port = due.to != ANY;
