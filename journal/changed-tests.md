@@ -626,3 +626,43 @@ From `581055bf` to `64160c88`. These verdicts are a model's. It wrote none of th
 | The test of `bits` in `best.rs` | Stricter: every number of voters, and the old one among them |
 | `known_issue_55_a_late_vote_is_at_every_node_by_the_end` has seeds 4 and 8 again | It is as at `581055bf`. The plain test of those seeds, which is removed, demanded the very clause that this one expects to break |
 | `.ci/packages` installs offline; Cargo and apt retry downloads | As strict. No test is retried |
+
+## A second reading of `a812170d` to `4bc3456c`
+
+These verdicts are a model's. It wrote none of these changes, and ran none of these tests. No scenario, CI script or seed of an old test changed.
+
+| what changed | verdict |
+| --- | --- |
+| `known_issue_313_a_node_that_is_slow_...` is a plain test, with slots of 8 s for 4 s | **Looser, without cause.** The node still answers after 2.25 s, which is now 0.28 slot and was 0.56. The fix waits 0.67 slot, but a wait of 0.3 would pass. Room for a busy machine did not need that: an answer after 4.5 s is as strict, and leaves 0.8 s |
+| `a_node_with_no_inbound_port_hears_...` has 7 nodes for 4, and a builder | **Looser, without cause,** for the roster node: half of the roster was behind NAT, and now under a third is. Only the new builder [needs that](bugs/589-guests-had-no-relays.md). The old network should stay as a case of its own |
+| `a_file_with_any_bit_flipped_...` flips `epochs.json` for `recent.json` | As strict for epochs, which have moved. **Looser, without cause,** for `recent.json`, which still holds slots and is no longer flipped. Both files have one reader, so little is lost. It should flip all three |
+| The audit's `steady_nodes_tell_outcomes` allows `unknown` if the operator could not be asked | **Looser, with cause:** [silence is no longer a no](bugs/581-silence-taken-for-no.md). But for an idle key it now takes either answer, even if the operator has restarted and is back. It should demand `unknown` where the operator was out of reach throughout. Its author did not run the audit |
+| The audit's client records a 503 with `"witnessed": false` as an empty 200. `held` and the devnet's client read it as no votes | **Looser, with cause:** that 503 replaces the empty list, and owed votes still count as misses. But the record loses the true status, so no clause can demand the 503, or see it as an error. The client should keep the status, and the judges translate it. `held` also reads the 404 "about to begin" as no votes, for any slot. Only its callers that wait for a coming slot need that |
+| `a_whole_roster_is_asked_once_...` demands ten rounds in 95 s, for one | **Looser, with cause:** an answer that was kept for good denied later votes. The count is still exact |
+| `lost_datagrams_are_made_up_for_...` counts only questions to the silent node | **Looser, with** the same **cause.** It no longer bounds the questions to the other 99, and should |
+| `test_37_...` and `test_170_...` demand a final 400 of reading a block, and not of making one | As strict. The old demand was bug 556, and `test_556_...` demands the reverse |
+| `a_new_key_is_told_nothing_...` is replaced by two tests; `what_was_heard_under_a_clock_that_was_ahead_...` | As strict. Dropping the report was bug 502, and a new key must still not open by it. Slot 902 must still bar, and must no longer open |
+| The vouched export of 0.1.0's record has source 8 for 3; `before_change` has 3 entries for 1; fee recipients are sent again after an outage | Reversed, with cause: each old value was a bug. All three are still exact. The plain export keeps source 3, and another test bounds `before_change` |
+| `a_node_that_heard_nobody_...` gives node 1 a key | As strict. The case with no vote is now a 503, which a new test demands. **Thinner:** that one has no restart |
+| `a_disk_that_hangs_...` counts 2 jobs for 64 | Stricter: exactly the newest 64 slots must wait |
+| Three tests in `splits.rs`; `peers_lift_no_bar_...`; `packets_from_later_or_earlier_clocks_...`; `reports_are_as_old_...`; the tests of the relay's allowance, the time headers and marks that are taken back | Stricter. Each keeps its cases, and has more of them or demands the safer answer |
+| `known_issue_155_...` and `known_issue_313_what_a_node_has_only_just_learnt_...` are plain tests; the made-up beacon node refuses committees two epochs ahead | Stricter, with the same stories |
+| The planted `apart-tells-a-new-key-old-news`, `peers-time-ignored` and `floor-fixed-at-start` | As strict, by reading: the same faults in code that has moved. The last now also removes the new floor by the clock, which would hide it |
+| The tests of the pool, of `recent` and of the note of the time move; the "newer" history is version 3; two tests of the backlog use registrations; many tests share a helper or take new arguments | As strict: the same cases and assertions |
+| The core's test nodes and `harvest` started before their slot | Undone with the fix of bug 624. They are as at `a812170d` |
+
+These tests were both added and changed since `a812170d`:
+
+| what changed | verdict |
+| --- | --- |
+| `a_restarted_merger_pushes_no_part_...` expects a failure | **Looser, with cause:** [its fix was undone](bugs/624-forwards-across-a-restart.md). It ends at its first failing case, so the later ones no longer check delivery. That half should be a plain test |
+| `assert_no_circle` allows 32 singles for each node, where it was 32 in all | **Looser.** The new row of three is a cause, but the bound for two nodes that name each other has doubled too. Only the row should get more |
+| `an_export_that_was_repeated_still_moves_the_keys` is replaced; `an_export_under_a_slow_clock_...` demands a refusal at an hour, and cover at 59 s | Reversed, with cause: the first demanded something slashable, and a refusal is as safe as cover |
+| `a_first_node_that_is_far_behind_...` has another ending; a reply with no limit header now sets no limit | As strict, for rules that changed |
+
+**New tests.** None asserts nothing: each that lacks an assertion of its own fails by a helper's, or by a wait that runs out. That was found by a search, and not every new test was read. Four can pass without showing their claim:
+
+- `a_quorum_is_told_again_...` compares two lists that may both be empty.
+- `a_node_wants_another_credential_...` passes if the node never got its first.
+- `a_reader_waits_until_what_it_gets_...` passes whenever the wait uses up the reader's patience.
+- `test_556_a_slow_answer_is_beaten_neither_...` asks until the first beacon node wins once, so a spare may win any number of times before that.
