@@ -86,22 +86,36 @@ impl Handle {
             .find_map(|slot| ValidatorSet::of(self, self.chain().spec().epoch_of(slot)))
     }
 
-    pub(crate) fn need_of_credential(&self) -> Need {
-        let (now, validators) = (self.clock().unix_time(), self.validator_set());
+    /// Of the one that it shows, or else of that of a validator whose signer renews it unasked.
+    pub(crate) fn need_of_credential(&self, held: Option<ValidatorIndex>) -> Need {
+        let (now, validators, admission) =
+            (self.clock().unix_time(), self.validator_set(), &self.0.admission);
+        if let Some(all) = &validators {
+            admission.review(|validator| all.is_active(validator).then(|| all.stays(validator)));
+        }
+        let (credential, until) = match held {
+            Some(validator) => (admission.hear_from(validator), now),
+            None => (admission.credential(now), now + Credential::LIFETIME / 2),
+        };
         let will_last = |credential: Credential| {
-            [now, now + Credential::LIFETIME / 2].into_iter().all(|time| credential.is_current(time))
+            [now, until].into_iter().all(|time| credential.is_current(time))
                 && validators.zip(credential.validator()).is_none_or(|(all, own)| all.stays(own))
         };
-        let held = self.0.admission.credential();
-        let displaced = held.filter(|_| self.0.admission.is_refused_for(Refusal::KeyInUse));
-        let key_in_use = displaced.and_then(|it| it.validator()).map(|value| Quoted { value });
-        Need { identity: self.public_key(), wanted: !held.is_some_and(will_last), key_in_use }
+        let is_displaced =
+            credential == admission.credential(now) && admission.is_refused_for(Refusal::KeyInUse);
+        let displaced = credential.filter(|_| is_displaced).and_then(|it| it.validator());
+        Need {
+            identity: self.public_key(),
+            wanted: !credential.is_some_and(will_last),
+            key_in_use: displaced.map(|value| Quoted { value }),
+            listed: self.node_id().is_some(),
+        }
     }
 }
 
 impl Holder for Handle {
-    async fn need(&self) -> anyhow::Result<Need> {
-        Ok(self.need_of_credential())
+    async fn need_of(&self, held: Option<ValidatorIndex>) -> anyhow::Result<Need> {
+        Ok(self.need_of_credential(held))
     }
 
     async fn validator(&self, key: PublicKeyBytes) -> Option<ValidatorIndex> {
@@ -109,12 +123,18 @@ impl Holder for Handle {
     }
 
     /// The error is a [`Refusal`] if the credential is at fault.
-    async fn take(&self, credential: Credential) -> anyhow::Result<()> {
+    async fn take_with(&self, credential: Credential, idle: Option<Credential>) -> anyhow::Result<()> {
         anyhow::ensure!(credential.is_current(self.clock().unix_time()), Refusal::Untimely);
         let validators =
             self.validator_set().context("the chain has not given this epoch's validators yet")?;
-        validators.check(self.chain().spec(), &self.public_key(), &credential)?;
-        self.0.admission.set_credential(credential);
+        for credential in [credential].iter().chain(&idle) {
+            validators.check(self.chain().spec(), &self.public_key(), credential)?;
+        }
+        self.0.admission.take(
+            credential,
+            idle,
+            credential.validator().is_some_and(|it| validators.stays(it)),
+        );
         Ok(())
     }
 }
@@ -151,9 +171,24 @@ mod tests {
             assert_eq!(node.take(bad).await.unwrap_err().downcast_ref(), Some(&why));
         }
         node.take(signed(&node, 3, &own, Credential::LIFETIME * 2 / 3)).await.unwrap();
-        assert!(node.need_of_credential().wanted);
+        assert!(node.need_of_credential(None).wanted);
         node.take(good).await.unwrap();
-        assert!(!node.need_of_credential().wanted);
+        assert!(!node.need_of_credential(None).wanted);
+    }
+
+    #[tokio::test]
+    async fn a_node_that_is_unseated_turns_to_its_other_signers_key_and_late_refusals_do_not_turn_it_back() {
+        let (_folder, node) = Handle::idle();
+        for (validator, hours) in [(3, 0), (4, 0), (5, 16)] {
+            let [live, idle] = [hours, 19]
+                .map(|it| signed(&node, validator, &node.public_key(), Duration::from_secs(it * 3600)));
+            node.take_with(live, Some(idle)).await.unwrap();
+        }
+        for shown in [4, 3, 3] {
+            assert!((3..6).all(|it| !node.need_of_credential(Some(ValidatorIndex(it))).wanted));
+            assert_eq!(node.0.admission.credential(node.clock().unix_time()).unwrap().validator_index, shown);
+            node.0.admission.refused(types::NodeId(0), Refusal::KeyInUse);
+        }
     }
 
     #[test]

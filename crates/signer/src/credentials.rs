@@ -1,32 +1,36 @@
-//! Keeping a node supplied with a [`Credential`], by which it shows roster nodes that it runs a validator.
+//! Keeping each of a signer's nodes supplied with a [`Credential`], by which it shows roster nodes that it runs a validator.
+//!
+//! A validator has one place at a roster node, which goes to its latest credential. So a credential's date says how much
+//! its node needs that place: see [`Claim`]. A node keeps its key for as long as that claim stays the same.
 //!
 //! The signer makes the signing root itself, in a domain of its own, from only the node's identity and the time. So
 //! whatever a node sends, the signature is no vote, seal or block, and needs no record.
 
 use std::convert::Infallible;
+use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use bls::Message;
-use rustc_hash::FxHashMap;
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use serde_utils::quoted_u32::Quoted;
 use tokio::time::{Instant, sleep};
 use tracing::info;
-use types::{Credential, Hash256, PublicKeyBytes, ValidatorIndex};
+use types::{Credential, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
+use crate::Signer;
 use crate::service::Mailbox;
-use crate::{Key, Signer};
 
-/// Keys are known to be validators only once the first duties have come, which is shortly before the first vote.
-const LOOK_FOR_KEYS_EVERY: Duration = Duration::from_millis(100);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A signer and a node that have not heard from each other for this long have lost touch.
+pub const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
-/// A key that is being watched for may be in use elsewhere, so its credential must not unseat that node's, which is renewed
-/// at half its lifetime. It is dated back by this much, to a whole hour, so that it seldom needs a new check.
-const WATCHED_AGE: Duration = Duration::from_secs(Credential::LIFETIME.as_secs() * 3 / 4);
 const HOUR_MS: u64 = 3_600_000;
 
-/// What a node says of its credential.
+/// What a node says of a credential.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Need {
     /// Its Ed25519 public key.
@@ -36,149 +40,269 @@ pub struct Need {
     /// Its credential's validator, if roster nodes say that another node has taken that place.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_in_use: Option<Quoted<ValidatorIndex>>,
+    /// Whether it is on the roster, and so shows none for now.
+    #[serde(default)]
+    pub listed: bool,
 }
 
 /// A node that a signer votes through.
 pub trait Holder: Sync {
     /// Asks whether it needs a credential.
-    fn need(&self) -> impl Future<Output = Result<Need>> + Send;
+    fn need(&self) -> impl Future<Output = Result<Need>> + Send {
+        self.need_of(None)
+    }
+
+    /// With a validator, asks only about that one's, and so keeps in touch.
+    fn need_of(&self, held: Option<ValidatorIndex>) -> impl Future<Output = Result<Need>> + Send;
 
     /// Asks which validator has this key.
     fn validator(&self, key: PublicKeyBytes) -> impl Future<Output = Option<ValidatorIndex>> + Send;
 
     /// Fails if the node finds it of no use.
-    fn take(&self, credential: Credential) -> impl Future<Output = Result<()>> + Send;
+    fn take(&self, credential: Credential) -> impl Future<Output = Result<()>> + Send {
+        self.take_with(credential, None)
+    }
+
+    /// The same, but it shows `idle` instead while the two are out of touch.
+    fn take_with(
+        &self,
+        credential: Credential,
+        idle: Option<Credential>,
+    ) -> impl Future<Output = Result<()>> + Send;
 }
 
-/// Serves the node that has this `rank` among the signer's `nodes`. Each gets another validator's, if there are enough.
-///
-/// It begins with a new one, since the node may hold that of a key which has left while the signer was stopped.
+/// How much a node needs a validator's place. Any credential of a greater claim is later than any of a lesser one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// The key has left, or its signer has lost touch with the node.
+    Idle,
+    /// The key is being watched for, which needs the network. It may be voting elsewhere.
+    Watching,
+    /// The key votes through this node, but has made one that is listed earlier a member.
+    Spare,
+    /// The key votes through this node.
+    Voting,
+}
+
+impl Claim {
+    /// Ours are renewed after an hour, and other signers' after twelve. A whole hour seldom needs a new check.
+    fn date(self, now_ms: u64) -> u64 {
+        let hours_back = match self {
+            Self::Voting => return now_ms,
+            Self::Spare => 13,
+            Self::Watching => 16,
+            Self::Idle => 19,
+        };
+        (now_ms / HOUR_MS).saturating_sub(hours_back) * HOUR_MS
+    }
+}
+
+/// Whose place each of a signer's nodes has, by rank, and when that node last answered.
+#[derive(Clone, Default)]
+pub struct Places(Arc<Mutex<FxHashMap<usize, (ValidatorIndex, Instant)>>>);
+
+impl Places {
+    fn set(&self, rank: usize, validator: Option<ValidatorIndex>) {
+        match validator {
+            Some(validator) => self.0.lock().insert(rank, (validator, Instant::now())),
+            None => self.0.lock().remove(&rank),
+        };
+    }
+
+    /// Those of the other nodes that are in touch.
+    fn besides(&self, rank: usize) -> Vec<(usize, ValidatorIndex)> {
+        let all = self.0.lock();
+        let others = all.iter().filter(|(other, (_, at))| **other != rank && at.elapsed() < OUT_OF_TOUCH);
+        others.map(|(other, (validator, _))| (*other, *validator)).collect()
+    }
+}
+
+/// Serves the node that has this `rank` among those which share the `places`.
 pub async fn supply(
     node: &impl Holder,
-    (rank, nodes): (usize, usize),
+    rank: usize,
+    places: Places,
     signer: &Mailbox,
     slot: Duration,
 ) -> Infallible {
-    let pause = slot.min(LONGEST_PAUSE);
-    let mut supply = Supply {
-        share: Share { rank, nodes },
-        given: None,
-        turn: 0,
-        refused: FxHashMap::default(),
-        has_told: false,
-    };
+    let (pause, reviewed_at, useless) = (slot.min(LONGEST_PAUSE), Instant::now(), Arc::default());
+    let mut supply = Supply { rank, places, pause, reviewed_at, given: None, useless, has_told: false };
     loop {
-        supply.refused.retain(|_, at| at.elapsed() < pause);
-        let is_lacking = match node.need().await {
-            Ok(need) => supply.meet(need, node, signer).await.is_none(),
-            Err(_) => false,
-        };
-        sleep(if is_lacking { LOOK_FOR_KEYS_EVERY } else { pause }).await;
+        if let Ok(need) = node.need_of(supply.given.map(|(_, validator)| validator)).await {
+            supply.meet(need, node, signer).await;
+        }
+        sleep(ASK_EVERY).await;
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Sponsor {
+    Signing(ValidatorIndex),
+    Watched(PublicKeyBytes),
+}
+
+#[derive(Clone, Copy)]
+struct Choice {
+    sponsor: Sponsor,
+    claim: Claim,
+    made_ms: u64,
+}
+
+impl Choice {
+    /// The place that it keeps from the signer's later nodes.
+    fn place(self, need: Need) -> Option<ValidatorIndex> {
+        let Sponsor::Signing(validator) = self.sponsor else { return None };
+        (self.claim == Claim::Voting && !need.listed).then_some(validator)
+    }
+}
+
+/// Keys that a node has no use for. Each is tried again once it has a duty from that slot on, or no other is left.
+type Useless = Arc<Mutex<FxHashMap<Sponsor, Slot>>>;
+
 struct Supply {
-    share: Share,
-    /// Whose credential the node last took from us.
-    given: Option<ValidatorIndex>,
-    /// Moves on to another key.
-    turn: usize,
-    /// Those whose credentials it has just refused.
-    refused: FxHashMap<ValidatorIndex, Instant>,
+    rank: usize,
+    places: Places,
+    /// What the node says against its credential is heeded once in this time.
+    pause: Duration,
+    reviewed_at: Instant,
+    /// What the node last took from us.
+    given: Option<(Choice, ValidatorIndex)>,
+    useless: Useless,
     has_told: bool,
 }
 
+impl Drop for Supply {
+    fn drop(&mut self) {
+        self.places.set(self.rank, None);
+    }
+}
+
 impl Supply {
-    /// None if the node still lacks what it needs.
     async fn meet(&mut self, need: Need, node: &impl Holder, signer: &Mailbox) -> Option<()> {
-        let (Need { identity, wanted, key_in_use }, share, given) = (need, self.share, self.given);
-        // A new one of our own key would only take the place back, from a node that needs it as much.
-        let wanted = wanted || key_in_use.is_some_and(|shown| Some(shown.value) != given);
-        let turn = usize::from(u16::from_le_bytes([identity[0], identity[1]])) + self.turn;
-        let choose = move |signer: &mut Signer| {
-            let ours = share.of(signer.validators());
-            let is_due = wanted || given.is_none_or(|given| !ours.contains(&given));
-            is_due.then(|| signer.offer(ours, share, turn, &identity))
+        let is_wanting = self.given.is_none_or(|(choice, validator)| {
+            // Another signer has this key too. A new credential would take the place from a node that needs it as much.
+            let is_shared = |shown| shown == validator && choice.claim != Claim::Watching;
+            need.wanted || need.key_in_use.is_some_and(|shown| !is_shared(shown.value))
+        });
+        let is_review = is_wanting && self.reviewed_at.elapsed() >= self.pause;
+        if is_review {
+            self.reviewed_at = Instant::now();
+        }
+        let (places, useless, given) = (self.places.clone(), self.useless.clone(), self.given.map(|it| it.0));
+        let case = Case { need, rank: self.rank, places, given, is_review, useless };
+        let Offer { choice, slot, credentials } =
+            signer.ask(move |signer| case.offer(signer)).await.ok()??;
+        let Some(validator) = self.give(choice.sponsor, credentials, node).await else {
+            self.useless.lock().insert(choice.sponsor, slot + 1);
+            return None;
         };
-        let Some(offer) = signer.ask(choose).await.ok()? else { return Some(()) };
-        let outcome = self.give(offer?, node).await;
-        self.turn += usize::from(outcome.is_none() || key_in_use.is_some());
-        outcome
+        self.useless.lock().remove(&choice.sponsor);
+        (self.given, self.has_told) = (Some((choice, validator)), false);
+        Some(())
     }
 
-    async fn give(&mut self, (sponsor, signed): (Sponsor, Credential), node: &impl Holder) -> Option<()> {
+    async fn give(
+        &mut self,
+        sponsor: Sponsor,
+        signed: [Credential; 2],
+        node: &impl Holder,
+    ) -> Option<ValidatorIndex> {
         let validator = match sponsor {
             Sponsor::Signing(validator) => validator,
             Sponsor::Watched(key) => node.validator(key).await?,
         };
-        if self.refused.contains_key(&validator) {
-            return None;
+        let [credential, idle] = signed.map(|it| Credential { validator_index: validator.into(), ..it });
+        let Err(error) = node.take_with(credential, Some(idle)).await else { return Some(validator) };
+        if !std::mem::replace(&mut self.has_told, true) {
+            info!(%error, "a node has not taken its credential yet; will keep trying");
         }
-        if let Err(error) = node.take(Credential { validator_index: validator.into(), ..signed }).await {
-            if !std::mem::replace(&mut self.has_told, true) {
-                info!(%error, "a node has not taken its credential yet; will keep trying");
-            }
-            self.refused.insert(validator, Instant::now());
-            return None;
-        }
-        (self.given, self.has_told) = (Some(validator), false);
-        Some(())
+        None
     }
 }
 
-/// Which of the keys fall to one of the signer's nodes.
-#[derive(Clone, Copy)]
-struct Share {
+/// One node's state, for the signer's thread.
+struct Case {
+    need: Need,
     rank: usize,
-    nodes: usize,
+    places: Places,
+    given: Option<Choice>,
+    /// Whether to choose as if it had been given nothing.
+    is_review: bool,
+    useless: Useless,
 }
 
-impl Share {
-    fn of<T>(self, all: Vec<T>) -> Vec<T> {
-        if all.len() < self.nodes {
-            all
-        } else {
-            all.into_iter().skip(self.rank).step_by(self.nodes).collect()
-        }
-    }
+struct Offer {
+    choice: Choice,
+    /// In which it was made.
+    slot: Slot,
+    /// Of the choice's claim, and of [`Claim::Idle`]. They lack only their validator's index.
+    credentials: [Credential; 2],
 }
 
-enum Sponsor {
-    Signing(ValidatorIndex),
-    /// The watch needs the network, so such a key must make its node a member too.
-    Watched(PublicKeyBytes),
-}
-
-impl Signer {
-    /// A credential that lacks only its validator's index. Those of `ours` with the latest duties come first, as they are
-    /// the likeliest to stay active.
-    fn offer(
-        &self,
-        ours: Vec<ValidatorIndex>,
-        share: Share,
-        turn: usize,
-        identity: &Hash256,
-    ) -> Option<(Sponsor, Credential)> {
-        let on_duty = self.plans.values().rev().find_map(|plan| {
-            let has_duty =
-                |it: &ValidatorIndex| self.keyring.id(*it).is_some_and(|key| plan.on_duty.contains(key));
-            Some(Vec::from_iter(ours.iter().copied().filter(has_duty))).filter(|it| !it.is_empty())
-        });
-        let watched = self.keyring.watched.borrow();
-        let watched: Vec<&Key> =
-            if on_duty.is_some() { Vec::new() } else { share.of(watched.iter().collect()) };
-        let (signing, now) = (on_duty.unwrap_or(ours), (self.clock)());
-        let nth = turn.checked_rem(signing.len() + watched.len())?;
-        let (sponsor, secret, issued_ms) = match signing.get(nth) {
-            Some(&validator) => {
-                (Sponsor::Signing(validator), self.keyring.secret(validator), now.as_millis() as u64)
-            }
-            None => {
-                let (key, then) = (watched[nth - signing.len()], now.saturating_sub(WATCHED_AGE));
-                (Sponsor::Watched(key.name()), key.secret(), then.as_millis() as u64 / HOUR_MS * HOUR_MS)
-            }
+impl Case {
+    /// None if there is nothing better than what the node has.
+    fn offer(&self, signer: &Signer) -> Option<Offer> {
+        let now = (signer.clock)();
+        let (made_ms, slot) = (now.as_millis() as u64, signer.spec.slot_at(now).unwrap_or_default());
+        let choice =
+            self.choose(signer, slot, made_ms).map(|(sponsor, claim)| Choice { sponsor, claim, made_ms });
+        self.places.set(self.rank, choice.or(self.given).and_then(|it| it.place(self.need)));
+        let (choice, watched) = (choice?, signer.keyring.watched.borrow());
+        let secret = match choice.sponsor {
+            Sponsor::Signing(validator) => signer.keyring.secret(validator),
+            Sponsor::Watched(name) => watched.iter().find(|key| key.name() == name)?.secret(),
         };
-        let signature = secret.sign(&Message::hash(self.spec.credential_root(identity, issued_ms))).into();
-        Some((sponsor, Credential { validator_index: 0, issued_ms, signature }))
+        let credentials = [choice.claim, Claim::Idle].map(|claim| {
+            let issued_ms = claim.date(made_ms);
+            let message = Message::hash(signer.spec.credential_root(&self.need.identity, issued_ms));
+            Credential { validator_index: 0, issued_ms, signature: secret.sign(&message).into() }
+        });
+        Some(Offer { choice, slot, credentials })
+    }
+
+    fn choose(&self, signer: &Signer, slot: Slot, now_ms: u64) -> Option<(Sponsor, Claim)> {
+        let (watched, mut useless) = (signer.keyring.watched.borrow(), self.useless.lock());
+        let others = if self.need.listed { Vec::new() } else { self.places.besides(self.rank) };
+        let first_with =
+            |sponsor| others.iter().filter(|(_, it)| Sponsor::Signing(*it) == sponsor).map(|it| it.0).min();
+        let claim = |sponsor| match sponsor {
+            Sponsor::Watched(_) => Claim::Watching,
+            _ if first_with(sponsor).is_some_and(|other| other < self.rank) => Claim::Spare,
+            _ => Claim::Voting,
+        };
+        let is_ours = |sponsor| match sponsor {
+            Sponsor::Signing(validator) => signer.keyring.id(validator).is_some(),
+            // They come in the order of their names.
+            Sponsor::Watched(name) => watched.binary_search_by_key(&name.0, |key| key.name().0).is_ok(),
+        };
+        useless.extend(self.given.filter(|_| self.is_review).map(|it| (it.sponsor, slot)));
+        let kept =
+            self.given.filter(|it| !self.is_review && is_ours(it.sponsor) && claim(it.sponsor) >= it.claim);
+        let is_outdated =
+            |it: &Choice| claim(it.sponsor) > it.claim || now_ms.abs_diff(it.made_ms) >= HOUR_MS;
+        let renewed = kept.filter(is_outdated).map(|it| it.sponsor);
+        if renewed.is_some() || kept.is_some_and(|it| it.claim == Claim::Voting) {
+            return renewed.map(|it| (it, claim(it)));
+        }
+        let last_duty = |sponsor| {
+            let Sponsor::Signing(validator) = sponsor else { return None };
+            let key = signer.keyring.id(validator)?;
+            signer.plans.iter().rfind(|(_, plan)| plan.on_duty.contains(key)).map(|(slot, _)| *slot)
+        };
+        let signing = signer.keyring.validators().map(Sponsor::Signing).filter(|it| is_ours(*it));
+        let better = signing
+            .chain(watched.iter().take_while(|_| kept.is_none()).map(|key| Sponsor::Watched(key.name())))
+            .filter(|it| kept.is_none_or(|kept| claim(*it) > kept.claim))
+            .filter(|it| useless.get(it).copied() <= last_duty(*it));
+        // Those with the latest duties are the likeliest to stay active, and one that signs and has none may have exited.
+        let best = better.max_by_key(|&it| {
+            let lot = FxBuildHasher.hash_one((self.need.identity, it));
+            (last_duty(it), claim(it) == Claim::Watching, first_with(it).unwrap_or(usize::MAX), lot)
+        });
+        if best.is_none() && self.is_review {
+            useless.clear();
+        }
+        let same = self.given.map(|it| it.sponsor).filter(|it| self.is_review && is_ours(*it));
+        best.or(same).map(|it| (it, claim(it)))
     }
 }

@@ -106,7 +106,8 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             running_ms: node.0.started.elapsed().as_millis() as u64,
             clock_ahead_ms: (node.metrics().clock_ahead() * 1000.0) as i64,
             disagreements: disagreements.collect(),
-            is_member: node.node_id().is_none() && node.0.admission.credential().is_some(),
+            is_member: node.node_id().is_none()
+                && node.0.admission.credential(node.clock().unix_time()).is_some(),
             refusals: node.0.admission.refusals(),
             trouble: health::trouble(node, trust.is_granted()),
             upgrade_due: crate::upgrade::outdated(node).filter(|it| !it.has_begun).map(|it| it.message),

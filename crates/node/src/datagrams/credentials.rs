@@ -45,7 +45,7 @@ impl Credentials {
 
     /// Appends what new members had sent, and sees to it that the task is woken when a check ends.
     pub(super) fn poll(&mut self, socket: &mut Socket, payloads: &mut Batch<Origin>, cx: &mut Context<'_>) {
-        socket.set_credential(self.node.0.admission.credential());
+        socket.set_credential(self.node.0.admission.credential(self.node.clock().unix_time()));
         loop {
             if self.checking.is_none() {
                 self.checking = self.begin_check(socket);

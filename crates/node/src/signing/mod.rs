@@ -104,7 +104,9 @@ impl Signing {
         })?;
         node.spawn("signer's news", pass_on_news(node.clone(), service.mailbox().clone()));
         let (holder, mailbox, slot) = (node.clone(), service.mailbox().clone(), chain.spec().slot_duration());
-        node.spawn("credential", async move { credentials::supply(&holder, (0, 1), &mailbox, slot).await });
+        node.spawn("credential", async move {
+            credentials::supply(&holder, 0, Default::default(), &mailbox, slot).await
+        });
         if let Some(chain) = node.beacon_chain().cloned() {
             node.spawn(
                 "aggregator",

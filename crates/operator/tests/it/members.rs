@@ -1,5 +1,7 @@
 //! Real nodes that are on no roster and prove a validator key, where roster nodes have no place for a stranger.
 
+mod places;
+
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -158,12 +160,14 @@ fn a_node_wants_another_credential_before_its_validators_exit_is_in_force() {
     let mut net = fed_from_outside(Shape { nodes: 1, builders: 1, ..Shape::default() });
     net.configs[1].signer.interop_keys = "47".parse().unwrap();
     net.start(1);
-    let changes = [(2, json!({"exits": ["47"]}))];
-    let wants = || net.get(1, "/sealcast/v1/credential").unwrap().1.contains("\"wanted\":true");
-    tell(&net, &[1], None, &changes);
-    let is_slot_1 = || unix_time() > net.network.spec.slot_start(types::Slot(1));
-    wait_for("a credential", || (!wants() || is_slot_1()).then_some(()));
-    wait_for("slot 1", || is_slot_1().then_some(()));
-    tell(&net, &[1], Some(1), &changes);
-    assert!(wants());
+    let says = |what| net.get(1, "/sealcast/v1/credential").is_some_and(|(_, reply)| reply.contains(what));
+    let slot = || net.network.spec.slot_at(unix_time()).map(|slot| slot.0);
+    wait_for("a credential", || {
+        tell(&net, &[1], slot(), &[]);
+        says("\"wanted\":false").then_some(())
+    });
+    let last = slot().unwrap_or(0) + 2;
+    net.wait_for_slot(last);
+    tell(&net, &[1], Some(last), &[(last + 1, json!({"exits": ["47"]}))]);
+    assert!(says("\"wanted\":true"));
 }

@@ -504,16 +504,20 @@ impl Client {
 }
 
 impl Holder for Client {
-    async fn need(&self) -> Result<Need> {
-        self.get(CREDENTIAL).await?.context("it is busy")
+    async fn need_of(&self, held: Option<ValidatorIndex>) -> Result<Need> {
+        let query = held.map(|it| format!("?held={}", it.0)).unwrap_or_default();
+        self.get(&format!("{CREDENTIAL}{query}")).await?.context("it is busy")
     }
 
     async fn validator(&self, key: PublicKeyBytes) -> Option<ValidatorIndex> {
         self.indices(&[key]).await.ok()??.first().map(|(_, validator)| *validator)
     }
 
-    async fn take(&self, credential: Credential) -> Result<()> {
-        let reply = self.call(self.http.post(self.at(CREDENTIAL)).json(&credential)).await?;
+    async fn take_with(&self, credential: Credential, idle: Option<Credential>) -> Result<()> {
+        let query =
+            idle.map(|it| format!("?idle_issued_ms={}&idle_signature={}", it.issued_ms, it.signature));
+        let url = self.at(&format!("{CREDENTIAL}{}", query.unwrap_or_default()));
+        let reply = self.call(self.http.post(url).json(&credential)).await?;
         Self::reply_in(reply)
             .await?
             .context("it is not ready")?

@@ -67,6 +67,8 @@ pub(super) struct Follower {
     pub rank: usize,
     /// For each node in the list, whether we are connected to it.
     pub connected: Arc<[AtomicBool]>,
+    /// Whose credential each has.
+    pub places: credentials::Places,
     /// All of them, as ways to a beacon chain.
     pub gateways: Arc<[Way]>,
     /// Duties were fetched without an answer about the keys that are no validators yet.
@@ -134,10 +136,10 @@ impl Follower {
         let gateway = self.gateway();
         let aggregator =
             Aggregator { gateway: &gateway, signer: &self.signer, spec: &self.spec, clock: &self.clock };
-        let place = (self.rank, self.connected.len());
+        let (places, slot) = (self.places.clone(), self.spec.slot_duration());
         tokio::select! {
             error = listen => error,
-            never = credentials::supply(&self.node, place, &self.signer, self.spec.slot_duration()) => match never {},
+            never = credentials::supply(&self.node, self.rank, places, &self.signer, slot) => match never {},
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             never = self.read_duties() => match never {},

@@ -198,7 +198,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         let witnesses = witnesses.clone();
         async move { witnesses.ask(arrived).await }.boxed()
     }));
-    let mut followers = JoinSet::new();
+    let (mut followers, places) = (JoinSet::new(), crate::credentials::Places::default());
     for (rank, (node, outbox)) in nodes.into_iter().zip(parcels).enumerate() {
         let follower = Follower {
             monotonic: monotonic.clone(),
@@ -212,6 +212,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
             fail_over: config.fail_over,
             rank,
             connected: connected.clone(),
+            places: places.clone(),
             gateways: gateways.clone(),
             look_up_failed: Default::default(),
             warned_in: u64::MAX.into(),
