@@ -1981,7 +1981,7 @@ def test_557_a_request_for_balances_that_is_never_answered_holds_up_no_quorum(ri
     assert next(body["slot"] for name, body in told if name) == "4"
 
 
-def assert_no_circle(rig, upstream):
+def assert_no_circle(rig, upstream, singles=4 * 8):
     """Each node names the one that `upstream` gives it first, and then a real beacon node."""
     [real], ports = rig.beacon_nodes("main"), {name: rig.ports.pop() for name in upstream}
     rig.network(real, upstream)
@@ -1990,7 +1990,7 @@ def assert_no_circle(rig, upstream):
         flags = ["--identity", f"{name}.key", "--data-dir", name, "--api", f"127.0.0.1:{port}", "--beacon-node", first + real.url]
         rig.start(name, SEALCAST, "node", *flags, *(["--interop-keys", ALL] if name == "a" else []))
     rig.assert_all_voted(real, range(4, 6))
-    assert len(real.votes(4)) <= 4 * 8 * len(upstream)
+    assert len(real.votes(4)) <= singles
     return Node(ports["a"])
 
 
@@ -2007,7 +2007,7 @@ def test_558_two_nodes_do_not_follow_each_other(rig):
 
 @story
 def test_558_a_node_may_follow_others_in_a_row(rig):
-    node = assert_no_circle(rig, {"a": "b", "b": "c", "c": None})
+    node = assert_no_circle(rig, {"a": "b", "b": "c", "c": None}, singles=3 * 4 * 8)
     wait_for("both", lambda: all(usable(node)))
 
 

@@ -4,7 +4,7 @@
 
 | when | cause | fix |
 | --- | --- | --- |
-| With `--watch-epochs`, for good | Only a key that had passed the watch signed a credential, and the watch needs the network | A watched key signs one that is dated 18 hours back. So it unseats no node that votes with that key, and is replaced once the key signs |
+| With `--watch-epochs`, for good | Only a key that had passed the watch signed a credential, and the watch needs the network | A watched key signs one that is dated back. So it unseats no node that votes with that key, and is replaced once the key signs |
 | After the credential's key left a stopped signer | The signer forgot whose credential it had given | It gives one at each connection. The node also says whose place it has lost, for another of its signers |
 | When most of its keys exited | Renewal began once the exit was in force, and could choose another exited key | The node asks once the exit is known, and the signer chooses by the latest duties |
 | At a start with many exited keys | One key was tried in each slot | The next is tried after 100 ms, and each only once a slot |

@@ -8,7 +8,7 @@
 
 **Fix.** They are relayed for guests too, from an allowance of their own.
 
-**Test.** `a_node_with_no_inbound_port_hears_from_an_operator_that_has_none_either`.
+**Test.** `a_builder_hears_from_an_operator_that_has_no_inbound_port`.
 
 **Cost.** A relay passes on 16 more questions a second at most. Hostile strangers can use those up, and a relay of the last release passes on none. A guest then refuses as before.
 

@@ -36,6 +36,7 @@ struct Network {
     now: Duration,
     questions: usize,
     to_the_silent: usize,
+    answers: usize,
 }
 
 impl Network {
@@ -56,6 +57,7 @@ impl Network {
             now: spec().slot_start(SLOT + 1),
             questions: 0,
             to_the_silent: 0,
+            answers: 0,
         }
     }
 
@@ -95,6 +97,7 @@ impl Network {
         self.to_the_silent += usize::from(!node.is_reachable);
         self.share.spend(1, self.now);
         if node.is_reachable && !self.rng.random_bool(self.loss) {
+            self.answers += 1;
             let answer = node.witness.answer(question, (self.now, self.now - node.started), node.estranged);
             self.asker.take(to, &Answer::decode(&answer.unwrap().encode()).unwrap());
         }
@@ -204,9 +207,12 @@ fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
     let before = net.to_the_silent;
     for _ in 0..100 {
         net.now += Duration::from_secs(1);
+        net.answers = 0;
         assert!(clear(&net.ask(), 7, 0).is_err());
+        assert!(net.answers <= 99, "only a question that was lost is repeated");
     }
     assert_eq!(net.to_the_silent - before, 10);
+    assert!(net.questions < 101 * 112, "{} questions", net.questions);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use types::{PublicKeyBytes, SingleAttestation, Slot, ValidatorIndex};
 
 use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, post_slot, tell};
-use crate::signer::{held, without_keys};
+use crate::signer::{held, is_prepared, without_keys};
 use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
@@ -110,8 +110,7 @@ fn a_node_that_was_paused_through_a_slot_neither_serves_it_nor_says_who_did_not_
     (0..2).for_each(|node| net.start(node));
     wait_for_a_plain_answer(&net);
     // The next slot is prepared by then, which must not be taken for having run it.
-    let slot =
-        wait_for("the next slot", || Some(net.slot() + 1).filter(|next| held(&net, 1, *next).is_some()));
+    let slot = wait_for("the next slot", || Some(net.slot() + 1).filter(|next| is_prepared(&net, 1, *next)));
     net.signal(1, Signal::STOP);
     let slot = slot.max(net.slot() + 1);
     net.wait_for_slot(slot + 2);

@@ -9,7 +9,7 @@ use node::{Clock, Hooks};
 use tokio::sync::oneshot;
 use types::Slot;
 
-use crate::signer::{held, start_signer, without_keys};
+use crate::signer::{held, is_prepared, start_signer, without_keys};
 use crate::support::{unix_time, wait_for};
 use crate::testnet::Shape;
 
@@ -29,7 +29,8 @@ fn a_clock_that_leaps_ahead_and_comes_back_costs_only_the_slots_that_it_cut_shor
         ..Hooks::default()
     };
     let served = |slot: u64| net.get(0, &format!("/sealcast/v1/aggregates/{slot}")).unwrap();
-    let wait_until_prepared = |slot| wait_for("a slot to be prepared", || held(&net, 0, slot));
+    let wait_until_prepared =
+        |slot| wait_for("a slot to be prepared", || is_prepared(&net, 0, slot).then_some(()));
     let wait_for_a_full_slot = || {
         wait_for("a slot with every vote", || {
             Some(net.slot()).filter(|&slot| held(&net, 0, slot) == Some(ALL))
@@ -104,7 +105,7 @@ fn a_clock_that_comes_back_by_way_of_a_slots_last_moments_does_not_cost_that_slo
         scope.spawn(|| node::run(config, hooks).unwrap());
         let slot = wait_for("three steps that fit before a slot begins", || {
             let slot = Some(net.slot()).filter(|&slot| held(&net, 0, slot) == Some(ALL))? + 1;
-            held(&net, 0, slot)?;
+            is_prepared(&net, 0, slot).then_some(())?;
             // Into the prepared slot, past its end, and back into its last 200 ms.
             for millis in [100, SLOT_MS + 100, SLOT_MS - 200] {
                 let time = net.network.spec.slot_start(Slot(slot)) + Duration::from_millis(millis);

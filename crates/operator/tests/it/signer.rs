@@ -42,14 +42,19 @@ pub(crate) fn start_signer(net: &Testnet, keys: &str, nodes: &[usize]) -> Apart 
     Apart(signer_command(net, keys, nodes).stderr(Stdio::null()).spawn().unwrap())
 }
 
+/// Whether a node is ready for a slot, which may not have begun.
+pub(crate) fn is_prepared(net: &Testnet, node: usize, slot: u64) -> bool {
+    let reply = net.get(node, &format!("/sealcast/v1/aggregates/{slot}"));
+    reply.is_some_and(|(_, text)| text.contains("about to begin")) || held(net, node, slot).is_some()
+}
+
 /// The votes that a node holds for a slot now.
 pub(crate) fn held(net: &Testnet, node: usize, slot: u64) -> Option<u32> {
     let reply: Value =
         serde_json::from_str(&net.get(node, &format!("/sealcast/v1/aggregates/{slot}"))?.1).ok()?;
     let count =
         |best: &Value| serde_json::from_value::<Bitlist>(best["aggregation_bits"].clone()).unwrap().count();
-    let is_prepared = reply["message"].as_str().is_some_and(|it| it.contains("about to begin"));
-    if is_prepared || (reply["code"] == 503 && reply["witnessed"] == false) {
+    if reply["code"] == 503 && reply["witnessed"] == false {
         return Some(0);
     }
     Some(reply["data"].as_array()?.iter().map(count).sum::<usize>() as u32)

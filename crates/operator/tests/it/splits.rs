@@ -137,10 +137,10 @@ fn an_operator_that_has_left_the_roster_and_kept_its_validators_must_answer_for_
 }
 
 /// Nodes 1 and 3 have roster addresses at which nobody listens, as behind NAT, so neither can reach the other.
-#[test]
-fn a_node_with_no_inbound_port_hears_from_an_operator_that_has_none_either() {
+/// Nodes 1 and 3 have no inbound port, and the first has heard from the second.
+fn asked_behind_nat(nodes: u32) -> Testnet {
     let mut net =
-        without_keys(Shape { nodes: 7, builders: 1, validators: 21, committees: 1, ..Shape::default() });
+        without_keys(Shape { nodes, builders: 1, validators: 3 * nodes, committees: 1, ..Shape::default() });
     for node in [1, 3] {
         let mut entry = net.network.roster.nodes()[node].clone();
         entry.address = format!("/ip4/127.0.0.1/udp/{node}").parse().unwrap();
@@ -149,9 +149,19 @@ fn a_node_with_no_inbound_port_hears_from_an_operator_that_has_none_either() {
     }
     net.network.save(&net.configs[0].network).unwrap();
     net.configs[3].signer.interop_keys = [ValidatorIndex(10)].into_iter().collect();
-    (0..7).for_each(|node| net.start(node));
+    (0..nodes as usize).for_each(|node| net.start(node));
     wait_for_a_plain_no(&net, 9);
-    // Nor can a builder reach node 3.
+    net
+}
+
+#[test]
+fn a_node_with_no_inbound_port_hears_from_an_operator_that_has_none_either() {
+    asked_behind_nat(4);
+}
+
+#[test]
+fn a_builder_hears_from_an_operator_that_has_no_inbound_port() {
+    let mut net = asked_behind_nat(7);
     net.start(7);
     wait_for("the builder's plain answer", || {
         let path = format!("/eth/v1/validator/liveness/{}", net.slot() - 1);

@@ -353,17 +353,21 @@ fn a_file_with_any_bit_flipped_is_a_gap_that_the_chain_can_fill() {
     let feed = rig.open();
     rig.give(&feed, 5, 0, json!({})).unwrap();
     rig.give(&feed, 6, 0, json!({"exits": ["2"]})).unwrap();
+    let values = vec![DevChain::default().value(&rig.network.spec, Slot(5), 0)];
+    feed.give_slot(SlotUpdate { slot: Slot(5), values }, FRESH, rig.now()).unwrap();
     feed.save_recent().unwrap();
-    for (name, epoch) in [("epochs.json", 5), ("changes-1.log", 6)] {
+    let held = || [feed.files.recent().slots.len(), feed.files.plain_epochs().len(), feed.log.read().count()];
+    for (at, (name, epoch)) in
+        [("recent.json", 5), ("epochs.json", 5), ("changes-1.log", 6)].into_iter().enumerate()
+    {
         let path = folder(&rig).join(name);
         let whole = std::fs::read(&path).unwrap();
-        assert!(rig.open().epoch(epoch).is_some());
+        assert!(rig.open().epoch(epoch).is_some() && held()[at] > 0);
         for bit in 0..8 * whole.len() {
             let mut damaged = whole.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             std::fs::write(&path, damaged).unwrap();
-            let held = if epoch == 5 { feed.files.plain_epochs().len() } else { feed.log.read().count() };
-            assert_eq!(held, 0, "{name} is believed with bit {bit} flipped");
+            assert_eq!(held()[at], 0, "{name} is believed with bit {bit} flipped");
         }
     }
     rig.give(&rig.open(), 6, 0, json!({"exits": ["2"]})).unwrap();

@@ -63,15 +63,22 @@ fn slots_and_names_that_nobody_reads_soon_outlive_a_power_cut() {
 
 #[tokio::test]
 async fn a_reader_waits_until_what_it_gets_outlives_a_power_cut_or_the_disk_has_had_its_time() {
-    let (folder, node) = Handle::idle();
-    let (recent, platter) = on_a_platter(folder.path(), node.network());
-    assert!(recent.keep_votes(vec![counted(7, 0..1)]).await);
-    let began = Instant::now();
-    recent.keep_slot(Slot(6), aggregates(6));
-    recent.keep_served(Slot(7), None, [&first_of(0, 5)]);
-    recent.aggregates_written().await;
-    let (waited, left) = (began.elapsed(), platter.lock().left(node.network()));
-    assert!((left.slots.len(), left.served.len()) == (1, 1) || waited >= READERS_PATIENCE);
+    // A busy machine may use up the patience, but not each time.
+    for _ in 0..300 {
+        let (folder, node) = Handle::idle();
+        let (recent, platter) = on_a_platter(folder.path(), node.network());
+        assert!(recent.keep_votes(vec![counted(7, 0..1)]).await);
+        let began = Instant::now();
+        recent.keep_slot(Slot(6), aggregates(6));
+        recent.keep_served(Slot(7), None, [&first_of(0, 5)]);
+        recent.aggregates_written().await;
+        let (waited, left) = (began.elapsed(), platter.lock().left(node.network()));
+        assert!((left.slots.len(), left.served.len()) == (1, 1) || waited >= READERS_PATIENCE);
+        if waited < READERS_PATIENCE {
+            return;
+        }
+    }
+    panic!("no reader was answered before its patience ran out");
 }
 
 #[test]
