@@ -12,7 +12,7 @@ use arbitrary::Arbitrary;
 use net::{
     Batch, Config, Constants, Endpoint, FIRST_STRANGER, Identity, Listed, MAX_DATAGRAM, Now, Peer, Priority,
 };
-use types::NodeId;
+use types::{Credential, NodeId};
 
 /// The endpoint is B of the test vectors in `docs/datagrams.md`, and its peer is A.
 const KEY_FROM_A_TO_B: u128 = 0x8ca58bfa14f24be3406b9a1e71f4f992;
@@ -52,6 +52,9 @@ enum Step<'a> {
         has_peer: bool,
     },
     Call,
+    Judge {
+        is_good: bool,
+    },
     Send {
         guest: Option<u8>,
         length: u16,
@@ -71,7 +74,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
     for step in steps {
         let header = |kind: u8, same_network: bool, stamp: u64| {
             let network = if same_network { NETWORK } else { [0; 3] };
-            [&[0x10 + kind % 6][..], &network, &key.0[..4], &stamp.to_be_bytes()].concat()
+            [&[0x10 + kind % 16][..], &network, &key.0[..4], &stamp.to_be_bytes()].concat()
         };
         let mut arriving = None;
         match step {
@@ -84,7 +87,14 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 let (mut clear, mut body) = (header(kind, same_network, stamp), body.to_vec());
                 if clear[0] == HELLO {
                     clear.extend(key.0.iter().chain(&cookie));
-                    body.clear();
+                    if full {
+                        // The start of a current credential.
+                        body.splice(
+                            0..0,
+                            [u64::from(fine), now.unix_micros / 1000].map(u64::to_le_bytes).concat(),
+                        );
+                        body.resize(body.len().max(Credential::BYTES), 0);
+                    }
                 } else if full {
                     body.resize(1200, b'x');
                 }
@@ -103,6 +113,12 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
             Step::Roster { has_peer } => {
                 let member = has_peer.then_some(Listed { node: NodeId(0), key, address: Some(honest) });
                 endpoint.set_roster(now, member.as_slice());
+            }
+            Step::Judge { is_good } => {
+                if let Some(application) = endpoint.next_application() {
+                    let verdict = is_good.then_some(()).ok_or(net::Refusal::BadSignature);
+                    endpoint.judge(now, application, verdict, &mut Batch::default());
+                }
             }
             Step::Call => endpoint.keep_open(now, NodeId(0), Duration::MAX),
             Step::Send { guest, length } => {

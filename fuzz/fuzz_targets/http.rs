@@ -9,12 +9,8 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use sealcast_fuzz::live::{NODE, SLOT};
+use sealcast_fuzz::split;
 use types::Slot;
-
-fn split<'a>(bytes: &'a [u8], at: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
-    let start = bytes.windows(at.len()).position(|window| window == at)?;
-    Some((&bytes[..start], &bytes[start + at.len()..]))
-}
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (head, body) = split(input, b"\n\n").unwrap_or((input.trim_ascii_end(), b""));

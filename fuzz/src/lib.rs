@@ -38,3 +38,20 @@ impl Damage {
         bytes
     }
 }
+
+/// What lies between lines of two dashes.
+pub fn parts(mut bytes: &[u8]) -> Vec<&[u8]> {
+    let mut parts = Vec::new();
+    while let Some((part, rest)) = split(bytes, b"\n--\n") {
+        parts.push(part);
+        bytes = rest;
+    }
+    parts.push(bytes);
+    parts
+}
+
+/// What is before and after the first `at`.
+pub fn split<'a>(bytes: &'a [u8], at: &[u8]) -> Option<(&'a [u8], &'a [u8])> {
+    let start = bytes.windows(at.len()).position(|window| window == at)?;
+    Some((&bytes[..start], &bytes[start + at.len()..]))
+}
