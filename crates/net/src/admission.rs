@@ -1,16 +1,18 @@
 //! Bounds on what callers can cost before their credentials are known to be good, and the queue for those checks.
 //!
 //! A false credential costs as much to check as a true one, and its sender has nothing to lose but an address. So
-//! checks are rationed by subnet, and one that has sent many false credentials gets only a trickle that all such share.
+//! checks are rationed by subnet, and those that have sent no false credential go first. An address or a subnet that has
+//! sent many gets only a trickle that all such share.
 
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use types::Credential;
 
+use crate::failures::{Failed, Failures, subnet_of};
 use crate::packet::{Header, Tag};
 use crate::quota::{Quota, Rate};
 use crate::{PublicKey, Uplink};
@@ -18,16 +20,17 @@ use crate::{PublicKey, Uplink};
 /// Credentials that wait for a check: all the members of a node that has just restarted.
 const MOST_WAITING: usize = 1024;
 const CHECKS: Rate = Rate { per_second: 100, burst: MOST_WAITING as u64 };
-/// For subnets that are over their ration.
+/// So many of those are left for subnets that have had no failure.
+const RESERVED: u64 = 256;
+/// For callers that are over their ration.
 const TRICKLE: Rate = Rate::per_second(16);
-/// One subnet's checks, of which a failed one counts as [`FAILURE`].
+/// One subnet's checks.
 const OF_SUBNET: Rate = Rate { per_second: 1, burst: MOST_WAITING as u64 };
-const FAILURE: u64 = 32;
-const LONGEST_DEBT: Duration = Duration::from_secs(600);
 /// One subnet's checks that may be waiting, since failures are known only afterwards.
 const WAITING_OF_SUBNET: usize = 128;
-/// One address and port's turns in the trickle.
+/// One address and port's turns in the trickle, of which a failure takes [`FAILURE`].
 const OF_SOCKET: Rate = Rate::per_second(2);
+const FAILURE: u64 = 32;
 /// Replies to one address and port. An honest caller's hellos need eight a second at most.
 const REPLIES_TO_SOCKET: Rate = Rate::per_second(10);
 /// Replies to all take an eighth of the uplink, at about this many bits each.
@@ -97,6 +100,7 @@ struct Source {
 pub(crate) struct Admission {
     subnets: Buckets<Subnet>,
     sources: Buckets<Source>,
+    failures: Failures,
     checks: Quota,
     trickle: Quota,
     replies: Quota,
@@ -109,10 +113,10 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub(crate) fn new(secret: &[u8; 32], uplink: Uplink) -> Self {
-        let (checks, trickle, replies, waiting, unchecked, kept) = Default::default();
+        let (failures, checks, trickle, replies, waiting, unchecked, kept) = Default::default();
         let (subnets, sources) = (Buckets::new(secret), Buckets::new(secret));
         let reply_rate = Rate::per_second(uplink.bits_per_second / 8 / REPLY_BITS);
-        Self { subnets, sources, checks, trickle, replies, reply_rate, waiting, unchecked, kept }
+        Self { subnets, sources, failures, checks, trickle, replies, reply_rate, waiting, unchecked, kept }
     }
 
     /// Pays for a challenge or a refusal to one that claims to have a credential.
@@ -127,20 +131,25 @@ impl Admission {
     pub(crate) fn may_check(&mut self, now: Duration, from: SocketAddr) -> bool {
         let subnet = self.subnets.of(subnet_of(from));
         if self.waiting.len() >= MOST_WAITING || subnet.waiting >= WAITING_OF_SUBNET {
-            false
-        } else if subnet.checks.spend(OF_SUBNET, 1, now) {
-            self.checks.spend(CHECKS, 1, now)
-        } else {
-            let own = &mut self.sources.of(from).checks;
-            own.spend(OF_SOCKET, 1, now) && self.trickle.spend(TRICKLE, 1, now)
+            return false;
         }
+        let failed = self.failures.of(now, from);
+        if failed == Failed::TooOften || !subnet.checks.wait(OF_SUBNET, 0, now).is_zero() {
+            let own = &mut self.sources.of(from).checks;
+            return own.spend(OF_SOCKET, 1, now) && self.trickle.spend(TRICKLE, 1, now);
+        }
+        let has_turn =
+            self.checks.wait(CHECKS, if failed == Failed::Never { 0 } else { RESERVED }, now).is_zero();
+        if has_turn {
+            self.checks.charge(CHECKS, 1, now);
+            subnet.checks.charge(OF_SUBNET, 1, now);
+        }
+        has_turn
     }
 
     /// What was paid for has turned out false.
     pub(crate) fn failed(&mut self, now: Duration, from: SocketAddr) {
-        let subnet = &mut self.subnets.of(subnet_of(from)).checks;
-        subnet.charge(OF_SUBNET, FAILURE, now);
-        subnet.forgive(OF_SUBNET, LONGEST_DEBT, now);
+        self.failures.note(now, from);
         self.sources.of(from).checks.charge(OF_SOCKET, FAILURE, now);
         self.sources.of(from).checks.forgive(OF_SOCKET, OF_SOCKET.time_for(FAILURE), now);
     }
@@ -175,13 +184,5 @@ impl Admission {
         self.subnets.of(subnet_of(waiting.caller.address)).waiting -= 1;
         self.kept -= waiting.datagrams.len();
         Some(waiting)
-    }
-}
-
-/// The smallest block that is routed by itself: a /24, or a /48.
-fn subnet_of(address: SocketAddr) -> (bool, u128) {
-    match address.ip().to_canonical() {
-        IpAddr::V4(ip) => (false, (ip.to_bits() >> 8).into()),
-        IpAddr::V6(ip) => (true, ip.to_bits() >> 80),
     }
 }

@@ -87,6 +87,10 @@ impl Counters {
         Dropped::iter().zip(self.dropped)
     }
 
+    pub(crate) fn all_dropped(&self) -> u64 {
+        self.dropped.iter().sum()
+    }
+
     pub(crate) fn count(&mut self, why: Dropped, count: u64) {
         self.dropped[why as usize] += count;
     }

@@ -320,6 +320,12 @@ impl Peers {
         self.members.iter().copied()
     }
 
+    /// Where the roster's nodes, the named guests and the members are.
+    pub(crate) fn addresses_but_strangers(&self) -> impl Iterator<Item = SocketAddr> {
+        let entries = self.entries.values().filter(|entry| entry.standing != Standing::Stranger);
+        entries.flat_map(|entry| entry.route().into_iter().chain(entry.address))
+    }
+
     /// How many members have a return path.
     pub(crate) fn present_members(&self) -> usize {
         self.transient.iter().filter(|peer| peer.is_member()).count()

@@ -46,6 +46,11 @@ impl Endpoint {
         }
     }
 
+    /// Whose datagrams must be read in any flood: the named guests, and the addresses of all but strangers.
+    pub(crate) fn spared(&self) -> (&[PublicKey], impl Iterator<Item = SocketAddr>) {
+        (&self.config.named_guests, self.peers.addresses_but_strangers())
+    }
+
     /// The source address says nothing of the sender: anyone can write any there.
     fn on_sealed(
         &mut self,

@@ -273,8 +273,14 @@ impl Socket {
         }
         self.options.shaper.incoming(now.steady, &mut self.datagrams);
         for (from, datagram) in self.datagrams.iter() {
+            let dropped = self.endpoint.counters().all_dropped();
             self.endpoint.receive(now, from, datagram, payloads);
+            if self.endpoint.counters().all_dropped() > dropped {
+                self.udp.sieve.note(now.steady, from, 1);
+            }
         }
+        let (guests, addresses) = self.endpoint.spared();
+        self.udp.sieve.review(now.steady, &self.udp.outlet, guests, || addresses);
         Ok(more)
     }
 
@@ -363,7 +369,7 @@ impl Socket {
         let former = self.former.as_ref().map(|_| self.former_due);
         let timers =
             [self.endpoint.next_due(self.now()), self.options.shaper.next_due(), self.read_from, former];
-        timers.into_iter().flatten().min().map(|due| self.started + due)
+        timers.into_iter().flatten().chain(self.udp.sieve.next_due()).min().map(|due| self.started + due)
     }
 
     /// The socket's sending end.

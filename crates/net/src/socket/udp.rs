@@ -9,7 +9,7 @@ use nix::errno::Errno;
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
 use socket2::{Domain, SockRef, Type};
 
-use crate::{Batch, MAX_DATAGRAM};
+use crate::{Batch, MAX_DATAGRAM, Sieve};
 
 /// The kernel charges about 2 kB for a datagram, so this holds a few slots' worth. `net.core.rmem_max` and
 /// `wmem_max` may allow less.
@@ -29,6 +29,7 @@ pub struct Outlet {
 
 pub(super) struct Udp {
     pub(super) outlet: Outlet,
+    pub(super) sieve: Sieve,
     slots: Box<[[u8; SLOT_BYTES]; READ_AT_ONCE]>,
 }
 
@@ -44,7 +45,7 @@ impl Udp {
         socket.bind(&address.into())?;
         let socket = UdpSocket::from(socket);
         let outlet = Outlet { local: socket.local_addr()?, socket: Arc::new(socket) };
-        Ok(Self { outlet, slots: Box::new([[0; SLOT_BYTES]; READ_AT_ONCE]) })
+        Ok(Self { outlet, sieve: Sieve::default(), slots: Box::new([[0; SLOT_BYTES]; READ_AT_ONCE]) })
     }
 
     pub(super) fn local(&self) -> SocketAddr {

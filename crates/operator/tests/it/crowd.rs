@@ -73,8 +73,7 @@ struct Stranger {
 impl Crowd {
     pub(crate) fn attack(net: &Testnet, plan: Plan) -> Self {
         let (network, tally) = (net.network.clone(), Arc::<Tally>::default());
-        let key = net::PublicKey(identity::public_key(&network.roster.nodes()[0].peer_id).unwrap());
-        let victim = Contact { node: VICTIM, key, address: net.configs[0].listen.map(|it| it.to_string()) };
+        let victim = victim(net);
         let stolen =
             plan.as_node.map(|node| identity::load(net.configs[node].identity.as_ref().unwrap()).unwrap());
         let shared = tally.clone();
@@ -90,12 +89,24 @@ impl Drop for Crowd {
     }
 }
 
+pub(crate) fn victim(net: &Testnet) -> Contact {
+    let key = net::PublicKey(identity::public_key(&net.network.roster.nodes()[0].peer_id).unwrap());
+    Contact { node: VICTIM, key, address: net.configs[0].listen.map(|it| it.to_string()) }
+}
+
+/// A socket that calls the victim for as long as it is run.
+pub(crate) fn caller(identity: &Identity, from: [u8; 4], network: &Network, victim: &Contact) -> Socket {
+    let setup = Setup::guest(identity, network).unwrap();
+    let mut socket = Socket::bind((from, 0).into(), setup.config, Default::default()).unwrap();
+    socket.set_roster(std::slice::from_ref(victim)).unwrap();
+    socket.keep_open(VICTIM, Duration::MAX);
+    socket
+}
+
 fn run(plan: Plan, stolen: Option<Identity>, network: &Network, victim: &Contact, tally: &Tally) {
     let newcomer = || {
-        let setup = Setup::guest(&stolen.clone().unwrap_or_else(Identity::generate), network).unwrap();
-        let mut socket = Socket::bind(([127, 0, 0, 1], 0).into(), setup.config, Default::default()).unwrap();
-        socket.set_roster(std::slice::from_ref(victim)).unwrap();
-        socket.keep_open(VICTIM, Duration::MAX);
+        let socket =
+            caller(&stolen.clone().unwrap_or_else(Identity::generate), [127, 0, 0, 1], network, victim);
         tally.identities.fetch_add(1, Relaxed);
         Stranger { socket, admitted: None, frames: 0 }
     };

@@ -8,14 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bls::Signature;
+use net::{Event, Refusal};
 use node::Hooks;
 use protocol::{Aggregate, Claim, CommitteeIndex, Input, Output, Strategy, Time};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
-use types::Slot;
+use types::{Credential, NodeId, Slot};
 
-use crate::crowd::{Attack, Crowd, Plan};
-use crate::support::{http, wait_for};
+use crate::crowd::{self, Attack, Crowd, Plan};
+use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 const ALL: u32 = 48;
@@ -160,4 +161,44 @@ fn off_loopback_readers_without_the_token_share_an_eighth_of_the_uplink_and_hold
     let (status, pieced) = net.get(0, COMMITTEES).unwrap();
     let unlimited = http().get(net.url(0, COMMITTEES)).bearer_auth("sesame").send().unwrap().text().unwrap();
     assert!(status == 200 && pieced.len() > 16 << 10 && pieced == unlimited);
+}
+
+/// Calls node 0 from this address of loopback, with a credential for `validator` that `signer` has signed.
+fn call_from(net: &Testnet, host: u8, validator: u32, signer: u32) -> net::Socket {
+    let (identity, issued_ms) = (node::identity::Identity::generate(), unix_time().as_millis() as u64);
+    let root = net.network.spec.credential_root(&identity.public().to_bytes().into(), issued_ms);
+    let signature = bls::SecretKey::interop(signer).sign(&bls::Message::hash(root)).into();
+    let mut socket = crowd::caller(&identity, [127, 0, 0, host], &net.network, &crowd::victim(net));
+    socket.set_credential(Some(Credential { validator_index: validator.into(), issued_ms, signature }));
+    socket
+}
+
+/// Runs the callers until each has had this event, and gives all that they had.
+fn events_until(wanted: &Event, mut callers: Vec<net::Socket>) -> Vec<Event> {
+    let mut events = Vec::new();
+    wait_for(&format!("{wanted:?}"), || {
+        callers.retain_mut(|caller| {
+            caller.read(true, &mut Default::default()).unwrap();
+            caller.flush();
+            let before = events.len();
+            events.extend(std::iter::from_fn(|| caller.poll_event()));
+            !events[before..].contains(wanted)
+        });
+        callers.is_empty().then_some(())
+    });
+    events
+}
+
+#[test]
+fn a_neighbour_s_false_credentials_get_no_member_refused() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    net.configs[0].guests.max_guests = 0;
+    net.start(0);
+    net.wait_until_ready(0);
+    let forgers = (0..64).map(|_| call_from(&net, 200, 0, 1)).collect();
+    events_until(&Event::Refused(NodeId(0), Refusal::BadSignature), forgers);
+    let members =
+        (0..40).map(|validator| call_from(&net, 2 + validator as u8, validator, validator)).collect();
+    let events = events_until(&Event::Welcomed(NodeId(0)), members);
+    assert_eq!(events.iter().filter(|it| **it == Event::Refused(NodeId(0), Refusal::Busy)).count(), 0);
 }

@@ -222,6 +222,52 @@ fn false_credentials_buy_few_checks_and_do_not_hold_up_a_member_from_another_sub
 }
 
 #[test]
+fn one_address_s_false_credentials_do_not_hold_up_a_member_in_its_subnet() {
+    let mut network = with_places(0);
+    let forge = |network: &mut Network| {
+        network.start_showing(network.credential(0, 1));
+        network.run_checking(DELAY);
+    };
+    (0..300).for_each(|_| forge(&mut network));
+    let hosts = Vec::from_iter((2..10).map(|validator| {
+        let host = network.start_member(validator);
+        network.hosts[host].address = ([192, 0, 2, validator as u8], 9).into();
+        host
+    }));
+    (0..4).for_each(|_| forge(&mut network));
+    (2..).zip(hosts).for_each(|(validator, host)| network.assert_member(host, validator));
+}
+
+#[test]
+fn many_subnets_that_go_on_sending_false_credentials_do_not_hold_up_a_member() {
+    let mut admission = crate::admission::Admission::new(&[0; 32], Uplink::megabits(100));
+    let (mut checks, mut refused) = (0, 0);
+    for second in 0..600 {
+        let now = SECOND * second;
+        for subnet in 0..1500_u16 {
+            let from = ([10, (subnet >> 8) as u8, subnet as u8, second as u8], 9).into();
+            if admission.may_check(now, from) {
+                admission.failed(now, from);
+                checks += 1;
+            }
+        }
+        // By then each has had its first check.
+        refused += u32::from(second > 6 && !admission.may_check(now, address(0)));
+    }
+    assert_eq!(refused, 0);
+    assert!(checks <= 1024 + 116 * 600, "{checks} checks");
+}
+
+#[test]
+fn a_check_that_is_refused_costs_its_subnet_nothing() {
+    let mut admission = crate::admission::Admission::new(&[0; 32], Uplink::megabits(100));
+    let mut granted = |now, from| (0..2000).filter(|_| admission.may_check(now, from)).count();
+    granted(SECOND, ([10, 0, 0, 1], 9).into());
+    granted(SECOND, address(0));
+    assert!(granted(5 * SECOND, address(0)) >= 400);
+}
+
+#[test]
 #[should_panic(expected = "the member's vote is lost")]
 fn known_issue_641_false_credentials_from_many_subnets_do_not_hold_up_a_member() {
     let mut network = with_places(0);
