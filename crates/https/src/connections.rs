@@ -7,7 +7,8 @@
 //! 1. a connection of the address that is furthest beyond its allowance, so that a flood from one turns out only its own;
 //! 2. one of an address that no trusted request has come from, since a signer's is a stranger's for a round trip too;
 //! 3. one that carries no event stream;
-//! 4. the oldest.
+//! 4. one of the address that had used most of the strangers' share;
+//! 5. the oldest.
 //!
 //! When the trusted places are all taken, a newcomer waits for one. Only a [reader](Connection::set_reading) that was not
 //! going to stay open gives its place up, once it has had a moment, so that no crowd of readers keeps a voter out.
@@ -16,8 +17,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -42,6 +43,7 @@ struct State {
     opened: Instant,
     is_streaming: AtomicBool,
     is_reading: AtomicBool,
+    used: AtomicU64,
     closed: Notify,
 }
 
@@ -56,8 +58,16 @@ impl Connection {
             IpAddr::V6(from) => Ipv6Addr::from_bits(from.to_bits() >> 64 << 64).into(),
             from => from,
         };
-        let (is_streaming, is_reading, closed) = Default::default();
-        Self(Arc::new(State { number, address, opened: Instant::now(), is_streaming, is_reading, closed }))
+        let (is_streaming, is_reading, used, closed) = Default::default();
+        Self(Arc::new(State {
+            number,
+            address,
+            opened: Instant::now(),
+            is_streaming,
+            is_reading,
+            used,
+            closed,
+        }))
     }
 
     /// Its client's address. Of an IPv6 one only the /64 counts, since any host has all of that.
@@ -73,6 +83,11 @@ impl Connection {
     /// Says that its request only reads, and so may be cut short for a newcomer.
     pub fn set_reading(&self) {
         self.0.is_reading.store(true, Relaxed);
+    }
+
+    /// Says what its address had used of the share when it was opened.
+    pub(crate) fn set_used(&self, micros: u64) {
+        self.0.used.store(micros, Relaxed);
     }
 
     /// Ends it, with whatever it is doing.
@@ -105,7 +120,9 @@ impl Table {
         let rank = |it: &&Connection| {
             let (count, is_known) = held[&it.address()];
             let beyond = count.saturating_sub(if is_known { KNOWN_ALLOWANCE } else { ALLOWANCE });
-            (Reverse(beyond), is_known, it.0.is_streaming.load(Relaxed), it.0.number)
+            // Roughly, or else an address's newest would always leave.
+            let used = (it.0.used.load(Relaxed) / 1000).checked_ilog(4).filter(|_| beyond == 0 && !is_known);
+            (Reverse(beyond), is_known, it.0.is_streaming.load(Relaxed), Reverse(used), it.0.number)
         };
         if let Some(leaver) = self.strangers.values().min_by_key(rank).cloned() {
             self.strangers.remove(&leaver.0.number);
@@ -122,6 +139,11 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// Whether a trusted request has come from its address.
+    pub(crate) fn is_known(&self) -> bool {
+        self.table.lock().known.contains(&self.connection.address())
+    }
+
     /// Notes a trusted request. False if the connection is one too many to keep, and should end with the reply.
     pub(crate) fn trust(&self) -> bool {
         let (State { number, address, .. }, mut table) = (&*self.connection.0, self.table.lock());
@@ -156,6 +178,11 @@ impl Connections {
     /// Strangers get `places`. So do trusted connections that stay open, and as many again that end with their reply.
     pub(crate) fn new(places: usize) -> Self {
         Self { places, admitted: 0, table: Arc::default(), tasks: JoinSet::new() }
+    }
+
+    /// Where trusted requests have come from.
+    pub(crate) fn known(&self) -> Vec<IpAddr> {
+        self.table.lock().known.clone().into()
     }
 
     /// Waits until a newcomer can be given a place. Meanwhile later ones are in the kernel's queue.

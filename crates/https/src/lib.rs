@@ -6,10 +6,13 @@
 mod addresses;
 mod advice;
 mod connections;
+mod door;
 mod events;
 mod names;
 mod pages;
 mod server;
+mod share;
+mod steps;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -28,7 +31,9 @@ pub use self::advice::tls_advice;
 pub use self::connections::Connection;
 pub use self::events::events;
 pub use self::pages::is_from_a_page;
-pub use self::server::{Server, Trust, step_by_step};
+pub use self::server::{Server, Trust};
+pub use self::share::{Account, apart};
+pub use self::steps::step_by_step;
 
 /// A client for plain HTTP. It trusts no certificate, and so needs none on the machine.
 pub fn plain_client() -> ClientBuilder {

@@ -1,28 +1,36 @@
 //! The one way in which a node or a signer serves HTTP: with bounded connections, and strangers kept apart.
 //!
 //! Each request is judged by its own headers, since a proxy sends everybody's over one connection.
+//! All work for strangers comes out of [one share](crate::share): handshakes, headers, bodies, handlers and replies.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Wake, Waker};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderMap, HeaderValue, Request};
-use axum::middleware::map_request;
+use futures::FutureExt;
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
-use tokio::net::TcpListener;
-use tokio::sync::{Mutex, Notify};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connections::{Connection, Connections, Place};
+use crate::door::Door;
+use crate::share::{Account, Share};
+use crate::steps::step_by_step;
 
 /// A connection that sends no whole request for this long is closed. Longer than most clients keep idle ones, and no
 /// whole number of slots, so that it does not end just as a client with a rhythm asks again.
@@ -32,8 +40,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECTION_BUFFER: usize = 72 << 10;
 /// A listener's strangers get no more than this part of the files that the process may open.
 const FILES_DIVISOR: u64 = 8;
-/// Between two requests of strangers, under [`Server::serve`].
-const STRANGERS_PAUSE: Duration = Duration::from_millis(1);
+/// Nobody can tell whose a connection is before its first request, so reading that is free. It takes two or three steps.
+const STEPS_TO_A_REQUEST: u64 = 6;
 
 /// Who a request comes from. Each has this among its extensions.
 #[derive(Clone)]
@@ -65,116 +73,119 @@ pub struct Server {
 }
 
 impl Server {
-    /// Serves all with the same routes, but strangers only now and then, so that they cannot keep the thread busy.
+    /// Serves all with the same routes.
     pub async fn serve(
         self,
         is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
         routes: Router,
     ) {
-        let for_strangers = one_by_one(routes.clone(), || sleep(STRANGERS_PAUSE));
-        self.serve_apart(is_trusted, routes, for_strangers).await;
+        self.serve_apart(is_trusted, routes.clone(), routes).await;
     }
 
-    /// Serves until the future is dropped, which closes its connections too. Between any two requests or handshakes
-    /// of strangers, all else that is ready on the thread has a turn.
+    /// Serves until the future is dropped, which closes its connections too.
     pub async fn serve_apart(
-        mut self,
+        self,
         is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
         for_trusted: Router,
         for_strangers: Router,
     ) {
-        let for_strangers = one_by_one(for_strangers, yield_now);
-        let (is_trusted, services) =
-            (Arc::new(is_trusted), [for_trusted, for_strangers].map(TowerToHyperService::new));
-        let mut http = hyper::server::conn::http1::Builder::new();
+        let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
+        let [for_trusted, for_strangers] = [for_trusted, for_strangers].map(TowerToHyperService::new);
+        let site = Arc::new(Site {
+            http,
+            tls: self.tls,
+            handshakes: Mutex::new(()),
+            is_trusted,
+            for_trusted,
+            for_strangers,
+        });
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let mut connections = Connections::new((files / FILES_DIVISOR).clamp(1, self.places as u64) as usize);
-        let handshakes = Arc::new(Mutex::new(()));
+        let (mut door, share) = (Door::new(self.listener), Share::new());
         loop {
             // Else newcomers could turn out a connection while it waits in that line.
-            drop(handshakes.lock().await);
-            let (socket, from) = axum::serve::Listener::accept(&mut self.listener).await;
+            drop(site.handshakes.lock().await);
+            let (socket, from) = door.accept(|| connections.known()).await;
             connections.room().await;
-            // Fails only if the client has gone already.
-            _ = socket.set_nodelay(true);
-            let (is_trusted, [for_trusted, for_strangers]) = (is_trusted.clone(), services.clone());
-            let (http, tls, handshakes) = (http.clone(), self.tls.clone(), handshakes.clone());
-            let serve = |place: Place| async move {
-                let service = service_fn(move |mut request: Request<Incoming>| {
-                    let is_granted = is_trusted(request.headers());
-                    let is_last = is_granted && !place.trust();
-                    request
-                        .extensions_mut()
-                        .insert(Trust { is_granted, connection: place.connection.clone() });
-                    let reply = if is_granted { &for_trusted } else { &for_strangers }.call(request);
-                    async move {
-                        reply.await.map(|mut reply| {
-                            if is_last {
-                                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-                            }
-                            reply
-                        })
-                    }
-                });
-                let Some(tls) = tls else {
-                    return http.serve_connection(TokioIo::new(socket), service).await;
-                };
-                // Any step of it may sign, which takes milliseconds with an RSA key.
-                let handshake = step_by_step(&handshakes, tls.accept(socket));
-                let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, handshake).await else {
-                    return Ok(());
-                };
-                http.serve_connection(TokioIo::new(secured), service).await
+            let serve = |place: Place| {
+                let account = share.of(place.connection.address());
+                place.connection.set_used(account.used());
+                site.clone().serve(socket, place, account)
             };
-            connections.admit(from.ip(), serve).await;
+            connections.admit(from, serve).await;
         }
     }
 }
 
-/// The same routes, whose requests begin in order of arrival, each after a pause.
-fn one_by_one<F: Future<Output = ()> + Send + 'static>(routes: Router, pause: fn() -> F) -> Router {
-    let line = Arc::new(Mutex::new(()));
-    let in_turn = move |request: axum::extract::Request| {
-        let line = line.clone();
-        async move {
-            let _turn = line.lock().await;
-            pause().await;
-            request
-        }
-    };
-    Router::new().fallback_service(routes).layer(map_request(in_turn))
+/// What all connections of a listener are served with.
+struct Site<T> {
+    http: http1::Builder,
+    tls: Option<TlsAcceptor>,
+    /// Those of addresses that trusted requests have come from. They wait for no stranger's.
+    handshakes: Mutex<()>,
+    is_trusted: T,
+    for_trusted: TowerToHyperService<Router>,
+    for_strangers: TowerToHyperService<Router>,
 }
 
-/// Takes each step of `work` in its turn, after all else that is ready on the thread.
-pub async fn step_by_step<F: Future>(line: &Mutex<()>, work: F) -> F::Output {
-    let (mut work, wakeup) = (pin!(work), Arc::new(Wakeup::default()));
-    let waker = Waker::from(wakeup.clone());
-    loop {
-        let turn = line.lock().await;
-        yield_now().await;
-        if let Poll::Ready(output) = work.as_mut().poll(&mut Context::from_waker(&waker)) {
-            return output;
+impl<T: Fn(&HeaderMap) -> bool> Site<T> {
+    async fn serve(self: Arc<Self>, socket: TcpStream, place: Place, account: Account) {
+        let Some(tls) = &self.tls else { return self.answer(socket, &place, &account).await };
+        // Any step of it may sign, which takes milliseconds with an RSA key.
+        let handshake = match place.is_known() {
+            true => step_by_step(&self.handshakes, tls.accept(socket)).left_future(),
+            false => account.meter(tls.accept(socket), || true).right_future(),
+        };
+        if let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
+            self.answer(secured, &place, &account).await;
         }
-        drop(turn);
-        wakeup.0.notified().await;
     }
-}
 
-/// Tells work that can go on from a task that is merely polled again. Each step wakes the task, so it would never rest.
-#[derive(Default)]
-struct Wakeup(Notify);
-
-impl Wake for Wakeup {
-    fn wake(self: Arc<Self>) {
-        self.0.notify_one();
+    async fn answer(
+        &self,
+        socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
+        place: &Place,
+        account: &Account,
+    ) {
+        // Each of a stranger's requests holds a copy until its reply has left.
+        let of_strangers = Arc::new(());
+        let (steps, free_steps) = (&AtomicU64::new(0), AtomicU64::new(STEPS_TO_A_REQUEST));
+        let service = service_fn(|mut request: Request<Incoming>| {
+            let is_granted = (self.is_trusted)(request.headers());
+            let is_last = is_granted && !place.trust();
+            if is_granted {
+                free_steps.store(u64::MAX, Relaxed);
+            }
+            request.extensions_mut().insert(Trust { is_granted, connection: place.connection.clone() });
+            let reply = if is_granted { &self.for_trusted } else { &self.for_strangers }.call(request);
+            let unanswered = (!is_granted).then(|| of_strangers.clone());
+            async move {
+                // A step is all a stranger's or not at all, and answers one such request at most.
+                let read_in = steps.load(Relaxed);
+                while (!is_granted || Account::current().is_some()) && steps.load(Relaxed) == read_in {
+                    yield_now().await;
+                }
+                reply.await.map(|mut reply| {
+                    if is_last {
+                        reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                    }
+                    reply.map(|body| Body::new(body.map_err(move |error| (error, &unanswered).0)))
+                })
+            }
+        });
+        let is_a_strangers = || {
+            steps.fetch_add(1, Relaxed) >= free_steps.load(Relaxed) || Arc::strong_count(&of_strangers) > 1
+        };
+        _ = account.meter(self.http.serve_connection(TokioIo::new(socket), service), is_a_strangers).await;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
     use std::sync::atomic::AtomicUsize;
-    use std::sync::atomic::Ordering::Relaxed;
+    use std::task::Poll;
 
     use rustls::server::{ClientHello, ResolvesServerCert};
     use rustls::sign::CertifiedKey;

@@ -88,6 +88,24 @@ pub(crate) enum Request {
     Leaving(oneshot::Sender<()>),
 }
 
+/// What waits for the network thread.
+pub(crate) struct Requests {
+    /// Votes, and all else that the node's work depends on.
+    pub(crate) urgent: mpsc::Receiver<Request>,
+    /// Anyone can cause these, so they take neither a vote's turn nor its room.
+    pub(crate) questions: mpsc::Receiver<Request>,
+}
+
+impl Requests {
+    pub(crate) async fn recv(&mut self) -> Option<Request> {
+        tokio::select! {
+            biased;
+            request = self.urgent.recv() => request,
+            question = self.questions.recv() => question,
+        }
+    }
+}
+
 /// How the network thread last found the node.
 #[derive(Clone, Copy)]
 pub(crate) struct Pulse {
@@ -124,6 +142,7 @@ pub(crate) struct Shared {
     metrics: Metrics,
     pub(crate) tasks: Tasks,
     requests: mpsc::Sender<Request>,
+    questions: mpsc::Sender<Request>,
     pub(crate) node: Mutex<Option<NodeId>>,
     /// The previous slot's, the current one's and the next one's, as far as there are any. Oldest first.
     /// After a step of the clock there are a few more.
@@ -190,8 +209,8 @@ impl Shared {
 pub struct Handle(pub(crate) Arc<Shared>);
 
 impl Handle {
-    pub(crate) fn new(basics: Basics) -> (Self, mpsc::Receiver<Request>) {
-        let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+    pub(crate) fn new(basics: Basics) -> (Self, Requests) {
+        let [(requests, urgent), (asked, questions)] = [MAX_QUEUED_REQUESTS; 2].map(mpsc::channel);
         let history = Mutex::new(History::new(&basics.network.spec));
         let witness = Witness::new(&basics.network.spec, history.lock().room());
         let shared = Shared {
@@ -202,6 +221,7 @@ impl Handle {
             metrics: Metrics::new(),
             tasks: Tasks::default(),
             requests,
+            questions: asked,
             node: Mutex::default(),
             views: watch::Sender::default(),
             history,
@@ -228,7 +248,7 @@ impl Handle {
             has_keys: AtomicBool::new(false),
             evidence: Mutex::default(),
         };
-        (Self(Arc::new(shared)), receiver)
+        (Self(Arc::new(shared)), Requests { urgent, questions })
     }
 
     /// The network file, as it was when the node started.
@@ -556,7 +576,11 @@ impl Handle {
     }
 
     fn tell(&self, request: Request) -> Result<(), Busy> {
-        self.0.requests.try_send(request).map_err(|_| {
+        self.enqueue(&self.0.requests, request)
+    }
+
+    fn enqueue(&self, queue: &mpsc::Sender<Request>, request: Request) -> Result<(), Busy> {
+        queue.try_send(request).map_err(|_| {
             self.metrics().requests_dropped.inc();
             Busy
         })
@@ -565,7 +589,7 @@ impl Handle {
     pub(crate) fn ask<T, F: FnOnce(oneshot::Sender<T>) -> Request>(&self, request: F) -> Answer<T> {
         let (reply, answer) = oneshot::channel();
         // A request that is not queued drops its sender, which the receiver reports.
-        let _ = self.tell(request(reply));
+        let _ = self.enqueue(&self.0.questions, request(reply));
         futures::TryFutureExt::map_err(answer, |_| Busy)
     }
 }
@@ -575,3 +599,18 @@ pub(crate) type Running = (Vec<Aggregate<Signature>>, Standing, Unchecked);
 
 pub(crate) type Answer<T> =
     futures::future::MapErr<oneshot::Receiver<T>, fn(oneshot::error::RecvError) -> Busy>;
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_vote_goes_ahead_of_any_number_of_readers() {
+        let (_folder, node, mut requests) = Handle::with_requests(|_| {});
+        (0..2 * MAX_QUEUED_REQUESTS).for_each(|_| drop(node.peers().now_or_never()));
+        node.give_the_core((Vec::new(), oneshot::channel().0));
+        assert!(matches!(requests.recv().await, Some(Request::Submit(..))));
+    }
+}

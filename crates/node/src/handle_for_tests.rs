@@ -7,7 +7,7 @@ use chain::{Chain, DevChain, KeyTable, Network, RegistrySection, Roster};
 use tempfile::TempDir;
 use types::Spec;
 
-use crate::handle::Basics;
+use crate::handle::{Basics, Requests};
 use crate::identity::{self, Identity};
 use crate::recent::Recent;
 use crate::{Clock, GRID, Handle};
@@ -19,6 +19,12 @@ impl Handle {
     }
 
     pub(crate) fn idle_with(edit: impl FnOnce(&mut Network)) -> (TempDir, Self) {
+        let (folder, node, _) = Self::with_requests(edit);
+        (folder, node)
+    }
+
+    /// With what a network thread would be given.
+    pub(crate) fn with_requests(edit: impl FnOnce(&mut Network)) -> (TempDir, Self, Requests) {
         let folder = tempfile::tempdir().unwrap();
         let keys = folder.path().join("keys");
         let table = KeyTable::interop_at(&keys, 64).unwrap();
@@ -46,6 +52,7 @@ impl Handle {
             newest_wire: protocol::wire::VERSION,
             started: Instant::now(),
         };
-        (folder, Self::new(basics).0)
+        let (node, requests) = Self::new(basics);
+        (folder, node, requests)
     }
 }

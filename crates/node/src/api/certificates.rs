@@ -80,7 +80,7 @@ pub(super) async fn validator_set(State(api): State<Api>, Number(slot): Number) 
     .await
 }
 
-/// Strangers off loopback take turns, so one that waited would hold up the others.
+/// Strangers off loopback share few connections, so they are told to ask again.
 async fn wait_for_stakes(api: &Api, slot: Slot) -> ApiResult<()> {
     if !api.has_little_room {
         api.node.wait_for_stakes(slot).await?;

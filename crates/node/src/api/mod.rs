@@ -3,8 +3,8 @@
 //! Handlers never touch the protocol's state: they go through the node's [`Handle`], and whatever takes more
 //! than a moment (decoding a large body, shuffling, listing validators) runs on a blocking thread. Connections,
 //! bodies, event streams and such work are each bounded. A request without the right to write is a stranger's:
-//! strangers have their own of each, and off loopback one small share of time and uplink. Sealcast's signers have their
-//! own too. Among the rest, what a client needs in order to vote never waits behind readers.
+//! strangers have their own of each, one small share of time, and off loopback one of the uplink. Sealcast's signers have
+//! their own too. Among the rest, what a client needs in order to vote never waits behind readers.
 
 mod acknowledge;
 mod aggregates;
@@ -77,7 +77,7 @@ pub(crate) struct Server {
     writers: Writers,
     /// Whoever has the token of the chain's routes.
     chain: Writers,
-    /// The uplink that strangers get a share of. On loopback there are none.
+    /// The uplink that strangers get a share of. On loopback they use none.
     shared_mbit_s: Option<f64>,
     signer_endpoints: bool,
     feed: Router<Api>,
@@ -145,7 +145,7 @@ impl Server {
             [Callers::Signers, Callers::Writers, strangers].map(|callers| {
                 let mut api = Api::new(node.clone(), signer_endpoints, callers, memos.clone());
                 api.before_reading.clone_from(&before_reading);
-                let routes = routes(&api, writers.clone(), feed.clone());
+                let routes = routes(&api, callers, writers.clone(), feed.clone());
                 let Some(pool) = node.beacon_nodes() else { return routes };
                 let relay = relay::handler(api, pool.clone(), writers.clone());
                 Router::new().fallback_service(routes).layer(from_fn_with_state(relay, relay::divert))
@@ -239,9 +239,12 @@ fn readers_routes() -> Router<Api> {
         .route("/sealcast/v1/votes/{slot}", get(votes::of_slot))
 }
 
-fn routes(api: &Api, writers: Writers, feed: Router<Api>) -> Router {
-    // Strangers off loopback take turns already, in a share that goes by the length of each reply.
-    let readers = if api.has_little_room { readers_routes() } else { readers::in_turns(readers_routes()) };
+fn routes(api: &Api, callers: Callers, writers: Writers, feed: Router<Api>) -> Router {
+    let readers = match callers {
+        // They take turns already.
+        Callers::Strangers { .. } => readers_routes(),
+        Callers::Signers | Callers::Writers => readers::in_turns(readers_routes()),
+    };
     voters_routes(writers)
         .merge(feed)
         .with_state(api.clone())

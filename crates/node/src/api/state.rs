@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use chain::{Committees, EpochInfo};
 use futures::future::OptionFuture;
 use tokio::sync::Mutex;
+use tokio::task::JoinError;
 use types::{Epoch, Hash256, Slot, Spec};
 
 use super::connections::Room;
@@ -166,6 +167,9 @@ impl Api {
         self,
         read: impl FnOnce(&Api) -> ApiResult<T> + Send + 'static,
     ) -> ApiResult<T> {
+        if let Some(stranger) = https::Account::current() {
+            return stranger.work_aside(move || read(&self)).await.map_err(failed)?;
+        }
         let turn = {
             let _first_of_its_size =
                 OptionFuture::from(self.size.map(|size| self.by_size[size].lock())).await;
@@ -182,6 +186,9 @@ impl Api {
 pub(super) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
-    let failed = |error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error);
     tokio::task::spawn_blocking(work).await.map_err(failed)?
+}
+
+fn failed(error: JoinError) -> ApiError {
+    ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error)
 }

@@ -1,12 +1,12 @@
-//! The share of a node that readers without a token get, however many they are, where the API is off loopback.
+//! The share of the uplink and of memory that readers without a token get, however many they are, where the API is off
+//! loopback. Their share of time is [the listener's](https::Account).
 //!
-//! Their requests are answered one at a time, within a twentieth of the time, and the replies leave within an eighth of
-//! the uplink. Their addresses take turns, and one that hangs up leaves nothing behind.
+//! Replies leave within an eighth of the uplink. Addresses take turns, and one that hangs up leaves nothing behind.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
@@ -24,12 +24,6 @@ use super::connections::{Held, Room, Trust};
 use super::error::{ApiError, ApiResult};
 use super::guard::{self, Intake};
 
-/// In microseconds.
-const WORK: Rate = Rate { per_second: 50_000, burst: 200_000 };
-/// About what it takes to read a request and write its reply, which its handler's time leaves out.
-const LEAST_WORK: Duration = Duration::from_micros(200);
-/// About what the dearest answer takes. One that took longer was held up, and all would wait twenty times that.
-const MOST_WORK: Duration = Duration::from_millis(300);
 const UPLINK_DIVISOR: f64 = 8.0;
 /// Replies take turns in pieces of this size.
 pub(super) const PIECE: usize = 16 << 10;
@@ -73,8 +67,10 @@ impl Line {
         })
     }
 
-    fn pay(&self, mut turn: OwnedMutexGuard<Quota>, cost: usize) {
-        turn.charge(self.rate, cost as u64, self.origin.elapsed());
+    async fn pay(self: Arc<Self>, from: IpAddr, cost: usize) {
+        let pay = async move { self.turn(from).await.charge(self.rate, cost as u64, self.origin.elapsed()) };
+        // It fails only when the node is stopping.
+        let _ = https::apart(pay).await;
     }
 }
 
@@ -86,29 +82,10 @@ pub(super) fn limit(routes: Router, uplink_mbit_s: f64, body_limit: usize) -> Ro
 /// The same with another share of the uplink, in bytes.
 pub(super) fn limit_to(routes: Router, uplink: Rate, body_limit: usize) -> Router {
     let uplink = Line::new(uplink);
-    // A body is read before its turn, so that a slow upload holds up nobody.
     Router::new()
         .fallback_service(routes)
-        .layer(from_fn_with_state(Line::new(WORK), work_in_turn))
         .layer(from_fn_with_state(Intake::new(body_limit), guard::read_body))
         .layer(from_fn_with_state((uplink, Room::for_replies(ROOM)), send_in_turn))
-}
-
-async fn work_in_turn(
-    State(work): State<Arc<Line>>,
-    Extension(trust): Extension<Trust>,
-    request: Request,
-    next: Next,
-) -> ApiResult {
-    let turn = work.turn(trust.connection().address()).await;
-    // In a task of its own, or a client could hang up before it has paid.
-    let answer = tokio::spawn(async move {
-        let began = Instant::now();
-        let reply = next.run(request).await;
-        work.pay(turn, (LEAST_WORK + began.elapsed()).min(MOST_WORK).as_micros() as usize);
-        reply
-    });
-    answer.await.map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error))
 }
 
 async fn send_in_turn(
@@ -125,7 +102,7 @@ async fn send_in_turn(
             (None, error.into_response())
         }
     };
-    uplink.pay(uplink.turn(from).await, LEAST_BYTES);
+    uplink.clone().pay(from, LEAST_BYTES).await;
     let (mut parts, body) = reply.into_parts();
     if let Some(length) = body.size_hint().exact() {
         parts.headers.entry(CONTENT_LENGTH).or_insert(length.into());
@@ -134,7 +111,7 @@ async fn send_in_turn(
         held.iter().for_each(Held::has_moved);
         let uplink = uplink.clone();
         async move {
-            uplink.pay(uplink.turn(from).await, piece.len().max(LEAST_BYTES));
+            uplink.pay(from, piece.len().max(LEAST_BYTES)).await;
             Ok(piece)
         }
     };
@@ -171,7 +148,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_reader_waits_for_a_turn_or_two_of_another_address_and_not_for_all_its_requests() {
-        let (line, order) = (Line::new(WORK), parking_lot::Mutex::new(Vec::new()));
+        let (line, order) = (Line::new(Rate::per_second(1)), parking_lot::Mutex::new(Vec::new()));
         let ask = async |host: u8| {
             let _turn = line.turn([192, 0, 2, host].into()).await;
             order.lock().push(host);

@@ -8,7 +8,7 @@ use crate::support::{refuses, sealcast, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 /// A new certificate for `localhost`, and its key.
-fn certify(net: &Testnet, name: &str) -> (PathBuf, PathBuf) {
+pub(crate) fn certify(net: &Testnet, name: &str) -> (PathBuf, PathBuf) {
     let made = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
     let (certificate, key) = (net.path(&format!("{name}.crt")), net.path(&format!("{name}.key")));
     fs::write(&certificate, made.cert.pem()).unwrap();
