@@ -99,7 +99,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} keys of {{ $labels.instance }} do not sign"
-          description: They were seen voting elsewhere, or could not be deleted. The log says which.
+          description: They were seen voting elsewhere, have left with an export, or could not be deleted. The log says which.
       - alert: SealcastKeysStillWatched
         expr: sealcast_signer_keys{state="watching"} > 0
         for: 1h

@@ -18,6 +18,4 @@ Two causes of silence went too: a signer notes where its data folder has moved t
 
 **Cost.** A key that was idle in another client while its other keys voted needs `keys import` to come back. So does one whose export was repeated, if the first file is lost.
 
-**What is left.** Without its file of seals, or from an earlier release, a passing history cannot be told from the last signer's. Neither can a `DELETE` that says `not_active`.
-
-`known_issue_524_a_passing_history_brings_no_key_back_without_its_seals` shows what is left.
+**What was left,** a passing history without its file of seals, is mended in [bug 530](530-keys-came-back-with-others.md), with what these fixes broke.

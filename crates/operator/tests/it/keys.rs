@@ -1,6 +1,8 @@
 //! `sealcast keys`.
 
+mod model;
 mod retired;
+mod returns;
 mod stored;
 
 use std::fs;

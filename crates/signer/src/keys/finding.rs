@@ -6,6 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde_json::Value;
+use types::PublicKeyBytes;
 
 use super::cache::CACHE_FILE;
 use super::error::{KeyError, blame};
@@ -104,7 +105,7 @@ fn other_than_a_keystore(json: &Value) -> Option<&'static str> {
     }
 }
 
-fn entries_of(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
+pub(super) fn entries_of(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     let entries = fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     let unreadable =
         |error| format!("{error}; name a folder of keystores, or make one with `sealcast keys new`");
@@ -145,6 +146,12 @@ pub(super) fn drafts_in(dir: &Path) -> impl Iterator<Item = PathBuf> {
     let is_draft =
         |path: &PathBuf| name_of(path).strip_prefix(".tmp").is_some_and(|random| random.len() == 6);
     entries_of(dir).into_iter().flatten().filter(is_draft)
+}
+
+/// The key that a file states, if it is a keystore.
+pub(super) fn stated_key(path: &Path) -> Option<PublicKeyBytes> {
+    let Content::Keystore(keystore) = content_of(path).ok()? else { return None };
+    keystore.public_key()
 }
 
 /// The keystore in a file.

@@ -12,16 +12,22 @@ use types::{Epoch, Hash256, Slot};
 
 use super::error::{KeyError, blame};
 use super::files;
+use super::returning::{Shown, Stop};
+use crate::interchange::Ending;
 use crate::record::Floor;
 use crate::record_dir;
 
 /// Beside the signing record, with one stamp on each line.
 const STAMPS_FILE: &str = "stamps";
+/// Beside it too, with the path by which the last signer knew the folder. In a container, that is not the commands'.
+const PATH_FILE: &str = "last-path";
 
 /// A signer's data folder, as exports and imports of history know it.
 pub struct DataFolder {
     /// The same for each way to spell it.
     path: String,
+    /// By which its last signer knew it.
+    signers_path: Option<String>,
     stamps_file: PathBuf,
     stamps: Vec<String>,
     /// The one that this process has added.
@@ -38,6 +44,7 @@ impl DataFolder {
         };
         Ok(DataFolder {
             path: data_dir.canonicalize().as_deref().unwrap_or(data_dir).to_string_lossy().into(),
+            signers_path: text::read(&stamps_file.with_file_name(PATH_FILE)).ok(),
             stamps_file,
             stamps: String::from_utf8_lossy(&text).split_whitespace().map(Into::into).collect(),
             new_stamp: None,
@@ -47,15 +54,27 @@ impl DataFolder {
     /// Durably sets it apart from all copies that were made until now. Call it with its record locked.
     pub fn stamp(&mut self) -> Result<(), KeyError> {
         let stamp = hex::encode(rand::random::<[u8; 8]>());
-        self.stamps.push(stamp.clone());
-        files::replace_readable(&self.stamps_file, (self.stamps.join("\n") + "\n").as_bytes())
-            .map_err(blame(&self.stamps_file))?;
+        self.add_stamps([stamp.clone()])?;
         self.new_stamp = Some(stamp);
         Ok(())
     }
 
+    /// They count in this process even if that fails.
+    pub(super) fn add_stamps(&mut self, stamps: impl IntoIterator<Item = String>) -> Result<(), KeyError> {
+        self.stamps.extend(stamps);
+        files::replace_readable(&self.stamps_file, (self.stamps.join("\n") + "\n").as_bytes())
+            .map_err(blame(&self.stamps_file))
+    }
+
+    /// For a signer that starts on it, even if its disk is full.
+    pub(super) fn note_path(&self) {
+        if self.signers_path.as_ref() != Some(&self.path) {
+            let _ = std::fs::write(self.stamps_file.with_file_name(PATH_FILE), &self.path);
+        }
+    }
+
     fn visit(&self) -> Option<Visit> {
-        Some(Visit { path: self.path.clone(), stamp: self.new_stamp.clone()? })
+        Some(Visit { path: self.path.clone(), stamp: self.new_stamp.clone()?, signers_path: None })
     }
 
     fn has_had(&self, visit: &Visit) -> bool {
@@ -68,6 +87,20 @@ impl DataFolder {
 struct Visit {
     path: String,
     stamp: String,
+    /// Another by which the signer that the key left knew the folder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    signers_path: Option<String>,
+}
+
+/// How lately a key was in use with its keystores. An export, or a copy of those, is of the keys that stand highest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    LeftEarlier,
+    /// Version 1 of the file has only the export's target.
+    LeftAt(Option<Epoch>),
+    LeftLast,
+    OnAnotherFolder,
+    InUse,
 }
 
 /// That a key has left with an export. It is stored under a checksum, so the fields keep their names and order.
@@ -94,7 +127,7 @@ struct Details {
     departures: Vec<Visit>,
     /// Since the last export.
     arrivals: Vec<Visit>,
-    /// Whether it had left before the last export, and so did not leave with that one's keys.
+    /// Whether a later export has stopped other keys.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     left_earlier: bool,
 }
@@ -113,9 +146,10 @@ impl Retirement {
         }
         details.export =
             if could_sign_here { Some(digest) } else { details.export.filter(|it| *it != digest) };
-        details.departures.extend(folder.visit());
+        let signers_path = folder.signers_path.clone().filter(|it| *it != folder.path);
+        details.departures.extend(folder.visit().map(|it| Visit { signers_path, ..it }));
         details.arrivals.clear();
-        details.left_earlier = !could_sign;
+        details.left_earlier &= !could_sign_here;
         this.from.insert(folder.path.clone());
         Retirement { has_moved: false, ..this }
     }
@@ -128,14 +162,35 @@ impl Retirement {
         !arrivals.iter().any(|it| folder.has_had(it) || is_in_its_place(it))
     }
 
-    /// Whether importing this `floor` brings the key to `folder`. `own_export` is the file's digest, if it was exported
-    /// from these very keystores. One that found the key retired, as a backup's does, shows nothing of where it went.
-    pub(super) fn ends_with(&self, floor: Floor, own_export: Option<Hash256>, folder: &DataFolder) -> bool {
-        let Details { source, block, export, .. } = self.details.clone().unwrap_or_default();
-        let is_as_late = floor.target() > self.target
-            || floor.target() == self.target && floor.source() >= source && floor.block >= block;
-        let has_left = self.from.contains(&folder.path) || self.has_stamped(folder);
-        is_as_late && !(has_left && own_export.is_some() && own_export != export)
+    /// What a history with this `floor` and `ending` shows to `folder`. `own_export` is the file's digest, if it was
+    /// exported from these very keystores.
+    pub(super) fn shown_by(
+        &self,
+        (floor, ending): (Floor, Ending),
+        own_export: Option<Hash256>,
+        folder: &DataFolder,
+    ) -> Shown {
+        let Details { source, block, export, left_earlier, .. } = self.details.clone().unwrap_or_default();
+        let is_later = floor.target() > self.target;
+        let is_as_late =
+            is_later || floor.target() == self.target && floor.source() >= source && floor.block >= block;
+        // An export that is repeated stands for the first. But a backup's goes straight back, whatever has left.
+        let is_a_move = !left_earlier && !self.has_left(folder);
+        let had_left = match own_export {
+            Some(_) => ending != Ending::Stopped && own_export != export && !is_a_move,
+            None => ending == Ending::Former,
+        };
+        match ending {
+            _ if had_left => Shown::Left,
+            _ if !is_as_late => Shown::Older,
+            _ if own_export.is_some() => Shown::Stopped,
+            // Its own, with other keys' entries taken out.
+            _ if !is_later && block.is_none_or(|it| floor.block == Some(it)) => Shown::Stopped,
+            Ending::Stopped => Shown::Stopped,
+            Ending::Voted if is_later => Shown::Stopped,
+            Ending::Early => Shown::Early,
+            _ => Shown::Unclear,
+        }
     }
 
     /// What follows once it has been exported again, as the `later` one says, which knew nothing of this one.
@@ -157,21 +212,47 @@ impl Retirement {
         let Some(Details { arrivals, .. }) = &mut self.details else { return false };
         let is_new = arrivals.iter().all(|it| it.path != folder.path);
         let Some(moved) = arrivals.iter().find(|it| is_new && folder.has_had(it)) else { return false };
-        arrivals.push(Visit { path: folder.path.clone(), stamp: moved.stamp.clone() });
+        arrivals.push(Visit { path: folder.path.clone(), ..moved.clone() });
         true
     }
 
-    /// Whether no signer on these keystores has the key.
-    pub(super) fn is_away(&self) -> bool {
-        !self.has_moved
+    /// The stamp that gave the key to another folder, if `folder` has none that does.
+    pub(super) fn stamp_missing_in(&self, folder: &DataFolder) -> Option<&String> {
+        let arrivals = &self.details.as_ref()?.arrivals;
+        let likeliest = arrivals.iter().rfind(|it| it.path == folder.path).or(arrivals.last())?;
+        arrivals.iter().all(|it| !folder.has_had(it)).then_some(&likeliest.stamp)
     }
 
-    pub(super) fn left_earlier(&self) -> bool {
-        self.details.as_ref().is_some_and(|it| it.left_earlier)
+    /// Whether `folder` may be the disk of a signer that the key has left.
+    pub(super) fn may_have_left(&self, folder: &DataFolder) -> bool {
+        let mut departures = self.details.iter().flat_map(|it| &it.departures);
+        self.has_left(folder) || departures.any(|it| it.signers_path.as_ref() == Some(&folder.path))
     }
 
-    pub(super) fn is_by(&self, export: Hash256) -> bool {
-        self.details.as_ref().is_some_and(|it| it.export == Some(export))
+    /// For a signer on `folder`, or else for any.
+    pub(super) fn standing(&self, folder: Option<&DataFolder>) -> Standing {
+        match &self.details {
+            _ if self.has_moved && folder.is_some_and(|it| self.bars(it)) => Standing::OnAnotherFolder,
+            _ if self.has_moved => Standing::InUse,
+            None => Standing::LeftAt(self.target),
+            Some(details) if details.left_earlier => Standing::LeftEarlier,
+            Some(_) => Standing::LeftLast,
+        }
+    }
+
+    pub(super) fn note_left_earlier(&mut self) {
+        self.details.get_or_insert_default().left_earlier = true;
+    }
+
+    /// None if a signer on these keystores has the key.
+    pub(super) fn stop(&self) -> Option<Stop> {
+        let export = self.details.as_ref().and_then(|it| it.export);
+        (!self.has_moved).then(|| export.map_or(Stop::ExportUntil(self.target), Stop::Export))
+    }
+
+    /// The target and the block that the export gave the key.
+    pub(super) fn end(&self) -> (Option<Epoch>, Option<Slot>) {
+        (self.target, self.details.as_ref().and_then(|it| it.block))
     }
 
     /// What remains once the key has come to `folder`. Nothing, if it is back in all that it has left.
@@ -183,6 +264,10 @@ impl Retirement {
             arrivals.extend(folder.visit());
         }
         (!self.from.is_empty()).then_some(Retirement { has_moved: true, ..self })
+    }
+
+    fn has_left(&self, folder: &DataFolder) -> bool {
+        self.from.contains(&folder.path) || self.has_stamped(folder)
     }
 
     /// Whether the key has left `folder`, or the one that it is a copy of.

@@ -27,6 +27,7 @@ use crate::service::{Busy, Mailbox};
 use crate::{Floors, Key, RecordError, RemovalError};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
+const NAMED_IN_THE_LOG: usize = 16;
 
 /// What [`KeyCounts`] counts.
 pub const KEY_COUNTS_HELP: &str = "Keys that sign, are watched for elsewhere, or are withheld";
@@ -111,17 +112,11 @@ impl HeldKeys {
     /// `fixed` have left, unless they have a keystore too.
     pub(super) fn new(
         (fixed, elsewhere): (Vec<Key>, &[KeptHistory]),
-        mut folder: Option<Folder>,
+        folder: Option<Folder>,
         network: Hash256,
         data_dir: &DataFolder,
         watch_from: Option<Instant>,
     ) -> (Self, Vec<Key>) {
-        if let Some(folder) = &mut folder {
-            // An export may have been given other keystores. If this is not saved, the next start does the same.
-            elsewhere.iter().for_each(|other| folder.history.catch_up_with(other));
-            folder.history.follow(data_dir);
-            let _ = folder.save_history();
-        }
         let mut retired = FxHashSet::from_iter(elsewhere.iter().flat_map(|it| it.retired(network, data_dir)));
         folder.iter().flat_map(Folder::opened).for_each(|it| _ = retired.remove(&it.key.name()));
         retired.extend(folder.iter().flat_map(|it| it.history.retired(network, data_dir)));
@@ -137,12 +132,16 @@ impl HeldKeys {
                 derivation_path,
             });
         }
-        let left = held.values().filter(|held| held.is_in_doubt).count();
-        if left > 0 {
+        let left = Vec::from_iter(
+            held.iter().filter(|(_, held)| held.is_in_doubt).map(|(key, _)| PublicKeyBytes(*key)),
+        );
+        if !left.is_empty() {
             error!(
-                keys = left,
+                keys = left.len(),
+                first = Vec::from_iter(left.iter().take(NAMED_IN_THE_LOG).map(ToString::to_string)).join(" "),
                 "these keys have left with `sealcast keys export-history`, and do not sign here; once no other signer \
-                 has them, stop this one and bring their history back with `sealcast keys import-history`"
+                 has them, stop this one and bring their history back with `sealcast keys import-history`, or give \
+                 `sealcast keys import` their keystores in this signer's folder"
             );
         }
         let keys = HeldKeys {

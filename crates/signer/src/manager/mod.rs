@@ -58,7 +58,7 @@ impl KeyManager {
     ) -> Result<(Self, Option<KeystoresLock>)> {
         // Before the keystores, so that a vouch that is given while they open is kept.
         let (vouches, server) = (Inbox::open(data_dir)?, Server::bind(settings)?);
-        let (folder, lock) = settings
+        let (mut folder, lock) = settings
             .keystores
             .as_deref()
             .filter(|dir| !keeps_only_history(dir, settings))
@@ -66,7 +66,16 @@ impl KeyManager {
             .transpose()?
             .unzip();
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
-        let mut histories = vec![KeptHistory::read(&record_dir(data_dir))?];
+        let (mut beside_record, mut data_folder) =
+            (KeptHistory::read(&record_dir(data_dir))?, DataFolder::at(data_dir)?);
+        if let Some(folder) = &mut folder {
+            let stored = Vec::from_iter(folder.opened().iter().map(|it| it.key.name()));
+            folder.history.follow(&mut data_folder);
+            folder.history.reconcile(&mut beside_record, &stored, &data_folder);
+            // If these are not saved, the next start does the same.
+            let _ = (beside_record.save(), folder.save_history());
+        }
+        let mut histories = vec![beside_record];
         // The commands that write it have the same default. Several signers may share it, so it is only read.
         let dir = settings.keystores.as_deref().unwrap_or(Path::new("keystores"));
         let mut fixed_floors = Floors::default();
@@ -79,7 +88,7 @@ impl KeyManager {
             (settings.interop_keys.keys(registry), &histories),
             folder,
             spec.genesis_validators_root,
-            &DataFolder::at(data_dir)?,
+            &data_folder,
             watch.begin(),
         );
         Ok((KeyManager { keys, ready, fixed_floors, server, watch, vouches }, lock.flatten()))

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
-use signer::keys::{DataFolder, KeptHistory, KeystoresLock, keystores_in};
+use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in};
 use signer::{RECORD_FILE, Record, record_dir};
 use types::{PublicKeyBytes, Spec};
 
@@ -119,7 +119,7 @@ impl History {
             )
         })?;
         let held = stated_keys(keystores)?;
-        let (kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
+        let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
         record.include(&held);
         ensure!(
@@ -133,16 +133,22 @@ impl History {
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
         let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));
-        let mut data_folder = DataFolder::at(self.data_dir())?;
+        let (mut data_folder, mut beside_record) = (DataFolder::at(self.data_dir())?, self.beside_record()?);
+        kept.reconcile(&mut beside_record, &held, &data_folder);
+        let floors = history.floors(None);
         let retired = HashSet::<PublicKeyBytes>::from_iter(kept.retired(network, &data_folder));
-        sealed.note_keystores(|key| stored.contains(key) && !retired.contains(key));
+        sealed.note_stopped(&floors, |key| stored.contains(key) && !retired.contains(key));
         let (publish, publish_seals) = (draft(&self.file, &history)?, draft(&seals, &sealed)?);
         let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
         let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
         // Keys must be able to leave a full disk. The folder is then known by its path.
         let _ = data_folder.stamp();
-        for (mut kept, keys) in [(kept, &all), (self.beside_record()?, &others)] {
-            kept.retire(network, keys, &history.floors(None), &data_folder);
+        kept.set_apart(if held.is_empty() { &all } else { &held }, &data_folder);
+        beside_record.set_apart(&others, &data_folder);
+        let time = kept.next_time().max(beside_record.next_time());
+        for (mut kept, keys) in [(kept, &all), (beside_record, &others)] {
+            kept.retire(network, keys, &floors, &data_folder);
+            kept.hear(&others, time);
             kept.save()
                 .context("cannot note that the keys have left, so a restart would sign with them again")?;
         }
@@ -157,7 +163,7 @@ impl History {
         }
         if let retired @ 1.. = retired.len() {
             eprintln!(
-                "{retired} keys had left with an earlier export, and this file does not bring them back."
+                "{retired} keys had left with an earlier export, and this file does not bring them back to this data folder."
             );
         }
         let others = others.len();
@@ -203,27 +209,31 @@ impl History {
         let mut data_folder = DataFolder::at(self.data_dir())?;
         data_folder.stamp()?;
         let now = spec.epoch_of(spec.slot_at(latest_time(self.data_dir())).unwrap_or_default());
-        let mut former = HashSet::<PublicKeyBytes>::from_iter(history.former_keys(seals.as_ref(), now));
-        // Development keys have no keystore on either side.
-        if let Ok(stored) = keystores.map_or(Ok(Vec::new()), stated_keys) {
-            former = &former & &HashSet::from_iter(stored);
-        }
-        beside_record.take_back(network, &floors, &data_folder, |key| former.contains(key));
-        beside_record.save()?;
+        let stored = keystores.map_or(Ok(Vec::new()), stated_keys);
+        // A keystore that is broken, or states no key, may be of any.
+        let stored = stored.unwrap_or_else(|_| history.data.iter().map(|it| it.pubkey).collect());
+        let has_keystore = HashSet::<&PublicKeyBytes>::from_iter(&stored);
+        let take_back = |kept: &mut KeptHistory| {
+            kept.take_back((&history, seals.as_ref()), (&spec, now), &data_folder, |key| {
+                has_keystore.contains(key)
+            })
+        };
         let mut reach =
             "it protects only a signer with that --data-dir, until that has started and copied it \
                          beside its keystores"
                 .into();
+        let mut returns = Returns::default();
         if let Some((kept, dir, _)) = &mut folder {
-            let retired = kept.retired(network, &data_folder);
+            kept.reconcile(&mut beside_record, &stored, &data_folder);
             kept.raise(network, &floors);
-            kept.take_back(network, &floors, &data_folder, |key| former.contains(key));
+            returns = take_back(kept);
             kept.save().context(
                 "cannot keep the history with the keys; make their folder writable, and try again",
             )?;
-            tell_of_retired(&retired, &HashSet::from_iter(kept.retired(network, &data_folder)));
             reach = format!("it is also kept with the keys in {}", std::path::absolute(dir)?.display());
         }
+        let without_keystores = take_back(&mut beside_record);
+        beside_record.save()?;
         println!(
             "imported the history of {} keys, {} seals, into {} record in {}; {reach}",
             history.data.len(),
@@ -231,22 +241,26 @@ impl History {
             if is_new { "a new" } else { "the" },
             std::path::absolute(self.data_dir())?.display()
         );
-        Ok(())
+        tell_of(if folder.is_some() { returns } else { without_keystores })
     }
 }
 
-fn tell_of_retired(before: &[PublicKeyBytes], after: &HashSet<PublicKeyBytes>) {
-    for key in before.iter().filter(|key| !after.contains(key)) {
+fn tell_of(Returns { back, retired, is_in_doubt }: Returns) -> Result<()> {
+    for key in back {
         eprintln!("{key} had left with an export, and may sign here again. No other signer may have it.");
     }
-    let after = after.len();
-    if after > 0 {
-        eprintln!(
-            "{after} keys have left with an export, and this file does not show that they have stopped elsewhere; they do not sign here. \
-             Once no other signer has them, import the file that they left with, or their last signer's history, or give \
-             their keystores to `sealcast keys import`."
+    if !retired.is_empty() {
+        let why = format!(
+            "these keys have left with an export, and do not sign here:{}\n\
+             A history brings keys back only if it shows that its signer had them all to the end, and is for no other key \
+             here. Once no other signer has them, give their keystores alone to `sealcast keys import`, or import the \
+             file that they left with. If they are to stay away, remove their keystores.",
+            String::from_iter(retired.iter().map(|key| format!("\n  {key}")))
         );
+        ensure!(!is_in_doubt, "the history is imported, but {why}");
+        eprintln!("Note that {why}");
     }
+    Ok(())
 }
 
 fn read<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use signer::keys::{Foreign, Found, Incoming, KeptHistory, KeystoresLock};
+use signer::keys::{Foreign, Found, Incoming, KeptHistory, KeystoresLock, Stop, carried_along, set_aside_in};
 use signer::keystore::{Keystore, Stretch};
 use types::PublicKeyBytes;
 
@@ -23,18 +23,34 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         eprintln!("Passed over {}: Lighthouse has it switched off; name it, to import it.", path.display());
     }
     ensure!(!keys.is_empty(), "found no keystore to import");
-    let coming = HashSet::from_iter(keys.iter().map(|it| it.key.public().into()));
+    let coming = HashSet::<PublicKeyBytes>::from_iter(keys.iter().map(|it| it.key.public().into()));
     // The history of a keystore that is a link may lie beside either end.
     let files = Vec::from_iter(
         keystores.iter().flat_map(|(path, _)| path.canonicalize().into_iter().chain([path.clone()])),
     );
-    let sources = HashSet::from_iter(files.iter().map(|path| chain::disk::folder_of(path)));
-    let _lock = bring_history(&folder.keystores, sources, &coming)?;
+    let sources = HashSet::<&Path>::from_iter(files.iter().map(|path| chain::disk::folder_of(path)));
+    let is_ours = |source: &&Path| {
+        source.canonicalize().is_ok_and(|it| folder.keystores.canonicalize().ok() == Some(it))
+    };
+    let is_from_here = sources.iter().all(is_ours);
+    let sources = sources.into_iter().map(KeptHistory::read).collect::<Result<Vec<_>, _>>()?;
 
     let (mut held, mut imported) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
     for (path, keystore) in folder.held()? {
         held.entry(keystore.public_key()).or_default().push((path, keystore));
     }
+    let is_held = |key: &PublicKeyBytes| held.contains_key(&Some(*key));
+    let deleted = set_aside_in(&folder.keystores).into_iter().filter(|key| !is_held(key));
+    let stops = KeptHistory::read(&folder.keystores)?.stops(deleted, &sources);
+    refuse_to_revive(&carried_along(keys.iter().map(|it| (it.key.public().into(), it.stop))))?;
+    refuse_to_revive(&carried_along(coming.iter().map(|key| (*key, stops.get(key).copied()))))?;
+    // A signer's own keystores are given to it only to bring them back.
+    let is_a_return = is_from_here && coming.iter().all(is_held);
+    if is_a_return && !coming.iter().any(|key| stops.contains_key(key)) {
+        refuse_to_revive(&foreign.departed)?;
+    }
+    let _lock = bring_history(&folder.keystores, &sources, &coming, is_a_return)?;
+
     let (mut new, own_passwords) = (Vec::new(), folder.own_passwords()?);
     for incoming in keys {
         let public: PublicKeyBytes = incoming.key.public().into();
@@ -54,7 +70,7 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
             new.push(incoming);
         }
     }
-    folder.add(&new, |Incoming { key, password, keystore }| {
+    folder.add(&new, |Incoming { key, password, keystore, .. }| {
         let encrypt = || Keystore::encrypt(key.secret(), password, Stretch::default());
         (keystore.cloned().unwrap_or_else(encrypt), password.clone())
     })?;
@@ -64,18 +80,33 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     Ok(())
 }
 
+fn refuse_to_revive(keys: &[(PublicKeyBytes, Stop)]) -> Result<()> {
+    ensure!(
+        keys.is_empty(),
+        "nothing is imported, since these keys may be signing elsewhere, and would come along with others:{}\n\
+         Name the keystores of the others. To bring back one of these, or several that stopped together, give them \
+         alone once no other signer has them.",
+        String::from_iter(keys.iter().map(|(key, stop)| format!("\n  {key}: {stop}")))
+    );
+    Ok(())
+}
+
 /// Gives the folder `dir` the history that the `sources` keep for these keys, and takes back those that had left it.
 /// Where there is neither, it takes no lock, so keys can be added beside a running signer.
 fn bring_history(
     dir: &Path,
-    sources: HashSet<&Path>,
+    sources: &[KeptHistory],
     coming: &HashSet<PublicKeyBytes>,
+    is_a_return: bool,
 ) -> Result<Option<KeystoresLock>> {
-    let sources = sources.into_iter().map(KeptHistory::read).collect::<Result<Vec<_>, _>>()?;
     let changed = || {
         let mut history = KeptHistory::read(dir)?;
         sources.iter().for_each(|source| history.take_along(source, |key| coming.contains(key)));
         let back = history.reinstate(|key| coming.contains(key));
+        if is_a_return {
+            // Their export may have been given other keystores, so that only the data folder knows of it.
+            history.hear(&Vec::from_iter(coming.iter().copied()), history.next_time());
+        }
         anyhow::Ok((history, back))
     };
     if !changed()?.0.is_changed() {

@@ -9,7 +9,7 @@ use super::Desk;
 use crate::support::{http, refuses, wait_for};
 use crate::testnet::free_address;
 
-const STORED: &str = "--keystores keystores --password-file password";
+pub(super) const STORED: &str = "--keystores keystores --password-file password";
 
 impl Desk {
     /// Starts a node with these flags, and counts the keys that it signs with.
@@ -47,12 +47,12 @@ impl Desk {
         self.write("in.json", history.to_string());
     }
 
-    fn signs_on(&self, data_dir: &str) -> bool {
+    pub(super) fn signs_on(&self, data_dir: &str) -> bool {
         self.signing(&format!("{STORED} --data-dir {data_dir}")) > 0
     }
 
     /// As if 100 s had passed.
-    fn age(&self) {
+    pub(super) fn age(&self) {
         let file = self.dir.path().join("network.toml");
         let mut network = chain::Network::load(&file).unwrap();
         network.spec.genesis_time -= 100;
@@ -171,14 +171,14 @@ fn the_export_of_a_signer_that_no_longer_has_a_key_does_not_bring_it_back() {
     desk.run(&format!("keys import-history out.json {there}"));
     desk.age();
     desk.run(&format!("keys export-history passing.json {there}"));
-    desk.run("keys import-history passing.json");
+    refuses(&mut desk.command("keys import-history passing.json"), &["do not sign here"]);
     assert!(!desk.signs_on("data"));
 
     desk.run("keys import keystores --password-file password --keystores b-keys");
     desk.run(&format!("keys export-history last.json {there}"));
     desk.age();
     desk.run(&format!("keys export-history after.json {there}"));
-    desk.run("keys import-history after.json");
+    refuses(&mut desk.command("keys import-history after.json"), &["do not sign here"]);
     assert!(!desk.signs_on("data"));
     desk.run("keys import-history last.json");
     assert!(desk.signs_on("data"));
@@ -203,8 +203,8 @@ fn another_clients_history_does_not_bring_back_a_key_that_stopped_there_long_bef
         let entry = json!({"pubkey": key, "signed_blocks": [], "signed_attestations": votes});
         history["data"].as_array_mut().unwrap().push(entry);
         desk.write("out.json", history.to_string());
-        desk.run("keys import-history out.json");
-        assert_eq!(desk.signs_on("data"), is_back);
+        let is_confirmed = desk.command("keys import-history out.json").output().unwrap().status.success();
+        assert_eq!([is_confirmed, desk.signs_on("data")], [is_back; 2]);
     }
 }
 
@@ -281,14 +281,13 @@ fn an_export_under_a_slow_clock_covers_the_time_that_the_signer_was_told() {
 
 /// EIP-3076 has no place to say which keys its exporter still had.
 #[test]
-#[should_panic(expected = "the key is back")]
-fn known_issue_524_a_passing_history_brings_no_key_back_without_its_seals() {
+fn a_passing_history_brings_no_key_back_without_its_seals() {
     let (desk, there) = (Desk::exported(), "--data-dir b --keystores empty");
     fs::create_dir(desk.dir.path().join("empty")).unwrap();
     desk.run(&format!("keys import-history out.json {there}"));
     desk.age();
     desk.run(&format!("keys export-history passing.json {there}"));
     desk.rename("passing.json", "alone.json");
-    desk.run("keys import-history alone.json");
+    refuses(&mut desk.command("keys import-history alone.json"), &["do not sign here"]);
     assert!(!desk.signs_on("data"), "the key is back");
 }

@@ -4,6 +4,7 @@
 
 mod lighthouse;
 mod places;
+mod stopped;
 #[cfg(test)]
 mod tests;
 
@@ -14,18 +15,19 @@ use types::PublicKeyBytes;
 use walkdir::WalkDir;
 
 use self::lighthouse::{DEFINITIONS_FILE, Definition};
+pub use self::stopped::set_aside_in;
+use self::stopped::{Surroundings, has_a_live_name, is_a_set_aside_folder, is_off_in_nimbus};
 use super::error::{KeyError, blame};
 use super::files::aside_names;
 use super::finding::{A_CACHE, Content, Found, content_of, is_hidden, name_of, read_keystore};
-use super::history::{GUARD_FILE, HISTORY_FILE, KeptHistory};
+use super::history::{GUARD_FILE, HISTORY_FILE};
 use super::passwords::Passwords;
+use super::returning::Stop;
 use super::unlock::{Key, stretch_each};
 use crate::keystore::{Contents, Keystore, KeystoreError, Password};
 
 const SET_ASIDE: &str = "its name says that it was set aside; name it, to import it";
-/// Endings by which people switch off a folder, or a file that had none.
-const SET_ASIDE_ENDINGS: [&str; 8] =
-    ["bak", "backup", "deleted", "disable", "disabled", "off", "old", "orig"];
+const DEPARTED: &str = "its key left with an earlier export; name it alone, to import it";
 
 /// Other clients' keystores, and what is known of their passwords.
 #[derive(Default)]
@@ -35,6 +37,10 @@ pub struct Foreign {
     defined: FxHashMap<PublicKeyBytes, Definition>,
     /// The keystores that the user has named, which are taken even if they are switched off.
     named: FxHashSet<PathBuf>,
+    /// Those that are taken only because the user has named them, or their folder.
+    stops: FxHashMap<PathBuf, Stop>,
+    /// The keys that were passed over because they had left their signer.
+    pub departed: Vec<(PublicKeyBytes, Stop)>,
     /// What the user has named for their passwords.
     given: Option<(PathBuf, Passwords)>,
 }
@@ -47,6 +53,8 @@ pub struct Incoming<'a> {
     pub password: Password,
     /// Its keystore, if that can be kept as it is.
     pub keystore: Option<&'a Keystore>,
+    /// Why it does not sign where it comes from.
+    pub stop: Option<Stop>,
 }
 
 impl Foreign {
@@ -66,9 +74,14 @@ impl Foreign {
                 _ => named.push((path.clone(), read_keystore(path)?)),
             }
         }
-        leave_out_retired(&mut foreign.found)?;
+        let mut surroundings = Surroundings::default();
+        foreign.leave_out_departed(&mut surroundings)?;
         let definitions = lists.iter().map(|list| lighthouse::read(list));
         let mut definitions = definitions.collect::<Result<Vec<_>, _>>()?.concat();
+        // A key may have moved from one Lighthouse to the other.
+        let on = definitions.iter().filter(|it| !it.is_switched_off()).map(|it| it.voting_public_key);
+        let on = FxHashSet::from_iter(on);
+        definitions.retain(|it| !it.is_switched_off() || !on.contains(&it.voting_public_key));
         // A list that was given for its passwords adds no keystore, but still says which are switched off.
         let given = foreign.found.keystores.iter().filter_map(|(_, it)| foreign.definition(it));
         definitions.extend(given.filter(|it| it.is_switched_off() && !lists.contains(&it.list)).cloned());
@@ -76,6 +89,13 @@ impl Foreign {
         foreign.define(definitions);
         foreign.named.extend(named.iter().map(|(path, _)| path.clone()));
         foreign.found.keystores.extend(named);
+        for (path, keystore) in &foreign.found.keystores {
+            let key = keystore.public_key();
+            let departure = key.map(|key| surroundings.departure(path, &key)).transpose()?.flatten();
+            foreign
+                .stops
+                .extend(departure.or_else(|| surroundings.switch(path, key)).map(|it| (path.clone(), it)));
+        }
         let used = foreign.found.keystores.iter().flat_map(|(path, it)| foreign.password_files(path, it));
         let used = FxHashSet::from_iter(used.filter_map(|file| absolute(file).ok()));
         foreign.found.passed_over.retain(|(path, _)| !absolute(path).is_ok_and(|it| used.contains(&it)));
@@ -95,19 +115,34 @@ impl Foreign {
             let (Contents { secrets, is_standard }, theirs) = opened?;
             for key in secrets.into_iter().map(Key::from) {
                 // A keystore need not state its key.
-                if self.defined.get(&key.name()).is_some_and(Definition::is_switched_off)
-                    && !self.named.contains(path)
-                {
+                let is_off = self.defined.get(&key.name()).is_some_and(Definition::is_switched_off);
+                if is_off && !self.named.contains(path) {
                     switched_off.push(path.as_path());
                     continue;
                 }
                 let password = ours.settled(&key.name())?.unwrap_or_else(|| Password::new(theirs.as_str()));
                 let keystore =
                     (is_standard && password == theirs && self.given.is_none()).then_some(keystore);
-                keys.push(Incoming { key, password, keystore });
+                let stop = self.stops.get(path).copied().or(is_off.then_some(Stop::SwitchedOff));
+                keys.push(Incoming { key, password, keystore, stop });
             }
         }
         Ok((keys, switched_off))
+    }
+
+    /// A signer keeps the keystores of keys that have left it, and those must not move on with the others.
+    fn leave_out_departed(&mut self, surroundings: &mut Surroundings) -> Result<(), KeyError> {
+        for (path, keystore) in std::mem::take(&mut self.found.keystores) {
+            if let Some(key) = keystore.public_key()
+                && let Some(stop) = surroundings.departure(&path, &key)?
+            {
+                self.departed.push((key, stop));
+                self.found.add(path, Content::Other(DEPARTED));
+            } else {
+                self.found.keystores.push((path, keystore));
+            }
+        }
+        Ok(())
     }
 
     fn define(&mut self, definitions: Vec<Definition>) {
@@ -204,40 +239,12 @@ fn walk(dir: &Path, found: &mut Found, lists: &mut Vec<PathBuf>) -> Result<(), K
     Ok(())
 }
 
-/// A signer keeps the keystores of keys that have left it, and those must not move on with the others.
-fn leave_out_retired(found: &mut Found) -> Result<(), KeyError> {
-    let (mut folders, mut gone) = (FxHashMap::<_, Vec<_>>::default(), FxHashSet::default());
-    for (path, keystore) in &found.keystores {
-        folders.entry(chain::disk::folder_of(path)).or_default().extend(keystore.public_key());
-    }
-    for (folder, keys) in folders {
-        gone.extend(KeptHistory::read(folder)?.gone_apart(&keys));
-    }
-    let why = "its key left with an earlier export; name it, to import it";
-    let retired =
-        found.keystores.extract_if(.., |(_, it)| it.public_key().is_some_and(|key| gone.contains(&key)));
-    found.passed_over.extend(retired.map(|(path, _)| (path, why.into())));
-    Ok(())
-}
-
-/// Whether a client would load a keystore of this name. Any change to a name can be meant to prevent that.
-fn has_a_live_name(path: &Path) -> bool {
-    let is_usual = |ending: &std::ffi::OsStr| ending.eq_ignore_ascii_case("json");
-    !is_hidden(path) && path.extension().map_or(!ends_as_set_aside(path, &['_', '-']), is_usual)
-}
-
-fn ends_as_set_aside(path: &Path, separators: &[char]) -> bool {
-    let name = name_of(path).to_lowercase();
-    name.ends_with('~')
-        || name.rsplit_once(separators).is_some_and(|(_, last)| SET_ASIDE_ENDINGS.contains(&last))
-}
-
 fn why_not_to_read(path: &Path, is_dir: bool) -> Option<&'static str> {
     Some(match name_of(path).as_str() {
         name if name.ends_with(".lock") => "it is a client's lock; make sure that this client has stopped",
         _ if is_dir && is_hidden(path) => "it is a hidden folder; name it, to import what is in it",
-        _ if is_dir && path.join(".disable").exists() => "Nimbus has it switched off; name it, to import it",
-        _ if is_dir && ends_as_set_aside(path, &['.']) => SET_ASIDE,
+        _ if is_dir && is_off_in_nimbus(path) => "Nimbus has it switched off; name it, to import it",
+        _ if is_dir && is_a_set_aside_folder(path) => SET_ASIDE,
         _ if is_dir => return None,
         "withdrawal-keystore.json" => "it is a withdrawal key, which no signer needs",
         // Lodestar's. With one key it is a keystore like any other, but that key may have been deleted since.

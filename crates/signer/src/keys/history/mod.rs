@@ -1,9 +1,12 @@
 //! What must stay with a folder's keys whatever becomes of a data folder: the history that was imported for them, and
 //! which of them have left with an export.
 //!
-//! It is one file beside the keystores. Development keys may have no such folder, so a second, beside the record, says which have left.
+//! It is one file beside the keystores. A second, beside the record, has the keys that an export found no keystore of: development
+//! keys, or all if it was given the wrong folder.
 //! Change it only under the folder's [lock](super::KeystoresLock). A signing record
 //! can be replaced by an empty one and this cannot, so a file that is damaged is refused and never set aside.
+
+mod retired;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -15,7 +18,7 @@ use types::{Hash256, PublicKeyBytes};
 
 use super::error::{KeyError, blame};
 use super::files;
-use super::retirement::{DataFolder, Retirement};
+use super::retirement::Retirement;
 use crate::record::{Floor, Floors};
 
 /// Its name in the folder of keystores. Tools take every `.json` file there for a keystore.
@@ -36,6 +39,8 @@ pub struct KeptHistory {
     entries: BTreeMap<([u8; 32], [u8; 48]), Entry>,
     /// The digest of each history that was exported from here.
     exports: BTreeSet<Hash256>,
+    /// For each key, the Unix time in microseconds up to which it accounts for exports that found no keystore.
+    heard: BTreeMap<[u8; 48], u64>,
     /// Whether the file may lack a change.
     is_changed: bool,
 }
@@ -43,11 +48,13 @@ pub struct KeptHistory {
 #[derive(Default, Serialize, Deserialize)]
 struct File {
     version: u64,
-    /// SHA-256 of `keys`, as compact JSON, and then of the bytes of `exports`.
+    /// SHA-256 of `keys`, as compact JSON, and then of the bytes of `exports` and of `heard`.
     checksum: Hash256,
     keys: Vec<Entry>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     exports: BTreeSet<Hash256>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    heard: Vec<(PublicKeyBytes, u64)>,
 }
 
 /// One key on one network.
@@ -59,8 +66,12 @@ struct Entry {
     exported: Option<Retirement>,
 }
 
-fn checksum(keys: &[Entry], exports: &BTreeSet<Hash256>) -> Hash256 {
-    Hash256::new(exports.iter().fold(hash_of(&keys), Sha256::chain_update).finalize().into())
+fn checksum(File { keys, exports, heard, .. }: &File) -> Hash256 {
+    let hash = exports.iter().fold(hash_of(keys), Sha256::chain_update);
+    let hash = heard
+        .iter()
+        .fold(hash, |hash, (key, time)| hash.chain_update(key.0).chain_update(time.to_le_bytes()));
+    Hash256::new(hash.finalize().into())
 }
 
 /// Tells one history from another, however its file is laid out, and with or without its seals.
@@ -85,7 +96,7 @@ fn parse(json: &str) -> Result<File, String> {
         ));
     }
     let file: File = serde_json::from_str(json).map_err(|_| DAMAGED)?;
-    (file.checksum == checksum(&file.keys, &file.exports)).then_some(file).ok_or(DAMAGED.into())
+    (file.checksum == checksum(&file)).then_some(file).ok_or(DAMAGED.into())
 }
 
 impl KeptHistory {
@@ -99,8 +110,15 @@ impl KeptHistory {
             Err(error) => Err(error.to_string()),
         };
         let keyed = |entry: Entry| ((entry.genesis_validators_root.0, entry.pubkey.0), entry);
-        let File { keys, exports, .. } = file.map_err(blame(&path))?;
-        Ok(KeptHistory { path, entries: keys.into_iter().map(keyed).collect(), exports, is_changed: false })
+        let File { keys, exports, heard, .. } = file.map_err(blame(&path))?;
+        let heard = heard.into_iter().map(|(key, time)| (key.0, time)).collect();
+        Ok(KeptHistory {
+            path,
+            entries: keys.into_iter().map(keyed).collect(),
+            exports,
+            heard,
+            is_changed: false,
+        })
     }
 
     /// Puts the [`GUARD_FILE`] beside a history that binds any key. It works even if a power cut leaves it empty.
@@ -117,9 +135,12 @@ impl KeptHistory {
         if self.is_changed {
             self.guard()?;
             let (keys, exports) = (Vec::from_iter(self.entries.values().cloned()), self.exports.clone());
-            let is_plain = exports.is_empty() && keys.iter().all(|it| it.exported.is_none());
-            let (version, checksum) = (if is_plain { 1 } else { VERSION }, checksum(&keys, &exports));
-            let json = serde_json::to_vec(&File { version, checksum, keys, exports });
+            let heard = Vec::from_iter(self.heard.iter().map(|(key, time)| (PublicKeyBytes(*key), *time)));
+            let is_plain =
+                exports.is_empty() && heard.is_empty() && keys.iter().all(|it| it.exported.is_none());
+            let file =
+                File { version: if is_plain { 1 } else { VERSION }, keys, exports, heard, ..File::default() };
+            let json = serde_json::to_vec(&File { checksum: checksum(&file), ..file });
             // It holds no secret, and the signer may run as another user than the command that wrote it.
             files::replace_readable(&self.path, &json.expect("it is plain data"))
                 .map_err(blame(&self.path))?;
@@ -146,28 +167,9 @@ impl KeptHistory {
         for entry in other.entries.values().filter(|entry| is_coming(&entry.pubkey)) {
             self.raise(entry.genesis_validators_root, &Floors::from_iter([(entry.pubkey, entry.imported)]));
         }
-        // A new folder takes that one's place, and must not seem to have missed its exports.
-        if self.exports.is_empty() {
-            self.exports.clone_from(&other.exports);
-        }
-    }
-
-    /// Those of its folder's `keys` that went their own way: they have left, and others have stayed or left later.
-    pub(super) fn gone_apart(&self, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
-        let away =
-            |it: &Entry| Some((it.pubkey.0, it.exported.as_ref().filter(|it| it.is_away())?.left_earlier()));
-        let away = BTreeMap::from_iter(self.entries.values().filter_map(away));
-        let have_some_stayed = keys.iter().any(|key| !away.contains_key(&key.0));
-        keys.iter()
-            .copied()
-            .filter(|key| away.get(&key.0).is_some_and(|earlier| *earlier || have_some_stayed))
-            .collect()
-    }
-
-    /// Notes where a data folder is now, so that an empty disk in its place has its keys too.
-    pub(crate) fn follow(&mut self, folder: &DataFolder) {
-        for retirement in self.entries.values_mut().filter_map(|it| it.exported.as_mut()) {
-            self.is_changed |= retirement.follow(folder);
+        // A new folder may take that one's place, and must not seem to have missed its exports.
+        for (key, time) in other.heard.iter().filter(|(key, _)| is_coming(&PublicKeyBytes(**key))) {
+            self.hear(&[PublicKeyBytes(*key)], *time);
         }
     }
 
@@ -179,73 +181,6 @@ impl KeptHistory {
                     .get(key)
                     .is_some_and(|ours| ours.imported.max_each(theirs.imported) == ours.imported)
             })
-    }
-
-    /// Takes over the retirements in `other`, if that knows of an export which this one has missed.
-    pub(crate) fn catch_up_with(&mut self, other: &KeptHistory) {
-        if other.exports.is_subset(&self.exports) {
-            return;
-        }
-        for theirs in other.entries.values() {
-            let is_missed = |it: &Retirement| !self.exports.iter().any(|known| it.is_by(*known));
-            let Some(missed) = theirs.exported.clone().filter(is_missed) else { continue };
-            let ours = &mut self.entry(theirs.genesis_validators_root, theirs.pubkey).exported;
-            *ours = ours.take().into_iter().chain([missed]).reduce(Retirement::followed_by);
-        }
-        self.exports.extend(&other.exports);
-    }
-
-    /// Notes that these keys leave the signer on `folder`, with the history `exported`. [Stamp](DataFolder::stamp) it first.
-    pub fn retire(
-        &mut self,
-        network: Hash256,
-        keys: &[PublicKeyBytes],
-        exported: &Floors,
-        folder: &DataFolder,
-    ) {
-        let digest = digest(network, exported);
-        for key in keys {
-            self.exports.insert(digest);
-            let retirement = &mut self.entry(network, *key).exported;
-            *retirement = Some(Retirement::after(retirement.take(), folder, exported.of(key), digest));
-        }
-    }
-
-    /// The keys that a signer on `folder` must not sign with.
-    pub fn retired(&self, network: Hash256, folder: &DataFolder) -> Vec<PublicKeyBytes> {
-        let is_barred = |entry: &&Entry| entry.exported.as_ref().is_some_and(|it| it.bars(folder));
-        self.on(network).filter(is_barred).map(|it| it.pubkey).collect()
-    }
-
-    /// Lets a signer on `folder`, and no other, have the retired keys whose history has come back.
-    /// [Stamp](DataFolder::stamp) it first. A key that `may_sign_elsewhere` comes back only with the export that retired it.
-    pub fn take_back(
-        &mut self,
-        network: Hash256,
-        imported: &Floors,
-        folder: &DataFolder,
-        may_sign_elsewhere: impl Fn(&PublicKeyBytes) -> bool,
-    ) {
-        let own_export = self.exports.get(&digest(network, imported)).copied();
-        for (key, floor) in imported.iter() {
-            let Some(entry) = self.entries.get_mut(&(network.0, key.0)) else { continue };
-            let ends = |it: &mut Retirement| {
-                it.ends_with(floor, own_export, folder)
-                    && (!may_sign_elsewhere(&key) || own_export.is_some_and(|own| it.is_by(own)))
-            };
-            if let Some(retirement) = entry.exported.take_if(ends) {
-                entry.exported = retirement.arrive(folder);
-                self.is_changed = true;
-            }
-        }
-    }
-
-    /// Lets any signer have the keys whose keystores are imported again. Returns how many had been retired.
-    pub fn reinstate(&mut self, is_back: impl Fn(&PublicKeyBytes) -> bool) -> usize {
-        let back = self.entries.values_mut().filter(|entry| is_back(&entry.pubkey));
-        let count = back.filter_map(|entry| entry.exported.take()).count();
-        self.is_changed |= count > 0;
-        count
     }
 
     /// Whether [`Self::save`] has anything to do.

@@ -1,0 +1,243 @@
+//! A key that was stopped comes back by a command that is for nothing else, and a documented move leaves none behind.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::Desk;
+use super::retired::STORED;
+use crate::support::{refuses, unix_time};
+
+impl Desk {
+    pub(super) fn new_key(&self, folder: &str) -> String {
+        self.run(&format!("keys new --kdf pbkdf2 --password-file password --keystores {folder}"))
+            .trim()
+            .into()
+    }
+
+    /// With a key that has run on `data`.
+    fn used() -> (Desk, String) {
+        let (desk, key) = Desk::new();
+        desk.age();
+        desk.write_last_votes("first.json", &[(&key, 1)]);
+        desk.run("keys import-history first.json");
+        (desk, key)
+    }
+
+    /// With a key that has left with `out.json`, and a newer one that has not.
+    fn split() -> (Desk, String, String) {
+        let (desk, gone) = Desk::used();
+        desk.run("keys export-history out.json");
+        desk.age();
+        let live = desk.new_key("keystores");
+        (desk, gone, live)
+    }
+
+    /// Another client's history, in which each key last voted so many epochs ago.
+    pub(super) fn write_last_votes(&self, name: &str, votes: &[(&str, u64)]) {
+        let spec = chain::Network::load(&self.dir.path().join("network.toml")).unwrap().spec;
+        let now = spec.epoch_of(spec.slot_at(unix_time()).unwrap());
+        let data = Vec::from_iter(votes.iter().map(|(key, ago)| {
+            let vote = json!({"source_epoch": "0", "target_epoch": (now - ago).to_string()});
+            json!({"pubkey": key, "signed_blocks": [], "signed_attestations": [vote]})
+        }));
+        let root = spec.genesis_validators_root;
+        let metadata = json!({"interchange_format_version": "5", "genesis_validators_root": root});
+        self.write(name, json!({"metadata": metadata, "data": data}).to_string());
+    }
+
+    /// Meanwhile not even root can write the history in `folder`.
+    pub(super) fn while_read_only<T>(&self, folder: &str, story: impl FnOnce() -> T) -> T {
+        let draft = self.dir.path().join(folder).join("sealcast-history.draft");
+        fs::create_dir(&draft).unwrap();
+        let outcome = story();
+        fs::remove_dir(draft).unwrap();
+        outcome
+    }
+}
+
+fn import(from: &str, to: &str) -> String {
+    format!("keys import {from} --keystores {to} --password-file password")
+}
+
+#[test]
+fn a_key_from_the_keystores_that_an_export_was_wrongly_given_revives_no_other() {
+    let (desk, _) = Desk::used();
+    let other = desk.new_key("wrong");
+    desk.write_last_votes("other.json", &[(&other, 1)]);
+    desk.run("keys import-history other.json --data-dir elsewhere --keystores wrong");
+    desk.run("keys export-history out.json --keystores wrong");
+    desk.run(&import("wrong", "keystores"));
+    assert_eq!(desk.signing(STORED), 1);
+}
+
+#[test]
+fn a_backup_revives_no_key_whose_export_was_given_other_keystores() {
+    let (desk, _) = Desk::used();
+    desk.new_key("wrong");
+    desk.run("keys export-history out.json --keystores wrong");
+    desk.new_key("keystores");
+    desk.run("keys export-history backup.json");
+    desk.run("keys import-history backup.json");
+    assert_eq!(desk.signing(STORED), 1);
+}
+
+#[test]
+fn a_key_that_left_one_folder_is_imported_from_another_that_has_it() {
+    let (desk, gone, _) = Desk::split();
+    desk.run(&import(&format!("keystores/{gone}.json"), "second"));
+    desk.run(&import("keystores second", "both"));
+    assert_eq!(desk.signing("--keystores both --password-file password --data-dir new"), 2);
+}
+
+#[test]
+fn a_repeated_export_moves_the_same_keys_as_the_first() {
+    let (desk, _, live) = Desk::split();
+    for file in ["1.json", "2.json"] {
+        desk.run(&format!("keys export-history {file}"));
+        desk.age();
+    }
+    assert_eq!(desk.run(&import("keystores", "moved")).trim(), live);
+    refuses(&mut desk.command("keys import-history 2.json"), &[&live, "sealcast keys import"]);
+    assert_eq!(desk.signing(STORED), 0, "that is what a backup does");
+    desk.run("keys import-history 2.json --data-dir new");
+    assert_eq!(desk.signing(&format!("{STORED} --data-dir new")), 1);
+}
+
+#[test]
+fn a_service_with_read_only_keystores_needs_no_operator_when_its_moved_disk_is_lost() {
+    let (desk, _) = Desk::used();
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    desk.rename("new", "service");
+    desk.while_read_only("keystores", || {
+        assert!(desk.signs_on("service"));
+        desk.rename("service", "lost");
+        desk.rename("data", "old");
+        assert_eq!(["service", "data", "old"].map(|it| desk.signs_on(it)), [true, false, false]);
+    });
+    desk.run("keys import-history first.json --data-dir service");
+    desk.run("keys export-history backup.json --data-dir service");
+    desk.run("keys import-history backup.json --data-dir service");
+    assert!(desk.signs_on("service"));
+}
+
+#[test]
+fn an_empty_disk_gets_no_keys_where_their_former_signer_saw_its_folder() {
+    let (desk, _) = Desk::used();
+    desk.rename("data", "in-container");
+    assert!(desk.signs_on("in-container"));
+    desk.rename("in-container", "data");
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    assert!(!desk.while_read_only("keystores", || desk.signs_on("in-container")));
+}
+
+#[test]
+fn a_key_that_came_back_signs_from_a_copy_of_its_folder_though_it_has_no_imported_history() {
+    let (desk, _) = Desk::used();
+    desk.rename("keystores/sealcast-history", "unused");
+    desk.new_key("wrong");
+    desk.run("keys export-history out.json --keystores wrong");
+    assert!(!desk.signs_on("data"));
+    desk.run(&import("keystores", "keystores"));
+    desk.run(&import("keystores", "copy"));
+    assert_eq!(desk.signing("--keystores copy --password-file password"), 1);
+}
+
+#[test]
+fn read_only_keystores_take_back_a_key_whose_export_they_never_heard_of() {
+    let (desk, _) = Desk::used();
+    let signs = || desk.while_read_only("keystores", || desk.signs_on("data"));
+    desk.new_key("wrong");
+    for file in ["1.json", "2.json"] {
+        desk.run(&format!("keys export-history {file} --keystores wrong"));
+        assert!(!signs());
+        desk.run(&import("keystores", "keystores"));
+        assert!(signs());
+    }
+}
+
+#[test]
+fn a_pattern_of_the_shell_takes_no_stopped_key_along() {
+    let (desk, gone, live) = Desk::split();
+    let off = desk.new_key("off");
+    let keystore = desk.json(&format!("off/{off}.json")).to_string();
+    let files = ["off/a.json.deleted", "nimbus/a/keystore.json", "lighthouse/a/keystore.json"];
+    files.iter().for_each(|name| desk.write(name, &keystore));
+    desk.write("nimbus/a/.disable", "");
+    desk.write(
+        "lighthouse/validator_definitions.yml",
+        format!("- enabled: false\n  voting_public_key: {off}\n"),
+    );
+    let retired = format!("keystores/{gone}.json");
+    let others = files.into_iter().chain(["nimbus/a", "lighthouse/a"]).map(|name| (name, &off));
+    for (at, (name, key)) in [(&*retired, &gone)].into_iter().chain(others).enumerate() {
+        let to = format!("new-{at}");
+        refuses(&mut desk.command(&import(&format!("keystores/{live}.json {name}"), &to)), &[key, "alone"]);
+        assert!(!desk.dir.path().join(&to).exists());
+        assert_eq!(desk.run(&import(name, &to)).trim(), key);
+    }
+}
+
+#[test]
+fn importing_the_first_keystores_again_for_a_new_key_revives_none_that_left_or_was_deleted() {
+    for is_deleted in [false, true] {
+        let (desk, gone) = Desk::used();
+        desk.run(&import("keystores", "originals"));
+        match is_deleted {
+            true => desk.rename(&format!("keystores/{gone}.json"), &format!("keystores/{gone}.json.deleted")),
+            false => drop(desk.run("keys export-history out.json")),
+        }
+        let new = desk.new_key("originals");
+        refuses(&mut desk.command(&import("originals", "keystores")), &[&gone, "alone"]);
+        for (key, signing) in [(new, 1), (gone, 2)] {
+            desk.run(&import(&format!("originals/{key}.json"), "keystores"));
+            assert_eq!(desk.signing(STORED), signing);
+        }
+    }
+}
+
+#[test]
+fn a_history_that_may_be_for_another_key_binds_both_and_revives_none() {
+    let (desk, gone, live) = Desk::split();
+    desk.write_last_votes("both.json", &[(&gone, 0), (&live, 0)]);
+    let said = refuses(&mut desk.command("keys import-history both.json"), &[&gone, "sealcast keys import"]);
+    assert!(!said.contains(&live) && desk.json("keystores/sealcast-history").to_string().contains(&live));
+    assert_eq!(desk.signing(STORED), 1);
+    desk.run(&import(&format!("keystores/{gone}.json"), "keystores"));
+    desk.run("keys import-history both.json");
+    assert_eq!(desk.signing(STORED), 2);
+}
+
+#[test]
+fn another_clients_history_brings_back_only_keys_that_all_stopped_together() {
+    let (desk, stopped) = Desk::used();
+    let running = desk.new_key("keystores");
+    desk.run("keys export-history out.json");
+    desk.age();
+    desk.write_last_votes("theirs.json", &[(&stopped, 9), (&running, 0)]);
+    refuses(&mut desk.command("keys import-history theirs.json"), &[&stopped, &running]);
+    assert_eq!(desk.signing(STORED), 0);
+    desk.write_last_votes("theirs.json", &[(&stopped, 1), (&running, 0)]);
+    desk.run("keys import-history theirs.json");
+    assert_eq!(desk.signing(STORED), 2);
+}
+
+/// Earlier releases' seals say nothing of that, and a file can lie beside the seals of another.
+#[test]
+fn an_export_brings_a_key_back_only_if_its_own_seals_say_that_it_stopped_the_key() {
+    let ((desk, key), there) = (Desk::used(), "--data-dir b --keystores b-keys");
+    desk.run("keys export-history out.json");
+    desk.run(&import("keystores", "b-keys"));
+    desk.run(&format!("keys import-history out.json {there}"));
+    for file in ["last.json", "passing.json"] {
+        desk.age();
+        desk.run(&format!("keys export-history {file} {there}"));
+    }
+    desk.rename("passing.json", "last.json");
+    refuses(&mut desk.command("keys import-history last.json"), &[&key]);
+    desk.rename("last.seals.json", "lost");
+    refuses(&mut desk.command("keys import-history last.json"), &[&key]);
+    assert!(!desk.signs_on("data"));
+}
