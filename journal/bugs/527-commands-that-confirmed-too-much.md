@@ -11,4 +11,4 @@
 
 **Cost.** After `import-history` into a new folder, `confirm-time` needs the node to have started once.
 
-**What is left.** `confirm-time` still takes a signer's folder that a node once used.
+[Bug 531](531-two-commands-confirmed-too-much.md) has a folder that a node once used.

@@ -19,7 +19,7 @@ use sha2::{Digest, Sha256};
 use tree_hash::Hash256;
 use types::{MAX_VALIDATORS, ValidatorIndex};
 
-use crate::disk::write_atomically;
+use crate::disk::{Draft, folder_of, make_folder, write_atomically};
 
 const MAGIC: &[u8; 16] = b"sealcast-keys-1\n";
 const COUNT_AT: std::ops::Range<usize> = 16..20;
@@ -136,6 +136,14 @@ impl KeyTable {
     /// Writes the table. The file appears whole or not at all.
     pub fn save(&self, path: &Path) -> Result<(), KeyTableError> {
         write_atomically(path, &self.map[..length(self.count)])
+            .map_err(|error| KeyTableError::Io { path: path.into(), error })
+    }
+
+    /// The same, but never over another file.
+    pub fn save_new(&self, path: &Path) -> Result<(), KeyTableError> {
+        let write = |()| Draft::new(path, 0o666)?.with(&self.map[..length(self.count)])?.create();
+        make_folder(folder_of(path))
+            .and_then(write)
             .map_err(|error| KeyTableError::Io { path: path.into(), error })
     }
 

@@ -217,16 +217,7 @@ fn list(dir: &Path, network: Option<&Path>) -> Result<()> {
 }
 
 fn confirm_time(data_dir: &Path) -> Result<()> {
-    ensure!(
-        data_dir.is_dir(),
-        "there is no folder {}; start the node, and give its --data-dir",
-        data_dir.display()
-    );
-    ensure!(
-        data_dir.join("recent").exists() || !signer::record_dir(data_dir).exists(),
-        "{} is a signer's folder, and no node has run on it; start the node, and give its --data-dir",
-        data_dir.display()
-    );
+    super::data_dir::ensure_is_a_nodes(data_dir)?;
     node::known_time::confirm(data_dir, node::Clock::default().unix_time())?;
     println!(
         "the node on {} takes this machine's clock to be right now",

@@ -2,6 +2,7 @@
 
 mod beacon_network;
 mod certificate;
+mod data_dir;
 mod doctor;
 mod files;
 mod identity;

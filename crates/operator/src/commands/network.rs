@@ -124,7 +124,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         Action::Table { file, keys } => {
             refuse_to_replace(&file)?;
             let (table, _) = keys.read()?;
-            table.save(&file)?;
+            table.save_new(&file)?;
             println!("wrote {} keys to {}, digest {}", table.keys().len(), file.display(), table.digest());
         }
     }
@@ -157,7 +157,8 @@ fn new(args: New) -> Result<()> {
         roster: Roster::default(),
     };
     network.check().map_err(anyhow::Error::msg)?;
-    table.save(&table_path)?;
+    // Of two commands at once, only one gets past this.
+    table.save_new(&table_path)?;
     network.save(&args.file)?;
     println!("wrote {} and {}; every node needs both", args.file.display(), table_path.display());
     Ok(())

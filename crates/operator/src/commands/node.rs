@@ -161,6 +161,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     crate::allocator::keep_heap_small();
     let hooks = Hooks { shutdown: Some(Box::pin(crate::signals::told_to_stop()?)), ..Hooks::default() };
+    let _in_use = super::data_dir::note_node(&config.data_dir);
     exit_code(node::run(&config, hooks))
 }
 

@@ -48,6 +48,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         print!("{}", config.to_toml()?);
         return Ok(ExitCode::SUCCESS);
     }
+    super::data_dir::note_signer(&config.data_dir);
     node::process::raise_file_limit();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(remote::run(&config, Hooks::default(), crate::signals::told_to_stop()?));

@@ -114,6 +114,25 @@ fn doctor_fails_what_a_start_would_refuse() {
 }
 
 #[test]
+fn doctor_warns_of_a_record_that_may_have_lost_votes() {
+    let (desk, _) = crate::keys::Desk::new();
+    let spec = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec;
+    let record = signer::Record::open(&desk.dir.path().join("data/signer"), spec.genesis_validators_root);
+    record.unwrap().begin(&[]).unwrap();
+    desk.write(
+        "node.toml",
+        format!("api.listen = '{}'\nsigner.interop_keys = '0'", crate::testnet::free_address()),
+    );
+    let warns = || {
+        let report = desk.command("doctor --config node.toml").output().unwrap().stdout;
+        String::from_utf8(report).unwrap().contains("may have lost votes")
+    };
+    assert!(!warns());
+    desk.write("data/signer/last-write-lost", "");
+    assert!(warns());
+}
+
+#[test]
 fn printed_settings_name_the_same_files_wherever_they_are_saved() {
     let (desk, _) = crate::keys::Desk::new();
     desk.write("conf/old.toml", "signer.keystores = 'keystores'");

@@ -263,3 +263,20 @@ fn edits_of_a_network_file_that_come_at_once_are_all_kept() {
     let network = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap();
     assert_eq!(network.roster.active().count(), lines.len());
 }
+
+#[test]
+fn a_network_file_or_table_that_is_made_while_another_command_reads_its_deposits_is_not_replaced() {
+    let (desk, _) = Desk::new();
+    let path = |name: &str| desk.dir.path().join(name);
+    assert!(Command::new("mkfifo").arg(path("pipe")).status().unwrap().success());
+    for (line, table) in [("network new a.toml", "a.keys"), ("network table b.keys", "b.keys")] {
+        let mut slow = desk.command(&format!("{line} --deposits pipe")).spawn().unwrap();
+        let mut pipe = fs::File::create(path("pipe")).unwrap();
+        desk.run(&format!("{line} --interop 4"));
+        std::io::copy(&mut fs::File::open(path("deposits.json")).unwrap(), &mut pipe).unwrap();
+        drop(pipe);
+        assert_eq!(slow.wait().unwrap().code(), Some(2));
+        assert_eq!(chain::KeyTable::open(&path(table)).unwrap().keys().len(), 4);
+    }
+    desk.run("network show a.toml");
+}

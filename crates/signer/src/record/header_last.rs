@@ -88,4 +88,15 @@ mod tests {
         backend.sync_data().unwrap();
         assert_eq!(std::fs::read(&file).unwrap(), b"new new");
     }
+
+    #[test]
+    fn a_commit_whose_page_was_not_written_leaves_the_old_header() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "old").unwrap();
+        let backend = HeaderLast::new(file.reopen().unwrap());
+        backend.write(0, b"new").unwrap();
+        backend.write(u64::MAX - 3, b"new").unwrap_err();
+        backend.close().unwrap();
+        assert_eq!(std::fs::read(&file).unwrap(), b"old");
+    }
 }

@@ -263,6 +263,29 @@ fn the_time_is_confirmed_only_on_a_nodes_folder() {
 }
 
 #[test]
+fn the_time_is_confirmed_on_a_folder_that_a_signer_has_taken_over_only_while_a_node_shares_it() {
+    let desk = Desk::exported();
+    let start = |line: String| {
+        let port = free_address();
+        let process = desk.command(&format!("{line} {port}")).stderr(Stdio::null()).spawn().unwrap();
+        wait_for("its start", || http().get(format!("http://{port}/metrics")).send().ok());
+        process
+    };
+    let confirms = || desk.command("keys confirm-time").output().unwrap().status.success();
+    let node = start(format!("node --listen {} --api", free_address()));
+    wait_for("the node's files", || confirms().then_some(()));
+    let signer = start(format!("signer {STORED} --node http://{} --metrics", free_address()));
+    let before_each_stop = [node, signer].map(|mut process| {
+        let is_confirmed = confirms();
+        process.kill().and_then(|()| process.wait()).unwrap();
+        is_confirmed
+    });
+    assert_eq!((before_each_stop, confirms()), ([true, false], false));
+    desk.signs_on("data");
+    assert!(confirms());
+}
+
+#[test]
 fn an_export_under_a_slow_clock_covers_the_time_that_the_signer_was_told() {
     let desk = Desk::exported();
     let ahead = |seconds| crate::support::unix_time() + std::time::Duration::from_secs(seconds);

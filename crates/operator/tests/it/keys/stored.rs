@@ -58,6 +58,8 @@ fn keys_that_are_added_or_taken_back_get_their_file_in_a_folder_of_passwords() {
     }
     desk.run("keys new --kdf pbkdf2 --password-file own");
     assert_eq!(signing(), 2);
+    desk.run(&format!("keys new --kdf pbkdf2 --password-file {own}"));
+    assert_eq!(signing(), 3);
 }
 
 #[test]

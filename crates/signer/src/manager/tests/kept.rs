@@ -182,3 +182,24 @@ fn a_folder_that_is_replaced_under_a_signer_serves_only_one() {
         assert_eq!(signing, if is_other_first { [0, 1] } else { [1, 0] });
     }
 }
+
+#[test]
+fn all_keys_stop_if_their_folder_is_replaced_by_one_with_a_later_import_or_export() {
+    for is_export in [false, true] {
+        let machine = Machine::new();
+        let mut life = imported(&machine);
+        fs::rename(machine.folder(), machine.dir.path().join("old")).unwrap();
+        fs::create_dir(machine.folder()).unwrap();
+        let mut kept = KeptHistory::read(machine.folder()).unwrap();
+        let floors = history(&machine, IMPORTED + 1).floors(None);
+        match is_export {
+            true => {
+                kept.retire(network(), &[machine.key], &floors, &DataFolder::at(machine.dir.path()).unwrap())
+            }
+            false => kept.raise(network(), &floors),
+        }
+        kept.save().unwrap();
+        assert!(life.keys.hold_folder(life.service.mailbox()).is_err());
+        assert_eq!(life.holds(), (1, 0));
+    }
+}
