@@ -197,6 +197,26 @@ impl Config {
                 "guests.named: {guest} holds no Ed25519 key; give what `sealcast identity show` prints"
             );
         }
+        let ports = [
+            ("--api", Some(self.api.listen)),
+            ("--keymanager-api", self.signer.keymanager_api),
+            ("--signing-api", self.signer.signing_api),
+        ];
+        let ports = Vec::from_iter(
+            ports.into_iter().filter_map(|(flag, it)| Some((flag, it.filter(|it| it.port() != 0)?))),
+        );
+        for (at, (flag, ours)) in ports.iter().enumerate() {
+            let overlaps = |it: &SocketAddr| {
+                it.ip() == ours.ip()
+                    || it.is_ipv4() == ours.is_ipv4()
+                        && (it.ip().is_unspecified() || ours.ip().is_unspecified())
+            };
+            if let Some((other, _)) =
+                ports[..at].iter().find(|(_, it)| it.port() == ours.port() && overlaps(it))
+            {
+                bail!("{other} and {flag} have the same port, {}; give each its own", ours.port());
+            }
+        }
         if self.signer.has_keys() { self.signer.check() } else { Ok(()) }
     }
 

@@ -38,7 +38,7 @@ impl OwnValidators {
             Some((validator, duty.into()))
         };
         let duties: Vec<_> = self.listed.iter().copied().chain(ledger.clients()).filter_map(duty).collect();
-        ledger.update(view.slot, duties, |vote| vote.is_expected = true);
+        ledger.expect(view.slot, duties);
         ledger.expect_signers(view.slot, duty);
     }
 }

@@ -27,6 +27,11 @@ impl<S: Scheme> Signer<S> {
         self
     }
 
+    /// The keys that are being watched for elsewhere, and are not meant to vote yet.
+    pub fn watched_keys(&self) -> Vec<S::Public> {
+        self.keyring.watched.borrow().iter().map(|key| key.public().clone()).collect()
+    }
+
     /// The imported history that only the record may hold, and that is still ahead of the clock.
     pub(crate) fn history_ahead(&mut self) -> Result<Floors, RecordError> {
         self.load()?;

@@ -42,6 +42,8 @@ pub(crate) struct Ledger {
     clients: Mutex<FxHashSet<ValidatorIndex>>,
     /// Those that the embedded signer last said it had. Locked before `slots`.
     signers: Mutex<Vec<ValidatorIndex>>,
+    /// Those that it is watching for elsewhere. Locked before `slots`.
+    watched: Mutex<FxHashSet<ValidatorIndex>>,
 }
 
 impl Ledger {
@@ -98,6 +100,23 @@ impl Ledger {
         self.update(slot, Vec::from_iter(signers.iter().copied().filter_map(duty)), |vote| {
             vote.is_signers = true
         });
+    }
+
+    /// The embedded signer is watching for these validators, so their silence is no missed duty.
+    pub(crate) fn signer_watches(&self, validators: FxHashSet<ValidatorIndex>) {
+        let mut watched = self.watched.lock();
+        *watched = validators;
+        for record in self.slots.lock().values_mut().filter(|it| it.end.is_none() && !watched.is_empty()) {
+            let votes = &mut Arc::make_mut(record).votes;
+            votes.retain(|validator, vote| !watched.contains(validator) || !matches!(vote.stage, Stage::Due));
+        }
+    }
+
+    /// Enters these duties, but for those of watched keys.
+    pub(crate) fn expect(&self, slot: Slot, mut duties: Vec<(ValidatorIndex, Place)>) {
+        let watched = self.watched.lock();
+        duties.retain(|(validator, _)| !watched.contains(validator));
+        self.update(slot, duties, |vote| vote.is_expected = true);
     }
 
     /// The embedded signer now has only these validators, in order, and owes nothing more for others.

@@ -184,7 +184,12 @@ impl Host for NodeHost {
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
         let chain = self.node.chain().clone();
         let epoch = chain.spec().epoch_of(slot);
-        self.look_for_keys(&chain.feed().epoch(epoch)?.registry, signer);
+        let registry = chain.feed().epoch(epoch)?.registry;
+        self.look_for_keys(&registry, signer);
+        self.node
+            .0
+            .ledger
+            .signer_watches(signer.watched_keys().iter().filter_map(|key| registry.index_of(key)).collect());
         let (view, committees) = (self.node.view(slot)?, chain.committees(epoch)?);
         let duty = |&validator: &ValidatorIndex| {
             let duty = duty_in(&committees, slot, validator)?;

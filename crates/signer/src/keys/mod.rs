@@ -33,7 +33,7 @@ pub use lock::KeystoresLock;
 pub use passwords::Passwords;
 pub use retirement::DataFolder;
 pub use returning::{Returns, Stop, carried_along};
-pub use survey::{Surveyed, survey};
+pub use survey::{Surveyed, retired_at_a_start, survey};
 pub(crate) use survey::{digest, keeps_only_history};
 pub(crate) use unlock::OPENED_AT_ONCE;
 pub use unlock::{Key, stretch_each, unlock};

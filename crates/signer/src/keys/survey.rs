@@ -3,13 +3,14 @@
 use std::path::Path;
 
 use rustc_hash::FxHashSet;
-use types::PublicKeyBytes;
+use types::{Hash256, PublicKeyBytes};
 
 use super::cache::{self, CACHE_FILE};
 use super::error::{KeyError, blame};
 use super::finding::keystores_in;
 use super::history::KeptHistory;
 use super::passwords::Passwords;
+use super::retirement::DataFolder;
 use super::unlock::{OPENED_AT_ONCE, unlock_with};
 use crate::keystore::Keystore;
 use crate::{Settings, record_dir};
@@ -80,4 +81,15 @@ pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Survey
     let are_all_known = untried.iter().all(|(_, keystore)| keystore.public_key().is_some());
     let digest = are_all_known.then(|| digest(opened.iter().map(|key| key.name()).chain(stated)));
     Ok(Surveyed { keystores: count, keys, untried: untried.len(), digest })
+}
+
+/// How many of the keystores' keys a start on this `network` would find retired. Fails if it could not tell.
+pub fn retired_at_a_start(settings: &Settings, data_dir: &Path, network: Hash256) -> Result<usize, KeyError> {
+    let (mut beside_record, folder) = (KeptHistory::read(&record_dir(data_dir))?, DataFolder::at(data_dir)?);
+    let dir = settings.keystores.as_deref().unwrap_or(Path::new("keystores"));
+    let keystores = settings.keystores.iter().flat_map(|dir| keystores_in(dir)).flatten();
+    let stored = FxHashSet::from_iter(keystores.filter_map(|(_, it)| it.public_key()));
+    let mut kept = KeptHistory::read(dir)?;
+    kept.reconcile(&mut beside_record, &[], &folder);
+    Ok(kept.retired(network, &folder).iter().filter(|key| stored.contains(key)).count())
 }

@@ -72,8 +72,9 @@ impl KeyManager {
             let stored = Vec::from_iter(folder.opened().iter().map(|it| it.key.name()));
             folder.history.follow(&mut data_folder);
             folder.history.reconcile(&mut beside_record, &stored, &data_folder);
-            // If these are not saved, the next start does the same.
+            // The keystores may be read-only.
             let _ = (beside_record.save(), folder.save_history());
+            folder.history.do_without_saving();
         }
         let mut histories = vec![beside_record];
         // The commands that write it have the same default. Several signers may share it, so it is only read.

@@ -1,9 +1,12 @@
 //! The files that a start needs: whether they can be used, and whether the running node is using them.
 
+use std::io::ErrorKind;
+use std::net::UdpSocket;
+
 use anyhow::{Result, anyhow};
 use chain::{Network, PeerId};
 use node::{Config, identity};
-use signer::keys::{Surveyed, survey};
+use signer::keys::{Surveyed, retired_at_a_start, survey};
 
 use super::api::Survey;
 use super::finding::Finding;
@@ -15,6 +18,8 @@ pub(super) struct Files {
     /// How many keys a start would find.
     keys: Option<usize>,
     keystores: Option<Surveyed>,
+    /// How many of their keys have left.
+    retired: usize,
 }
 
 impl Files {
@@ -26,11 +31,10 @@ impl Files {
     /// Settings that are not from a file say nothing of the node's feed.
     pub(super) fn read(config: &Config, is_from_file: bool) -> (Self, Vec<Finding>) {
         let mut findings = Vec::new();
-        let mut note = |what: Result<String>| {
-            let broken =
-                |error| Finding::fail(format!("{error:#}"), "mend that before the node's next start");
-            findings.push(what.map_or_else(broken, Finding::ok));
+        let broken = |error: anyhow::Error| {
+            Finding::fail(format!("{error:#}"), "mend that before the node's next start")
         };
+        let mut note = |what: Result<String>| findings.push(what.map_or_else(broken, Finding::ok));
         let (mut network, mut identity) = (None, None);
         note(node::load_network(&config.network).and_then(|loaded| {
             let validators = network.insert(loaded).open_registry()?.count();
@@ -75,15 +79,32 @@ impl Files {
                 Err(error) => note(Err(error.into())),
             }
         }
-        (Self { network, identity, keys: keys.filter(|_| signer.has_keys()), keystores }, findings)
+        let chain = network.as_ref().filter(|_| signer.has_keys()).map(|it| it.spec.genesis_validators_root);
+        let retired = chain.map_or(Ok(0), |chain| retired_at_a_start(signer, &config.data_dir, chain));
+        let retired = retired.map_err(|error| findings.push(broken(error.into()))).unwrap_or(0);
+        for mut address in config.listen.into_iter().chain([api.listen]) {
+            address.set_port(0);
+            if UdpSocket::bind(address).is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable) {
+                findings.push(broken(anyhow!("{} is no address of this machine to listen on", address.ip())));
+            }
+        }
+        (Self { network, identity, keys: keys.filter(|_| signer.has_keys()), keystores, retired }, findings)
     }
 
     pub(super) fn compare_with(&self, running: &Survey) -> Vec<Finding> {
         let (about, url) = (&running.about, &running.api.url);
+        let is_listed =
+            |network: &Network| network.roster.active().any(|(_, it)| it.peer_id == about.peer_id);
         let mut findings = vec![match about.node {
             Some(node) => Finding::ok(format!("node {node} is running at {url}")),
             None if about.is_member => Finding::ok(format!("a member is running at {url}")),
             None if self.identity.is_none() => Finding::ok(format!("a builder is running at {url}")),
+            None if !running.is_ready && self.network.as_ref().is_some_and(is_listed) => {
+                Finding::skipped(format!(
+                    "{} is on the network file's roster, but the node has not caught up with its chain to confirm that",
+                    about.peer_id
+                ))
+            }
             None => Finding::warn(
                 format!("{} is not on the roster, so it follows as a builder", about.peer_id),
                 "unless that is meant, have it added with `sealcast network add-node`, and get the new network file",
@@ -111,6 +132,12 @@ impl Files {
                 "the running signer's {held} keys were not compared with keystores; --config names those"
             ))),
             _ => findings.extend(self.keystores.and_then(|it| compare_keys(it.digest, running.keys.digest))),
+        }
+        if self.retired > running.keys.withheld && running.keys.signing + running.keys.watching > 0 {
+            findings.push(Finding::fail(
+                format!("by these files {} keys have left with an export, and would not sign after a restart", self.retired),
+                "give the node's own --data-dir; else, if no other signer has them, stop the node and give their keystores to `sealcast keys import`",
+            ));
         }
         if !running.is_ready && about.trouble.is_none() {
             findings.push(Finding::fail(

@@ -1,5 +1,7 @@
 //! Whether a start would take the signing record. A copy is opened, since a signer may have the record itself.
 
+use std::fs::File;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use signer::{RECORD_FILE, Record, RecordError, damaged_records, record_dir};
@@ -10,7 +12,16 @@ use super::finding::Finding;
 /// `chain` is the network's `genesis_validators_root`. None if there is no record.
 pub(super) fn check(data_dir: &Path, chain: Hash256) -> Option<Finding> {
     let dir = record_dir(data_dir);
-    let file = Some(dir.join(RECORD_FILE)).filter(|file| file.exists())?;
+    let file = dir.join(RECORD_FILE);
+    for (path, opened) in
+        [(&dir, tempfile::tempfile_in(&dir)), (&file, File::options().read(true).write(true).open(&file))]
+    {
+        if let Some(error) = opened.err().filter(|error| error.kind() != ErrorKind::NotFound) {
+            let fix = "run this as the node's user, and give that user all that is in data_dir";
+            return Some(Finding::fail(format!("cannot write {}: {error}", path.display()), fix));
+        }
+    }
+    let file = Some(file).filter(|file| file.exists())?;
     let name = file.display();
     let opened = tempfile::tempdir().and_then(|copy| {
         std::fs::copy(&file, copy.path().join(RECORD_FILE))?;

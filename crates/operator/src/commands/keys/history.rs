@@ -121,6 +121,7 @@ impl History {
         let held = stated_keys(keystores)?;
         let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
+        let known = record.export().data.len();
         record.include(&held);
         ensure!(
             !is_vouched || !record.has_only_imports(),
@@ -146,14 +147,28 @@ impl History {
         kept.set_apart(if held.is_empty() { &all } else { &held }, &data_folder);
         beside_record.set_apart(&others, &data_folder);
         let time = kept.next_time().max(beside_record.next_time());
-        for (mut kept, keys) in [(kept, &all), (beside_record, &others)] {
+        for (kept, keys) in [(&mut kept, &all), (&mut beside_record, &others)] {
             kept.retire(network, keys, &floors, &data_folder);
             kept.hear(&others, time);
-            kept.save()
-                .context("cannot note that the keys have left, so a restart would sign with them again")?;
         }
-        publish()?;
-        publish_seals()?;
+        let before = [KeptHistory::read(keystores)?, self.beside_record()?];
+        // Keystores of which the record knows some are its signer's, so their word is enough.
+        let noted = kept
+            .save()
+            .and_then(|()| beside_record.save().or_else(|it| (others.len() < known).then_some(()).ok_or(it)));
+        let done = noted
+            .context("cannot note that the keys have left")
+            .and_then(|()| publish())
+            .and_then(|()| publish_seals());
+        done.with_context(|| {
+            // A file that is there may be in use by now.
+            match !self.file.is_file() && before.into_iter().all(|it| it.put_back().is_ok()) {
+                true => "nothing is exported, and no key is retired",
+                false => {
+                    "the keys are retired, but their export is not whole; export again under another name"
+                }
+            }
+        })?;
         println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
         if !held.is_empty() {
             eprintln!(

@@ -6,7 +6,8 @@ use serde_json::json;
 
 use super::Desk;
 use super::retired::STORED;
-use crate::support::{refuses, unix_time};
+use crate::support::{refuses, unix_time, wait_for};
+use crate::testnet::free_address;
 
 impl Desk {
     pub(super) fn new_key(&self, folder: &str) -> String {
@@ -83,9 +84,11 @@ fn a_backup_revives_no_key_whose_export_was_given_other_keystores() {
 }
 
 #[test]
-fn a_key_that_left_one_folder_is_imported_from_another_that_has_it() {
+fn a_key_that_left_one_folder_is_imported_from_another_that_it_went_to_but_not_from_a_mere_copy() {
     let (desk, gone, _) = Desk::split();
     desk.run(&import(&format!("keystores/{gone}.json"), "second"));
+    refuses(&mut desk.command(&import("keystores second", "both")), &[&gone, "alone"]);
+    desk.run("keys import-history out.json --keystores second --data-dir second-data");
     desk.run(&import("keystores second", "both"));
     assert_eq!(desk.signing("--keystores both --password-file password --data-dir new"), 2);
 }
@@ -240,4 +243,43 @@ fn an_export_brings_a_key_back_only_if_its_own_seals_say_that_it_stopped_the_key
     desk.rename("last.seals.json", "lost");
     refuses(&mut desk.command("keys import-history last.json"), &[&key]);
     assert!(!desk.signs_on("data"));
+}
+
+#[test]
+fn an_export_that_fails_retires_no_key_and_a_full_data_disk_fails_none_that_has_the_keystores() {
+    let (desk, _) = Desk::used();
+    desk.write_history(&desk.new_key("wrong"));
+    desk.run("keys import-history in.json");
+    refuses(&mut desk.command("keys export-history backup/"), &["no key is retired", "backup/"]);
+    assert!(desk.signs_on("data"));
+    fs::create_dir(desk.dir.path().join("empty")).unwrap();
+    desk.while_read_only("data/signer", || {
+        refuses(&mut desk.command("keys export-history out.json --keystores empty"), &["no key is retired"]);
+        desk.run("keys export-history out.json");
+    });
+    assert!(!desk.signs_on("data"));
+    desk.run("keys import-history out.json");
+    assert!(desk.signs_on("data"));
+}
+
+#[test]
+fn a_moved_service_with_read_only_keystores_does_not_warn_that_its_history_is_at_risk() {
+    let (desk, _) = Desk::used();
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    desk.rename("new", "service");
+    let (log, api, listen) = (desk.dir.path().join("log"), free_address(), free_address());
+    let said = desk.while_read_only("keystores", || {
+        let mut node =
+            desk.command(&format!("node {STORED} --data-dir service --api {api} --listen {listen}"));
+        let mut node = node.stderr(fs::File::create(&log).unwrap()).spawn().unwrap();
+        let has_run = |it: &String| {
+            it.split_once("opened the keystores")
+                .is_some_and(|(_, rest)| rest.matches("slot ended").count() > 1)
+        };
+        let said = wait_for("a whole slot", || fs::read_to_string(&log).ok().filter(has_run));
+        node.kill().and_then(|()| node.wait()).unwrap();
+        said
+    });
+    assert!(!said.contains("imported history may be only"), "{said}");
 }

@@ -37,7 +37,7 @@ pub struct Foreign {
     defined: FxHashMap<PublicKeyBytes, Definition>,
     /// The keystores that the user has named, which are taken even if they are switched off.
     named: FxHashSet<PathBuf>,
-    /// Those that are taken only because the user has named them, or their folder.
+    /// Why the keys of some of the keystores were stopped.
     stops: FxHashMap<PathBuf, Stop>,
     /// The keys that were passed over because they had left their signer.
     pub departed: Vec<(PublicKeyBytes, Stop)>,
@@ -78,10 +78,6 @@ impl Foreign {
         foreign.leave_out_departed(&mut surroundings)?;
         let definitions = lists.iter().map(|list| lighthouse::read(list));
         let mut definitions = definitions.collect::<Result<Vec<_>, _>>()?.concat();
-        // A key may have moved from one Lighthouse to the other.
-        let on = definitions.iter().filter(|it| !it.is_switched_off()).map(|it| it.voting_public_key);
-        let on = FxHashSet::from_iter(on);
-        definitions.retain(|it| !it.is_switched_off() || !on.contains(&it.voting_public_key));
         // A list that was given for its passwords adds no keystore, but still says which are switched off.
         let given = foreign.found.keystores.iter().filter_map(|(_, it)| foreign.definition(it));
         definitions.extend(given.filter(|it| it.is_switched_off() && !lists.contains(&it.list)).cloned());
@@ -89,13 +85,7 @@ impl Foreign {
         foreign.define(definitions);
         foreign.named.extend(named.iter().map(|(path, _)| path.clone()));
         foreign.found.keystores.extend(named);
-        for (path, keystore) in &foreign.found.keystores {
-            let key = keystore.public_key();
-            let departure = key.map(|key| surroundings.departure(path, &key)).transpose()?.flatten();
-            foreign
-                .stops
-                .extend(departure.or_else(|| surroundings.switch(path, key)).map(|it| (path.clone(), it)));
-        }
+        foreign.note_stops(&mut surroundings)?;
         let used = foreign.found.keystores.iter().flat_map(|(path, it)| foreign.password_files(path, it));
         let used = FxHashSet::from_iter(used.filter_map(|file| absolute(file).ok()));
         foreign.found.passed_over.retain(|(path, _)| !absolute(path).is_ok_and(|it| used.contains(&it)));
@@ -141,6 +131,20 @@ impl Foreign {
             } else {
                 self.found.keystores.push((path, keystore));
             }
+        }
+        Ok(())
+    }
+
+    fn note_stops(&mut self, surroundings: &mut Surroundings) -> Result<(), KeyError> {
+        for (path, keystore) in &self.found.keystores {
+            let key = keystore.public_key();
+            let departure = key.map(|key| surroundings.departure(path, &key)).transpose()?.flatten();
+            self.stops
+                .extend(departure.or_else(|| surroundings.switch(path, key)).map(|it| (path.clone(), it)));
+        }
+        for (path, keystore) in &self.found.keystores {
+            let stop = keystore.public_key().and_then(|key| surroundings.departure_elsewhere(path, &key));
+            self.stops.extend(stop.filter(|_| !self.stops.contains_key(path)).map(|it| (path.clone(), it)));
         }
         Ok(())
     }

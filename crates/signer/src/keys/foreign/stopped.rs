@@ -20,24 +20,35 @@ const SET_ASIDE_ENDINGS: [&str; 8] =
 /// What the folders that were met say of their keys. Each is read once.
 #[derive(Default)]
 pub(super) struct Surroundings {
-    departed: FxHashMap<PathBuf, FxHashMap<PublicKeyBytes, Stop>>,
+    /// Each signer's history, and the keys that left it before its others.
+    signers: FxHashMap<PathBuf, (KeptHistory, FxHashMap<PublicKeyBytes, Stop>)>,
+    /// The folders in which each key was met as one of those.
+    left: FxHashMap<PublicKeyBytes, FxHashSet<PathBuf>>,
     switched_off: FxHashMap<PathBuf, FxHashSet<PublicKeyBytes>>,
 }
 
 impl Surroundings {
-    /// How the `key` at `path` left that signer before its other keys. A link's history may lie beside either end.
+    /// How the `key` at `path` left that signer before its other keys.
     pub(super) fn departure(&mut self, path: &Path, key: &PublicKeyBytes) -> Result<Option<Stop>, KeyError> {
-        let target = path.canonicalize().ok().filter(|_| !path.with_file_name(HISTORY_FILE).exists());
-        let folder = folder_of(target.as_deref().unwrap_or(path));
-        let departed = match self.departed.entry(folder.into()) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(_) if !folder.join(HISTORY_FILE).exists() => return Ok(None),
-            Entry::Vacant(new) => {
-                let keys = Vec::from_iter(keystore_paths(folder)?.iter().filter_map(|path| stated_key(path)));
-                new.insert(KeptHistory::read(folder)?.gone_apart(&keys, None))
-            }
-        };
-        Ok(departed.get(key).copied())
+        let Some(folder) = signers_folder(path) else { return Ok(None) };
+        if let Entry::Vacant(new) = self.signers.entry(folder.clone()) {
+            let keys = Vec::from_iter(keystore_paths(&folder)?.iter().filter_map(|path| stated_key(path)));
+            let history = KeptHistory::read(&folder)?;
+            let departed = history.gone_apart(&keys, None);
+            new.insert((history, departed));
+        }
+        let stop = self.signers[&folder].1.get(key).copied();
+        Ok(stop.inspect(|_| _ = self.left.entry(*key).or_default().insert(folder)))
+    }
+
+    /// How it left another that was met, unless it went from there to `path`. That may be only an old copy.
+    pub(super) fn departure_elsewhere(&self, path: &Path, key: &PublicKeyBytes) -> Option<Stop> {
+        let mut left = self.left.get(key)?.iter().map(|folder| &self.signers[folder]);
+        let here = signers_folder(path).and_then(|folder| self.signers.get(&folder));
+        left.find(|(there, _)| here.is_none_or(|(here, _)| !there.has_passed_on(key, here)))?
+            .1
+            .get(key)
+            .copied()
     }
 
     /// How the keystore at `path` is switched off, though the user has named it or its folder.
@@ -58,6 +69,12 @@ impl Surroundings {
         (is_off_in_nimbus(folder) || folder.ancestors().take(2).any(is_listed_off))
             .then_some(Stop::SwitchedOff)
     }
+}
+
+/// Where a keystore's history is, if it has any. A link's may lie beside either end.
+fn signers_folder(keystore: &Path) -> Option<PathBuf> {
+    let ends = [keystore.into()].into_iter().chain(keystore.canonicalize());
+    ends.map(|end: PathBuf| folder_of(&end).to_owned()).find(|folder| folder.join(HISTORY_FILE).exists())
 }
 
 /// The keys that have a deleted or renamed keystore in a signer's folder. The folder need not exist.

@@ -132,9 +132,6 @@ fn lighthouses_definitions_give_passwords_and_far_keystores_and_keep_out_what_is
         }
     }
     assert_eq!(disk.import("lighthouse/validators/3/voting-keystore.json", Some(list)).unwrap().0, [3]);
-    let moved = entry((3, local("../validators/3/voting-keystore.json", ": '003'"))).replace("false", "true");
-    disk.write("lighthouse/second/validator_definitions.yml", moved);
-    assert_eq!(disk.import("lighthouse", None).unwrap().0, [0, 1, 2, 3], "it is on in the other list");
 
     disk.write(list, "- enabled: true\n  voting_public_key: hush\n");
     let error = disk.import("lighthouse", None).unwrap_err().to_string();

@@ -134,19 +134,34 @@ impl KeptHistory {
     pub fn save(&mut self) -> Result<(), KeyError> {
         if self.is_changed {
             self.guard()?;
-            let (keys, exports) = (Vec::from_iter(self.entries.values().cloned()), self.exports.clone());
-            let heard = Vec::from_iter(self.heard.iter().map(|(key, time)| (PublicKeyBytes(*key), *time)));
-            let is_plain =
-                exports.is_empty() && heard.is_empty() && keys.iter().all(|it| it.exported.is_none());
-            let file =
-                File { version: if is_plain { 1 } else { VERSION }, keys, exports, heard, ..File::default() };
-            let json = serde_json::to_vec(&File { checksum: checksum(&file), ..file });
+            let json = serde_json::to_vec(&self.to_file());
             // It holds no secret, and the signer may run as another user than the command that wrote it.
             files::replace_readable(&self.path, &json.expect("it is plain data"))
                 .map_err(blame(&self.path))?;
             self.is_changed = false;
         }
         Ok(())
+    }
+
+    /// Undoes what has been saved since it was read. Without room on the disk, that works only if nothing was.
+    pub fn put_back(mut self) -> Result<(), KeyError> {
+        let now = Self::read(chain::disk::folder_of(&self.path))?;
+        self.is_changed = now.to_file().checksum != self.to_file().checksum;
+        self.save()
+    }
+
+    /// For changes that the next start makes again, so that no later save fails for their sake.
+    pub(crate) fn do_without_saving(&mut self) {
+        self.is_changed = false;
+    }
+
+    fn to_file(&self) -> File {
+        let (keys, exports) = (Vec::from_iter(self.entries.values().cloned()), self.exports.clone());
+        let heard = Vec::from_iter(self.heard.iter().map(|(key, time)| (PublicKeyBytes(*key), *time)));
+        let is_plain = exports.is_empty() && heard.is_empty() && keys.iter().all(|it| it.exported.is_none());
+        let file =
+            File { version: if is_plain { 1 } else { VERSION }, keys, exports, heard, ..File::default() };
+        File { checksum: checksum(&file), ..file }
     }
 
     /// What was imported on the network with this `genesis_validators_root`.

@@ -1,6 +1,8 @@
 //! Which of a folder's keys have left, and how they [come back](crate::keys::returning).
 
 use std::collections::BTreeSet;
+use std::iter::successors;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::SystemTime;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -42,21 +44,27 @@ impl KeptHistory {
         sources: &[KeptHistory],
     ) -> FxHashMap<PublicKeyBytes, Stop> {
         let retired = self.entries.values().filter_map(|it| Some((it.pubkey, it.exported.as_ref()?.stop()?)));
-        let mut stops =
-            FxHashMap::from_iter(retired.chain(set_aside.into_iter().map(|key| (key, Stop::SetAside))));
+        let stops = retired.chain(set_aside.into_iter().map(|key| (key, Stop::SetAside)));
+        stops.filter(|(key, _)| !sources.iter().any(|source| self.has_passed_on(key, source))).collect()
+    }
+
+    /// Whether the `other` folder got the key's history after it left here. A copy of this folder has the same imports,
+    /// or else ends sooner.
+    pub(in crate::keys) fn has_passed_on(&self, key: &PublicKeyBytes, other: &KeptHistory) -> bool {
         let end = |it: &Entry| {
             (it.imported.target(), it.imported.block)
                 .max(it.exported.as_ref().map(Retirement::end).unwrap_or_default())
         };
-        for (key, theirs) in sources.iter().flat_map(|it| &it.entries) {
-            let (imported, our_end) =
-                self.entries.get(key).map(|it| (it.imported, end(it))).unwrap_or_default();
-            // A copy of this folder has the same imports, or else ends sooner.
-            if theirs.imported != imported && end(theirs) >= our_end {
-                stops.remove(&theirs.pubkey);
-            }
-        }
-        stops
+        let after =
+            |network: &[u8; 32]| other.entries.range((Excluded((*network, [u8::MAX; 48])), Unbounded)).next();
+        let networks = successors(other.entries.first_key_value(), |((network, _), _)| after(network));
+        networks.filter_map(|((network, _), _)| other.entries.get_key_value(&(*network, key.0))).any(
+            |(at, theirs)| {
+                let (imported, our_end) =
+                    self.entries.get(at).map(|it| (it.imported, end(it))).unwrap_or_default();
+                theirs.imported != imported && end(theirs) >= our_end
+            },
+        )
     }
 
     /// Those of its folder's `keys` that went their own way: they have left, and others have stayed or left later.

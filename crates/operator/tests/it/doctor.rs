@@ -1,0 +1,93 @@
+//! What `sealcast doctor` says of a node's next start, and what the metrics say of a healthy one.
+
+use std::process::Stdio;
+
+use crate::keymanager::with_keystores;
+use crate::keys::Desk;
+use crate::own_chain::fed_from_outside;
+use crate::own_votes::{assert_says, doctor};
+use crate::support::{sealcast, wait_for};
+use crate::testnet::{Shape, Testnet, free_address};
+
+const MISSED: &str = "sealcast_missed_duties_total";
+
+#[test]
+fn it_fails_a_data_folder_or_an_address_with_which_no_key_would_vote() {
+    let ((desk, _), api) = (Desk::new(), free_address());
+    desk.write("damaged/signer/sealcast-history", "x");
+    // Not even root can write these.
+    desk.write("record/signer/signing-record.redb/file", "");
+    desk.write("folder/signer", "");
+    for (settings, words) in [
+        ("data_dir = 'damaged'", "sealcast-history: it is damaged"),
+        ("data_dir = 'record'", "cannot write record/signer/signing-record.redb"),
+        ("data_dir = 'folder'", "cannot write folder/signer"),
+        (&format!("signer.signing_api = '{api}'"), "same port"),
+        ("listen = '192.0.2.7:9000'", "no address of this machine"),
+    ] {
+        desk.write("node.toml", format!("api.listen = '{api}'\nsigner.interop_keys = '0'\n{settings}"));
+        let report = desk.command("doctor --config node.toml").output().unwrap().stdout;
+        assert_says(
+            &Vec::from_iter(String::from_utf8(report).unwrap().split_whitespace()).join(" "),
+            &[words],
+        );
+    }
+}
+
+#[test]
+fn it_fails_if_keys_that_sign_would_be_retired_after_a_restart() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    with_keystores(&mut net, 0..1);
+    net.start(0);
+    net.wait_for_votes(0, 0, 1);
+    assert!(!doctor(&net, 0, None).1.contains("export"));
+    let mut kept = signer::keys::KeptHistory::read(&net.path("keystores")).unwrap();
+    let (key, folder) =
+        (bls::SecretKey::interop(0).public_key(), signer::keys::DataFolder::at(&net.path("copy")));
+    kept.retire(net.network.spec.genesis_validators_root, &[key.into()], &<_>::default(), &folder.unwrap());
+    kept.save().unwrap();
+    let (code, report) = doctor(&net, 0, None);
+    assert!(code == 1 && report.contains("1 keys have left with an export"), "{report}");
+}
+
+#[test]
+fn a_roster_node_whose_chain_has_said_nothing_is_not_called_a_builder() {
+    let mut net = fed_from_outside(Shape { nodes: 1, ..Shape::default() });
+    net.start(0);
+    wait_for("the API", || net.metric(0, MISSED));
+    let (_, report) = doctor(&net, 0, None);
+    assert!(report.contains("on the network file's roster") && !report.contains("add-node"), "{report}");
+}
+
+#[test]
+fn keys_that_are_watched_for_miss_no_duty() {
+    let mut net = Testnet::new(Shape { nodes: 1, validators: 8, ..Shape::default() });
+    net.configs[0].signer.watch_epochs = 1000;
+    net.start(0);
+    wait_for("the watch", || {
+        net.metric(0, "sealcast_signer_keys{state=\"watching\"}").filter(|it| *it == 8.0)
+    });
+    wait_for("slots with no missed duty", || {
+        let (before, ended) = (net.metric(0, MISSED), net.logged(0, "slot ended").len());
+        wait_for("three slots", || (net.logged(0, "slot ended").len() >= ended + 3).then_some(()));
+        (ended > 0 && net.metric(0, MISSED) == before).then_some(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "it counts as missed")]
+fn known_issue_533_a_remote_signers_restart_misses_no_duty() {
+    let mut net = Testnet::new(Shape { nodes: 1, validators: 8, ..Shape::default() });
+    net.configs[0].signer = signer::Settings::default();
+    net.start(0);
+    let missed_after_a_life = || {
+        let mut signer = sealcast();
+        signer.current_dir(net.path("")).args(["signer", "--interop-keys", "0-7", "--node", &net.url(0, "")]);
+        let mut signer = signer.arg("--watch-epochs=1").stderr(Stdio::null()).spawn().unwrap();
+        net.wait_for_votes(0, net.slot() + 1, 8);
+        let missed = net.metric(0, MISSED).unwrap();
+        signer.kill().and_then(|()| signer.wait()).unwrap();
+        missed
+    };
+    assert_eq!(missed_after_a_life(), missed_after_a_life(), "it counts as missed");
+}
