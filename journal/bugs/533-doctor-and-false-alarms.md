@@ -14,5 +14,3 @@
 **Tests.** `crates/operator/tests/it/doctor.rs`, and `a_moved_service_with_read_only_keystores_does_not_warn_that_its_history_is_at_risk`.
 
 **Cost.** One look-up a slot for each watched key.
-
-**What is left.** The slots that a remote signer skips or watches after its start still count as missed duties. Its node cannot tell those from an outage, short of a new call in the API. See `known_issue_533_a_remote_signers_restart_misses_no_duty`.

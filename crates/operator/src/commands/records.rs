@@ -59,6 +59,8 @@ pub(super) fn record(args: Record) -> Result<()> {
 pub(super) fn admit(args: Admit) -> Result<()> {
     let path = args.records.display();
     let text = text::read(&args.records).with_context(|| format!("cannot read the records in {path}"))?;
+    // Files that are joined with `cat` keep their byte order marks, and may lack their last line end.
+    let text = text.replace("\n\u{feff}", "\n").replace('\u{feff}', "\n");
     let lines = (1..).zip(text.lines().map(|line| line.split('#').next().unwrap_or_default().trim()));
     let (numbers, lines): (Vec<u32>, Vec<_>) = lines.filter(|(_, line)| !line.is_empty()).unzip();
     ensure!(!lines.is_empty(), "{path} has no record; `sealcast network record` makes one");

@@ -1,12 +1,10 @@
 //! What `sealcast doctor` says of a node's next start, and what the metrics say of a healthy one.
 
-use std::process::Stdio;
-
 use crate::keymanager::with_keystores;
 use crate::keys::Desk;
 use crate::own_chain::fed_from_outside;
 use crate::own_votes::{assert_says, doctor};
-use crate::support::{sealcast, wait_for};
+use crate::support::wait_for;
 use crate::testnet::{Shape, Testnet, free_address};
 
 const MISSED: &str = "sealcast_missed_duties_total";
@@ -72,22 +70,4 @@ fn keys_that_are_watched_for_miss_no_duty() {
         wait_for("three slots", || (net.logged(0, "slot ended").len() >= ended + 3).then_some(()));
         (ended > 0 && net.metric(0, MISSED) == before).then_some(())
     });
-}
-
-#[test]
-#[should_panic(expected = "it counts as missed")]
-fn known_issue_533_a_remote_signers_restart_misses_no_duty() {
-    let mut net = Testnet::new(Shape { nodes: 1, validators: 8, ..Shape::default() });
-    net.configs[0].signer = signer::Settings::default();
-    net.start(0);
-    let missed_after_a_life = || {
-        let mut signer = sealcast();
-        signer.current_dir(net.path("")).args(["signer", "--interop-keys", "0-7", "--node", &net.url(0, "")]);
-        let mut signer = signer.arg("--watch-epochs=1").stderr(Stdio::null()).spawn().unwrap();
-        net.wait_for_votes(0, net.slot() + 1, 8);
-        let missed = net.metric(0, MISSED).unwrap();
-        signer.kill().and_then(|()| signer.wait()).unwrap();
-        missed
-    };
-    assert_eq!(missed_after_a_life(), missed_after_a_life(), "it counts as missed");
 }

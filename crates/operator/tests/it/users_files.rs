@@ -114,3 +114,29 @@ fn the_keymanager_api_is_refused_off_loopback() {
     let line = "signer --keystores keystores --password-file password --keymanager-token-file token";
     refuses(&mut desk.command(&format!("{line} --keymanager-api 0.0.0.0:0")), &["plain HTTP", "127.0.0.1"]);
 }
+
+#[test]
+fn records_are_admitted_from_marked_files_that_were_joined() {
+    let (desk, _) = Desk::new();
+    let record = |at: u16| {
+        desk.run(&format!("identity new {at}.key"));
+        desk.run(&format!(
+            "network record network.toml --identity {at}.key --address /ip4/127.0.0.1/udp/{at}"
+        ))
+    };
+    let [first, second, third] = [9000, 9001, 9002].map(record);
+    desk.write("records", [&first, second.trim(), &third].map(SAVED_AS[0]).concat());
+    assert!(desk.run("network admit network.toml records").contains("3 of 3"));
+}
+
+#[test]
+fn a_keystore_opens_that_was_locked_with_both_marks_of_its_password_file() {
+    let (desk, _) = Desk::new();
+    let as_text = Password::new("\u{feff}\u{feff}\u{feff}hush");
+    desk.write(
+        "old/a.json",
+        json!(Keystore::encrypt(&SecretKey::interop(0), &as_text, Stretch::Pbkdf2)).to_string(),
+    );
+    desk.write("marked", "\u{feff}\u{feff}hush");
+    desk.run("keys deposits old.json --keystores old --password-file marked");
+}

@@ -11,14 +11,29 @@ use zeroize::Zeroizing;
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// A password as EIP-2335 normalises it. Line ends are control codes, so a file's last newline does not count.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Password(Zeroizing<String>);
+#[derive(Clone, Eq)]
+pub struct Password {
+    text: Zeroizing<String>,
+    /// How many byte order marks a tool may have taken for part of it.
+    marks: usize,
+}
+
+impl PartialEq for Password {
+    fn eq(&self, other: &Self) -> bool {
+        self.text == other.text
+    }
+}
 
 impl Password {
+    fn exactly(text: String) -> Self {
+        Password { text: Zeroizing::new(text), marks: 1 }
+    }
+
     /// Normalises `text`. A tool that copies a password file into a request keeps its byte order mark, which is dropped.
     pub fn new(text: &str) -> Self {
+        let marks = 1 + usize::from(text.starts_with(BYTE_ORDER_MARK));
         let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text);
-        Password(Zeroizing::new(text.nfkd().filter(|c| !c.is_control()).collect()))
+        Password { marks, ..Self::exactly(text.nfkd().filter(|c| !c.is_control()).collect()) }
     }
 
     /// The password in a file.
@@ -29,36 +44,36 @@ impl Password {
 
     /// Itself, and then each other text that a keystore may be locked with though its owner gave this one.
     pub(super) fn spellings(&self) -> Vec<Self> {
-        let letters = || self.0.chars();
+        let letters = || self.text.chars();
         let others = [
             // Older Go tools drop accents.
             letters().filter(|letter| canonical_combining_class(*letter) == 0).collect(),
             // Tools that do not normalise keep them as a keyboard types them.
             letters().nfc().collect(),
             // Many take a file's byte order mark for text.
-            [BYTE_ORDER_MARK].into_iter().chain(letters()).collect(),
+            std::iter::repeat_n(BYTE_ORDER_MARK, self.marks).chain(letters()).collect(),
         ];
-        let others = others.into_iter().map(|text| Password(Zeroizing::new(text)));
+        let others = others.into_iter().map(Self::exactly);
         [self.clone()].into_iter().chain(others.filter(|other| other != self)).collect()
     }
 
     /// Whether nothing is left after normalising.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.text.is_empty()
     }
 
     /// Whether it begins or ends with a space, which is part of it and cannot be seen in its file.
     pub fn has_outer_spaces(&self) -> bool {
-        self.0.trim() != self.as_str()
+        self.text.trim() != self.as_str()
     }
 
     pub(crate) fn as_str(&self) -> &str {
-        &self.0
+        &self.text
     }
 
     /// One password made of several. None of them has a line end, so no other list gives the same.
     pub(crate) fn join(parts: &[Password]) -> Self {
-        Password(Zeroizing::new(Vec::from_iter(parts.iter().map(Password::as_str)).join("\n")))
+        Self::exactly(Vec::from_iter(parts.iter().map(Password::as_str)).join("\n"))
     }
 }
 
