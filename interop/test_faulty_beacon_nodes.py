@@ -2245,14 +2245,59 @@ def test_556_a_slow_answer_is_beaten_neither_by_a_spare_on_another_fork_nor_by_a
         wait_for("the first's answer", lambda: node.get(path).json().get("data") == "first")
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="its stakes can be read only once the node has dropped its committees")
 @story
-def test_known_issue_550_the_first_of_two_epochs_with_no_block_gets_its_certificates(rig):
+def test_550_the_first_of_two_epochs_with_no_block_gets_its_certificates(rig):
     [only] = rig.beacon_nodes("main")
     only.advances_states, only.empty = False, set(range(4, 13))
     node = rig.node(only)
     rig.until(6)
     wait_for("a certificate", lambda: node.get("/sealcast/v1/certificates/5"), seconds=9 * SECONDS)
+
+
+def quorums_after(node, last, until):
+    """The total stake of each, by slot, up to the first from `until` on."""
+    found = {}
+    with node.http.get(f"{node.url}/sealcast/v1/events?topics=quorum", headers={"Last-Event-ID": str(last)}, stream=True, timeout=60) as stream:
+        give_up_at = time.time() + 30 * SECONDS
+        for name, body in events(stream):
+            found |= {int(body["slot"]): int(body["total_stake"])} if name else {}
+            if max(found, default=0) >= until or time.time() > give_up_at:
+                return found
+
+
+def node_through_empty_epochs(rig):
+    """Slots 4 to 16 have no block, and each epoch has other stakes. Also gives the total of each slot up to 17."""
+    [only] = rig.beacon_nodes("main")
+    only.advances_states, only.empty, rig.balance = False, set(range(4, 17)), lambda _, epoch: 32 + epoch
+    return rig.node(only), {slot: 8 * (32 + slot // 4) for slot in range(4, 18)}
+
+
+@story
+def test_550_the_quorum_stream_passes_over_no_slot_of_several_empty_epochs(rig):
+    node, totals = node_through_empty_epochs(rig)
+    assert quorums_after(node, 3, until=17) == totals
+
+
+@story
+def test_550_nor_for_a_reader_that_is_away_until_their_committees_are_dropped(rig):
+    node, totals = node_through_empty_epochs(rig)
+    rig.until(2)
+    with node.get("/sealcast/v1/events?topics=quorum", stream=True):
+        rig.until(3)
+    rig.until(24)
+    wait_for("their end", lambda: node.get("/sealcast/v1/validator_sets/5").status_code != 200)
+    assert quorums_after(node, 3, until=17) == totals
+
+
+@story
+def test_550_nor_at_a_node_that_restarts_before_their_end(rig):
+    node, totals = node_through_empty_epochs(rig)
+    rig.until(12.5)
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    rig.start("a", *rig.started["a"].args)
+    wait_for("the chain", lambda: members_listed(node, int(rig.now())))
+    assert quorums_after(node, 3, until=11) == {slot: totals[slot] for slot in range(4, 12)}
 
 
 @story

@@ -14,4 +14,9 @@
 
 **Not chosen.** Going by the head alone would also have delayed empty slots' quorums beside beacon nodes that do bring states forward. The second proof would be fooled by one that gives its head's balances and yet lists committees two epochs on. None is known, but no real one was run.
 
-**Attacked** by a model that did not write the fix, on real processes. Beside such a beacon node, the first of two epochs with no block gets no quorum at all: its committees are dropped before its stakes can be read. That is not mended, and `test_known_issue_550_` shows it.
+**Attacked** by a model that did not write the fix, on real processes. Beside such a beacon node, the first of two epochs with no block got no quorum at all: its committees were dropped before its stakes could be read.
+
+**Second fix.** The epochs that a node reads went by the clock alone. They now reach back to the first that the followed node had not reached in this epoch or the last, within the 64 kept slots.
+Two more places assumed that stakes come in time. Epochs shared two readers, so one that could not be read yet held up one that could. And with its subscriber away, the node looked only at the last three slots. The four later `test_550_` stories fail without this.
+
+**Its cost.** While there are no blocks, mainnet keeps one more epoch's committees. A slot that is 64 slots old when the next block comes still gets no quorum there, since such a beacon node has not computed its stakes.

@@ -9,10 +9,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use chain::{Feed, Stakes};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::warn;
@@ -33,8 +35,10 @@ pub struct Balances {
     epochs: Mutex<BTreeMap<Epoch, OfEpoch>>,
     /// Only slots of the few epochs that the feed has.
     wanted: Mutex<BTreeSet<Slot>>,
-    /// For the reader of the even epochs, and that of the odd.
-    new_want: [Notify; 2],
+    new_want: Notify,
+    /// How long the last read took.
+    last_read: Mutex<Duration>,
+    warned_in: Mutex<Option<Epoch>>,
 }
 
 #[derive(Clone, Default)]
@@ -59,7 +63,7 @@ impl Balances {
             let mut wanted = self.wanted.lock();
             wanted.retain(|it| Self::can_read(feed, *it));
             wanted.insert(slot);
-            self.new_want[reader_of(feed, slot)].notify_one();
+            self.new_want.notify_one();
         }
         held
     }
@@ -73,44 +77,44 @@ impl Balances {
         (is_current && slots.contains(&slot)).then(|| (stakes.clone(), deciders.1))
     }
 
-    /// Reads those that are wanted, the nearest slot's first. Neither of the two epochs holds up the other.
+    /// Reads those that are wanted. Each epoch has a reader of its own, so that none holds up another.
     pub async fn follow(&self, pool: &Pool, feed: &BeaconFeed) -> Infallible {
-        tokio::select! {
-            never = self.keep_reading(pool, feed, 0) => never,
-            never = self.keep_reading(pool, feed, 1) => never,
+        let (mut readers, mut being_read) = (FuturesUnordered::new(), BTreeSet::new());
+        loop {
+            let wanted = Vec::from_iter(self.wanted.lock().iter().map(|it| feed.spec().epoch_of(*it)));
+            let unread = wanted.into_iter().filter(|epoch| being_read.insert(*epoch));
+            readers.extend(unread.map(|epoch| self.read_wanted(pool, feed, epoch)));
+            tokio::select! {
+                Some(epoch) = readers.next() => being_read.retain(|it| *it != epoch),
+                () = self.new_want.notified() => {}
+            }
         }
     }
 
-    async fn keep_reading(&self, pool: &Pool, feed: &BeaconFeed, reader: usize) -> Infallible {
-        let (mut warned, mut wait) = (None, feed.spec().slot_duration());
+    /// The nearest slot's first. Returns the epoch once none of its slots is wanted.
+    async fn read_wanted(&self, pool: &Pool, feed: &BeaconFeed, epoch: Epoch) -> Epoch {
         loop {
             let now = feed.spec().slot_at(feed.now()).unwrap_or_default();
-            let is_ours = |slot: &Slot| reader_of(feed, *slot) == reader;
+            let is_ours = |slot: &Slot| feed.spec().epoch_of(*slot) == epoch;
             let nearest =
                 self.wanted.lock().iter().copied().filter(is_ours).min_by_key(|it| it.0.abs_diff(now.0));
-            let Some(slot) = nearest else {
-                self.new_want[reader].notified().await;
-                continue;
-            };
-            let outcome = match self.held(feed, slot) {
-                Some(_) => Ok(()),
-                None => {
-                    let began = Instant::now();
-                    let read =
-                        contained(pool.ask_again_after(wait, |node| self.read(pool, feed, node, slot))).await;
-                    wait = feed.spec().slot_duration().max(2 * began.elapsed());
-                    read
+            let Some(slot) = nearest else { return epoch };
+            if self.held(feed, slot).is_none() {
+                let (began, running) = (Instant::now(), feed.spec().epoch_of(now));
+                let wait = feed.spec().slot_duration().max(2 * *self.last_read.lock());
+                let outcome =
+                    contained(pool.ask_again_after(wait, |node| self.read(pool, feed, node, slot))).await;
+                if !outcome.as_ref().is_err_and(anyhow::Error::is::<NotReached>) {
+                    *self.last_read.lock() = began.elapsed();
+                    if let Err(error) = outcome
+                        && self.warned_in.lock().replace(running) != Some(running)
+                    {
+                        let error = format!("{error:#}");
+                        warn!(%slot, error, "cannot read effective balances, so this slot has no quorum or certificate yet");
+                    }
                 }
-            };
-            self.wanted.lock().remove(&slot);
-            let epoch = feed.spec().epoch_of(now);
-            if let Err(error) = outcome
-                && !error.is::<NotReached>()
-                && warned.replace(epoch) != Some(epoch)
-            {
-                let error = format!("{error:#}");
-                warn!(%slot, error, "cannot read effective balances, so this slot has no quorum or certificate yet");
             }
+            self.wanted.lock().remove(&slot);
             if self.held(feed, slot).is_none() {
                 tokio::time::sleep(feed.spec().slot_duration() / RETRY_DIVISOR).await;
             }
@@ -123,6 +127,7 @@ impl Balances {
         else {
             return Ok(());
         };
+        check_reached(spec, node, epoch).await?;
         let decider = pool.dependent_root(node, epoch + 1).await?;
         ensure!(
             pool.is_preferred(node) || feed.dependent_root(epoch + 1) == Some(decider),
@@ -148,16 +153,19 @@ impl Balances {
     }
 }
 
-fn reader_of(feed: &BeaconFeed, slot: Slot) -> usize {
-    (feed.spec().epoch_of(slot) % 2) as usize
-}
-
 /// No fault: the epoch's first block is still to come.
 #[derive(Debug, thiserror::Error)]
 #[error("it has no state of that epoch yet")]
 struct NotReached;
 
-/// Their balances, from a state that is of `epoch` both before and after they are read.
+/// Fails unless the state that it gives for the epoch's first slot is of that epoch.
+async fn check_reached(spec: &Spec, node: &BeaconNode, epoch: Epoch) -> Result<()> {
+    let (first, head) = (spec.first_slot(epoch), node.header("head").await?.slot);
+    ensure!(head >= first || node.has_reached(spec, &first.to_string(), epoch).await, NotReached);
+    Ok(())
+}
+
+/// Their balances, from a state that had reached `epoch`, and still has once they are read.
 async fn in_epoch(
     spec: &Spec,
     node: &BeaconNode,
@@ -166,13 +174,8 @@ async fn in_epoch(
 ) -> Result<Vec<(ValidatorIndex, u64)>> {
     let first = &spec.first_slot(epoch).to_string();
     let epoch_of_head = || async { anyhow::Ok(spec.epoch_of(node.header("head").await?.slot)) };
-    let check_first = || async {
-        ensure!(epoch_of_head().await? >= epoch || node.has_reached(spec, first, epoch).await, NotReached);
-        Ok(())
-    };
-    check_first().await?;
     match node.effective_balances(first, members).await {
-        Ok(balances) => check_first().await.map(|()| balances),
+        Ok(balances) => check_reached(spec, node, epoch).await.map(|()| balances),
         // Not every beacon node keeps that state. The head's will do while its block is of the same epoch.
         Err(error) => {
             ensure!(epoch_of_head().await? == epoch, error);

@@ -1,5 +1,5 @@
-//! Reads the committees of the previous, the current and the next epoch, and the keys of validators that are new in them.
-//! The three are read side by side, so that a slow one holds up no other.
+//! Reads the committees of the feed's oldest epoch up to the next, and the keys of validators that are new in them.
+//! They are read side by side, so that a slow one holds up no other.
 //!
 //! It asks which block decides each, and reads them again if a reorg has replaced that block: at once when a head names
 //! another or the followed node changes, and twice a slot in case an event was lost. Until that has succeeded the epoch
@@ -77,7 +77,7 @@ impl Epochs<'_> {
     /// Before genesis, epoch 0 is the next.
     fn wanted(&self) -> RangeInclusive<Epoch> {
         let (running, has_begun) = (self.running(), self.feed.spec().slot_at(self.feed.now()).is_some());
-        running.saturating_sub(1)..=running + u64::from(has_begun)
+        self.feed.oldest_epoch()..=running + u64::from(has_begun)
     }
 
     fn is_lacking(&self, epoch: Epoch) -> bool {
@@ -96,7 +96,7 @@ impl Epochs<'_> {
         };
         _ = timeout(slot_duration, head_start).await;
         let (mut warned, mut pause) = (None, RETRY_AFTER);
-        // The previous one is in doubt whenever the running one has changed, and so needs no check.
+        // One that has ended is in doubt whenever the running one has changed, and so needs no check.
         while self.wanted().contains(&epoch) && (epoch >= self.running() || self.is_lacking(epoch)) {
             let (slot, failed_over) = (self.slot(), self.pool.failed_over());
             let outcome = contained(self.refresh(slot, epoch, &on_reshuffle)).await;
@@ -127,7 +127,7 @@ impl Epochs<'_> {
             if info.registry.count() > self.longest.lock().count() {
                 *self.longest.lock() = info.registry.clone();
             }
-            if let Some(before) = epoch.checked_sub(1).filter(|_| epoch == self.running()) {
+            for before in (self.feed.oldest_epoch()..epoch).filter(|_| epoch == self.running()) {
                 // The same reorg may have changed that one, by a block that no head names.
                 self.feed.hear_dependent_root(before, Hash256::ZERO);
             }

@@ -25,7 +25,7 @@ use crate::lineage::Lineage;
 use crate::reports::{Followed, Report, Reports};
 use crate::time_bounds::TimeBounds;
 
-/// The previous epoch, the current one and the next.
+/// The previous epoch, the current one and the next. [Empty epochs](BeaconFeed::oldest_epoch) are kept beside them.
 const EPOCHS_KEPT: usize = 3;
 /// As long as a node keeps a slot's aggregates.
 const SLOTS_KEPT: usize = 64;
@@ -70,6 +70,8 @@ struct State {
     doubted_since: BTreeMap<Epoch, Monotonic>,
     /// The last epoch whose committees a reorg may have changed without their being read again.
     outdated: Option<Epoch>,
+    /// For this epoch and the previous one, the first epoch that the chain was then seen not to have reached.
+    unreached: BTreeMap<Epoch, Epoch>,
     slots: BTreeMap<Slot, Reports>,
     /// The followed beacon node, and the head of each, by their places in the list.
     followed: Option<usize>,
@@ -393,7 +395,31 @@ impl BeaconFeed {
         self.head_of(&state, slot).is_none() && self.best(&state, slot).is_some_and(|report| report.has_block)
     }
 
+    /// Notes the slot of the followed node's head in slot `now`.
+    pub(crate) fn note_reach(&self, now: Slot, head: Slot) {
+        let (running, next) = (self.spec.epoch_of(now), self.spec.epoch_of(head).saturating_add(1));
+        let unreached = &mut self.state.write().unreached;
+        unreached.retain(|seen_in, _| (running.saturating_sub(1)..=running).contains(seen_in));
+        unreached.entry(running).and_modify(|first| *first = next.min(*first)).or_insert(next);
+    }
+
+    /// The first epoch whose committees and stakes are read. That is the previous one, or an earlier one with no block, whose
+    /// stakes some beacon nodes tell only once a block has come. It is kept through the epoch after that block's.
+    pub fn oldest_epoch(&self) -> Epoch {
+        self.empty_epochs().start
+    }
+
+    /// Those before the previous one, as far as their aggregates are kept.
+    fn empty_epochs(&self) -> Range<Epoch> {
+        let now = self.spec.slot_at(self.now()).unwrap_or_default();
+        let previous = self.spec.epoch_of(now).saturating_sub(1);
+        let first = self.state.read().unreached.range(previous..).map(|(_, first)| *first).min();
+        let with_aggregates = self.spec.epoch_of(now.saturating_sub(SLOTS_KEPT as u64));
+        first.unwrap_or(previous).max(with_aggregates).min(previous)..previous
+    }
+
     pub(crate) fn set_epoch(&self, epoch: Epoch, info: EpochInfo) {
+        let kept = EPOCHS_KEPT + self.empty_epochs().count();
         let State { epochs, doubts, outdated, .. } = &mut *self.state.write();
         let seed = info.seed;
         // A reorg that reaches an epoch's deciding block may reach that of the epoch before too.
@@ -402,12 +428,12 @@ impl BeaconFeed {
         {
             *outdated = (*outdated).max(Some(before));
         }
-        if epochs.len() > EPOCHS_KEPT {
+        if epochs.len() > kept {
             // Those that a wrong clock had it read must not push out the present.
             let next = self.spec.slot_at(self.now()).map_or(0, |slot| self.spec.epoch_of(slot) + 1);
             epochs.retain(|held, _| *held <= next.max(epoch));
         }
-        if epochs.len() > EPOCHS_KEPT {
+        while epochs.len() > kept {
             let dropped = epochs.pop_first().map(|(epoch, _)| epoch);
             *outdated = (*outdated).max(dropped.filter(|epoch| doubts.contains_key(epoch)));
         }

@@ -63,7 +63,7 @@ impl Handle {
     /// A beacon node soon forgets an epoch's stakes. So slots are weighed for as long as a reader that is away may ask for them.
     fn follow_for_a_while(&self) {
         let now = |node: &Handle| node.current_slot().unwrap_or_default();
-        let (first, kept) = (now(self), self.0.history.lock().room() as u64);
+        let (mut first, kept) = (now(self), self.0.history.lock().room() as u64);
         if self.beacon_chain().is_none()
             || self.0.weighing.follows_until.lock().replace(first + kept).is_some()
         {
@@ -75,9 +75,13 @@ impl Handle {
                 || node.0.weighing.follows_until.lock().take_if(|until| *until < now(&node)).is_some();
             while !node.has_stopped() && !is_over() {
                 sleep(node.chain().spec().slot_duration() / LOOKS_WITH_NO_READER).await;
-                for slot in Slot::range(first.max(now(&node).saturating_sub(2))..now(&node) + 1) {
-                    _ = node.look_at(slot).await;
+                let mut unsettled = now(&node).saturating_sub(2);
+                for slot in Slot::range(first.max(node.oldest_kept())..now(&node) + 1) {
+                    if matches!(node.look_at(slot).await, Ok(Finding::Undecided) | Err(Busy)) {
+                        unsettled = unsettled.min(slot);
+                    }
                 }
+                first = first.max(unsettled);
             }
         });
     }

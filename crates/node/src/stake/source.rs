@@ -67,8 +67,8 @@ impl Handle {
     pub(super) fn may_learn_stakes(&self, slot: Slot) -> bool {
         let Some(chain) = self.beacon_chain() else { return self.external_feed().is_some() };
         let epoch_of = |slot| self.chain().spec().epoch_of(slot);
-        let age = self.current_slot().and_then(|now| epoch_of(now).checked_sub(epoch_of(slot)));
-        age.is_some_and(|epochs| epochs <= 1) && !chain.is_reshuffled(slot)
+        let is_read = |now| (chain.feed.oldest_epoch()..=epoch_of(now)).contains(&epoch_of(slot));
+        self.current_slot().is_some_and(is_read) && !chain.is_reshuffled(slot)
     }
 
     /// Gives a beacon node a moment to tell a slot's stakes, if it can.
