@@ -2308,3 +2308,17 @@ def test_557_balances_that_are_only_slow_to_come_are_not_asked_for_twice(rig):
     rig.until(4.2)
     only.fault = lambda path, _, body: path.endswith("/validators") and (reads.append(int(body["ids"][0])) or time.sleep(SECONDS / 2))
     assert any(total_stake(node, slot) and reads.count(only.members(slot)[0]) == 1 for slot in range(4, 8))
+
+
+@story
+def test_574_a_success_that_repeats_the_address_is_passed_on_with_its_data_and_without_the_key(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, query, _: "/blocks/" in path and {"data": {"name": "mainnet"}, "note": f"served for {query}"}
+    only.url += "/?apikey=s3cr3t&chain=mainnet"
+    node, answer = rig.node(only, keys=None), only.answer
+    reply = wait_for("the relay", lambda: node.get("/eth/v2/beacon/blocks/1"))
+    assert reply.json()["data"] == {"name": "mainnet"} and "served for" in reply.text and "s3cr3t" not in reply.text
+    for kind in "text/html", tap.EVENT_STREAM:
+        only.answer = lambda it, kind=kind: it.reply(200, {"Content-Type": kind}, f": {it.path}\n\n".encode()) if "=block" in it.path else answer(it)
+        text = wait_for("the relay", lambda: node.get(f"{EVENTS}?topics=block")).text
+        assert "apikey" in text and "s3cr3t" not in text

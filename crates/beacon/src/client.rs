@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, future};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use reqwest::header::{ACCEPT, AUTHORIZATION, DATE, HeaderMap};
+use reqwest::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, DATE, HeaderMap};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -451,12 +451,22 @@ impl BeaconNode {
         let calling = self.call(self.http.request(method, self.at(path)).headers(headers).body(body));
         let mut response = if is_stream { calling.await } else { in_time(calling).await }?;
         let (status, headers) = (response.status(), response.headers().clone());
-        if is_stream && status.is_success() {
-            return Ok(Reply { status, headers, body: response.bytes_stream().map_err(unnamed).boxed() });
+        let kind = headers.get(CONTENT_TYPE).map(|it| it.as_bytes().to_ascii_lowercase());
+        if is_stream
+            && status.is_success()
+            && kind.as_ref().is_none_or(|it| it.starts_with(b"text/event-stream"))
+        {
+            let secrets = self.secrets.clone();
+            let chunks = response.bytes_stream().map_ok(move |chunk| blank_comments(chunk, &secrets));
+            return Ok(Reply { status, headers, body: chunks.map_err(unnamed).boxed() });
         }
         let mut start = in_time(read_beyond(&mut response, READ_AHEAD_BYTES)).await?;
         if !status.is_success() {
             start = self.secrets.blank(&String::from_utf8_lossy(&start)).into();
+        } else if kind.is_none_or(|it| !it.starts_with(b"application/octet-stream"))
+            && let Some(text) = str::from_utf8(&start).ok().filter(|it| self.secrets.are_in(it))
+        {
+            start = self.secrets.blank_beside_data(text).into();
         }
         let rest = futures::stream::try_unfold(response, |mut response| async {
             let chunk = in_time(async { response.chunk().await.map_err(unnamed) }).await?;
@@ -520,6 +530,15 @@ impl BeaconNode {
         ensure!(status.is_success(), Refused::read(status, &body, &self.secrets));
         Ok(body)
     }
+}
+
+/// A stream's comments are free text.
+fn blank_comments(chunk: Bytes, secrets: &Secrets) -> Bytes {
+    let Some(text) = str::from_utf8(&chunk).ok().filter(|it| secrets.are_in(it)) else { return chunk };
+    // A chunk may also begin within an event's data.
+    let blank =
+        |line: &str| if line.starts_with(':') { secrets.blank_beside_data(line) } else { line.into() };
+    String::from_iter(text.split_inclusive('\n').map(blank)).into()
 }
 
 /// The body, or its start if it is longer than `limit`.

@@ -42,6 +42,19 @@ impl Secrets {
         self.0.iter().fold(text.to_owned(), |text, secret| text.replace(secret, "***"))
     }
 
+    /// The same for a success, whose names and values must reach the client whole, though the address may have `mainnet` in
+    /// its path or `1234` as its password. Only what no chain's data could be is blanked.
+    pub(crate) fn blank_beside_data(&self, text: &str) -> String {
+        let blank = |piece: &str| match piece {
+            _ if piece.starts_with("0x") && is_word(piece) || is_between_strings(piece) => piece.to_owned(),
+            _ if is_word(piece) && self.0.iter().all(|it| is_name(it) || !piece.contains(it)) => {
+                piece.to_owned()
+            }
+            _ => self.blank(piece),
+        };
+        Vec::from_iter(text.split('"').map(blank)).join("\"")
+    }
+
     /// An error that holds none keeps its type.
     pub(crate) fn blank_error(&self, error: anyhow::Error) -> anyhow::Error {
         let text = format!("{error:#}");
@@ -49,9 +62,40 @@ impl Secrets {
     }
 }
 
+/// Every string in the Beacon API's data is one.
+fn is_word(text: &str) -> bool {
+    text.bytes().all(|it| it.is_ascii_alphanumeric() || b"_-.".contains(&it))
+}
+
+/// Whether it could be a number in that data, or a name such as `eth1_data` or `PRESET_BASE`.
+fn is_name(word: &str) -> bool {
+    let count = |kind: fn(&u8) -> bool| word.bytes().filter(kind).count();
+    let is_in_one_case = count(u8::is_ascii_lowercase) == 0 || count(u8::is_ascii_uppercase) == 0;
+    count(u8::is_ascii_digit) == word.len() || count(u8::is_ascii_digit) <= 1 && is_in_one_case
+}
+
+/// Whether JSON could have it between two strings.
+fn is_between_strings(text: &str) -> bool {
+    let mut words = text.split(|it: char| !it.is_alphabetic());
+    words.all(|word| ["", "true", "false", "null"].contains(&word))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_success_loses_the_secrets_and_none_of_its_data() {
+        let url = "https://validator:1234@host/mainnet/phase0/ab12?key=s3cr3t&fast=true".parse().unwrap();
+        let blank = |text| Secrets::of(&url, "").blank_beside_data(text);
+        let data = r#"{"validator": "1234", "root": "0xab12", "on": [true, 1234], "mainnet": "phase0"}"#;
+        assert_eq!(blank(data), data);
+        assert_eq!(
+            blank(r#"{"key": "s3cr3t", "at": "/mainnet/ab12"}"#),
+            r#"{"key": "***", "at": "/***/***"}"#
+        );
+        assert_eq!(blank("<p>validator:1234</p>"), "<p>***:***</p>");
+    }
 
     #[test]
     fn a_secret_is_blanked_however_it_is_escaped() {
