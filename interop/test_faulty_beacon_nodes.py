@@ -2124,19 +2124,29 @@ def test_563_and_to_one_that_lacked_its_block(rig):
     assert_offered_again(rig, lambda path: path == SINGLES and refuse(400))
 
 
-@story
-def test_564_a_stop_waits_for_votes_that_no_beacon_node_has_taken_yet(rig):
+def assert_a_stop_outlasts(rig, refusals):
+    """The signal comes with the first offer of slot 4's votes."""
     [only], tries = rig.beacon_nodes("main"), []
 
     def fault(path, *_):
-        if path == SINGLES and rig.now() > 4 and len(tries) < 4:
+        if path == SINGLES and rig.now() > 4 and len(tries) < len(refusals):
             tries.append(tries or rig.started["a"].terminate())
-            refuse(404 if len(tries) == 2 else 503)
+            refuse(refusals[len(tries) - 1])
 
     only.fault = fault
     rig.node(only)
     assert rig.started["a"].wait(20 * SECONDS) == 0
     assert len({it["attester_index"] for it in only.votes(4)}) == 8
+
+
+@story
+def test_564_a_stop_waits_for_votes_that_no_beacon_node_has_taken_yet(rig):
+    assert_a_stop_outlasts(rig, [503, 404, 503, 503])
+
+
+@story
+def test_575_and_for_those_that_one_has_refused_for_want_of_their_block(rig):
+    assert_a_stop_outlasts(rig, [400, 400, 400])
 
 
 @story

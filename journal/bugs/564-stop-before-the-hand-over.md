@@ -12,4 +12,4 @@
 
 **Cost.** While no beacon node takes votes, a stop takes up to its five seconds. What has waited for over a slot is not kept.
 
-**Attacked** by a model that did not write the fix, on real processes. A proxy's 404 ended the tries at once, and so the wait. Votes are now tried for a slot after a 401, 403 or 404. A stop does not wait after a 400.
+**Attacked** by a model that did not write the fix, on real processes. A proxy's 404 ended the tries at once, and so the wait. Votes are now tried for a slot after a 401, 403 or 404. A 400 is [bug 575](575-stop-after-a-400.md).

@@ -1,7 +1,8 @@
 //! Posts one list to several beacon nodes at once, and tries each again for a slot if it fails.
 //!
-//! A refusal of the list itself ends that. Only votes and aggregates are then offered again, with each new block of two
-//! slots, since a beacon node refuses those for a block that it lacks. What a node has not got by then is left to its backlog.
+//! A refusal of the list itself ends that. Only votes and aggregates are then offered again, for two slots, since a beacon
+//! node refuses those for a block that it lacks: with each new block, and ever less often while no node has taken them.
+//! What a node has not got by then is left to its backlog.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use chain::ranking::Standing;
 use reqwest::StatusCode;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use types::Slot;
 
 use crate::BeaconNode;
@@ -19,6 +20,8 @@ use crate::refusal::{Refused, is_busy};
 /// The parts of a slot that it waits after the first failure, and at most. The wait doubles in between.
 const FIRST_PAUSE_DIVISOR: u32 = 128;
 const LONGEST_PAUSE_DIVISOR: u32 = 8;
+/// The part of a slot after which votes that no node has taken are first offered again with no new block. That doubles too.
+const REST_DIVISOR: u32 = 16;
 
 pub(crate) struct Recipient {
     pub node: BeaconNode,
@@ -145,8 +148,9 @@ impl Sending {
         self.wait_for(Stage::GivenUp).await
     }
 
-    pub(crate) fn has_outcome(&self) -> bool {
-        self.tally.borrow().has_reached(Stage::GivenUp)
+    /// Whether no node has taken the list, and it is not left to the backlogs yet.
+    pub(crate) fn is_being_offered(&self) -> bool {
+        !*self.is_taken.borrow() && self.tally.has_changed().is_ok()
     }
 
     /// Whether one takes the list at any time, which may be an epoch later.
@@ -183,6 +187,7 @@ async fn offer(
     at: usize,
 ) -> bool {
     let (began, mut pause, mut stage) = (Instant::now(), slot / FIRST_PAUSE_DIVISOR, Stage::FailedOnce);
+    let mut rest = slot / REST_DIVISOR;
     loop {
         to.head.mark_unchanged();
         let outcome = to.give(&post).await;
@@ -203,9 +208,20 @@ async fn offer(
         if stage < Stage::GivenUp {
             sleep(pause).await;
             (pause, stage) = ((2 * pause).min(slot / LONGEST_PAUSE_DIVISOR), Stage::FailedAgain);
-        } else if !post.has_votes()
-            || !matches!(timeout_at(began + 2 * slot, to.head.changed()).await, Ok(Ok(())))
-        {
+            continue;
+        }
+        let next_chance = async {
+            loop {
+                match timeout(rest, to.head.changed()).await {
+                    Ok(new_head) => return new_head.is_ok(),
+                    Err(_) => rest *= 2,
+                }
+                if !*post.is_taken.borrow() {
+                    return true;
+                }
+            }
+        };
+        if !post.has_votes() || timeout_at(began + 2 * slot, next_chance).await != Ok(true) {
             let is_unsure = !is_verdict || (to.standing)() < Standing::Slow;
             return is_unsure || post.has_votes() && tally.borrow().takers == 0;
         }

@@ -29,9 +29,9 @@ impl Pool {
         }
     }
 
-    /// Whether votes or aggregates are on their way that no node has taken, and that one may yet take within their first slot.
+    /// Whether votes or aggregates are on their way that no node has taken, within their first two slots.
     pub fn is_handing_over(&self) -> bool {
-        !self.handing_over.lock().iter().all(Sending::has_outcome)
+        self.handing_over.lock().iter().any(Sending::is_being_offered)
     }
 
     /// Gives a slot's aggregates to the chain, as [`Self::broadcast`] does.
@@ -92,7 +92,7 @@ impl Pool {
         }
         let sending = Sending::start(recipients, post, self.slot);
         let mut handing_over = self.handing_over.lock();
-        handing_over.retain(|it| !it.has_outcome());
+        handing_over.retain(Sending::is_being_offered);
         handing_over.extend(post.has_votes().then(|| sending.clone()));
         sending
     }
