@@ -2332,3 +2332,24 @@ def test_574_a_success_that_repeats_the_address_is_passed_on_with_its_data_and_w
         only.answer = lambda it, kind=kind: it.reply(200, {"Content-Type": kind}, f": {it.path}\n\n".encode()) if "=block" in it.path else answer(it)
         text = wait_for("the relay", lambda: node.get(f"{EVENTS}?topics=block")).text
         assert "apikey" in text and "s3cr3t" not in text
+
+
+@story
+def test_576_lists_that_are_too_long_for_a_beacon_node_reach_it_in_lots(rig):
+    """It hangs up on over a megabyte, and gives a 413 for over 100 kB."""
+    [only] = rig.beacon_nodes("main")
+    node, answer = rig.node(only, keys=None), only.answer
+
+    def limited(request):
+        if len(request.body) > 1 << 20:
+            raise ConnectionResetError
+        return request.reply(413, {}, b"") if len(request.body) > 100_000 else answer(request)
+
+    only.answer = limited
+    rig.until(2)
+    wait_for("the beacon node", lambda: all(usable(node)))
+    node.post(SINGLES, [unsigned_vote(only, 1) | {"attester_index": str(it)} for it in range(2000)])
+    wait_for("all votes", lambda: len({it["attester_index"] for it in only.singles}) == 2000)
+    only.fault = lambda path, _, body: path == FEE_RECIPIENTS and "bad" in body and refuse(400, failures=[{"index": body.index("bad")}])
+    settings = ["x" * 100] * 2000 + ["bad"] + ["x" * 100] * 1000
+    assert [it["index"] for it in wait_for("a verdict", lambda: node.post(FEE_RECIPIENTS, settings).json().get("failures"))] == [2000]

@@ -417,10 +417,11 @@ impl BeaconNode {
         self.get(&format!("/eth/v2/validator/aggregate_attestation?{query}"), 3 * self.timeout).await
     }
 
-    pub(crate) async fn publish(&self, post: &Post) -> Result<()> {
+    /// `body` is the post's own, or a [lot](crate::lots) of it.
+    pub(crate) async fn publish(&self, post: &Post, body: Bytes) -> Result<()> {
         let request = self.request(Method::POST, post.path).headers(post.headers.clone());
         // No vote waits for this, and late in an epoch's last slot a beacon node is busy with the next epoch.
-        let body = self.send(request.body(post.body.clone()).timeout(3 * self.timeout)).await?;
+        let body = self.send(request.body(body).timeout(3 * self.timeout)).await?;
         // A proxy's page and a JSON-RPC server's error may come with a 200.
         let is_error =
             serde_json::from_slice(&body).is_ok_and(|it: serde_json::Value| !it["error"].is_null());

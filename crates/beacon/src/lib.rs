@@ -23,6 +23,7 @@ mod follow;
 mod forks;
 mod heads;
 mod lineage;
+mod lots;
 mod pool;
 mod post;
 mod refusal;

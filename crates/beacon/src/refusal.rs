@@ -34,6 +34,13 @@ impl Refused {
         let items = listed.and_then(|listed| listed.iter().map(item).collect()).unwrap_or_default();
         Self { status, message: shown(&String::from_utf8_lossy(body)), items }
     }
+
+    /// Those of a list of `count` that it has not taken, each with its reason.
+    pub(crate) fn take_items(&mut self, count: usize) -> BTreeMap<usize, String> {
+        let named = std::mem::take(&mut self.items);
+        let are_listed = named.last_key_value().is_some_and(|(last, _)| *last < count);
+        if are_listed { named } else { (0..count).map(|at| (at, self.message.clone())).collect() }
+    }
 }
 
 /// Such a refusal finds no fault with the request.

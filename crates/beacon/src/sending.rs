@@ -13,9 +13,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use types::Slot;
 
-use crate::BeaconNode;
 use crate::post::Post;
 use crate::refusal::{Refused, is_busy};
+use crate::{BeaconNode, lots};
 
 /// The parts of a slot that it waits after the first failure, and at most. The wait doubles in between.
 const FIRST_PAUSE_DIVISOR: u32 = 128;
@@ -35,7 +35,7 @@ impl Recipient {
     /// One try. Whatever answers at that address is not believed unless it is known to be a beacon node of our chain.
     pub(crate) async fn give(&self, post: &Post) -> Result<(), NotTaken> {
         let (node, before) = (&self.node, (self.standing)());
-        let outcome = node.publish(post).await;
+        let outcome = lots::publish(node, post).await;
         match (outcome, before.max((self.standing)()) > Standing::Unknown) {
             (Ok(()), true) => {
                 post.is_taken.send_replace(true);
