@@ -4,6 +4,7 @@ Each story has a chain of its own, from faulty_beacon_nodes.py. They mostly wait
 Votes are judged from slot 4 on, since a signer that starts after genesis sits out that epoch.
 """
 
+import select
 import shutil
 import signal
 import time
@@ -22,6 +23,7 @@ from oracle import public_key, secret_key, spec
 
 AT_ONCE, STORIES = 12, {}
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
+REGISTRATIONS = "/eth/v1/validator/register_validator"
 COMMITTEES = "/eth/v1/beacon/states/head/committees"
 
 
@@ -2353,3 +2355,30 @@ def test_576_lists_that_are_too_long_for_a_beacon_node_reach_it_in_lots(rig):
     only.fault = lambda path, _, body: path == FEE_RECIPIENTS and "bad" in body and refuse(400, failures=[{"index": body.index("bad")}])
     settings = ["x" * 100] * 2000 + ["bad"] + ["x" * 100] * 1000
     assert [it["index"] for it in wait_for("a verdict", lambda: node.post(FEE_RECIPIENTS, settings).json().get("failures"))] == [2000]
+
+
+@story
+def test_577_registrations_may_take_a_beacon_node_over_a_slot(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path == REGISTRATIONS and time.sleep(1.1 * SECONDS)
+    node = rig.node(only, keys=None)
+    wait_for("the beacon node", lambda: all(usable(node)))
+    assert node.post(REGISTRATIONS, []).ok
+
+
+@story
+def test_577_missed_aggregates_do_not_wait_for_missed_registrations(rig):
+    (first, _, node), open_posts = with_a_spare(rig), []
+    first.is_syncing = True
+    wait_for("its outage", lambda: usable(node) == [False, True])
+    assert node.post(REGISTRATIONS, []).ok and node.post(AGGREGATES, [{"message": "missed"}]).ok
+    answer = first.answer
+
+    def hang(request):
+        """Notes whether the node is still waiting for its answer when the aggregates have come."""
+        wait_for("the aggregates", lambda: first.aggregates)
+        open_posts.append(not select.select([request.connection], [], [], 0)[0])
+        answer(request)
+
+    first.answer, first.is_syncing = lambda it: hang(it) if it.path == REGISTRATIONS else answer(it), False
+    assert all(wait_for("both", lambda: open_posts))

@@ -118,7 +118,7 @@ impl Backlog {
         self.entries.values_mut().filter(is_lost).for_each(|entry| entry.state = State::Missed);
     }
 
-    /// A missed post that is recent enough, unless the last is not [settled](Self::settle) yet. Settings come first and in
+    /// A missed post that is recent enough, unless the last to its path is not [settled](Self::settle) yet. Settings come first and in
     /// order. Then comes the newest, since blocks are least likely to hold that yet.
     pub(crate) fn replay_next(&mut self) -> Option<(u64, Post)> {
         self.replay_next_but(&[])
@@ -127,13 +127,13 @@ impl Backlog {
     /// The same, passing over those that have just `failed`.
     pub(crate) fn replay_next_but(&mut self, failed: &[u64]) -> Option<(u64, Post)> {
         self.drop_old();
-        if self.entries.values().any(|entry| entry.state == State::Replayed) {
-            return None;
-        }
+        let replayed = self.entries.values().filter(|entry| entry.state == State::Replayed);
+        let busy = Vec::from_iter(replayed.map(|entry| entry.post.path));
         let missed = self
             .entries
             .iter_mut()
             .filter(|(number, entry)| entry.state == State::Missed && !failed.contains(number))
+            .filter(|(_, entry)| !busy.contains(&entry.post.path))
             .filter(|(_, entry)| entry.rest.is_none_or(|(since, length)| since.elapsed() >= length));
         let (number, entry) = missed.min_by_key(|(number, entry)| {
             if SETTINGS.contains(&entry.post.path) { **number } else { u64::MAX - **number }

@@ -24,7 +24,7 @@ use types::json::{List, default_if_null};
 use types::{Attestation, AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::constants::{Constants, Genesis};
-use crate::post::Post;
+use crate::post::{Post, REGISTRATIONS};
 use crate::refusal::Refused;
 use crate::secrets::Secrets;
 
@@ -34,6 +34,8 @@ pub const FROM_NODE: &str = "sealcast-node";
 
 /// For answers that a beacon node may have to load a state for.
 pub(crate) const SLOW: Duration = Duration::from_secs(60);
+/// Three slots, so that a client gives up on its registrations before we do.
+const REGISTRATION_TIMEOUTS: u32 = 12;
 /// The committees of as many validators as a registry holds take 42 MB.
 const MAX_REPLY_BYTES: usize = 64 << 20;
 /// Of the ids in a reply. In a circle, those of earlier lives would add up.
@@ -421,7 +423,8 @@ impl BeaconNode {
     pub(crate) async fn publish(&self, post: &Post, body: Bytes) -> Result<()> {
         let request = self.request(Method::POST, post.path).headers(post.headers.clone());
         // No vote waits for this, and late in an epoch's last slot a beacon node is busy with the next epoch.
-        let body = self.send(request.body(body).timeout(3 * self.timeout)).await?;
+        let timeout = self.timeout * if post.path == REGISTRATIONS { REGISTRATION_TIMEOUTS } else { 3 };
+        let body = self.send(request.body(body).timeout(timeout)).await?;
         // A proxy's page and a JSON-RPC server's error may come with a 200.
         let is_error =
             serde_json::from_slice(&body).is_ok_and(|it: serde_json::Value| !it["error"].is_null());

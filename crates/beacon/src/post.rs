@@ -10,7 +10,9 @@ pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 pub(crate) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
 /// Where it is told whom a proposer's blocks are to pay.
 pub(crate) const FEE_RECIPIENTS: &str = "/eth/v1/validator/prepare_beacon_proposer";
-/// The same from Gloas on. Unlike the other settings, a client sends each only once.
+/// Where it is given what it passes on to builders, whose answers it may wait for.
+pub(crate) const REGISTRATIONS: &str = "/eth/v1/validator/register_validator";
+/// Fee recipients from Gloas on. Unlike the other settings, a client sends each only once.
 pub(crate) const PREFERENCES: &str = "/eth/v1/validator/proposer_preferences";
 /// What a validator client posts to every beacon node that it has, so that each is ready to take over.
 pub const FOR_ALL: [&str; 6] = [
@@ -22,7 +24,7 @@ pub const FOR_ALL: [&str; 6] = [
     "/eth/v1/validator/sync_committee_subscriptions",
 ];
 /// Those of them whose order decides what holds.
-pub(crate) const SETTINGS: [&str; 3] = [FEE_RECIPIENTS, "/eth/v1/validator/register_validator", PREFERENCES];
+pub(crate) const SETTINGS: [&str; 3] = [FEE_RECIPIENTS, REGISTRATIONS, PREFERENCES];
 pub(crate) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 
 /// A list of votes, aggregates, subscriptions or settings, ready to be posted.

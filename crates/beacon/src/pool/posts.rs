@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use types::{SignedAggregateAndProof, SingleAttestation, Slot, Spec};
 
 use super::{NONE_USABLE, Pool};
-use crate::post::{AGGREGATES, Post, SETTINGS, SINGLES, SUBSCRIPTIONS};
+use crate::post::{AGGREGATES, FOR_ALL, Post, SETTINGS, SINGLES, SUBSCRIPTIONS};
 use crate::sending::{NotTaken, OnEnd, Recipient, Sending};
 
 /// The part of a slot for which a missed post rests when its replay has first failed.
@@ -106,10 +106,14 @@ impl Pool {
         }
     }
 
-    /// Gives a node what it has missed, one post at a time, for as long as it is usable.
+    /// Gives a node what it has missed, for as long as it is usable. Each path has one post at a time, and waits for no other.
     pub(super) fn replay(&self, rank: usize) {
+        let firsts = std::iter::from_fn(|| self.backlogs[rank].lock().replay_next());
+        firsts.take(FOR_ALL.len() + 1).for_each(|first| self.replay_from(rank, first));
+    }
+
+    fn replay_from(&self, rank: usize, mut next: (u64, Post)) {
         let backlog = self.backlogs[rank].clone();
-        let Some(mut next) = backlog.lock().replay_next() else { return };
         let (to, first_rest) = (self.recipient(rank), self.slot / REST_DIVISOR);
         tokio::spawn(async move {
             let mut failed = Vec::new();
