@@ -2382,3 +2382,27 @@ def test_577_missed_aggregates_do_not_wait_for_missed_registrations(rig):
 
     first.answer, first.is_syncing = lambda it: hang(it) if it.path == REGISTRATIONS else answer(it), False
     assert all(wait_for("both", lambda: open_posts))
+
+
+@story
+def test_578_two_nodes_may_be_each_others_fallback(rig):
+    """Each has a beacon node of its own. The first's fails, then the second's too, and then the first's is back."""
+    own, ports = dict(zip("ab", rig.beacon_nodes("main", "main"), strict=True)), {name: rig.ports.pop() for name in "ab"}
+    a, b = map(Node, ports.values())
+    rig.network(own["a"], "ab")
+    for name, other, keys in ("a", b, ["--interop-keys", ALL]), ("b", a, []):
+        own[name].fault = lambda path, *rest: refuse(500) if path.endswith("/blocks/7") else calling_live(lambda *_: True)(path, *rest)
+        flags = ["--identity", f"{name}.key", "--data-dir", name, "--api", f"127.0.0.1:{ports[name]}"]
+        rig.start(name, SEALCAST, "node", *flags, "--beacon-node", f"{own[name].url},{other.url}", *keys)
+    rig.assert_all_voted(own["a"], range(4, 6))
+    wait_for("both fallbacks", lambda: all(usable(a) + usable(b)))
+    assert a.get("/eth/v3/validator/blocks/7").status_code == 500
+    assert a.post("/eth/v1/validator/liveness/1", ["0"]).ok
+    for it in own.values():
+        assert len(it.votes(4)) <= 4 * 8 and it.asked.count("/eth/v3/validator/blocks/7") <= 1 and it.asked.count("/eth/v1/validator/liveness/1") <= 1
+    own["a"].fault = lambda *_: refuse(503)
+    rig.assert_all_voted(own["b"], range(first := int(rig.now()) + 2, first + 2))
+    own["b"].fault = lambda *_: refuse(503)
+    wait_for("both to give up", lambda: not any(usable(a) + usable(b)))
+    own["a"].fault = lambda *_: None
+    wait_for("the other way round", lambda: (usable(a), usable(b)) == ([True, False], [False, True]))

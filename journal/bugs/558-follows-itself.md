@@ -10,6 +10,6 @@
 
 **Test.** `test_558_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** Two nodes cannot be each other's spare. A proxy that drops the header hides a circle.
+**Cost.** Two nodes could not be each other's spare, which is [bug 578](578-each-others-fallback.md). A proxy that drops the header hides a circle.
 
 **Attacked** by a model that did not write the fix, on real processes. The first fix had no ids: a node that had any Sealcast node on its list refused all others. That shut out followers who were in no circle.

@@ -27,10 +27,7 @@ use crate::constants::{Constants, Genesis};
 use crate::post::{Post, REGISTRATIONS};
 use crate::refusal::Refused;
 use crate::secrets::Secrets;
-
-/// A header. On a Sealcast node's request to a beacon node it has that Sealcast node's id, and on a Sealcast node's reply its
-/// [upstream](crate::Pool::upstream), with commas.
-pub const FROM_NODE: &str = "sealcast-node";
+use crate::via::{FROM_NODE, Via};
 
 /// For answers that a beacon node may have to load a state for.
 pub(crate) const SLOW: Duration = Duration::from_secs(60);
@@ -38,8 +35,6 @@ pub(crate) const SLOW: Duration = Duration::from_secs(60);
 const REGISTRATION_TIMEOUTS: u32 = 12;
 /// The committees of as many validators as a registry holds take 42 MB.
 const MAX_REPLY_BYTES: usize = 64 << 20;
-/// Of the ids in a reply. In a circle, those of earlier lives would add up.
-const MAX_UPSTREAM: usize = 32;
 /// A head takes about 400.
 const MAX_EVENT_BYTES: usize = 1 << 20;
 /// About 2.5 MB a reply.
@@ -187,6 +182,11 @@ impl BeaconNode {
 
     pub(crate) fn upstream(&self) -> Vec<u64> {
         self.upstream.lock().clone()
+    }
+
+    /// Whether it is a Sealcast node that the request in hand has come through, or follows one.
+    pub(crate) fn leads_back(&self) -> bool {
+        Via::current().0.iter().any(|id| self.upstream.lock().contains(id))
     }
 
     /// The chain's genesis, constants and forks, and its name.
@@ -511,11 +511,9 @@ impl BeaconNode {
     }
 
     async fn call(&self, request: RequestBuilder) -> Result<Response> {
-        let response =
-            request.header(FROM_NODE, self.asker).send().await.map_err(|error| self.unsent(error))?;
-        let ids = response.headers().get(FROM_NODE).and_then(|it| it.to_str().ok()).unwrap_or_default();
-        let (ids, mut seen) = (ids.split(',').filter_map(|it| it.parse::<u64>().ok()), BTreeSet::new());
-        *self.upstream.lock() = ids.filter(|it| seen.insert(*it)).take(MAX_UPSTREAM).collect();
+        let request = request.header(FROM_NODE, Via::current().through(self.asker).header());
+        let response = request.send().await.map_err(|error| self.unsent(error))?;
+        *self.upstream.lock() = Via::read(response.headers()).0;
         Ok(response)
     }
 

@@ -32,14 +32,16 @@ mod secrets;
 mod sending;
 mod stream;
 mod time_bounds;
+mod via;
 
 pub use asked::latest_head;
 pub use balances::Balances;
 pub use blocks::{Block, Blocks, KeptBlocks, attesters};
 pub use chain::Clock;
-pub use client::{BeaconNode, FROM_NODE, Reply, contained};
+pub use client::{BeaconNode, Reply, contained};
 pub use feed::BeaconFeed;
 pub use follow::follow;
 pub use pool::{Errand, Live, Pool, Proposed, Relayed};
 pub use post::{AGGREGATES, FOR_ALL};
 pub use sending::{NotTaken, Sending};
+pub use via::{FROM_NODE, Via};

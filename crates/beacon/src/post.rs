@@ -4,6 +4,8 @@ use bytes::Bytes;
 use reqwest::header::HeaderMap;
 use tokio::sync::watch;
 
+use crate::via::Via;
+
 /// Where a beacon node takes aggregates.
 pub const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 /// Where it is told which committees' subnets its validators need.
@@ -33,6 +35,7 @@ pub(crate) struct Post {
     pub path: &'static str,
     pub headers: HeaderMap,
     pub body: Bytes,
+    pub via: Via,
     /// How many items it has, unless it is a client's own bytes.
     pub length: Option<usize>,
     /// Whether any beacon node has taken it, however late. It closes when the post is no longer offered to any.
@@ -41,7 +44,7 @@ pub(crate) struct Post {
 
 impl Post {
     pub(crate) fn new(path: &'static str, headers: HeaderMap, body: Bytes) -> Self {
-        Self { path, headers, body, length: None, is_taken: watch::Sender::new(false) }
+        Self { path, headers, body, via: Via::current(), length: None, is_taken: watch::Sender::new(false) }
     }
 
     /// A beacon node refuses such a list for as long as it lacks the block that they are for.

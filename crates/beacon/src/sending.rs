@@ -35,7 +35,7 @@ impl Recipient {
     /// One try. Whatever answers at that address is not believed unless it is known to be a beacon node of our chain.
     pub(crate) async fn give(&self, post: &Post) -> Result<(), NotTaken> {
         let (node, before) = (&self.node, (self.standing)());
-        let outcome = lots::publish(node, post).await;
+        let outcome = post.via.clone().during(lots::publish(node, post)).await;
         match (outcome, before.max((self.standing)()) > Standing::Unknown) {
             (Ok(()), true) => {
                 post.is_taken.send_replace(true);

@@ -39,7 +39,7 @@ impl<'a> Precedence<'a> {
         let Some(rank) = self.pool.rank_of(node) else { return answer };
         self.failed.lock().extend(answer.is_err().then_some(rank));
         let comes_first = |followed: usize| {
-            let has_failed = self.failed.lock().contains(&followed);
+            let has_failed = self.failed.lock().contains(&followed) || self.pool.nodes[followed].leads_back();
             followed != rank && !has_failed && !(is_good && self.feed.keeps_up_with(rank, followed))
         };
         while answer.is_ok() && self.pool.preferred().is_some_and(comes_first) {
@@ -136,7 +136,7 @@ impl Pool {
         patience: Duration,
         question: impl Fn(&'a BeaconNode) -> F,
     ) -> Result<T> {
-        let (mut untried, mut failures) = (BTreeSet::from_iter(0..self.nodes.len()), BTreeMap::new());
+        let (mut untried, mut failures) = (BTreeSet::from_iter(self.onward()), BTreeMap::new());
         let mut open = FuturesUnordered::new();
         loop {
             let next = untried.iter().copied().find(|rank| is_asked(&self.standings.borrow(), *rank, lowest));

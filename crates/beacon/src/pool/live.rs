@@ -44,7 +44,7 @@ impl Pool {
     /// itself, so every failure is a doubt, unless the node plainly cannot know: it is on another chain, is not running,
     /// is syncing, or does not serve the question. Only what it says now shows that.
     pub async fn live(&self, epoch: Epoch, validators: &[ValidatorIndex]) -> Live {
-        let asking = (0..self.nodes.len()).map(|rank| async move {
+        let asking = self.onward().map(|rank| async move {
             let is_synced = self.standing(rank) >= Slow;
             self.live_at(rank, epoch, validators)
                 .await

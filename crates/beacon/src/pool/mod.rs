@@ -121,10 +121,17 @@ impl Pool {
         self.deciders[rank].send_replace(deciders);
     }
 
-    /// The ids of this Sealcast node, and of those that a request to it may be passed on to.
+    /// The ids of this Sealcast node, and of those that it follows or would rather follow. It must serve none of them, or
+    /// each could call itself well on the other's word. A fallback that is not in use is not among them.
     pub fn upstream(&self) -> Vec<u64> {
-        let others = self.nodes.iter().flat_map(BeaconNode::upstream).filter(|it| *it != self.id);
+        let relied_on = self.nodes.iter().take(self.preferred().map_or(usize::MAX, |rank| rank + 1));
+        let others = relied_on.flat_map(BeaconNode::upstream).filter(|it| *it != self.id);
         [self.id].into_iter().chain(others).collect()
+    }
+
+    /// The places of the nodes that the request in hand may be passed on to.
+    fn onward(&self) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|rank| !self.nodes[*rank].leads_back())
     }
 
     pub(crate) fn followed(&self) -> Option<usize> {

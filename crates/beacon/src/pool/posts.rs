@@ -86,7 +86,7 @@ impl Pool {
             let on_end: OnEnd = Box::new(move |is_missed| backlog.lock().settle(number, is_missed));
             is_sent.then(|| (self.recipient(rank), on_end))
         };
-        let recipients = Vec::from_iter((0..all.len()).filter_map(recipient));
+        let recipients = Vec::from_iter(self.onward().filter_map(recipient));
         if recipients.is_empty() {
             return Sending::failed(NONE_USABLE.into());
         }

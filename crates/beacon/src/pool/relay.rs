@@ -17,6 +17,7 @@ use super::asking::Precedence;
 use crate::BeaconFeed;
 use crate::client::{Reply, SLOW};
 use crate::refusal::is_busy;
+use crate::via::Via;
 
 /// The share of the time until votes are due that a node has to itself for what is published. A second copy does no harm.
 const PUBLISHING_PATIENCE: f64 = 0.375;
@@ -139,10 +140,10 @@ impl Pool {
         let (until, Errand { path, headers, body, .. }) = (Instant::now() + 2 * self.slot, errand);
         // A node's head shows whether it has kept a block that it took.
         let may_lack = |rank: &usize| part == Proposed::Block || Some(*rank) != taken.rank;
-        for rank in (0..self.nodes.len()).filter(|_| self.nodes.len() > 1).filter(may_lack) {
+        for rank in self.onward().filter(|_| self.nodes.len() > 1).filter(may_lack) {
             let (node, path) = (self.nodes[rank].clone(), path.to_owned());
             let (headers, body) = (headers.clone(), body.clone());
-            tokio::spawn(async move {
+            tokio::spawn(Via::current().during(async move {
                 sleep(wait).await;
                 loop {
                     let posting = node.post_copy(&path, headers.clone(), body.clone());
@@ -157,7 +158,7 @@ impl Pool {
                     }
                     sleep(2 * wait).await;
                 }
-            });
+            }));
         }
     }
 }

@@ -11,11 +11,11 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Extension, FromRequest, Request, State};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE, USER_AGENT};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode};
+use axum::http::{HeaderMap, HeaderName, Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
-use beacon::{Errand, FROM_NODE, Pool, Proposed, Reply};
+use beacon::{Errand, FROM_NODE, Pool, Proposed, Reply, Via};
 use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -74,25 +74,25 @@ pub(super) fn handler(api: Api, pool: Arc<Pool>, writers: Writers) -> Handler {
 
 /// Sends a request to the [`handler`] or to the node's own routes.
 ///
-/// A node serves no Sealcast node that is upstream of it, itself included. So no request or vote can go round in a circle.
+/// A node serves no Sealcast node that is upstream of it, itself included, and passes nothing back to one that it came through.
 pub(super) async fn divert(
     State((mut relay, pool)): State<Handler>,
     request: Request,
     next: Next,
 ) -> Response {
-    let asker = request.headers().get(FROM_NODE).and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
-    let mut response = if asker.is_some_and(|it| pool.upstream().contains(&it)) {
+    let via = Via::read(request.headers());
+    let is_from_node = !via.0.is_empty();
+    let mut response = if is_from_node && pool.upstream().iter().any(|it| via.0.contains(it)) {
         let message = "this is a Sealcast node, by way of which yours follows itself; give --beacon-node the address of \
                        a beacon node, and --api another port than that";
         ApiError::new(StatusCode::LOOP_DETECTED, message).into_response()
     } else if is_relayed(request.uri().path()) {
-        relay.call(request).await.into_response()
+        via.during(relay.call(request)).await.into_response()
     } else {
-        next.run(request).await
+        via.during(next.run(request)).await
     };
-    let upstream = asker.map(|_| Vec::from_iter(pool.upstream().iter().map(u64::to_string)).join(","));
-    if let Some(Ok(upstream)) = upstream.map(HeaderValue::try_from) {
-        response.headers_mut().insert(FROM_NODE, upstream);
+    if is_from_node {
+        response.headers_mut().insert(FROM_NODE, Via(pool.upstream()).header());
     }
     response
 }
