@@ -61,19 +61,12 @@ def test_an_aggregator_adds_its_own_vote_to_a_beacon_nodes_sum_that_lacks_it(rig
     assert (published["aggregation_bits"], published["signature"]) == ("0x0701", plus_another_vote(held["signature"]))
 
 
-class OwnVoteLeftOut(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=OwnVoteLeftOut, strict=True, reason="the node keeps no singles to add to the beacon node's sum")
-def test_known_issue_669_a_stock_aggregator_is_given_its_own_vote(rig):
+def test_669_a_stock_aggregator_is_given_its_own_vote(rig):
     node, only = sums_that_overlap(rig, is_remote=True)
-    published_by(8, only, 5)
+    published = published_by(8, only, 5)
     root = bytes(from_json(spec.AttestationData, only.value(5)).hash_tree_root()).hex()
     given = node.get(f"/eth/v2/validator/aggregate_attestation?slot=5&committee_index=0&attestation_data_root=0x{root}").json()["data"]
-    if given["aggregation_bits"] == "0x0601":
-        raise OwnVoteLeftOut
-    assert given["aggregation_bits"] == "0x0701"
+    assert given["aggregation_bits"] == "0x0701" and given == published
 
 
 def test_an_aggregator_gets_the_votes_of_a_slow_beacon_node(rig):

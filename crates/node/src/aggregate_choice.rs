@@ -2,14 +2,14 @@
 //!
 //! That node hears the chain's other validators, and this one hears Sealcast's. Sums that partly overlap cannot be
 //! merged. Then the beacon node's is taken, even if ours is larger, since a vote that is only there is owed to a block
-//! whether or not its validator has heard of Sealcast.
+//! whether or not its validator has heard of Sealcast. The votes of this node's own clients are then added one by one.
 
 use bls::Signature;
 use protocol::CommitteeIndex;
 use types::{Attestation, Bitlist, Hash256, Slot};
 
-use crate::Handle;
 use crate::beacon_chain::BeaconChain;
+use crate::{Best, Handle};
 
 /// None if neither has a vote for the value with this root.
 pub(crate) async fn for_aggregator(
@@ -25,18 +25,22 @@ pub(crate) async fn for_aggregator(
     let held = held
         .filter(|_| !chain.feed.awaits_committees(slot) && !chain.is_reshuffled(slot))
         .unwrap_or_default();
-    let ours = held.iter().find(|best| best.value.root == root).and_then(|best| {
-        let sum = Signature::from_bytes(&best.signature).ok()?;
-        Some(Attestation::pack(
-            node.chain().spec(),
-            best.value.data.clone(),
-            [(committee.into(), &best.bits, &sum)],
-        ))
-    });
-    match (ours, theirs) {
-        (Some(ours), Some(theirs)) => Some(choose(ours, theirs)),
-        (ours, theirs) => ours.or(theirs),
-    }
+    let ours = held.iter().find(|best| best.value.root == root).and_then(|best| packed(node, best));
+    let chosen = match (ours, theirs) {
+        (Some(ours), Some(theirs)) => choose(ours, theirs),
+        (ours, theirs) => return ours.or(theirs),
+    };
+    let mut lacking = chain.submitted.of(slot, committee);
+    lacking.retain(|it| it.value.root == root && !chosen.aggregation_bits.covers(&it.bits));
+    let lacking = node.verified(slot, lacking).await;
+    let pieces = lacking.iter().filter_map(|it| packed(node, it));
+    Some(pieces.fold(chosen, |sum, piece| merged(&sum, &piece).unwrap_or(sum)))
+}
+
+fn packed(node: &Handle, best: &Best) -> Option<Attestation> {
+    let sum = Signature::from_bytes(&best.signature).ok()?;
+    let parts = [(best.committee.into(), &best.bits, &sum)];
+    Some(Attestation::pack(node.chain().spec(), best.value.data.clone(), parts))
 }
 
 fn choose(ours: Attestation, theirs: Attestation) -> Attestation {

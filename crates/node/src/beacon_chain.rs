@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tracing::warn;
 use types::{Attestation, FeedKind, Hash256, SingleAttestation, Slot};
 
+use crate::submitted::Submitted;
 use crate::{Clock, Config, KEPT_SLOTS};
 
 /// The part of a slot that a beacon node has for an answer. One that hangs is then left before the votes are due.
@@ -44,6 +45,7 @@ pub(crate) struct BeaconChain {
     pub(crate) pool: Arc<Pool>,
     pub(crate) feed: Arc<BeaconFeed>,
     pub(crate) balances: Arc<Balances>,
+    pub(crate) submitted: Arc<Submitted>,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
     clock: Clock,
@@ -77,6 +79,7 @@ impl BeaconChain {
             pool: Arc::new(Pool::new(nodes.collect::<Result<_>>()?, &network.spec)),
             feed: Arc::new(feed.in_step_with_clients(config.hand_over_votes)),
             balances: Arc::default(),
+            submitted: Arc::default(),
             registry: Arc::new(network.open_registry()?),
             roster: Arc::new(network.roster.clone()),
             clock: clock.clone(),

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bls::Signature;
-use protocol::{Aggregate, Committee, CommitteeIndex, Point, SignatureBytes, SlotView, Value};
+use protocol::{Aggregate, Committee, CommitteeIndex, Message, Point, SignatureBytes, SlotView, Value};
 use ssz::Decode;
 use types::{Bitlist, Seats};
 
@@ -46,6 +46,12 @@ impl Best {
             point(self)?.plus(&point(after)?).minus(&before.map_or(Some(Signature::identity()), point)?);
         let bits = Bitlist::from_positions(self.bits.len(), self.bits.positions().chain(growth()));
         (!sum.is_identity()).then(|| Self { bits, signature: sum.to_bytes(), ..self.clone() })
+    }
+
+    pub(crate) fn of_message(view: &SlotView, message: &Message) -> Option<Self> {
+        let Message { committee, signature, .. } = *message;
+        let bits = bits(view.committee(committee)?, &message.seats);
+        Some(Self { committee, value: message.value.clone(), bits, signature })
     }
 
     pub(crate) fn all(view: &SlotView, aggregates: Vec<Aggregate<Signature>>) -> Arc<[Best]> {

@@ -10,7 +10,7 @@ use tracing::warn;
 use types::Slot;
 
 use super::source::committees_of;
-use crate::best::{Best, bits};
+use crate::best::Best;
 use crate::handle::{Busy, Handle};
 use crate::recent::Counted;
 
@@ -52,13 +52,7 @@ impl Handle {
             }
             let Some((held, info)) = self.held(slot).await?.zip(self.epoch_of(slot)) else { continue };
             let if_lacking = |(view, message): &&Counted| {
-                let (committee, value) = (message.committee, message.value.clone());
-                let piece = Best {
-                    committee,
-                    value,
-                    bits: bits(view.committee(committee)?, &message.seats),
-                    signature: message.signature,
-                };
+                let piece = Best::of_message(view, message)?;
                 let best = held.aggregates.iter().find(|it| it.is_like(&piece))?;
                 let fits = !piece.bits.positions().any(|at| best.bits.get(at));
                 fits.then_some(piece)
@@ -77,6 +71,12 @@ impl Handle {
             self.on_thread(add).await?;
         }
         Ok(())
+    }
+
+    /// Those of a slot's pieces that verify by the chain's committees.
+    pub(crate) async fn verified(&self, slot: Slot, pieces: Vec<Best>) -> Vec<Best> {
+        let Some(info) = self.epoch_of(slot).filter(|_| !pieces.is_empty()) else { return Vec::new() };
+        self.on_thread(move |node| node.valid(slot, &info, pieces)).await.unwrap_or_default()
     }
 
     fn epoch_of(&self, slot: Slot) -> Option<EpochInfo> {
