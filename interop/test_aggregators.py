@@ -4,7 +4,7 @@ import time
 
 import pytest
 from eth_consensus_specs.utils import bls
-from faulty_beacon_nodes import SECONDS, SYNCING, VALUE, Rig
+from faulty_beacon_nodes import AGGREGATES, SECONDS, SYNCING, VALUE, Rig
 from network import free_ports, wait_for
 from oracle import from_json, spec
 
@@ -91,3 +91,27 @@ def test_a_client_is_given_the_latest_status_of_the_payload(rig):
     rig.until(2.2)
     only.value = lambda slot: plain(slot) | {"index": str(int(slot == 2))}
     assert status() == "1"
+
+
+def test_579_a_batch_is_published_within_its_slot_though_the_beacon_node_hangs_over_its_aggregate(rig):
+    """A busy machine may make one late, so one slot of four will do."""
+    [only], published_in = rig.beacon_nodes("main"), {}
+
+    def fault(path, _, body):
+        if path == AGGREGATES:
+            published_in.setdefault(int(body[0]["message"]["aggregate"]["data"]["slot"]), int(rig.now()))
+        time.sleep(2 * SECONDS * path.endswith("/aggregate_attestation"))
+
+    only.fault = fault
+    rig.node(only, more=["--batches"])
+    wait_for("four slots", lambda: all(slot in published_in for slot in range(5, 9)), seconds=16 * SECONDS)
+    assert any(published_in[slot] == slot for slot in range(5, 9))
+
+
+def test_579_a_node_that_holds_no_vote_waits_for_a_slow_beacon_nodes(rig):
+    [only] = rig.beacon_nodes("main")
+    theirs = aggregate(only.value(2), "0x0401", "0x" + bytes(bls.Sign(1, bytes(32))).hex())
+    only.fault = lambda path, *_: path.endswith("/aggregate_attestation") and (time.sleep(0.25 * SECONDS) or theirs)
+    node = rig.node(only, keys=None, more=["--no-hand-over"])
+    rig.until(2.7)
+    assert node.data("/eth/v2/validator/aggregate_attestation", slot=2, committee_index=0, attestation_data_root="0x" + "00" * 32) == theirs["data"]

@@ -3,13 +3,23 @@
 //! That node hears the chain's other validators, and this one hears Sealcast's. Sums that partly overlap cannot be
 //! merged. Then the beacon node's is taken, even if ours is larger, since a vote that is only there is owed to a block
 //! whether or not its validator has heard of Sealcast. The votes of this node's own clients are then added one by one.
+//!
+//! A slow beacon node is waited for as a client would wait, unless that would keep back votes that are not handed over.
+
+use std::pin::pin;
 
 use bls::Signature;
 use protocol::CommitteeIndex;
+use tokio::time::timeout;
 use types::{Attestation, Bitlist, Hash256, Slot};
 
 use crate::beacon_chain::BeaconChain;
 use crate::{Best, Handle};
+
+/// The part of a slot that a beacon node has for its aggregate before a spare is asked.
+const PATIENCE_DIVISOR: u32 = 8;
+/// The share of the slot at which an aggregator goes without that. A signer holds a client's aggregate back a little longer.
+const GIVE_UP_AT: f64 = 0.85;
 
 /// None if neither has a vote for the value with this root.
 pub(crate) async fn for_aggregator(
@@ -18,14 +28,19 @@ pub(crate) async fn for_aggregator(
     (slot, committee): (Slot, CommitteeIndex),
     root: Hash256,
 ) -> Option<Attestation> {
-    let theirs = chain.aggregate(slot, committee.into(), root).await;
-    // Read second, so that it holds the votes that reached both at the same moment. A block is better off with a part
-    // than with none, so it does not matter here whether this node has caught up.
-    let held = node.held_of(slot, vec![committee]).await.ok().flatten().map(|held| held.aggregates);
-    let held = held
-        .filter(|_| !chain.feed.awaits_committees(slot) && !chain.is_reshuffled(slot))
-        .unwrap_or_default();
-    let ours = held.iter().find(|best| best.value.root == root).and_then(|best| packed(node, best));
+    let (spec, length) = (node.chain().spec(), node.chain().spec().slot_duration());
+    let patience = length / PATIENCE_DIVISOR;
+    let end = spec.slot_start(slot).saturating_add(length.mul_f64(GIVE_UP_AT));
+    let left = end.saturating_sub(node.clock().unix_time()).max(patience);
+    let mut asking = pin!(chain.pool.aggregate(slot, committee.into(), root, patience));
+    let held = || held(node, chain, (slot, committee), root);
+    let theirs = match timeout(left, &mut asking).await {
+        Ok(theirs) => theirs,
+        Err(_) if held().await.is_some_and(|ours| has_no_other_way(node, chain, slot, &ours)) => None,
+        Err(_) => asking.await,
+    };
+    // Read second, so that it holds the votes that reached both at the same moment.
+    let ours = held().await.and_then(|best| packed(node, &best));
     let chosen = match (ours, theirs) {
         (Some(ours), Some(theirs)) => choose(ours, theirs),
         (ours, theirs) => return ours.or(theirs),
@@ -35,6 +50,24 @@ pub(crate) async fn for_aggregator(
     let lacking = node.verified(slot, lacking).await;
     let pieces = lacking.iter().filter_map(|it| packed(node, it));
     Some(pieces.fold(chosen, |sum, piece| merged(&sum, &piece).unwrap_or(sum)))
+}
+
+/// A block is better off with a part than with none, so it does not matter here whether this node has caught up.
+async fn held(
+    node: &Handle,
+    chain: &BeaconChain,
+    (slot, committee): (Slot, CommitteeIndex),
+    root: Hash256,
+) -> Option<Best> {
+    let held = node.held_of(slot, vec![committee]).await.ok()??;
+    held.aggregates.iter().find(|best| best.value.root == root && !chain.may_be_reshuffled(slot)).cloned()
+}
+
+/// Whether it has votes that this node does not hand over.
+fn has_no_other_way(node: &Handle, chain: &BeaconChain, slot: Slot, ours: &Best) -> bool {
+    let record = node.0.ledger.slot(slot).unwrap_or_default();
+    let mut batched = record.votes.values().filter(|vote| vote.in_batch);
+    !chain.hands_over || batched.any(|vote| vote.place.is_in(std::slice::from_ref(ours)))
 }
 
 fn packed(node: &Handle, best: &Best) -> Option<Attestation> {

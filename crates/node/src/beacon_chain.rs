@@ -13,9 +13,8 @@ use beacon::{Balances, BeaconFeed, BeaconNode, KeptBlocks, Pool, Sending};
 use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
-use tokio::time::timeout;
 use tracing::warn;
-use types::{Attestation, FeedKind, Hash256, SingleAttestation, Slot};
+use types::{FeedKind, Hash256, SingleAttestation, Slot};
 
 use crate::submitted::Submitted;
 use crate::{Clock, Config, KEPT_SLOTS};
@@ -23,10 +22,6 @@ use crate::{Clock, Config, KEPT_SLOTS};
 /// The part of a slot that a beacon node has for an answer. One that hangs is then left before the votes are due.
 const TIMEOUT_DIVISOR: u32 = 4;
 
-/// The part of a slot that it has for an aggregate before a spare is asked.
-const PATIENCE_DIVISOR: u32 = 8;
-/// The share of the slot at which an aggregator goes without that. A signer holds a client's aggregate back a little longer.
-const GIVE_UP_AT: f64 = 0.85;
 /// Those whose aggregates are kept, the running one and the next.
 const PREPARED_SLOTS: usize = KEPT_SLOTS + 2;
 
@@ -48,7 +43,6 @@ pub(crate) struct BeaconChain {
     pub(crate) submitted: Arc<Submitted>,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
-    clock: Clock,
     pub(crate) hands_over: bool,
     /// Whether the last try to read its blocks failed.
     pub(crate) cannot_read_blocks: Arc<AtomicBool>,
@@ -82,7 +76,6 @@ impl BeaconChain {
             submitted: Arc::default(),
             registry: Arc::new(network.open_registry()?),
             roster: Arc::new(network.roster.clone()),
-            clock: clock.clone(),
             hands_over: config.hand_over_votes,
             cannot_read_blocks: Arc::default(),
             watched_blocks: Arc::default(),
@@ -93,17 +86,6 @@ impl BeaconChain {
     /// Gives singles to the beacon nodes at once, as a validator client would.
     pub(crate) fn hand_over(&self, singles: &[SingleAttestation]) -> Sending {
         self.pool.hand_over(self.feed.spec(), singles)
-    }
-
-    /// What a beacon node would give an aggregator. While votes are not handed over, a slow one is waited for only
-    /// as long as this node's own can still be published within the slot.
-    pub(crate) async fn aggregate(&self, slot: Slot, committee: u32, root: Hash256) -> Option<Attestation> {
-        let length = self.feed.spec().slot_duration();
-        let patience = length / PATIENCE_DIVISOR;
-        let asking = self.pool.aggregate(slot, committee, root, patience);
-        let end = self.feed.spec().slot_start(slot).saturating_add(length.mul_f64(GIVE_UP_AT));
-        let left = end.saturating_sub(self.clock.unix_time());
-        if self.hands_over { asking.await } else { timeout(left.max(patience), asking).await.ok()? }
     }
 
     pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {
