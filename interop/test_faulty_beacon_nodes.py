@@ -1374,11 +1374,11 @@ def assert_aggregated_after_a_kill_of_the_node(rig, back_at):
     assert_aggregated(rig, only, int(back_at) + 3)
 
 
-def vote_root(value):
+def vote_root(value, version="0x05000009"):
     as_bytes = lambda text: bytes.fromhex(text[2:])
     ends = {it: spec.Checkpoint(epoch=int(value[it]["epoch"]), root=as_bytes(value[it]["root"])) for it in ("source", "target")}
     data = spec.AttestationData(slot=int(value["slot"]), beacon_block_root=as_bytes(value["beacon_block_root"]), **ends)
-    return spec.compute_signing_root(data, spec.compute_domain(spec.DOMAIN_BEACON_ATTESTER, spec.Version("0x05000009"), spec.Root(root())))
+    return spec.compute_signing_root(data, spec.compute_domain(spec.DOMAIN_BEACON_ATTESTER, spec.Version(version), spec.Root(root())))
 
 
 @story
@@ -2406,3 +2406,44 @@ def test_578_two_nodes_may_be_each_others_fallback(rig):
     wait_for("both to give up", lambda: not any(usable(a) + usable(b)))
     own["a"].fault = lambda *_: None
     wait_for("the other way round", lambda: (usable(a), usable(b)) == ([True, False], [False, True]))
+
+
+def assert_valid_votes(rig, beacon_node, slots, version):
+    rig.assert_all_voted(beacon_node, slots)
+    for vote in (it for slot in slots for it in beacon_node.votes(slot)):
+        assert bls.Verify(public_key(int(vote["attester_index"])), vote_root(vote["data"], version), bytes.fromhex(vote["signature"][2:]))
+
+
+def one_missed_the_fork(rig):
+    """It begins in slot 8, and is not in the network file."""
+    first, spare = rig.beacon_nodes("main", "main")
+    rig.network(first, "ab")
+    first.empty, spare.forks = set(range(8, 99)), fulu_at(2)
+    return first, spare
+
+
+@story
+def test_670_a_forks_first_slot_has_its_votes_though_the_first_beacon_node_has_missed_the_upgrade(rig):
+    first, spare = one_missed_the_fork(rig)
+    rig.node(spare, name="b", keys=None)
+    rig.signer(rig.node(first, spare, keys="0-3,8-11"), keys="4-7,12-15")
+    assert_valid_votes(rig, spare, range(8, 10), "0x06000009")
+
+
+@story
+def test_670_so_it_has_at_a_signer_whose_first_node_follows_that_one(rig):
+    first, spare = one_missed_the_fork(rig)
+    rig.signer(rig.node(first, keys=None), rig.node(spare, name="b", keys=None))
+    assert_valid_votes(rig, spare, range(8, 10), "0x06000009")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block has yet shown which beacon node is right")
+@story
+def test_known_issue_670_a_client_that_has_the_fork_gets_its_first_block_signed(rig):
+    (first, spare), api = one_missed_the_fork(rig), Node(port := rig.ports.pop())
+    spare.empty = first.empty
+    rig.node(spare, name="b", keys=None)
+    rig.signer(rig.node(first, spare, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+    fork = {"genesis_validators_root": root(), "fork": {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x06000009"}}
+    rig.until(8)
+    assert have_signed(api, 0, "RANDAO_REVEAL", randao_reveal={"epoch": "2"}, fork_info=fork).ok

@@ -12,7 +12,7 @@ A signer apart now reads the schedule several times a slot, and not once an epoc
 **Tests.** The two `test_33_` stories of `interop/test_faulty_beacon_nodes.py`, and the tests of `forks.rs`. One expectation there has changed, since it asserted the bug: that a date which
 has passed cannot be moved. Both first reproductions pass.
 
-**Cost.** If only a spare knows of a fork, it is learnt a slot after it has begun, and no longer in advance, so that slot's votes are lost.
+**Cost.** If only a spare knows of a fork, it is learnt only once it has begun, and no longer in advance. That lost a slot's votes until [bug 670](670-forks-first-slot.md).
 
 ## Attacked
 A second reader found two holes, and mended both.

@@ -23,6 +23,8 @@ const WELL_AHEAD: u64 = 4;
 pub(crate) struct Schedule {
     pub forks: Vec<Fork>,
     pub head_slot: Slot,
+    /// Whether validators had stopped waiting for the running slot's block when it said so.
+    pub is_last: bool,
 }
 
 impl Schedule {
@@ -110,26 +112,26 @@ impl Schedules {
 
     fn choose<'a>(&'a self, spec: &Spec, now: Slot, ours: &'a [Fork]) -> &'a [Fork] {
         let believed = self.synced.iter().filter(|(rank, _)| !self.left.contains_key(rank));
-        let mut synced = believed.map(|(_, (_, schedule))| schedule);
-        let Some(first) = synced.next() else { return ours };
+        let mut synced = believed.map(|(_, (heard, schedule))| (*heard, schedule));
+        let Some((first_heard, first)) = synced.next() else { return ours };
         let lacked = first.forks.len();
-        let rival = synced.find(|other| other.forks.len() > lacked);
-        let Some(fork) = rival.map_or(ours, |rival| &rival.forks).get(lacked) else { return &first.forks };
+        let rival = synced.find(|(_, other)| other.forks.len() > lacked);
+        let Some(fork) = rival.map_or(ours, |(_, rival)| &rival.forks).get(lacked) else {
+            return &first.forks;
+        };
         let start = spec.first_slot(fork.epoch);
         let has_passed = |node: &Schedule| node.head_slot >= start;
         // Of two, one always has a block a moment before the other.
+        let has_missed = |heard: Slot, node: &Schedule| {
+            !has_passed(node) && (now > start || heard == start && node.is_last)
+        };
         match rival {
             None if has_passed(first) => &first.forks,
-            Some(rival) if now > start && has_passed(first) != has_passed(rival) => {
-                if has_passed(first) {
-                    &first.forks
-                } else {
-                    &rival.forks
-                }
-            }
+            Some((heard, rival)) if has_passed(first) && has_missed(heard, rival) => &first.forks,
+            Some((_, rival)) if has_passed(rival) && has_missed(first_heard, first) => &rival.forks,
             _ if self.is_withdrawn(fork) => &first.forks,
             _ if ours.len() > lacked => ours,
-            Some(rival) if self.most > lacked => &rival.forks,
+            Some((_, rival)) if self.most > lacked => &rival.forks,
             _ => &first.forks,
         }
     }
@@ -167,7 +169,12 @@ mod tests {
         };
         let (spec, mut all) = (Spec { forks: forks(ours).into(), ..Spec::ethereum(1) }, Schedules::default());
         for &(now, rank, epochs, head) in words {
-            all.hear(&spec, Slot(now), rank, Schedule { forks: forks(epochs), head_slot: Slot(head) });
+            all.hear(
+                &spec,
+                Slot(now),
+                rank,
+                Schedule { forks: forks(epochs), head_slot: Slot(head), is_last: false },
+            );
         }
         spec.forks.to_vec().iter().map(|fork| fork.epoch).collect()
     }

@@ -1,0 +1,15 @@
+# 670. A fork's first slots were lost beside a first beacon node that missed the upgrade
+
+**Who found it.** A model that tested the clients and connectors, on real processes.
+
+**How it showed.** The fork was not in the network file, and only the spare had it. The first slot's votes were signed under the old fork, and a client's blocks of the first two slots were refused (measured).
+
+**Cause.** Blocks decided between two schedules only from the fork's second slot on, since one node always has a block a moment before the other. And a remote signer read its node's forks apart from its heads.
+
+**Fix.** A node has missed the fork's first block if it still lacks it when the votes are due. A remote signer reads a node's forks with the head of an epoch's first slot, and with any head from a spare.
+
+**Test.** `test_670_` in `interop/test_faulty_beacon_nodes.py`.
+
+**Cost.** One more request in such a slot. If a fork is called off, a spare that still has it now wins by a block on it if the first node's is a third of a slot late, and not a whole slot.
+
+**What is left.** The block of the fork's very first slot is still refused or built by the old rules, since no block has decided yet: `test_known_issue_670_`. Believing the spare in advance would lose that block wherever a spare has missed a withdrawal instead. The signer would have to take either version for a block, which its node cannot yet tell it.
