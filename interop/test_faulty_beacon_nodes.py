@@ -2273,10 +2273,16 @@ def test_556_a_slow_answer_is_beaten_neither_by_a_spare_on_another_fork_nor_by_a
     first.fault = lambda path, *_: path.endswith("/blocks/7") and (time.sleep(SECONDS / 2) or {"data": "first"})
     refusing.fault = lambda path, *_: path.endswith("/blocks/7") and refuse(404)
     node = rig.node(first, forked, refusing, keys=None)
+
+    def answer_to(path):
+        """None if a stall of the machine has made the node turn to another beacon node."""
+        turns = rig.log("a").count("following")
+        answer = all(usable(node)) and [node.get(path).json().get("data")]
+        return rig.log("a").count("following") == turns and answer
+
     rig.until(3)
     for path in "/eth/v3/validator/blocks/7", "/eth/v2/beacon/blocks/7":
-        wait_for("all three", lambda: all(usable(node)))
-        wait_for("the first's answer", lambda: node.get(path).json().get("data") == "first")
+        assert wait_for("an answer while the first is followed", lambda path=path: answer_to(path)) == ["first"]
 
 
 @story

@@ -14,4 +14,4 @@
 
 **Second fix.** A node that starts after the withdrawal, with the fork in its network file, cannot tell that from a missed upgrade, and cast no vote from the old date until a block came. It need not tell them apart. For 16 slots it votes by its beacon node's schedule, as a stock client would, while its health is 503, so that clients and signers with another node turn to that one. With no block by then, it takes the upgrade for missed.
 
-**Its cost.** Beside beacon nodes that have all missed an upgrade, the node's own keys cast invalid votes for 16 slots, where they cast none. Peers can ban it for those, as they could when the file lacks the fork.
+**Its cost.** Beside beacon nodes that have all missed an upgrade, the node's own keys cast worthless votes for 16 slots, where they cast none, and peers on the fork do not hear it meanwhile.

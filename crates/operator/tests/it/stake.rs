@@ -140,10 +140,11 @@ fn a_quorum_is_told_again_when_the_chain_no_longer_has_its_epoch() {
         net.wait_for_slot(slot + 1);
         held(&net, 0, *slot) == Some(48)
     };
-    let [told, _, last] = Vec::from_iter((0..30).filter(has_all_votes).take(3))[..] else {
+    let [told, between, last] = Vec::from_iter((0..30).filter(has_all_votes).take(3))[..] else {
         panic!("no votes")
     };
     let first = Vec::from_iter(subscribe(&net, 0, Some(told)).take_while(|slot| *slot < last));
+    assert!(first.contains(&between), "{first:?} lacks slot {between}");
     net.stop(0, Signal::KILL);
     std::fs::remove_dir_all(net.configs[0].data_dir.join("chain")).unwrap();
     net.start(0);
