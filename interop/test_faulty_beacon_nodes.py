@@ -4,12 +4,15 @@ Each story has a chain of its own, from faulty_beacon_nodes.py. They mostly wait
 Votes are judged from slot 4 on, since a signer that starts after genesis sits out that epoch.
 """
 
+import os
 import select
 import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from types import SimpleNamespace
 
 import pytest
@@ -22,6 +25,8 @@ from network import SEALCAST, Node, doctor, events, free_ports, sealcast, wait_f
 from oracle import public_key, secret_key, spec
 
 AT_ONCE, STORIES = 12, {}
+# Each vote waits for a sync, which other programs' writing can hold up past its deadline. No story here is about the disk.
+IN_MEMORY = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
 REGISTRATIONS = "/eth/v1/validator/register_validator"
 COMMITTEES = "/eth/v1/beacon/states/head/committees"
@@ -37,19 +42,19 @@ def story(tell):
 
 
 @pytest.fixture(scope="module")
-def outcomes(request, tmp_path_factory):
-    def tell(name, folder):
-        with Rig(folder, ports) as rig:
+def outcomes(request):
+    def tell(name):
+        with TemporaryDirectory(dir=IN_MEMORY) as folder, Rig(Path(folder), ports) as rig:
             try:
                 STORIES[name](rig)
-            except AssertionError as error:
+            except Exception as error:
                 error.add_note("".join(f"--- {it}\n{rig.log(it)}" for it in rig.started))
                 raise
 
     names = [it.name for it in request.session.items if it.module is request.module]
     ports = free_ports(4 * len(names) + 2)
     with ThreadPoolExecutor(AT_ONCE) as pool:
-        yield {name: pool.submit(tell, name, tmp_path_factory.mktemp("story")) for name in names}
+        yield {name: pool.submit(tell, name) for name in names}
 
 
 def fulu_at(epoch):
