@@ -8,6 +8,7 @@ import os
 import select
 import shutil
 import signal
+import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
@@ -19,7 +20,7 @@ import pytest
 from eth_consensus_specs.utils import bls
 
 import tap
-from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, Rig, key_of, refuse
+from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, BeaconNode, Rig, key_of, refuse
 from made_up_chain import root
 from network import SEALCAST, Node, doctor, events, free_ports, sealcast, wait_for
 from oracle import public_key, secret_key, spec
@@ -1542,12 +1543,11 @@ def test_318_an_aggregate_refused_at_its_first_offer_is_offered_again_after_two_
     assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=4 * SECONDS)[0] == "0xff01"
 
 
-@story
-def test_369_a_clients_aggregate_that_lacks_the_signers_batch_is_signed_after_the_signers_own_has_left(rig):
+def assert_a_clients_aggregate_waits(rig, flags):
     """On a busy machine the wait may run out first."""
     [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
     node = rig.node(only, keys=None)
-    rig.signer(node, flags=["--batches", "--signing-api", f"127.0.0.1:{port}"])
+    rig.signer(node, flags=[*flags, "--signing-api", f"127.0.0.1:{port}"])
     rig.until(6)
     wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
     junk, first = "0xc0" + "00" * 95, only.members(6)[0]
@@ -1556,6 +1556,16 @@ def test_369_a_clients_aggregate_that_lacks_the_signers_batch_is_signed_after_th
     reply = have_signed(api, first, "AGGREGATE_AND_PROOF_V2", aggregate_and_proof={"version": "ELECTRA", "data": message})
     assert reply.ok, reply.text
     assert rig.now() > 6.86 or "6" in [it["aggregate"]["data"]["slot"] for it in only.aggregates]
+
+
+@story
+def test_369_a_clients_aggregate_that_lacks_the_signers_batch_is_signed_after_the_signers_own_has_left(rig):
+    assert_a_clients_aggregate_waits(rig, ["--batches"])
+
+
+@story
+def test_660_so_is_one_that_lacks_its_singles(rig):
+    assert_a_clients_aggregate_waits(rig, [])
 
 
 @story
@@ -2448,10 +2458,11 @@ def assert_valid_votes(rig, beacon_node, slots, version):
 
 
 def one_missed_the_fork(rig):
-    """It begins in slot 8, and is not in the network file."""
+    """It begins in slot 8, and is not in the network file. A spare that a node heard before the first would have told it of the fork."""
     first, spare = rig.beacon_nodes("main", "main")
     rig.network(first, "ab")
     first.empty, spare.forks = set(range(8, 99)), fulu_at(2)
+    spare.fault = lambda *_: VALUE not in first.asked and refuse(503)
     return first, spare
 
 
@@ -2459,14 +2470,7 @@ def one_missed_the_fork(rig):
 def test_670_a_forks_first_slot_has_its_votes_though_the_first_beacon_node_has_missed_the_upgrade(rig):
     first, spare = one_missed_the_fork(rig)
     rig.node(spare, name="b", keys=None)
-    rig.signer(rig.node(first, spare, keys="0-3,8-11"), keys="4-7,12-15")
-    assert_valid_votes(rig, spare, range(8, 10), "0x06000009")
-
-
-@story
-def test_670_so_it_has_at_a_signer_whose_first_node_follows_that_one(rig):
-    first, spare = one_missed_the_fork(rig)
-    rig.signer(rig.node(first, keys=None), rig.node(spare, name="b", keys=None))
+    rig.node(first, spare)
     assert_valid_votes(rig, spare, range(8, 10), "0x06000009")
 
 
@@ -2480,3 +2484,66 @@ def test_known_issue_670_a_client_that_has_the_fork_gets_its_first_block_signed(
     fork = {"genesis_validators_root": root(), "fork": {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x06000009"}}
     rig.until(8)
     assert have_signed(api, 0, "RANDAO_REVEAL", randao_reveal={"epoch": "2"}, fork_info=fork).ok
+
+
+@story
+def test_553_aggregates_in_ssz_need_only_the_beacon_nodes_that_are_there(rig):
+    first, spare, node = with_a_spare(rig)
+    first.is_syncing, spare.fault = True, lambda path, *_: path == AGGREGATES and {"data": None}
+    wait_for("its outage", lambda: usable(node) == [False, True])
+    assert node.post(REGISTRATIONS, bytes(180)).status_code == 415
+    wait_for("a 200", lambda: node.post(AGGREGATES, bytes(180)))
+
+
+@story
+def test_554_a_web_page_has_taken_no_vote(rig):
+    [only] = rig.beacon_nodes("main")
+    node, answer = rig.node(only, keys=None), only.answer
+    only.answer = lambda it: it.reply(200, {}, b"<html>Sign in</html>") if it.path == SINGLES else answer(it)
+    assert not_handed_over(rig, node, only) == [0, 1]
+
+
+@story
+def test_557_a_spare_gives_balances_only_if_the_same_block_decides_them(rig):
+    first, forked, spare = rig.beacon_nodes("main", "minority", "main")
+    node = rig.node(first, forked, spare, keys=None)
+    rig.until(4.2)
+    first.fault = lambda path, *_: path.endswith("/validators") and rig.until(12)
+    forked.shuffling = lambda epoch: int(epoch > 1)
+    forked.fault = lambda path, _, body: path.endswith("/validators") and {"data": [{"index": it, "validator": {"effective_balance": "1"}} for it in body["ids"]]}
+    assert total_stake(node, 4) == 8 * 32
+
+
+@story
+def test_557_balances_that_cannot_be_read_hold_up_no_other_epochs(rig):
+    [only], hung = rig.beacon_nodes("main"), []
+    node = rig.node(only, keys=None)
+    rig.until(4.2)
+    only.fault = lambda path, *_: path.endswith("/states/4/validators") and (hung.append(path) or rig.until(12))
+    wait_for("the read", lambda: not node.get("/sealcast/v1/validator_sets/4") and hung)
+    assert total_stake(node, 3) == 8 * 32
+
+
+@story
+def test_559_nor_though_a_redirect_away_from_https_repeats_it(rig):
+    marks = "-subj /CN=beacon -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE"
+    assert rig.start("openssl", *f"openssl req -x509 -newkey ed25519 -nodes -keyout key.pem -out cert.pem {marks}".split()).wait() == 0
+    moved, tls = BeaconNode(rig, "main"), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(rig.folder / "cert.pem", rig.folder / "key.pem")
+    moved.socket = tls.wrap_socket(moved.socket, server_side=True)
+    moved.fault = lambda *_: refuse(307, headers={"Location": moved.url + "/?apikey=s3cr3t"})
+    url = rig.enter_context(moved).url.replace("http", "https") + "/?apikey=s3cr3t"
+    assert rig.start("new", "env", "SSL_CERT_FILE=cert.pem", SEALCAST, "network", "new", "network.toml", "--beacon-node", url).wait() == 2
+    assert "redirect" in rig.log("new") and "s3cr3t" not in rig.log("new")
+
+
+@story
+def test_667_an_aggregator_gets_a_spares_votes_while_the_first_hangs_over_its_own(rig):
+    """A busy machine may make one answer late, so one slot of four will do."""
+    first, spare = rig.beacon_nodes("main", "main")
+    theirs = {"aggregation_bits": "0x0401", "signature": "0x" + bytes(bls.Sign(1, bytes(32))).hex(), "committee_bits": "0x01" + "00" * 7}
+    first.fault = lambda path, *_: path.endswith("/aggregate_attestation") and time.sleep(SECONDS)
+    spare.fault = lambda path, query, _: path.endswith("/aggregate_attestation") and {"data": theirs | {"data": spare.value(int(query["slot"]))}}
+    rig.node(first, spare, keys="0,8,16,24", more=["--no-hand-over"])
+    wait_for("four slots", lambda: bits_taken(spare, 7), seconds=12 * SECONDS)
+    assert any("0x0501" in bits_taken(spare, slot) for slot in range(4, 8))

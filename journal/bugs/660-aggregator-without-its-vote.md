@@ -9,6 +9,6 @@
 **Fix.** Once it has chosen what to publish, the signer adds its recorded votes that none of those aggregates holds. It first reads the slot's duties again, since a bit in a place from before a reorg would spoil the sum. A client's aggregate that lacks any of the signer's votes waits for the signer's own, as it did for a batch.
 Putting the node's sum first would have dropped validator 67 instead.
 
-**Test.** `test_an_aggregator_adds_its_own_vote_to_a_beacon_nodes_sum_that_lacks_it`, with both kinds of signer.
+**Test.** `test_an_aggregator_adds_its_own_vote_to_a_beacon_nodes_sum_that_lacks_it`, with both kinds of signer, and `test_660_`.
 
 **Cost.** One more reading of duties, of an eighth of a slot at most, and one signature for each committee, when sums overlap in part.

@@ -8,6 +8,6 @@
 
 **Fix.** It waits until 85% of the slot, and for an eighth at least. Any later, a client's aggregate that the signer holds back could displace the signer's own.
 
-**Test.** `test_an_aggregator_gets_the_votes_of_a_slow_beacon_node`.
+**Test.** `test_an_aggregator_gets_the_votes_of_a_slow_beacon_node`, and `test_667_` for the spare.
 
 **Cost.** Beside a beacon node that hangs, the node's own aggregate is published later in the slot.
