@@ -2547,3 +2547,23 @@ def test_667_an_aggregator_gets_a_spares_votes_while_the_first_hangs_over_its_ow
     rig.node(first, spare, keys="0,8,16,24", more=["--no-hand-over"])
     wait_for("four slots", lambda: bits_taken(spare, 7), seconds=12 * SECONDS)
     assert any("0x0501" in bits_taken(spare, slot) for slot in range(4, 8))
+
+
+@story
+def test_671_a_slot_from_before_a_restart_is_offered_for_a_block_once_the_chain_has_confirmed_its_committees(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    ask = lambda: node.get("/sealcast/v1/attestations/7")
+    rig.until(8.2)
+    before = wait_for("the votes", ask).json()["data"]
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "1" and refuse(503)
+    node = rig.node(only, keys=None)
+    wait_for("the kept slot", lambda: node.get("/sealcast/v1/aggregates/7"))
+    assert ask().status_code == 503
+    only.fault = lambda *_: None
+    assert before and wait_for("them again", ask).json()["data"] == before
+    only.shuffling = lambda epoch: 1
+    wait_for("the reorg", lambda: members_listed(node, slot := int(rig.now())) == only.members(slot))
+    assert not ask().ok
