@@ -57,7 +57,7 @@ impl Handle {
     ) -> Result<Option<Held>, Busy> {
         match self.held_of(slot, committees.clone()).await? {
             Some(Held { standing: Standing::Comparing, .. }) => {
-                self.wait_for_comparison(slot).await;
+                self.in_task(async move |node| node.wait_for_comparison(slot).await).await?;
                 self.held_of(slot, committees).await
             }
             held => Ok(held),
@@ -65,7 +65,7 @@ impl Handle {
     }
 
     /// Gives up if the network thread stands still. The slot's coverage is then unknown.
-    pub(crate) async fn wait_for_comparison(&self, slot: Slot) {
+    async fn wait_for_comparison(&self, slot: Slot) {
         let mut compared = self.0.history.lock().comparisons();
         let is_open = || self.0.history.lock().get(slot).is_some_and(|it| it.standing == Standing::Comparing);
         let wait = async { while is_open() && compared.changed().await.is_ok() {} };

@@ -116,7 +116,7 @@ impl Handle {
     }
 
     /// Runs `work` on the node's runtime. It goes on if the caller stops polling.
-    pub(super) async fn in_task<F: Future<Output: Send> + Send + 'static>(
+    pub(crate) async fn in_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         work: impl FnOnce(Handle) -> F,
     ) -> Result<F::Output, Busy> {

@@ -176,3 +176,12 @@ async fn a_disk_that_hangs_at_a_start_keeps_new_quorums_from_a_reader_only_for_a
     let told = async { while node.look_or_wait(slot).await.is_none() {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), told).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_reader_with_no_runtime_can_wait_for_a_slot_that_has_just_ended() {
+    let (_folder, node, slot) = node();
+    hold(&node, slot, Standing::Comparing, &[votes(&node, slot, 0, 0..2)]);
+    let read = move || futures::executor::block_on(node.certificates(slot));
+    let read = tokio::task::spawn_blocking(|| std::thread::spawn(read).join().unwrap()).await;
+    assert_eq!(read.unwrap().unwrap().unwrap().by_stake[0].stake, Stake(124));
+}
