@@ -25,6 +25,9 @@ const _: () = assert!(CHALLENGE_BYTES < HELLO_BYTES && TIME_ANSWER_BYTES < TIME_
 
 pub(crate) type Tag = [u8; 16];
 pub(crate) type Cookie = [u8; 16];
+/// In place of its network, in the answer on the time of a node that cannot stand for its clock.
+pub(crate) const UNCONFIRMED: Fingerprint = [0; 3];
+
 /// What ties an answer on the time to its question. It lies where a cookie does.
 pub(crate) type Nonce = [u8; 16];
 /// A public key's first bytes, by which a packet names its sender. Several keys may have the same.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use signer::known_time::{BootTime, LOOK_EVERY};
-use signer::{Backing, CLOCK_MARGIN, PeersClocks, record_dir};
+use signer::{Backing, CLOCK_MARGIN, PeersClocks, PeersTime, record_dir};
 use tokio::task::spawn_blocking;
 use tracing::warn;
 
@@ -18,7 +18,8 @@ pub fn confirm(data_dir: &Path, now: Duration) -> Result<()> {
 
 /// The Unix time by what the node or the remote signer on `data_dir` was told in this boot.
 pub fn noted(data_dir: &Path) -> Option<Duration> {
-    [data_dir, &record_dir(data_dir)].into_iter().filter_map(BootTime::read).map(BootTime::now).max()
+    let notes = [data_dir, &record_dir(data_dir)].map(BootTime::read);
+    notes.into_iter().flatten().filter(|it| !it.is_own_clock).map(BootTime::now).max()
 }
 
 fn write(data_dir: &Path, booted_at: BootTime) -> Result<()> {
@@ -27,7 +28,8 @@ fn write(data_dir: &Path, booted_at: BootTime) -> Result<()> {
     booted_at.write(data_dir)
 }
 
-/// Reads the note, and writes it while enough peers tell the time. A node's own clock alone never goes into it.
+/// Reads the note, and writes it while enough peers tell the time. A node that is the whole roster writes its own clock,
+/// but never over another's word.
 pub(crate) async fn keep(node: Handle, data_dir: PathBuf) {
     // The note serves for both ends of the time, so slow answers will not do.
     let is_from_peers = |it: &PeersClocks| {
@@ -41,7 +43,12 @@ pub(crate) async fn keep(node: Handle, data_dir: PathBuf) {
         let dir = data_dir.clone();
         let noted = spawn_blocking(move || BootTime::read(&dir)).await.ok().flatten();
         noted.inspect(|noted| *node.0.booted_at.lock() = Some(*noted));
-        match node.peers_clocks().told().filter(is_from_peers).map(time_by).map(BootTime::if_it_is) {
+        let learnt = match node.peers_clocks() {
+            // With another's word from this boot, a lone node has been told.
+            PeersTime::Alone => Some(BootTime::by_own_clock(node.clock().unix_time())),
+            told => told.told().filter(is_from_peers).map(time_by).map(BootTime::if_it_is),
+        };
+        match learnt {
             Some(new) if new.differs_from(noted) => {
                 *node.0.booted_at.lock() = Some(new);
                 let dir = data_dir.clone();

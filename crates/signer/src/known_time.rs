@@ -20,28 +20,41 @@ const GRAIN: Duration = Duration::from_millis(50);
 
 /// When this machine booted, since the Unix epoch.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct BootTime(Duration);
+pub struct BootTime {
+    booted_at: Duration,
+    /// Whether only its own clock says so, since its node was the whole roster.
+    #[serde(default)]
+    pub is_own_clock: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Note {
     boot_id: String,
+    #[serde(flatten)]
     booted_at: BootTime,
 }
 
 impl BootTime {
     /// If that is the Unix time.
     pub fn if_it_is(now: Duration) -> Self {
-        Self(now.saturating_sub(since_boot()))
+        Self { booted_at: now.saturating_sub(since_boot()), is_own_clock: false }
+    }
+
+    /// The same, if nobody else says so.
+    pub fn by_own_clock(now: Duration) -> Self {
+        Self { is_own_clock: true, ..Self::if_it_is(now) }
     }
 
     /// The time now, since the Unix epoch.
     pub fn now(self) -> Duration {
-        self.0.saturating_add(since_boot())
+        self.booted_at.saturating_add(since_boot())
     }
 
     /// Whether it is worth writing over `written`.
     pub fn differs_from(self, written: Option<Self>) -> bool {
-        written.is_none_or(|old| old.0.abs_diff(self.0) >= GRAIN)
+        written.is_none_or(|old| {
+            old.booted_at.abs_diff(self.booted_at) >= GRAIN || old.is_own_clock != self.is_own_clock
+        })
     }
 
     /// By the note in `folder`, if that is of this boot.

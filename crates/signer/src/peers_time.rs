@@ -50,11 +50,11 @@ impl<T> PeersTime<PeersClocks<T>> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumString)]
 #[strum(serialize_all = "snake_case")]
 pub enum Backing {
-    /// Under half of the peers that were asked. They may have been restored together with this machine.
+    /// Under half of the peers that were asked, and none whose clock is confirmed. They may have been restored together with this machine.
     Few,
     /// Enough to go by, but only one peer, slow answers, or a word from earlier in this boot.
     Weak,
-    /// At least half of those peers, and at least two, have answered promptly.
+    /// At least half of those with an inbound port, and at least two, have answered promptly.
     Firm,
 }
 
@@ -62,6 +62,7 @@ pub enum Backing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeersClocks<T = Duration> {
     /// Over half of the answers show no later time than this. Nothing is signed far ahead of it.
+    /// [`Duration::MAX`] if the node does not say.
     pub earliest: T,
     /// Over half of them may have come this far, however long they were under way. An earlier life may have too.
     pub latest: T,
@@ -82,7 +83,8 @@ impl<T> PeersClocks<T> {
 impl PeersClocks {
     /// What it means to a signer that was told so within the monotonic times `given`. Each end is dated on its safe side.
     pub fn word(self, given: Range<Monotonic>, has_keystores: bool) -> PeersWord {
-        let binds = self.backing >= if has_keystores { Backing::Weak } else { Backing::Firm };
+        let binds = self.backing >= if has_keystores { Backing::Weak } else { Backing::Firm }
+            && self.earliest != Duration::MAX;
         PeersWord {
             earliest: binds.then_some(Reached { time: self.earliest, by: given.end }),
             latest: Reached { time: self.latest, by: given.start },

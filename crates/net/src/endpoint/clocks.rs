@@ -3,13 +3,14 @@
 //! A question may be a replay or have a false source address. So it changes nothing but a quota, and its answer is shorter.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use types::NodeId;
 
 use super::outgoing::Outgoing;
 use super::receive::spend;
 use super::state::{Endpoint, Event, Question};
-use crate::packet::Packet;
+use crate::packet::{Packet, UNCONFIRMED};
 use crate::peers::Standing;
 use crate::quota::Rate;
 use crate::{Dropped, Now, Peer, Priority, PublicKey};
@@ -20,8 +21,21 @@ const QUESTIONS: Rate = Rate::per_second(8);
 const STRANGERS_QUESTIONS: Rate = Rate::per_second(32);
 /// Beyond this many, the oldest unanswered question is forgotten.
 const OPEN_QUESTIONS: usize = 256;
+/// A clock that has been set by more than this is no longer the one that was confirmed.
+const SMALL_STEP: Duration = Duration::from_millis(250);
 
 impl Endpoint {
+    /// Whether answers may say that our clock is confirmed, for as long as it runs on from `now` without a step.
+    pub fn confirm_clock(&mut self, now: Now, is_confirmed: bool) {
+        self.confirmed_clock = is_confirmed.then_some(now);
+    }
+
+    pub(super) fn is_clock_confirmed(&self, now: Now) -> bool {
+        self.confirmed_clock.is_some_and(|then| {
+            now.unix().abs_diff(then.unix() + now.steady.saturating_sub(then.steady)) <= SMALL_STEP
+        })
+    }
+
     /// Asks once, and reports an answer as [`Event::Time`]. `nonce` must be random.
     pub fn ask_time(&mut self, now: Now, to: NodeId, nonce: [u8; 16]) {
         if self.questions.len() == OPEN_QUESTIONS {
@@ -67,7 +81,8 @@ impl Endpoint {
         }
         self.questions.remove(place);
         let round_trip = now.steady.saturating_sub(asked_at);
-        self.report(Event::Time { node, unix_micros: answer.header.stamp, round_trip });
+        let is_confirmed = answer.header.network != UNCONFIRMED;
+        self.report(Event::Time { node, unix_micros: answer.header.stamp, round_trip, is_confirmed });
         Ok(())
     }
 }

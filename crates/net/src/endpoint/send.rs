@@ -184,7 +184,10 @@ impl Endpoint {
     fn write(&mut self, now: Now, outgoing: Outgoing, datagrams: &mut Batch<SocketAddr>) -> Option<()> {
         let own = &self.config.identity;
         let mut stamp = self.stamper.take(now, outgoing.size().datagrams);
-        let network = self.network.fingerprint(stamp);
+        let network = match outgoing {
+            Outgoing::TimeAnswer { .. } if !self.is_clock_confirmed(now) => crate::packet::UNCONFIRMED,
+            _ => self.network.fingerprint(stamp),
+        };
         let mut header = |kind| {
             let header = Header { kind, network, sender: own.public().hint(), stamp };
             stamp = stamp.wrapping_add(1);

@@ -81,6 +81,8 @@ pub enum Event {
         unix_micros: u64,
         /// How long ago it was asked.
         round_trip: Duration,
+        /// Whether it [stands for](Endpoint::confirm_clock) that clock.
+        is_confirmed: bool,
     },
 }
 
@@ -114,6 +116,7 @@ pub struct Endpoint {
     pub(super) askers: [Askers; 2],
     /// Oldest first.
     pub(super) questions: VecDeque<Question>,
+    pub(super) confirmed_clock: Option<Now>,
     pub(super) cookies: Cookies,
     pub(super) stamper: Stamper,
     pub(super) pacer: Pacer<Outgoing>,
@@ -147,6 +150,7 @@ impl Endpoint {
             fellows: Fellows::default(),
             askers: Default::default(),
             questions: VecDeque::new(),
+            confirmed_clock: None,
             cookies: Cookies::new(cookie_secret),
             stamper: Stamper::default(),
             pacer: Pacer::new(config.uplink),

@@ -212,6 +212,12 @@ impl Socket {
         self.endpoint.ask_time(self.now(), node, rand::random());
     }
 
+    /// See [`Endpoint::confirm_clock`].
+    pub fn confirm_clock(&mut self, is_confirmed: impl FnOnce(Duration) -> bool) {
+        let now = self.now();
+        self.endpoint.confirm_clock(now, is_confirmed(now.unix()));
+    }
+
     /// See [`Endpoint::send_raw`].
     pub fn send_raw(&mut self, to: Peer, bytes: &[u8]) {
         self.endpoint.send_raw(self.now(), to, bytes);

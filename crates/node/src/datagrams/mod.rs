@@ -160,9 +160,10 @@ impl Datagrams {
             Event::Proof(peer, proof) if self.proofs.len() < MOST_PROOFS => {
                 self.proofs.push_back((from_net(peer), proof))
             }
-            Event::Time { node, unix_micros, round_trip } => {
+            Event::Time { node, unix_micros, round_trip, is_confirmed } => {
                 if let Some(timekeeper) = &mut self.timekeeper {
-                    timekeeper.answered(node, Duration::from_micros(unix_micros), round_trip);
+                    let time = Duration::from_micros(unix_micros);
+                    timekeeper.answered(&mut self.socket, node, time, round_trip, is_confirmed);
                 }
             }
             Event::Inquiry(peer, inquiry) if self.inquiries.len() < MOST_INQUIRIES => {

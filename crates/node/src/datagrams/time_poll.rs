@@ -4,6 +4,10 @@
 //! [two ends](PeersClocks) of what most answers show. Each answer is kept as an offset from the steady clock, so it never
 //! goes stale, and silence takes none away. Only newer answers do.
 //!
+//! **A time is confirmed only if it goes back to half of the roster's other nodes, or to an operator.** Fewer may have been
+//! restored together with this machine. So we need the answers of that half, or of one peer whose own clock is confirmed.
+//! Ports, NAT and absent peers change who can answer, and never what is needed.
+//!
 //! There is one round of questions at the start. More follow, one a slot, only while most peers have not answered or our
 //! clock seems to differ from theirs. See `journal/peers-time.md`.
 
@@ -28,8 +32,10 @@ const PROMPT: Duration = Duration::from_millis(500);
 const HARMLESS: Duration = Duration::from_millis(250);
 /// Packets that seem older than this were not only under way: our clock may be ahead.
 const OLD_PACKET: Duration = Duration::from_secs(1);
-/// The pause between rounds while nobody has answered, as when the machine's network is not up yet.
+/// The pause between rounds until the time is confirmed, as when the machine's network is not up yet.
 const UNANSWERED_PAUSE: Duration = Duration::from_millis(500);
+/// How far a good clock can seem from its peers': each may be out either way, and a question takes time to get there.
+const AGREES_WITHIN: Duration = Duration::from_millis(750);
 
 /// It runs on while the machine is suspended, as the peers' clocks do.
 pub(super) fn steady_time() -> Monotonic {
@@ -43,7 +49,11 @@ pub(crate) struct Tally(pub(crate) PeersTime<PeersClocks<Reached>>);
 impl Tally {
     /// As of now, together with what was `noted` earlier in this boot. `clock` is ours.
     pub(crate) fn with_note(self, noted: Option<BootTime>, clock: Duration) -> PeersTime<PeersClocks> {
-        weigh(self.at(steady_time()), noted.map(BootTime::now), clock)
+        let told = self.at(steady_time());
+        match noted {
+            Some(noted) if noted.is_own_clock => or_as_when_alone(told, noted.now(), clock),
+            _ => weigh(told, noted.map(BootTime::now), clock),
+        }
     }
 
     fn at(self, now: Monotonic) -> PeersTime<PeersClocks> {
@@ -72,12 +82,44 @@ fn weigh(told: PeersTime<PeersClocks>, noted: Option<Duration>, clock: Duration)
     PeersTime::Told(PeersClocks { earliest, latest, backing: Backing::Weak, age: None })
 }
 
+/// A node that was the whole roster earlier in this boot, by a clock that would now show `noted`, goes on as it did then
+/// until its new peers confirm a time.
+fn or_as_when_alone(
+    told: PeersTime<PeersClocks>,
+    noted: Duration,
+    clock: Duration,
+) -> PeersTime<PeersClocks> {
+    match told {
+        PeersTime::Silent | PeersTime::Told(PeersClocks { backing: Backing::Few, .. }) => {
+            weigh(told, Some(noted), clock).map(|it| PeersClocks { earliest: noted.max(clock), ..it })
+        }
+        _ => told,
+    }
+}
+
+/// Whether a peer may take our `clock` for confirmed.
+pub(super) fn bears_out(told: PeersTime<PeersClocks>, clock: Duration) -> bool {
+    let agrees = |it: PeersClocks| {
+        // A note's earlier end may be our own clock.
+        let earliest = if it.age.is_some() { it.earliest } else { it.earliest.min(it.latest) };
+        it.latest.saturating_sub(clock).max(clock.saturating_sub(earliest)) <= AGREES_WITHIN
+    };
+    !told.holds_up(true) && told.told().is_none_or(agrees)
+}
+
+/// The two in the middle, which are one if the number is odd.
+fn middles(mut times: Vec<Duration>) -> Option<[Duration; 2]> {
+    times.sort_unstable();
+    Some([times[times.len().checked_sub(1)? / 2], times[times.len() / 2]])
+}
+
 struct Answer {
     node: NodeId,
     /// What its clock showed at some moment between the other two.
     time: Duration,
     asked_at: Monotonic,
     heard_at: Monotonic,
+    is_confirmed: bool,
 }
 
 impl Answer {
@@ -141,9 +183,21 @@ impl TimePoll {
         self.portless = portless;
     }
 
-    pub(super) fn answered(&mut self, now: Monotonic, node: NodeId, time: Duration, round_trip: Duration) {
-        let answer =
-            Answer { node, time, asked_at: Monotonic(now.0.saturating_sub(round_trip)), heard_at: now };
+    pub(super) fn answered(
+        &mut self,
+        now: Monotonic,
+        node: NodeId,
+        time: Duration,
+        round_trip: Duration,
+        is_confirmed: bool,
+    ) {
+        let answer = Answer {
+            node,
+            time,
+            asked_at: Monotonic(now.0.saturating_sub(round_trip)),
+            heard_at: now,
+            is_confirmed,
+        };
         let is_prompt = answer.is_prompt();
         // A slow answer that gives an earlier time does not show that the last one was wrong.
         let stands = |old: &Answer| old.node == node && !is_prompt && old.latest(now) >= time;
@@ -164,7 +218,8 @@ impl TimePoll {
             let differs =
                 self.clocks(now).is_some_and(|it| is_off(it.earliest) || is_off(it.latest.max(clock)))
                     || !(-HARMLESS.as_secs_f64()..=OLD_PACKET.as_secs_f64()).contains(&seems_ahead_s);
-            if self.peers.is_empty() || (2 * self.prompt_answers() > self.sample_size() && !differs) {
+            let has_enough = self.is_confirmed() && 2 * self.prompt_answers() > self.within_reach();
+            if self.peers.is_empty() || (has_enough && !differs) {
                 self.due = now + self.slot;
                 return Vec::new();
             }
@@ -180,7 +235,7 @@ impl TimePoll {
         }
         if self.tries_left == 0 || self.awaited.is_empty() {
             (self.is_round_open, self.has_waited) = (false, true);
-            self.due = now + if self.answers.is_empty() { UNANSWERED_PAUSE } else { self.slot };
+            self.due = now + if self.is_confirmed() { self.slot } else { UNANSWERED_PAUSE };
             return Vec::new();
         }
         (self.tries_left, self.due) = (self.tries_left - 1, now + TRY_EVERY);
@@ -200,23 +255,35 @@ impl TimePoll {
         })
     }
 
+    fn is_confirmed(&self) -> bool {
+        self.answers.len() >= self.sample_size().div_ceil(2).max(1)
+            || self.answers.iter().any(|it| it.is_confirmed)
+    }
+
     /// It takes over half of the answers to hold a signer back, at either end. In a tie our own clock decides.
+    /// Confirmed answers also speak for the silent peers, so that a few machines which were restored together cannot outvote them.
     fn clocks(&self, now: Monotonic) -> Option<PeersClocks> {
-        let (lower, upper) = (self.answers.len().checked_sub(1)? / 2, self.answers.len() / 2);
-        let nth = |place, of: &dyn Fn(&Answer) -> Duration| {
-            *Vec::from_iter(self.answers.iter().map(of)).select_nth_unstable(place).1
+        let each = |of: &dyn Fn(&Answer) -> Duration| Vec::from_iter(self.answers.iter().map(of));
+        let of_the_sample = |middle: usize, of: &dyn Fn(&Answer) -> Duration| {
+            let mut times = each(of);
+            if let Some(confirmed) =
+                middles(self.answers.iter().filter(|it| it.is_confirmed).map(of).collect())
+            {
+                times.resize(times.len().max(self.sample_size()), confirmed[middle]);
+            }
+            Some(middles(times)?[middle])
         };
-        let half = self.sample_size().div_ceil(2);
-        let backing = match (self.prompt_answers() >= half.max(2), self.answers.len() >= half) {
-            (true, _) => Backing::Firm,
-            (false, true) => Backing::Weak,
-            (false, false) => Backing::Few,
+        let backing = match self.prompt_answers() >= self.within_reach().div_ceil(2).max(2) {
+            _ if !self.is_confirmed() => Backing::Few,
+            true => Backing::Firm,
+            false => Backing::Weak,
         };
+        let (lower, upper, latest) = (0, 1, &|it: &Answer| it.latest(now));
         Some(PeersClocks {
-            earliest: nth(upper, &|it| it.earliest(now)),
-            latest: nth(lower, &|it| it.latest(now)),
+            earliest: of_the_sample(upper, &|it| it.earliest(now))?,
+            latest: of_the_sample(lower, latest)?.max(middles(each(latest))?[lower]),
             backing,
-            age: Some(nth(lower, &|it| now.since(it.asked_at))),
+            age: Some(middles(each(&|it| now.since(it.asked_at)))?[lower]),
         })
     }
 
@@ -224,8 +291,12 @@ impl TimePoll {
         self.answers.iter().filter(|answer| answer.is_prompt()).count()
     }
 
-    /// How many answers a healthy network is sure to give.
     fn sample_size(&self) -> usize {
+        self.peers.len().min(SAMPLE)
+    }
+
+    /// How many answers a healthy network is sure to give.
+    fn within_reach(&self) -> usize {
         self.peers.iter().filter(|peer| !self.portless.contains(peer)).take(SAMPLE).count()
     }
 }
@@ -265,7 +336,13 @@ mod tests {
                 for node in self.poll.take_due(self.now, self.clock(), 0.0) {
                     questions += 1;
                     if let Some(ahead) = ahead_s(node.0) {
-                        self.poll.answered(self.now, node, self.clock() + Duration::from_secs(ahead), MS);
+                        self.poll.answered(
+                            self.now,
+                            node,
+                            self.clock() + Duration::from_secs(ahead),
+                            MS,
+                            true,
+                        );
                     }
                 }
             }
@@ -313,7 +390,7 @@ mod tests {
         let mut rig = Rig::new(1);
         rig.run(SLOT, |_| Some(14));
         rig.run(10 * SLOT, |_| None);
-        rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS);
+        rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, true);
         assert_eq!(rig.peers_ahead_s(), PeersTime::Told(14));
         rig.run(2 * SLOT, |_| Some(0));
         assert_eq!(rig.peers_ahead_s(), PeersTime::Told(0));
@@ -323,7 +400,7 @@ mod tests {
     fn an_answer_that_was_held_up_does_not_bear_out_a_slow_clock() {
         let mut rig = Rig::new(1);
         rig.run(SLOT, |_| None);
-        rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS);
+        rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, true);
         assert_eq!(rig.peers_ahead_s(), PeersTime::Told(14));
     }
 
@@ -332,7 +409,7 @@ mod tests {
         let mut rig = Rig::new(1);
         rig.run((TRIES - 1) * TRY_EVERY, |_| None);
         rig.now = rig.now + 14_000 * MS;
-        rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS);
+        rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, true);
         assert_eq!(rig.poll.take_due(rig.now, rig.clock(), 0.0), [NodeId(0)]);
         assert_eq!(rig.peers_ahead_s(), PeersTime::Asking);
     }
@@ -352,7 +429,7 @@ mod tests {
         let mut rig = Rig::new(peers);
         rig.run(SLOT, |_| None);
         for (node, behind) in (0..).zip(behind_ms) {
-            rig.poll.answered(rig.now, NodeId(node), rig.clock() - *behind * MS, round_trip);
+            rig.poll.answered(rig.now, NodeId(node), rig.clock() - *behind * MS, round_trip, false);
         }
         let clocks = rig.poll.clocks(rig.now).unwrap();
         (rig, clocks)
@@ -383,6 +460,50 @@ mod tests {
         ] {
             assert_eq!(answered_by(peers, &vec![0; answers], MS).1.backing, backing, "{answers} of {peers}");
         }
+    }
+
+    #[test]
+    fn fewer_confirm_it_only_if_one_of_them_is_confirmed_whoever_has_a_port() {
+        for portless in [0..0, 1..4] {
+            let (mut rig, _) = answered_by(4, &[0], MS);
+            rig.poll.set_portless(portless.map(NodeId).collect());
+            assert_eq!(rig.poll.clocks(rig.now).unwrap().backing, Backing::Few);
+            rig.run(SLOT, |_| None);
+            rig.run(UNANSWERED_PAUSE + TRY_EVERY, |node| (node == 0).then_some(0));
+            assert_eq!(rig.poll.clocks(rig.now).unwrap().backing, Backing::Weak);
+        }
+    }
+
+    #[test]
+    fn a_few_unconfirmed_peers_do_not_outvote_a_confirmed_one() {
+        for (peers, restored) in [(4, 1), (9, 3)] {
+            let (mut rig, _) = answered_by(peers, &vec![0; restored], Duration::ZERO);
+            for truth in [rig.clock() + SLOT, rig.clock() - SLOT] {
+                rig.poll.answered(rig.now, NodeId(peers - 1), truth, Duration::ZERO, true);
+                let clocks = rig.poll.clocks(rig.now).unwrap();
+                assert!((clocks.earliest..=clocks.latest).contains(&truth), "{restored} of {peers}");
+            }
+        }
+    }
+
+    #[test]
+    fn our_clock_is_confirmed_only_by_a_confirmed_time_that_agrees_with_it() {
+        let (now, told) = (TODAY + SLOT, |answers: &[u32]| PeersTime::Told(answered_by(4, answers, MS).1));
+        let was_alone = |clock| or_as_when_alone(PeersTime::Silent, now, clock);
+        for clock in [now - SLOT, now, now + SLOT] {
+            for enough in [told(&[0, 0]), weigh(PeersTime::Silent, Some(now), clock), was_alone(clock)] {
+                assert_eq!(bears_out(enough, clock), clock == now, "{enough:?}");
+            }
+        }
+        assert!(![PeersTime::Asking, PeersTime::Silent, told(&[0])].iter().any(|it| bears_out(*it, now)));
+    }
+
+    #[test]
+    fn a_node_that_was_alone_goes_by_its_own_clock_until_one_of_two_has_answered() {
+        let (now, peer) = (TODAY + SLOT, PeersTime::Told(answered_by(2, &[9000], MS).1));
+        assert_eq!(or_as_when_alone(PeersTime::Silent, TODAY, now).told().unwrap().earliest, now);
+        assert_eq!(or_as_when_alone(peer, now, now), peer);
+        assert_eq!(or_as_when_alone(PeersTime::Alone, now, TODAY), PeersTime::Alone);
     }
 
     #[test]

@@ -8,12 +8,16 @@ use net::Socket;
 use tokio::time::{Sleep, sleep};
 use types::{FeedKind, NodeId};
 
-use super::time_poll::{TimePoll, steady_time};
+use super::time_poll::{TimePoll, bears_out, steady_time};
 use crate::{Contact, Handle};
+
+/// Several of the rounds of a peer that waits for the time.
+const CALL_FOR: Duration = Duration::from_secs(4);
 
 pub(super) struct Timekeeper {
     node: Handle,
     poll: TimePoll,
+    is_on_roster: bool,
     /// None until there is a roster.
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -28,7 +32,7 @@ impl Timekeeper {
         if !may_grow && network.roster.active().all(|(_, entry)| entry.peer_id == node.peer_id()) {
             poll.set_peers(Vec::new());
         }
-        let timekeeper = Self { node, poll, timer: None };
+        let timekeeper = Self { node, poll, is_on_roster: false, timer: None };
         timekeeper.publish();
         timekeeper
     }
@@ -36,13 +40,26 @@ impl Timekeeper {
     pub(super) fn roster_changed(&mut self, contacts: &[Contact]) {
         let others = contacts.iter().filter(|contact| contact.identity != self.node.peer_id());
         self.poll.set_peers(others.map(|contact| contact.node).collect());
+        self.is_on_roster = contacts.iter().any(|contact| contact.identity == self.node.peer_id());
         self.timer.get_or_insert_with(|| Box::pin(sleep(Duration::ZERO)));
         self.publish();
     }
 
-    pub(super) fn answered(&mut self, node: NodeId, time: Duration, round_trip: Duration) {
-        self.poll.answered(steady_time(), node, time, round_trip);
+    pub(super) fn answered(
+        &mut self,
+        socket: &mut Socket,
+        node: NodeId,
+        time: Duration,
+        round_trip: Duration,
+        is_confirmed: bool,
+    ) {
+        self.poll.answered(steady_time(), node, time, round_trip, is_confirmed);
+        // It may need our answer, and can ask only while we call it.
+        if !is_confirmed && self.is_on_roster && !socket.endpoint().is_reachable() {
+            socket.keep_open(node, CALL_FOR);
+        }
         self.publish();
+        self.tell_askers(socket);
     }
 
     /// Asks what is due, and sees to it that the task is woken when more is.
@@ -54,6 +71,7 @@ impl Timekeeper {
             let next = Instant::now() + self.poll.next_due().since(steady_time());
             self.timer.iter_mut().for_each(|timer| timer.as_mut().reset(next.into()));
             self.publish();
+            self.tell_askers(socket);
         }
     }
 
@@ -64,6 +82,10 @@ impl Timekeeper {
                 epoch.roster.active().filter(|(_, it)| !it.reachable).map(|(id, _)| id).collect(),
             );
         }
+    }
+
+    fn tell_askers(&self, socket: &mut Socket) {
+        socket.confirm_clock(|clock| bears_out(self.node.peers_clocks(), clock));
     }
 
     fn publish(&self) {

@@ -127,10 +127,14 @@ fn run(&Life { net, votes, remote, head, slots_behind }: &Life, is_over: impl Fn
 }
 
 fn network() -> Testnet {
-    let mut net = fed_from_outside(Shape { nodes: 2, validators: 16, committees: 1, ..Shape::default() });
+    network_of(2)
+}
+
+fn network_of(nodes: u32) -> Testnet {
+    let mut net = fed_from_outside(Shape { nodes, validators: 16, committees: 1, ..Shape::default() });
     net.network.spec.genesis_time -= 600;
     net.network.save(&net.configs[0].network).unwrap();
-    net.configs[1].signer.interop_keys = Default::default();
+    net.configs[1..].iter_mut().for_each(|peer| peer.signer.interop_keys = Default::default());
     net
 }
 
@@ -145,12 +149,27 @@ fn keystores(net: &mut Testnet) -> signer::Settings {
 }
 
 fn start_the_peer(net: &mut Testnet) {
-    net.start(1);
+    start_peer(net, 1);
+}
+
+fn start_peer(net: &mut Testnet, peer: usize) {
+    net.start(peer);
     // Once it has had a slot's committees, it answers.
     wait_for("the peer", || {
-        tell_epochs(net, &[1], Some(net.slot()), &[]);
-        net.logged(1, "on the roster").pop()
+        tell_epochs(net, &[peer], Some(net.slot()), &[]);
+        net.logged(peer, "on the roster").pop()
     });
+}
+
+/// Nothing that is sent to these nodes' roster addresses arrives.
+fn behind_nat(net: &mut Testnet, nodes: &[usize], reachable: bool) {
+    for &node in nodes {
+        let address = format!("/ip4/127.0.0.1/udp/{}", free_address().port()).parse().unwrap();
+        let entry = net.network.roster.nodes()[node].clone();
+        net.network.roster.upsert(chain::RosterNode { address, reachable, ..entry });
+        net.configs[node].inbound_port = false;
+    }
+    net.network.save(&net.configs[0].network).unwrap();
 }
 
 #[test]
@@ -208,5 +227,38 @@ fn neither_kind_of_signer_votes_in_slots_that_have_not_come_for_the_peer_and_bot
     let fast = Life { net: &net, votes, remote, head: 0, slots_behind: -60 };
     fast.lets_a_slot_pass("ahead_of_peers");
     Life { head: 1, slots_behind: 0, ..fast }.votes_in(1);
+    votes.assert_one_a_slot();
+}
+
+#[test]
+fn one_peer_of_four_whom_nobody_has_told_the_time_confirms_none_though_the_others_have_no_port() {
+    let (mut net, votes) = (network_of(5), &Votes::default());
+    let remote = &keystores(&mut net);
+    behind_nat(&mut net, &[2, 3, 4], false);
+    start_the_peer(&mut net);
+    Life { net: &net, votes, remote, head: 0, slots_behind: 0 }.waits_for_the_time();
+}
+
+#[test]
+fn nodes_behind_nat_that_are_most_of_the_roster_have_the_time_from_the_one_that_they_can_reach() {
+    let (mut net, votes) = (network_of(5), &Votes::default());
+    let remote = &keystores(&mut net);
+    behind_nat(&mut net, &[0, 2, 3, 4], true);
+    (1..3).for_each(|peer| start_peer(&mut net, peer));
+    Life { net: &net, votes, remote, head: 0, slots_behind: 0 }.votes_in(1);
+    votes.assert_one_a_slot();
+}
+
+#[test]
+fn a_lone_node_still_votes_after_a_restart_with_a_new_peer_that_is_absent() {
+    let (mut net, votes) = (network_of(1), &Votes::default());
+    let remote = &keystores(&mut net);
+    let lone = Life { net: &net, votes, remote, head: 0, slots_behind: 0 };
+    run(&lone, |_| fs::metadata(net.path("node-0/known-time")).is_ok_and(|note| note.len() > 0));
+    let address = format!("/ip4/127.0.0.1/udp/{}", free_address().port()).parse().unwrap();
+    let peer = node::identity::peer_id(&node::identity::Identity::generate());
+    net.network.roster.add(chain::RosterNode::new(peer, address)).unwrap();
+    net.network.save(&net.configs[0].network).unwrap();
+    Life { net: &net, votes, remote, head: 0, slots_behind: 0 }.votes_in(1);
     votes.assert_one_a_slot();
 }

@@ -188,9 +188,14 @@ impl Knowledge {
         if let Some(last) = last.filter(|_| was_enough && !is_enough) {
             word = PeersWord { latest: max_by_key(word.latest, last.latest, |it| it.at(given.end)), ..last };
         }
-        // A node that has gone cannot take back a limit that was too low.
+        // A node that has gone cannot take back a limit that was too low. So that yields to this node's, or if this
+        // gives none, rises to the time that its peers have reached.
+        let reached = Reached { time: clocks.earliest.min(clocks.latest), by: given.end };
         for heard in known.peers_time.values_mut().filter(|it| given.start.since(it.at) > GONE_AFTER) {
             heard.word.earliest.take_if(|_| word.earliest.is_some());
+            if let Some(limit) = heard.word.earliest.as_mut().filter(|_| is_enough) {
+                *limit = max_by_key(*limit, reached, |it| it.at(given.end));
+            }
         }
         // What the peers have said since replaces what they told a node that has gone, as it would have there.
         if let Some(age) = clocks.age.filter(|_| clocks.backing == Backing::Firm) {
@@ -497,6 +502,18 @@ mod tests {
         }
         let limits = knowledge.peers_time().unwrap().into_iter().filter_map(|it| it.earliest);
         assert_eq!(Vec::from_iter(limits.map(|it| it.at(at(20)).as_secs())), [120]);
+    }
+
+    #[test]
+    fn a_node_that_gives_no_limit_lifts_that_of_one_that_has_gone_only_to_its_peers_time() {
+        for (told, limit) in [(50, 110), (120, 120)] {
+            let knowledge = Knowledge::new(&[]).with_keystores(true);
+            knowledge.hear_peers(1, PeersTime::Told(clocks(100, Backing::Firm, Some(0))), at(10)..at(10));
+            let older = PeersClocks { earliest: Duration::MAX, ..clocks(told, Backing::Weak, None) };
+            knowledge.hear_peers(0, PeersTime::Told(older), at(20)..at(20));
+            let limits = knowledge.peers_time().unwrap().into_iter().filter_map(|it| it.earliest);
+            assert_eq!(limits.map(|it| it.at(at(20)).as_secs()).min(), Some(limit));
+        }
     }
 
     #[test]

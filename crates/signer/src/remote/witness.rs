@@ -245,8 +245,8 @@ mod tests {
         let (node, witnesses) = lone_node().await;
         let witnesses = Witnesses { slot_length: 8 * PATIENCE, ..witnesses };
         let late = async {
-            sleep(2 * PATIENCE).await;
-            sleep(PATIENCE / 4).await;
+            sleep(4 * PATIENCE).await;
+            sleep(PATIENCE / 2).await;
             node.send_replace(Some(9000));
         };
         assert!(tokio::join!(witnesses.ask(Instant::now()), late).0, "it is taken for silent");

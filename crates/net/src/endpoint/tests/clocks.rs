@@ -23,11 +23,27 @@ fn anyone_is_told_the_time_whatever_its_clock_and_constants_are() {
         network.run(DELAY);
         let unix_micros = network.now(0).unix_micros;
         network.run(DELAY);
-        let told = Event::Time { node: NodeId(0), unix_micros, round_trip: 2 * DELAY };
+        let told = Event::Time { node: NodeId(0), unix_micros, round_trip: 2 * DELAY, is_confirmed: false };
         assert_eq!(network.events(asker), [told]);
     }
     assert_eq!(network.hosts[0].endpoint.key_of(STRANGER), None, "a stranger takes no place by it");
     assert!(network.last(Kind::TimeAnswer).bytes.len() < network.last(Kind::TimeQuestion).bytes.len());
+}
+
+#[test]
+fn an_answer_is_confirmed_only_until_the_clock_is_set() {
+    let mut network = Network::new(2);
+    let now = network.now(0);
+    network.hosts[0].endpoint.confirm_clock(now, true);
+    for (step, expected) in [(0, true), (-HOUR, false)] {
+        network.hosts[0].clock += step;
+        network.run(Duration::from_secs(1));
+        ask(&mut network, 1, 0, 7);
+        network.run(2 * DELAY);
+        assert!(
+            matches!(network.events(1)[..], [Event::Time { is_confirmed, .. }] if is_confirmed == expected)
+        );
+    }
 }
 
 #[test]
