@@ -143,7 +143,7 @@ impl Follower {
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             never = self.read_duties() => match never {},
-            never = gateway.watch(), if self.spec.feed != FeedKind::Development => match never {},
+            never = gateway.watch(&self.clock), if self.spec.feed != FeedKind::Development => match never {},
             never = aggregator.resume(aggregating), if self.spec.feed == FeedKind::Beacon => match never {},
         }
     }
@@ -240,20 +240,29 @@ impl Follower {
     /// This node's, unless that lacks the slot's block and another node has come further on the same fork.
     async fn fetch_head(&self, slot: Slot) -> Result<Option<AttestationData>> {
         let Some(own) = self.node.head(slot).await? else { return Ok(None) };
-        if let Some((node, later)) = self.gateway().ahead_of(&own).await
-            && let Ok(true) = timeout(self.spec.slot_duration() / 4, self.has_duties_for(node, &later)).await
+        if let Some((way, later)) = self.gateway().ahead_of(&own).await
+            && let Ok(true) = timeout(self.spec.slot_duration() / 4, self.has_duties_for(way, &later)).await
         {
-            return Ok(Some(later.value));
+            return Ok(Some(self.take_head(way, later)));
         }
-        Ok(self.has_duties_for(&self.node, &own).await.then_some(own.value))
+        let way = &self.gateways[self.rank];
+        Ok(self.has_duties_for(way, &own).await.then(|| self.take_head(way, own)))
+    }
+
+    /// A vote counts only on the chain of the node that gave its head, and so under that node's forks.
+    fn take_head(&self, way: &Way, head: Head) -> AttestationData {
+        if !self.knowledge.has_head(head.value.slot) {
+            way.lend_forks(&self.spec);
+        }
+        head.value
     }
 
     /// If a reorg has changed the duties that go with a node's head, those are fetched from it first.
-    async fn has_duties_for(&self, node: &Client, head: &Head) -> bool {
+    async fn has_duties_for(&self, way: &Way, head: &Head) -> bool {
         let (slot, root) = (head.value.slot, head.dependent_root);
         let held = self.knowledge.dependent_root(self.spec.epoch_of(slot));
         let is_reshuffled = root.zip(held).is_some_and(|(root, held)| root != held);
-        !is_reshuffled || self.knowledge.has_head(slot) || self.fetch_duties(node, slot, root).await
+        !is_reshuffled || self.knowledge.has_head(slot) || self.fetch_duties(way, slot, root).await
     }
 
     async fn read_duties(&self) -> Infallible {
@@ -266,7 +275,8 @@ impl Follower {
             let mut complete = true;
             for slot in wanted {
                 complete &= self.knowledge.has_duties(self.spec.epoch_of(slot))
-                    || (self.has_say_in(slot) && self.fetch_duties(&self.node, slot, None).await);
+                    || (self.has_say_in(slot)
+                        && self.fetch_duties(&self.gateways[self.rank], slot, None).await);
             }
             if complete {
                 self.sleep_towards(due).await;
@@ -277,23 +287,23 @@ impl Follower {
 
     /// A failure may be a beacon node's alone, so it does not end the session, which has the running slot's votes and
     /// aggregates under way.
-    async fn fetch_duties(&self, node: &Client, slot: Slot, wanted: Option<Hash256>) -> bool {
-        self.try_duties(node, slot, wanted).await.unwrap_or_else(|error| {
+    async fn fetch_duties(&self, way: &Way, slot: Slot, wanted: Option<Hash256>) -> bool {
+        self.try_duties(way, slot, wanted).await.unwrap_or_else(|error| {
             let now = self.current_slot().unwrap_or_default().0;
             if self.warned_in.swap(now, Relaxed) != now {
                 let error = error.root_cause().to_string();
-                warn!(node = %node.url, slot = slot.0, error, "cannot read the duties; will keep trying");
+                warn!(node = %way.node.url, slot = slot.0, error, "cannot read the duties; will keep trying");
             }
             false
         })
     }
 
     /// False if the node has none yet, or none that the block `wanted` decides.
-    async fn try_duties(&self, node: &Client, slot: Slot, wanted: Option<Hash256>) -> Result<bool> {
+    async fn try_duties(&self, way: &Way, slot: Slot, wanted: Option<Hash256>) -> Result<bool> {
         let (key_changes, epoch) = (self.knowledge.key_changes(), self.spec.epoch_of(slot));
         // First, so that a reorg in between shows with the next head.
         let dependent_root = match self.spec.feed {
-            FeedKind::Beacon => match node.dependent_root(epoch).await? {
+            FeedKind::Beacon => match way.node.dependent_root(epoch).await? {
                 Some(root) if wanted.is_none_or(|wanted| wanted == root) => Some(root),
                 _ => return Ok(false),
             },
@@ -308,12 +318,14 @@ impl Follower {
             self.look_up_failed.notify_one();
         }
         let validators = self.knowledge.validators();
-        let listed = node.duties(&self.spec, slot, &validators, dependent_root).await?;
+        let listed = way.node.duties(&self.spec, slot, &validators, dependent_root).await?;
         let Some(listed) = listed else { return Ok(false) };
         // A node that has an epoch's duties has heard of its fork.
         if self.spec.feed == FeedKind::Beacon {
-            let Some(forks) = node.forks().await? else { return Ok(false) };
-            self.spec.forks.replace(forks);
+            if !way.read_forks().await? {
+                return Ok(false);
+            }
+            self.gateway().choose_forks();
         }
         self.knowledge.learn_duties(
             epoch,
@@ -392,8 +404,8 @@ impl Follower {
         Ok(())
     }
 
-    /// For a batch that does not fit the node's committees, which may be a reorg behind. Singles wait for the new ones,
-    /// and are handed to the chain in any case.
+    /// For a batch that does not fit the node's committees, which may be a reorg behind, or was sealed before the forks
+    /// changed. Singles wait for the new committees, and are handed to the chain in any case.
     fn split(&self, batch: &BatchAttestation) {
         let slot = batch.data.slot;
         let _ = self.signer.split(slot, self.knowledge.members_of(self.spec.epoch_of(slot), batch));
@@ -404,7 +416,7 @@ impl Follower {
         &self,
         path: &str,
         mut items: Vec<(Slot, &T)>,
-        on_malformed: impl Fn(&T),
+        on_misfit: impl Fn(&T),
     ) -> Result<bool> {
         let mut all_taken = true;
         loop {
@@ -423,8 +435,8 @@ impl Follower {
                     } else if !wanted.is_empty() {
                         let _ = self.signer.split(slot, wanted);
                     } else {
-                        if failure.reason == "malformed" {
-                            on_malformed(item);
+                        if matches!(failure.reason.as_str(), "malformed" | "bad_signature") {
+                            on_misfit(item);
                         }
                         self.metrics.refused_by(self.node.url.as_str()).inc();
                         refused = Some(failure.message);

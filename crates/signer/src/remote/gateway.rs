@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use anyhow::{Context, Result, anyhow};
 use chain::ranking::{Standing, in_order};
@@ -14,12 +14,12 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 use types::{
-    AttestationData, FeedKind, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, Spec,
-    ValidatorIndex,
+    AttestationData, Epoch, FeedKind, Fork, Forks, Hash256, SignedAggregateAndProof, SingleAttestation, Slot,
+    Spec, ValidatorIndex,
 };
 
 use super::client::{AGGREGATES, Client, Head, SINGLES, SUBSCRIPTIONS};
-use crate::{CommitteeAggregate, Duty, Gateway, Subscription};
+use crate::{Clock, CommitteeAggregate, Duty, Gateway, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
 const WATCH_DIVISOR: u32 = 8;
@@ -33,12 +33,15 @@ const MAX_LEAD: usize = 2 * FAR_BEHIND as usize;
 
 /// One node, and what it last said of its chain.
 pub(super) struct Way {
-    node: Client,
+    pub node: Client,
     has_chain: AtomicBool,
     /// The age of its beacon node's latest block in slots, or [`UNKNOWN`].
     distance: AtomicU64,
     /// Whether another node was ahead of the last head that it gave.
     is_outrun: AtomicBool,
+    forks: OnceLock<Forks>,
+    /// Whether it has fallen far behind a node that is still under another fork. A rare block does not bring it back.
+    is_left: AtomicBool,
     /// The blocks that it has been asked about and their parents, the latest last.
     parents: Mutex<VecDeque<(Hash256, Hash256)>>,
 }
@@ -50,6 +53,8 @@ impl Way {
             has_chain: true.into(),
             distance: UNKNOWN.into(),
             is_outrun: false.into(),
+            forks: OnceLock::new(),
+            is_left: false.into(),
             parents: Mutex::default(),
         }
     }
@@ -83,6 +88,23 @@ impl Way {
         None
     }
 
+    /// False if the node does not say.
+    pub(super) async fn read_forks(&self) -> Result<bool> {
+        let Some(forks) = self.node.forks().await? else { return Ok(false) };
+        self.forks.get_or_init(|| forks.clone().into()).replace(forks);
+        Ok(true)
+    }
+
+    /// Has everything signed under this node's forks, if it has told them.
+    pub(super) fn lend_forks(&self, spec: &Spec) -> bool {
+        self.forks.get().map(|forks| spec.forks.replace(forks.to_vec())).is_some()
+    }
+
+    /// None until it has told its forks.
+    fn fork_in(&self, epoch: Epoch) -> Option<Option<Fork>> {
+        self.forks.get().map(|forks| forks.at(epoch))
+    }
+
     /// If the node does not say, its last word stands.
     async fn read_distance(&self) {
         if let Ok(Some(distance)) = self.node.sync_distance().await {
@@ -101,7 +123,7 @@ pub(super) struct Gateways<'a> {
 
 impl<'a> Gateways<'a> {
     /// Keeps up with whether this link's node has a chain, and with that chain's forks.
-    pub(super) async fn watch(&self) -> Infallible {
+    pub(super) async fn watch(&self, clock: &Clock) -> Infallible {
         let (way, patience) = (&self.ways[self.rank], self.spec.slot_duration() / WATCH_DIVISOR);
         loop {
             sleep(patience).await;
@@ -112,12 +134,12 @@ impl<'a> Gateways<'a> {
             if way.has_chain.swap(has_chain, Relaxed) && !has_chain {
                 warn!(node = %way.node.url, "this node has no usable beacon node or feed, or is slow; its log says why");
             }
-            if has_chain
-                && self.spec.feed == FeedKind::Beacon
-                && self.in_order().first().is_some_and(|first| std::ptr::eq(*first, &way.node))
-                && let Ok(Ok(Some(forks))) = timeout(patience, way.node.forks()).await
-            {
-                self.spec.forks.replace(forks);
+            if has_chain && self.spec.feed == FeedKind::Beacon {
+                _ = timeout(patience, way.read_forks()).await;
+                self.leave_if_on_a_dead_fork(
+                    self.spec.epoch_of(self.spec.slot_at(clock()).unwrap_or_default()),
+                );
+                self.choose_forks();
             }
         }
     }
@@ -126,8 +148,26 @@ impl<'a> Gateways<'a> {
         self.connected[rank].load(Relaxed) && self.ways[rank].has_chain.load(Relaxed)
     }
 
-    /// Of the nodes that have a chain, the least behind never is.
+    /// Until a head says otherwise, it is the first node in order that decides them.
+    pub(super) fn choose_forks(&self) {
+        self.ways_in_order().any(|way| way.lend_forks(self.spec));
+    }
+
+    fn leave_if_on_a_dead_fork(&self, epoch: Epoch) {
+        let own = &self.ways[self.rank];
+        let is_rival = |(rank, way): (usize, &Way)| {
+            let forks = way.fork_in(epoch).zip(own.fork_in(epoch));
+            self.has_chain(rank) && !self.is_stuck(rank) && forks.is_some_and(|(theirs, ours)| theirs != ours)
+        };
+        own.is_left.store(self.is_stuck(self.rank) && self.ways.iter().enumerate().any(is_rival), Relaxed);
+    }
+
     fn is_stuck(&self, rank: usize) -> bool {
+        self.is_far_behind(rank) || self.ways[rank].is_left.load(Relaxed)
+    }
+
+    /// Of the nodes that have a chain, the least behind never is.
+    fn is_far_behind(&self, rank: usize) -> bool {
         let distance = |rank: usize| self.ways[rank].distance.load(Relaxed);
         let least = (0..self.ways.len()).filter(|rank| self.has_chain(*rank)).map(distance).min();
         let own = distance(rank);
@@ -140,10 +180,10 @@ impl<'a> Gateways<'a> {
     }
 
     /// Another node that has come further on the fork of `own`, which is the head of this link's node.
-    pub(super) async fn ahead_of(&self, own: &Head) -> Option<(&'a Client, Head)> {
+    pub(super) async fn ahead_of(&self, own: &Head) -> Option<(&'a Way, Head)> {
         let others =
             (0..self.ways.len()).filter(|rank| own.is_old && *rank != self.rank && self.has_chain(*rank));
-        let beyond = |way: &'a Way| async move { Some((&way.node, way.head_beyond(&own.value).await?)) };
+        let beyond = |way: &'a Way| async move { Some((way, way.head_beyond(&own.value).await?)) };
         let asked = FuturesUnordered::from_iter(others.map(|rank| beyond(&self.ways[rank])));
         let mut found = asked.filter_map(std::future::ready);
         let found = timeout(self.spec.slot_duration() / COMPARE_DIVISOR, found.next()).await.ok().flatten();
@@ -152,6 +192,10 @@ impl<'a> Gateways<'a> {
     }
 
     fn in_order(&self) -> Vec<&'a Client> {
+        self.ways_in_order().map(|way| &way.node).collect()
+    }
+
+    fn ways_in_order(&self) -> impl Iterator<Item = &'a Way> {
         let standing = |(rank, way): (usize, &Way)| match () {
             () if !self.connected[rank].load(Relaxed) => Standing::Unknown,
             () if !self.has_chain(rank) => Standing::Unusable,
@@ -160,7 +204,7 @@ impl<'a> Gateways<'a> {
             () => Standing::Usable,
         };
         let all = Vec::from_iter(self.ways.iter().enumerate().map(standing));
-        in_order(&all, Standing::Unusable).into_iter().map(|rank| &self.ways[rank].node).collect()
+        in_order(&all, Standing::Unusable).into_iter().map(|rank| &self.ways[rank])
     }
 
     /// The first answer, or else the first failure. The next node is asked as soon as the last has failed or is slow.
