@@ -12,25 +12,28 @@ Keys that left it by `DELETE` and `POST` sealed twice with no disk lost (all mea
 - The earliest is within 250 ms of what over half of the peers' answers allow. A node asks again while its clock is ahead of them.
 - The feed's ceiling is that of its last report. It had been the highest ever.
 - Half of the peers must answer before keystores sign. One had been enough, so two machines that were restored together confirmed each other.
-- A lone node no longer writes its own clock into `known-time`, and a few peers no longer overwrite that note.
+- Neither a lone node's own clock nor a few peers overwrite the note `known-time`.
 - For the floor, every answer is dated as of its question. Where peers are over 500 ms ahead of our clock, they get its margin of 500 ms.
 - Imported history bars seals up to the slot after its last epoch.
 
-**Tests.** `no_clock_and_feed_that_are_behind_or_ahead_end_in_a_conflict_while_the_peers_are_right` draws lives at random. The last test of `restored.rs` runs both kinds of signer.
+**Tests.** `no_clock_and_feed_that_are_behind_or_ahead_end_in_a_conflict_while_the_peers_are_right` draws lives at random. `restored.rs` runs both kinds of signer.
 The others are at the ends of `late_reports.rs` and `time_poll.rs`.
 
 **Cost.** A majority of answers that is behind now silences a signer, as one that is ahead always could. For keystores that can be one peer, unless the node was told a time earlier in this boot that its clock bears out.
 After a reboot on the small side of a split, keystores need `keys confirm-time`. A healthy node sends no more datagrams.
 
 **Still open.** With no peer, nothing shows that clock and feed are wrong alike. `known_issue_500_a_signer_with_no_peer_whose_clock_and_feed_were_ahead_votes_once` shows it.
+No rule can mend that. Take a lone signer on an empty disk in slot 11, with a right clock. In one past it has never run. In the other an earlier life, five slots fast and just as alone, voted in slot 15.
+That life saw exactly what it would have seen in a true slot 15, so it had to vote, and this life sees the same in both pasts. Only something that outlives the disk could tell them apart, and a peer is that.
+A second copy of the last slot, beside the keystores, would cover only the loss of one folder of two, for a second sync before every vote. It was not built.
 
-**What failed.** At first a built-in signer remembered for good that its node had once been alone. Every node seems so until its transport starts, so keystores that opened quickly could skip the wait. It was found by reading, and has no test.
+**What failed.** At first a built-in signer remembered for good that its node had once been alone. Every node seems so until its transport starts, so keystores that opened quickly could skip the wait. That was by reading, and no test can show it: a node makes its transport before its signer.
 
 **Attacked.** A model that had not written the fix found five new ways to silence a signer, on real processes. All are mended.
 
 | what silenced it | now |
 | --- | --- |
-| Over half of the roster had no inbound port, and so could never answer | Such peers are asked last, and are not needed |
+| Over half of the roster had no inbound port, and so could never answer | They are asked last, and [one confirmed peer will do](508-whose-word-confirms-the-time.md) |
 | An older node's one figure served as the ceiling, and was one slow peer's | Such a node sets no ceiling |
 | One slow peer answered and died, and `confirm-time` was not read | The note is read all the time |
 | A lone node took an old note for its ceiling | There it is only a floor |

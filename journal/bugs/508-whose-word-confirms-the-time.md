@@ -1,0 +1,23 @@
+# 508. One slow peer confirmed the time, and healthy nodes got no confirmation
+
+**Who found it.** A model that attacked the fix of [bug 500](500-a-clock-that-was-ahead-signed-twice.md), on real processes.
+
+**How it showed.** Three of five roster nodes were listed with no port, and the other two were restored 12 s slow: a signer voted twice in nine slots.
+If four of five were behind NAT and not listed so, their keystores never voted. Nor did a lone node's, after a restart with a new peer that was absent (all measured).
+
+**Cause.** The rule counted answers. But one answer of four is all that a healthy node behind NAT gets, and also all that one of two restored machines gets. No count tells them apart.
+
+**Fix.** A time is confirmed only if it goes back to half of the roster's other nodes, or to an operator. An answer now says whether its clock agrees with such a time, and one that does is enough.
+
+- Confirmed answers stand in for silent peers, so a few restored machines cannot outvote them.
+- A roster node with no port calls a peer that is unconfirmed, which can then ask it.
+- A lone node is its whole roster, so it notes its own clock. That note replaces no other, and counts only once there are peers and until they confirm a time.
+
+**Tests.** In `restored.rs`: `one_peer_of_four_...`, `nodes_behind_nat_...` and `a_lone_node_still_votes_...`. The rule's own are in `time_poll.rs`.
+
+**Cost.** No datagram grows: an unconfirmed answer has zeros for its network, which nobody read. A node with too few answers asks twice a second.
+The previous release's answers pass for confirmed, so beside one that is restored and slow, a node is no safer than that release was.
+A machine that ran alone with a slow clock and an old network file keeps that time when it gets a roster of silent peers. It looks just like the lone node above.
+
+**What still waits.** If under half of a roster is up, and none of those has had the time since its boot, one of them needs `keys confirm-time`. The previous release voted there.
+Two new nodes of five, and two that were restored together and are cut off, have the same disks, clocks and messages. We chose not to vote twice.
