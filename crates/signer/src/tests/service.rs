@@ -327,3 +327,50 @@ fn a_record_that_takes_into_the_next_slot_to_open_bars_no_more() {
     rig.reach(&mut signer, Slot(6), 100);
     assert_eq!(signer.first_slot(), Slot(6));
 }
+
+/// A machine on which memberships take a whole slot, until slot 14. It tells of each slot's ballots.
+struct Starved(Spec, Arc<AtomicU64>, Sender<(u64, bool)>);
+
+impl Host for Starved {
+    fn progress(&mut self) -> Option<Progress> {
+        let slot = self.0.slot_at(Duration::from_millis(self.1.load(Relaxed)));
+        Some(Progress { slot, unsure_by: 0, source: Some(self.head(slot?)?.source.epoch) })
+    }
+
+    fn duties(&mut self, _: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        Some(duties(&ALL, 30))
+    }
+
+    fn head(&mut self, slot: Slot) -> Option<AttestationData> {
+        Some(DevChain::default().value(&self.0, slot, 0))
+    }
+
+    fn announce(&mut self, slot: Slot, _: Vec<Arc<Membership>>) {
+        self.1.fetch_add(if slot < Slot(14) { 4000 } else { 0 }, Relaxed);
+    }
+
+    fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
+        self.2.send((data.slot.0, matches!(ballots[..], [Ballot::Batch(..)]))).unwrap();
+    }
+
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+
+    fn missed(&mut self, _: Slot, _: u64) {}
+
+    fn synced(&mut self, _: Duration) {}
+}
+
+#[test]
+fn a_signer_whose_batches_leave_no_time_for_its_votes_sends_singles_and_later_batches_again() {
+    let (rig, (told, heard)) = (Rig::new(), channel());
+    let host = Starved(rig.spec.clone(), rig.now_ms.clone(), told);
+    let mut worker = Worker::new(rig.start_in(Slot(3), 0), Routine { batches: true, script: None }, host);
+    let mut sent: Vec<(u64, bool)> = Vec::new();
+    while sent.last().is_none_or(|(_, is_batch)| !is_batch) {
+        assert!(sent.len() < 50, "it never batches again");
+        rig.now_ms.fetch_add(worker.step().map_or(0, |wait| wait.as_millis() as u64 + 1), Relaxed);
+        sent.extend(heard.try_iter());
+    }
+    // The first slot has no seals, and two are lost.
+    assert!(sent.iter().filter(|(slot, _)| (4..14).contains(slot)).count() >= 8, "{sent:?}");
+}

@@ -1,0 +1,13 @@
+# 510. Short of CPU, a signer sealed every slot and voted in none
+
+**Who found it.** The simulator had shown votes that were never asked for. A model traced it on real processes.
+
+**How it showed.** With 25 nodes on one core and slots of 2 s, the eight largest signers missed 8 or 9 slots of 9 (measured).
+
+**Cause.** Seals and memberships are most of a batch's work, and come before its vote. Once they took a whole slot, the vote was too late, and the signer began on the next slot's seals.
+
+**Fix.** After two sealed slots in a row have ended before their votes, it sends singles for eight, which leave as they are signed. Then it tries one batch.
+
+**Test.** `a_signer_whose_batches_leave_no_time_for_its_votes_sends_singles_and_later_batches_again`.
+
+**Cost.** Peers check singles where they had no votes to check. Each try that fails costs a slot.
