@@ -8,6 +8,7 @@ import json
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 import yaml
@@ -41,6 +42,8 @@ class JustifyingChain(Chain):
 
     def __init__(self):
         super().__init__()
+        # A signer that starts under 1.5 s before genesis rightly sits out the first epoch.
+        self.genesis_time += 3
         self.blocks = [it for it in self.blocks if it[1] != root("rival")]
 
     def value(self, slot, block):
@@ -64,7 +67,22 @@ class PoolingNode(BeaconNode):
 class Client(Node):
     def __init__(self, port, chain):
         super().__init__(port)
-        self.chain = chain
+        self.chain, self.put_off = chain, None
+
+    def judge(self, test, *args):
+        if self.put_off is None:
+            test(*args)
+        else:
+            self.put_off.append((test, args))
+
+    @contextmanager
+    def judging_afterwards(self):
+        """Checks hold Python's lock, and so would hold up both clients and the beacon node within their slot."""
+        self.put_off = []
+        yield
+        put_off, self.put_off = self.put_off, None
+        for test, args in put_off:
+            test(*args)
 
     def request(self, kind, **fields):
         fork = {"previous_version": ELECTRA, "current_version": FULU, "epoch": str(FORK_EPOCH)}
@@ -73,9 +91,9 @@ class Client(Node):
     def ask(self, validator, request, **headers):
         operation = DOCUMENT["paths"][SIGN]["post"]
         reply = self.post(SIGN.format(identifier=KEYS[validator]), request, headers={"Accept": "application/json"} | headers)
-        check(reply.json(), operation["responses"][str(reply.status_code)]["content"]["application/json"]["schema"])
+        self.judge(check, reply.json(), operation["responses"][str(reply.status_code)]["content"]["application/json"]["schema"])
         if reply.ok:
-            check(request, operation["requestBody"]["content"]["application/json"]["schema"])
+            self.judge(check, request, operation["requestBody"]["content"]["application/json"]["schema"])
         return reply
 
     def sign(self, validator, slot, kind, **fields):
@@ -84,8 +102,8 @@ class Client(Node):
         if not reply.ok:
             assert reply.status_code == 412, reply.text
             return reply.json()["message"].partition(":")[0]
-        message, domain = signable(request, *CONTAINERS)
-        self.verify(validator, reply, message, domain, FULU if slot // 2 >= FORK_EPOCH else ELECTRA, self.chain.genesis_root)
+        version = FULU if slot // 2 >= FORK_EPOCH else ELECTRA
+        self.judge(lambda: self.verify(validator, reply, *signable(request, *CONTAINERS), version, self.chain.genesis_root))
         return reply.json()["signature"]
 
     def verify(self, validator, reply, message, domain, version, genesis_root):
@@ -136,6 +154,8 @@ class Operator:
                 self.start()
                 self.after_restart = [self.client.propose(proposer, slot, rival) for rival in (0, 1)]
         self.chain.sleep_until(SLOTS + 0.4)
+        # Now, since from the next epoch on no key has a client.
+        self.last_metrics, self.last_log = self.metrics.get("/metrics").text, self.programs.log(self.name)
 
     def vote(self, slot):
         """It asks before the signer has a head, and for another one first."""
@@ -164,7 +184,8 @@ def story(tmp_path_factory):
             sealcast("network", "add-node", file, "--peer-id", peer, "--address", f"/ip4/127.0.0.1/udp/{port}", "--validators", validators)
         operators = {name: Operator(programs, name, chain, beacon_node) for name in VALIDATORS}
         try:
-            with ThreadPoolExecutor() as threads:
+            first, second = (it.client for it in operators.values())
+            with first.judging_afterwards(), second.judging_afterwards(), ThreadPoolExecutor() as threads:
                 list(threads.map(Operator.play, operators.values()))
         finally:
             for name in VALIDATORS:
@@ -207,8 +228,8 @@ def test_a_clients_copy_of_a_vote_breaks_no_batch_and_goes_to_the_beacon_node_on
 
 def test_a_key_that_no_client_uses_is_warned_of(operator):
     [left_out] = LEFT_OUT & set(operator.validators)
-    assert "sealcast_signer_keys_without_client 1\n" in operator.metrics.get("/metrics").text
-    warning = [line for line in operator.programs.log(operator.name).splitlines() if "no validator client uses these keys" in line][-1]
+    assert "sealcast_signer_keys_without_client 1\n" in operator.last_metrics
+    warning = [line for line in operator.last_log.splitlines() if "no validator client uses these keys" in line][-1]
     assert KEYS[left_out] in warning
 
 
