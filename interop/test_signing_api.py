@@ -162,15 +162,21 @@ class Operator:
         seats = {it: index for (at, index), some in self.chain.committees(slot // 2).items() if at == slot for it in some}
         # The signer votes before the late block, after which the node rightly names that one.
         voted_for = self.chain.head(slot + 0.1)[1] if slot == LATE else None
-        for validator in seats.keys() & set(self.validators) - LEFT_OUT:
+
+        def vote_of(validator):
             value = lambda head: {"attestation": self.chain.value(slot, head)}
             rival = self.client.sign(validator, slot, "ATTESTATION", **value(root("no such block")))
             head = voted_for or self.node.get("/eth/v1/validator/attestation_data", params={"slot": slot}).json()["data"]["beacon_block_root"]
             self.votes[slot, validator] = rival, signature = rival, self.client.sign(validator, slot, "ATTESTATION", **value(head))
             assert signature.startswith("0x"), signature
             single = {"committee_index": str(seats[validator]), "attester_index": str(validator), "signature": signature}
-            self.node.post("/eth/v2/beacon/pool/attestations", [single | {"data": value(head)["attestation"]}]).raise_for_status()
+            posted = self.node.post("/eth/v2/beacon/pool/attestations", [single | {"data": value(head)["attestation"]}])
+            assert posted.ok, (slot, self.chain.now(), posted.text)
             self.in_batch[slot, validator] = self.node.data(f"/sealcast/v1/votes/{slot}", id=validator)[0]["in_batch"]
+
+        # All at once, as a real client does. One after another, they need 25 round trips in what an empty slot leaves.
+        with ThreadPoolExecutor(len(self.validators)) as threads:
+            list(threads.map(vote_of, seats.keys() & set(self.validators) - LEFT_OUT))
 
 
 @pytest.fixture(scope="module")
