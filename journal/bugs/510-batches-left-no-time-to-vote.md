@@ -11,3 +11,8 @@
 **Test.** `a_signer_whose_batches_leave_no_time_for_its_votes_sends_singles_and_later_batches_again`.
 
 **Cost.** Peers check singles where they had no votes to check. Each try that fails costs a slot.
+
+**What it gained.** In that network, over 17 slots and two seeds, signers missed 63 and 68 slots where they had missed 130 and 131, and a node ended a slot with 12% and 23% more votes (measured).
+So it only narrows the bug. Those nodes had a fifth of the CPU that the promises ask for, and the largest signers could not finish their singles either.
+
+**What is left.** Where the whole network collapses, as in the scorecard's `day-2s/short`, the checker takes half of what the node gets. The signer goes ahead of it only if it may raise its priority, as under the systemd units. The simulator gives it none.
