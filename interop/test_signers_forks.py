@@ -2,7 +2,6 @@
 
 import pytest
 from eth_consensus_specs.utils import bls
-
 from faulty_beacon_nodes import SECONDS, Rig
 from made_up_chain import FULU, root
 from network import free_ports
