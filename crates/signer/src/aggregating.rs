@@ -1,6 +1,8 @@
 //! An aggregator's signatures on a beacon chain, which takes a committee's votes only from members chosen by lot.
 //!
 //! Neither a selection proof nor an aggregate can be slashed, so the record is not involved, except to repeat its votes.
+//! But beacon nodes call an aggregator live, and a sign of life that the record lacks is taken for another signer's. So a
+//! key aggregates only in a slot in which it has voted.
 
 use std::cmp::Reverse;
 
@@ -14,7 +16,7 @@ use types::{
 };
 
 use crate::plan::{Plan, Voter, bits_of};
-use crate::record::Row;
+use crate::record::{KeySet, Row};
 use crate::{Bls, Duty, Scheme, Signer, Statement, Step};
 
 /// An aggregate of one committee and value.
@@ -103,6 +105,14 @@ impl Seating {
         Self(members)
     }
 
+    fn unplanned(voters: impl Iterator<Item = Voter>) -> Self {
+        let mut members = Vec::from_iter(
+            voters.filter(|it| it.duty.is_sound()).map(|voter| Member { voter, is_batched: true }),
+        );
+        members.sort_by_key(|it| it.voter.duty.committee);
+        Self(members)
+    }
+
     fn committees(&self) -> impl Iterator<Item = u32> {
         self.0
             .chunk_by(|a, b| a.voter.duty.committee == b.voter.duty.committee)
@@ -161,7 +171,30 @@ impl Signer {
     }
 
     fn seating(&self, slot: Slot, now: Option<&[Duty]>) -> Option<Seating> {
-        Some(Seating::new(self.plans.get(&slot)?, now))
+        let mut seating = match self.plans.get(&slot) {
+            Some(plan) => Seating::new(plan, now),
+            None => Seating::unplanned(
+                now?.iter().filter_map(|&duty| Some(Voter { duty, key: self.keyring.id(duty.validator)? })),
+            ),
+        };
+        let voted = KeySet::from_iter(self.record.votes(slot).flat_map(|(_, keys)| keys));
+        seating.0.retain(|it| voted.contains(it.voter.key));
+        Some(seating)
+    }
+
+    /// Aggregates of the votes that an earlier life cast in a slot which had ended when this one began.
+    pub(crate) fn aggregates_left_behind(
+        &mut self,
+        slot: Slot,
+        now: &[Duty],
+    ) -> Vec<SignedAggregateAndProof> {
+        if self.plans.contains_key(&slot) || slot >= self.horizon.first_slot() {
+            return Vec::new();
+        }
+        let committees =
+            Vec::from_iter(self.aggregating(slot, Some(now)).into_iter().map(|(committee, _)| committee));
+        let sums = self.own_sums(slot, now, &committees, &[]);
+        self.sign_aggregates(slot, Some(now), sums)
     }
 
     /// Our validators that had a duty in the slot when it was planned.

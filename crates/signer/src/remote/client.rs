@@ -397,6 +397,11 @@ impl Client {
         Ok(self.get::<Beacon>("/sealcast/v1/beacon").await?.map(|beacon| beacon.forks))
     }
 
+    /// False while it has only its network file's.
+    pub(super) async fn knows_forks(&self) -> Result<bool> {
+        Ok(self.get::<serde::de::IgnoredAny>("/eth/v1/config/fork_schedule").await?.is_some())
+    }
+
     /// Those that a block could hold.
     pub(super) async fn aggregates(&self, slot: Slot) -> Result<Option<Vec<CommitteeAggregate>>> {
         self.get(&format!("/sealcast/v1/aggregates/{slot}?for_blocks=true")).await

@@ -30,7 +30,7 @@ use super::metrics::Metrics;
 use super::status::Status;
 use super::witness::{TIME_KEEPS, Witness};
 use crate::service::Mailbox;
-use crate::{Aggregator, Clock, Progress, credentials};
+use crate::{Aggregator, Clock, Progress, Reached, credentials};
 
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 /// How soon to ask again for what a node does not have yet, or to offer again what it could not take yet.
@@ -204,6 +204,9 @@ impl Follower {
             };
             if let Some(status) = self.node.status().await?.filter(is_credible) {
                 self.witness().note(&status, asked.at);
+                if self.spec.feed == FeedKind::Beacon {
+                    self.carry_time_on(&status, asked);
+                }
                 let progress =
                     Progress { slot: Some(status.slot), unsure_by: status.unsure_by, source: None };
                 let progress = progress.within(&self.spec, status.bounds.as_ref());
@@ -233,6 +236,19 @@ impl Follower {
         }
     }
 
+    /// A node whose beacon nodes are down carries their last word on the time forward, unless it restarts. Then we do.
+    fn carry_time_on(&self, status: &Status, asked: Question) {
+        let (way, now) = (&self.gateways[self.rank], (self.monotonic)());
+        let mut last = way.last_time.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
+        if let Some(bounds) = &status.bounds {
+            *last =
+                Some([Reached { time: bounds.start, by: now }, Reached { time: bounds.end, by: asked.at }]);
+        } else if let Some([earliest, latest]) = last.map(|ends| ends.map(|it| it.at(now))) {
+            let progress = Progress { slot: self.spec.slot_at(latest), ..Progress::default() };
+            self.hear(progress.within(&self.spec, Some(&(earliest..latest))), None, asked);
+        }
+    }
+
     fn hear(&self, progress: Progress, head: Option<AttestationData>, asked: Question) {
         self.knowledge.hear(progress, head, asked, || self.current_slot().unwrap_or_default());
     }
@@ -243,14 +259,18 @@ impl Follower {
         if let Some((way, later)) = self.gateway().ahead_of(&own).await
             && let Ok(true) = timeout(self.spec.slot_duration() / 4, self.has_duties_for(way, &later)).await
         {
-            return Ok(Some(self.take_head(way, later)));
+            return Ok(Some(self.take_head(way, later).await));
         }
         let way = &self.gateways[self.rank];
-        Ok(self.has_duties_for(way, &own).await.then(|| self.take_head(way, own)))
+        Ok(OptionFuture::from(self.has_duties_for(way, &own).await.then(|| self.take_head(way, own))).await)
     }
 
     /// A vote counts only on the chain of the node that gave its head, and so under that node's forks.
-    fn take_head(&self, way: &Way, head: Head) -> AttestationData {
+    async fn take_head(&self, way: &Way, head: Head) -> AttestationData {
+        // A fork begins with an epoch, and the node may have settled on it only with this head.
+        if self.spec.feed == FeedKind::Beacon && head.value.slot.0.is_multiple_of(self.spec.slots_per_epoch) {
+            _ = timeout(self.spec.slot_duration() / LAST_CALL_DIVISOR, way.read_forks()).await;
+        }
         if !self.knowledge.has_head(head.value.slot) {
             way.lend_forks(&self.spec);
         }

@@ -19,7 +19,7 @@ use types::{
 };
 
 use super::client::{AGGREGATES, Client, Head, SINGLES, SUBSCRIPTIONS};
-use crate::{Clock, CommitteeAggregate, Duty, Gateway, Subscription};
+use crate::{Clock, CommitteeAggregate, Duty, Gateway, Reached, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
 const WATCH_DIVISOR: u32 = 8;
@@ -40,6 +40,8 @@ pub(super) struct Way {
     /// Whether another node was ahead of the last head that it gave.
     is_outrun: AtomicBool,
     forks: OnceLock<Forks>,
+    /// The last bounds on the time that it gave.
+    pub last_time: Mutex<Option<[Reached; 2]>>,
     /// Whether it has fallen far behind a node that is still under another fork. A rare block does not bring it back.
     is_left: AtomicBool,
     /// The blocks that it has been asked about and their parents, the latest last.
@@ -54,6 +56,7 @@ impl Way {
             distance: UNKNOWN.into(),
             is_outrun: false.into(),
             forks: OnceLock::new(),
+            last_time: Mutex::default(),
             is_left: false.into(),
             parents: Mutex::default(),
         }
@@ -134,7 +137,11 @@ impl<'a> Gateways<'a> {
             if way.has_chain.swap(has_chain, Relaxed) && !has_chain {
                 warn!(node = %way.node.url, "this node has no usable beacon node or feed, or is slow; its log says why");
             }
-            if has_chain && self.spec.feed == FeedKind::Beacon {
+            // Clients' blocks are signed while the chain is away, too.
+            let knows_forks = async {
+                has_chain || matches!(timeout(patience, way.node.knows_forks()).await, Ok(Ok(true)))
+            };
+            if self.spec.feed == FeedKind::Beacon && knows_forks.await {
                 _ = timeout(patience, way.read_forks()).await;
                 self.leave_if_on_a_dead_fork(
                     self.spec.epoch_of(self.spec.slot_at(clock()).unwrap_or_default()),

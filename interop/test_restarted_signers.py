@@ -1,0 +1,63 @@
+"""What a signer does beside a beacon chain just after its start, or its node's."""
+
+import pytest
+from faulty_beacon_nodes import EPOCH, KEYS, SECONDS, Rig, refuse
+from made_up_chain import ELECTRA, FULU, root
+from network import Node, free_ports, wait_for
+
+
+@pytest.fixture
+def rig(tmp_path):
+    with Rig(tmp_path, free_ports(5)) as rig:
+        yield rig
+
+
+def restart(rig, name, at=0):
+    rig.started[name].kill()
+    rig.started[name].wait()
+    rig.until(at)
+    rig.start(name, *rig.started[name].args)
+
+
+def test_512_a_key_that_sits_out_an_epoch_gives_no_sign_of_life_by_aggregating(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.network(only, "ab")
+    rig.node(only, keys=",".join(map(str, range(0, 32, 2))))
+    rig.until(4.1)
+    rig.node(only, name="b", keys=",".join(map(str, range(1, 32, 2))))
+    rig.until(7)
+    wait_for("its votes", lambda: any(int(it["attester_index"]) % 2 for it in only.singles))
+    aggregators = {(it["aggregate"]["data"]["slot"], it["aggregator_index"]) for it in only.aggregates}
+    assert aggregators and aggregators <= {(it["data"]["slot"], it["attester_index"]) for it in only.singles}
+
+
+def test_513_votes_that_only_aggregators_publish_outlast_a_crash(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: "aggregate_and_proofs" in path and refuse(503)
+    node = rig.node(only, more=["--batches", "--no-hand-over"])
+    rig.until(5)
+    wait_for("the votes", lambda: "0xff01" in node.get("/sealcast/v1/aggregates/5").text)
+    restart(rig, "a", at=6.1)
+    only.fault = lambda *_: None
+    wait_for("their aggregate", lambda: ("5", "0xff01") in [(it["aggregate"]["data"]["slot"], it["aggregate"]["aggregation_bits"]) for it in only.aggregates])
+
+
+@pytest.mark.parametrize("restarted", ["a", "signer"])
+def test_514_a_remote_signer_signs_blocks_though_it_or_its_node_restarts_while_the_beacon_node_is_down(rig, restarted):
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    rig.genesis -= 2 * EPOCH * SECONDS
+    rig.network(only)
+    only.forks = {"FULU_FORK_EPOCH": 1, "FULU_FORK_VERSION": FULU}
+    rig.signer(rig.node(only, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+
+    def signs(slot):
+        fork = {"genesis_validators_root": root(), "fork": {"epoch": "1", "previous_version": ELECTRA, "current_version": FULU}}
+        header = {"slot": str(slot), "proposer_index": "0", "parent_root": root(), "state_root": root(), "body_root": root()}
+        return api.post(f"/api/v1/eth2/sign/{KEYS[0]}", {"type": "BLOCK_V2", "fork_info": fork, "beacon_block": {"block_header": header}}).ok
+
+    wait_for("a block", lambda: signs(int(rig.now())))
+    only.fault = lambda *_: refuse(503)
+    restart(rig, restarted)
+    rig.until(rig.now() + 2)
+    wait_for("a later block", lambda: signs(int(rig.now())))
+    assert not signs(int(rig.now()) + 20)
