@@ -8,7 +8,7 @@
 
 **Fix.** A request shares only a question that left after it arrived. So the wait can be long, and is two thirds of a slot. Requests that have waited in vain together are refused together, and votes that the record has wait in a lane of their own.
 
-**Tests.** `what_a_node_has_only_just_learnt_of_the_time_counts` and `a_node_that_takes_over_a_quarter_of_a_slot_is_not_taken_for_silent`, which were the expected failures.
+**Tests.** `what_a_node_has_only_just_learnt_of_the_time_counts` and `a_node_that_takes_over_a_quarter_of_a_slot_is_not_taken_for_silent`, which were the expected failures. In the second the node answers after 0.56 of a slot, as it did then.
 
 **Cost.** A client that asks for one new signature after another pays a round trip for each. If all nodes hang, a refusal takes two thirds of a slot.
 

@@ -14,4 +14,9 @@ If the note is over a minute ahead, the export is refused. At first it was not, 
 
 **Cost.** A vouch takes up to 2 s longer, and up to 16 inquiries of the roster.
 
-**Still open.** A node that cannot tell within those 2 s does not stop a vouch, as the test `known_issue_506_` shows. Nor does anything correct a slow clock in an export if the signer has not run since the boot.
+**What failed.** A node that has restarted has only the names of those who voted through it, so an old record is still vouched for (measured). We had such a name refuse the vouch too.
+That refused a true one (measured), since a key is also named when an old vote of its is sent again, or one with a false signature. Nothing overrides a refusal, so it was undone.
+
+**Still open.** A node that cannot tell within those 2 s does not stop a vouch, as the test `known_issue_506_` shows. To ask peers for the votes that they counted would narrow that, and needs a new question on the wire.
+Nothing closes it. A current disk, and an old one whose later votes no living node has seen, look the same, and a vouch exists to let the first vote.
+Nor does anything correct a slow clock in an export if the signer has not run since the boot.

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
+use std::time::Duration;
 
 use node::signing::{Observer, Statement, Step};
 use node::{Clock, Hooks};
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
@@ -13,7 +15,7 @@ use types::{AttestationData, Slot, ValidatorIndex};
 
 use crate::keymanager::{stored, with_keystores};
 use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell_epochs};
-use crate::support::{http, refuses, sealcast, wait_for};
+use crate::support::{http, refuses, sealcast, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
 /// The first key of the node's own signer, and of the remote one.
@@ -211,7 +213,7 @@ fn a_restart_needs_no_peer_and_goes_by_their_time_though_the_clock_is_put_back_a
     let remote = &keystores(&mut net);
     start_the_peer(&mut net);
     Life { net: &net, votes, remote, head: 0, slots_behind: 0 }.votes_in(SLOTS_BEHIND as usize - 1);
-    net.stop(1, rustix::process::Signal::KILL);
+    net.stop(1, Signal::KILL);
     fs::create_dir(net.path("node-1")).unwrap();
     fs::copy(net.path("node-0/known-time"), net.path("node-1/known-time")).unwrap();
     Life { net: &net, votes, remote, head: 1, slots_behind: SLOTS_BEHIND }.votes_in(1);
@@ -261,4 +263,23 @@ fn a_lone_node_still_votes_after_a_restart_with_a_new_peer_that_is_absent() {
     net.network.save(&net.configs[0].network).unwrap();
     Life { net: &net, votes, remote, head: 0, slots_behind: 0 }.votes_in(1);
     votes.assert_one_a_slot();
+}
+
+#[test]
+fn the_operators_word_frees_signers_that_one_slow_peer_holds_back_and_the_remote_one_notes_it() {
+    let (mut net, votes) = (network(), &Votes::default());
+    let remote = &keystores(&mut net);
+    start_the_peer(&mut net);
+    let ahead = || unix_time() + 60 * net.network.spec.slot_duration();
+    let confirmed = Once::new();
+    run(&Life { net: &net, votes, remote, head: 0, slots_behind: -60 }, |_| {
+        if net.metric(0, "sealcast_votes_not_signed_total{reason=\"ahead_of_peers\"}") > Some(0.0) {
+            confirmed.call_once(|| assert!(KEYS.iter().all(|key| votes.of(*key).is_empty())));
+            node::known_time::confirm(&net.path("node-0"), ahead()).unwrap();
+        }
+        let is_noted =
+            node::known_time::noted(&net.path("remote-0")) > Some(ahead() - Duration::from_secs(30));
+        is_noted && KEYS.iter().all(|key| !votes.of(*key).is_empty())
+    });
+    assert!(confirmed.is_completed());
 }

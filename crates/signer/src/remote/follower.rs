@@ -240,7 +240,8 @@ impl Follower {
     fn carry_time_on(&self, status: &Status, asked: Question) {
         let (way, now) = (&self.gateways[self.rank], (self.monotonic)());
         let mut last = way.last_time.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
-        if let Some(bounds) = &status.bounds {
+        // A beacon node that only gives errors sets an upper bound, and shows no slot to have begun.
+        if let Some(bounds) = status.bounds.as_ref().filter(|_| status.slot > Slot(0)) {
             *last =
                 Some([Reached { time: bounds.start, by: now }, Reached { time: bounds.end, by: asked.at }]);
         } else if let Some([earliest, latest]) = last.map(|ends| ends.map(|it| it.at(now))) {

@@ -195,3 +195,13 @@ fn keys_that_leave_a_lone_machine_whose_clock_is_ahead_seal_no_slot_twice() {
     });
     assert_eq!(seals, [false, false, true]);
 }
+
+#[test]
+fn the_removal_of_a_key_that_the_signer_lacks_is_no_change() {
+    let rig = Rig::new();
+    let mut signer = rig.start_in(Slot(8), 0);
+    for (key, is_a_change) in [(999, false), (0, true)] {
+        signer.remove_keys(&[Key::from(SecretKey::interop(key)).name()]).unwrap();
+        assert_eq!(signer.keys_changed, is_a_change);
+    }
+}
