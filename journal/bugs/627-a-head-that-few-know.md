@@ -1,11 +1,31 @@
-# 627. Votes for a head that few nodes know miss the others that know it
+# 627. Votes for a head that few nodes know missed the others that know it
 
-**Open.** Found by a model that checked a record of clients' requests.
+**Fixed, but for a stranger's votes.** Found by a model that checked a record of clients' requests.
 
-**How it shows.** With no fault, the chain told four roster nodes of 48, and three builders, of a second head. Six singles for it got a 200. At the deadline 24 of 42 readings lacked some, and 13 still did at the slot's end (measured).
+**How it showed.** With no fault, the chain told four roster nodes of 48, and three builders, of a second head. Six singles for it got a 200. At the deadline 24 of 42 readings lacked some, and 13 still did at the slot's end (measured).
+It was wider than that: with half of 96 nodes knowing the head, a sixth of their deadlines missed (simulated).
 
-**Cause.** A merger cannot check a vote for a value that it does not know, so it keeps it and passes nothing on. A node that knows the value learns of the votes only if a random digest goes to one that holds them.
+**Cause.** A merger cannot check a vote for a value that it does not know, so it kept it and passed nothing on. A node that knew the value learnt of the votes only if a random digest went to one that held them.
 
-**To try.** A merger that keeps such a vote could tell its column and followers who holds it, so that those who know the value ask there.
+**Fix.** Rule 12. Such a merger says who holds the votes, to all whom it would have sent them. Whoever knows the value asks there. No unchecked vote travels, and a referral is an extension, which older nodes pass over.
 
-**Test.** `known_issue_627_votes_for_a_head_that_few_know_reach_all_who_know_it`.
+**Tests.** Six in `crates/protocol/tests/safety/forks.rs`, of which five fail without the rule, and one floods nodes with false referrals.
+
+**Gain and cost** (simulated: 96 whole cores, 0.3% loss, four seeds). A block reaches some nodes at one-third slot, and the others evenly over a time. The scorecard cannot show this, since its nodes know every head.
+
+| first to know | the others know within | misses | kB a node |
+| --- | --- | --- | --- |
+| a half | 0.3 s | 0 → 0 | 17.5 → 18.1 |
+| a half | never | 123 → 0 | 43 → 50 |
+| a quarter | 3 s | 60 → 0 | 33 → 41 |
+| a tenth | 3 s | 107 → 1 | 24 → 31 |
+| a tenth | never | 104 → 0 | 19 → 24 |
+| a thirtieth | 3 s | 104 → 0 | 19 → 23 |
+
+The one miss was not traced. Where all nodes know every head, the rule sends nothing.
+
+**What failed.** At first a follower followed every merger that it was referred to, and one hostile merger made a node send 118 kB in place of 8. Now only its own supplier can move it, four times at most, and that is 28 kB.
+A merger that waited a round for the block made a builder's late votes miss.
+
+**What is left.** Anyone could make up a stranger's votes, and each referral goes to every node, so there is none for them. They reach only those of 16 gatherers that know the head: `known_issue_627_a_strangers_votes_on_a_small_fork_arrive_in_time`.
+Guests cannot exchange votes for a head that no roster node knows.

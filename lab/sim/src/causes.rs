@@ -68,7 +68,7 @@ pub(super) enum Cause {
     ExactAsks,
     /// 11: complaints, and a go-between's notices and requests
     Bridging,
-    /// 4: offers of votes
+    /// 4, 12: offers of votes, and referrals
     Offers,
     /// 6: digests and their replies
     Digests,
@@ -148,7 +148,7 @@ impl Causes {
             Item::Want(want) if want.kind.is_link() => Cause::Bridging,
             Item::Want(_) => Cause::Asks,
             Item::Unreached(_) | Item::Between(_) => Cause::Bridging,
-            Item::Offer(_) => Cause::Offers,
+            Item::Offer(_) | Item::Referral(..) => Cause::Offers,
             Item::Digest(..) => Cause::Digests,
             Item::Got(..) => Cause::Receipts,
             Item::Probe(_) if row(from) == row(to) => Cause::RowProbes,

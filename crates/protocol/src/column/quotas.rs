@@ -66,6 +66,10 @@ pub(crate) const PROOFS_PER_DUTY: usize = 4;
 /// Offers and memberships from one peer for one duty.
 pub(crate) const NOTES_PER_DUTY: usize = 32;
 
+/// Values of one duty that we do not know and refer others for, and the holders that we name or are referred to.
+pub(crate) const UNKNOWN_VALUES_PER_DUTY: usize = 8;
+pub(crate) const HOLDERS_PER_DUTY: usize = 128;
+
 /// Complaints of unreached nodes that are tested in one slot: from one peer, and in all, beyond each peer's first.
 pub(crate) const COMPLAINTS_PER_PEER: usize = 4;
 pub(crate) const COMPLAINTS_PER_SLOT: usize = 48;

@@ -19,11 +19,11 @@ fn assert_each_forward_adds_a_vote(world: &World, node: usize) {
     assert!(!earlier.is_empty());
 }
 
-/// With one merger in a row, nobody else can speak for that row.
-#[test]
-#[should_panic(expected = "a forward adds no vote to those of an earlier life")]
-fn known_issue_624_a_restarted_merger_pushes_no_part_of_its_earlier_cell() {
-    for (mergers, millis) in [1, 2].into_iter().flat_map(|it| [600, 1000, 1300].map(|millis| (it, millis))) {
+/// A merger restarts after its first cell, and one more vote of its row comes. Gives the network at the deadline, and that
+/// merger. With one merger in a row, nobody else can speak for that row.
+fn restarts_of_a_merger() -> impl Iterator<Item = (World, usize)> {
+    let cases = [1, 2].into_iter().flat_map(|it| [600, 1000, 1300].map(|millis| (it, millis)));
+    cases.map(|(mergers, millis)| {
         let shape = Shape { row_size: 4, mergers };
         let mut world = World::new(Plan { nodes: 12, shape, delay: 40 * MS, ..Plan::default() });
         let (slot, view) = (world.slot(1), world.view(world.slot(1)));
@@ -41,9 +41,24 @@ fn known_issue_624_a_restarted_merger_pushes_no_part_of_its_earlier_cell() {
         }
         world.submit(last, world.keys.original(&view, 0, &value, straggler), true);
         world.run_until(world.at(1, 2666));
+        (world, merger)
+    })
+}
+
+#[test]
+fn a_restarted_mergers_row_is_delivered() {
+    for (case, (mut world, merger)) in restarts_of_a_merger().enumerate() {
+        let view = world.view(world.slot(1));
         for at in (0..12).filter(|at| *at != merger) {
-            assert_eq!(world.held(at, slot, 0), view.committees[0].all(), "node {at}, {mergers}, {millis}");
+            assert_eq!(world.held(at, view.slot, 0), view.committees[0].all(), "node {at}, case {case}");
         }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a forward adds no vote to those of an earlier life")]
+fn known_issue_624_a_restarted_merger_pushes_no_part_of_its_earlier_cell() {
+    for (mut world, merger) in restarts_of_a_merger() {
         world.run_until(world.at(2, 0));
         assert_each_forward_adds_a_vote(&world, merger);
     }

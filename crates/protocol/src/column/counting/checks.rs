@@ -445,6 +445,9 @@ impl<P: Point> SlotState<P> {
         let home = scene.committee(committee).common_home(&message.seats);
         if message.form != Form::Merge {
             self.witness.note(message);
+            if matches!(route, Route::Answer | Route::Column) {
+                duty.lones.watch(message, (io.now + times.round()).max(times.first_round));
+            }
         }
         if route == Route::Column && (!is_late || scene.minds_late) {
             duty.poured(gained.len(), scene, io.now);

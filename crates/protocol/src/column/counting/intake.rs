@@ -11,6 +11,7 @@ use crate::column::io::Io;
 use crate::column::outbox::Turn;
 use crate::column::quotas::{COMMITTEES_OF_SEATS, MERGES_PER_DUTY, NOTES_PER_DUTY, quota};
 use crate::column::repair::digests::Likeness;
+use crate::column::repair::referrals::Learnt;
 use crate::column::repair::requests::Ask;
 use crate::column::state::{Parked, SlotState};
 use crate::column::times::{SKEW, SLACK, TICK};
@@ -39,6 +40,9 @@ impl<P: Point> SlotState<P> {
                 let Some(value) = self.values.iter().find(|value| value.name() == subject.value).cloned()
                 else {
                     self.unchecked.note(peer, subject, &self.scene, io);
+                    let learnt = if delivery.is_wave() { Learnt::FromTheColumn } else { Learnt::AtFirstHand };
+                    self.referrals.note(peer, subject, learnt, &self.scene, io.now);
+                    self.referrals.note_sender(peer, subject, &self.scene);
                     return self.park(Source::Peer(peer), Parked::Item(peer, item));
                 };
                 let Subject { committee, seats, .. } = subject.clone();
@@ -60,6 +64,22 @@ impl<P: Point> SlotState<P> {
                 duty.offered(peer, seats, &self.scene, io);
                 duty.echo(peer, subject, &self.scene, io);
                 self.confirm(peer, committee, seats, io);
+                Ok(())
+            }
+            Item::Referral(ref subject @ Subject { committee, value, ref seats }, node) => {
+                self.screen(committee, seats, &Form::Merge)?;
+                self.scene.place.merger_for(peer, committee).ok_or(Refusal::OutOfTurn)?;
+                if self.values.iter().all(|known| known.name() != value) {
+                    self.referrals.note(
+                        Peer::Node(node),
+                        subject,
+                        Learnt::FromTheColumn,
+                        &self.scene,
+                        io.now,
+                    );
+                    return self.park(Source::Peer(peer), Parked::Item(peer, item));
+                }
+                self.duties[usize::from(committee)].refer(peer, node, seats, &self.scene, io);
                 Ok(())
             }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
@@ -114,6 +134,9 @@ impl<P: Point> SlotState<P> {
             return Ok(());
         }
         if self.digests.awaits(peer, salt) {
+            for (at, duty) in self.duties.iter_mut().enumerate() {
+                duty.compare_lones(salt, marks.get(at), &self.scene, io);
+            }
             let ours = self.duties.iter().map(|duty| duty.holding.history(true).now());
             self.richest.note(salt, &marks, ours, &self.scene, io.now);
             let is_other = |(duty, mark): (&Duty<P>, &Mark)| {
@@ -193,7 +216,7 @@ impl<P: Point> SlotState<P> {
         if message.form != Form::Merge {
             return Ok(match delivery {
                 _ if is_asked_for => Route::Answer,
-                Delivery::Wave | Delivery::LateWave | Delivery::LastWave if is_in_column => Route::Column,
+                _ if delivery.is_wave() && is_in_column => Route::Column,
                 _ => Route::Carried(now),
             });
         }
@@ -378,6 +401,9 @@ impl<P: Point> SlotState<P> {
         } else if want.kind == WantKind::Cells {
             duty.takeover.add_asker(peer);
         } else if want.kind == WantKind::Only {
+            if let Peer::Node(asker) = peer {
+                self.referrals.name_asker(asker, &want, scene, io);
+            }
             // The proof that our keys are shared may be on the other side of a split.
             let earliest = if duty.links.is_any() || scene.times.is_mending {
                 scene.times.third
@@ -490,6 +516,7 @@ impl<P: Point> SlotState<P> {
         if self.values.iter().any(|known| known.name() == value.name()) {
             return;
         }
+        self.referrals.forget(&value.name());
         self.values.push(value);
         let mut parked = std::mem::take(&mut self.parked);
         while let Some((_, entry)) = parked.pop() {

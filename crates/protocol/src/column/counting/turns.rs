@@ -112,6 +112,7 @@ impl<P: Point> SlotState<P> {
                 if !is_home
                     && came_at > scene.times.owed_until
                     && !duty.requests.covers_rest(peer, &message.seats)
+                    && (place.row_of(peer).is_some() || message.seats.is_disjoint(&duty.referred.seats))
                     && !is_witness(message.committee, home, scene, io) =>
             {
                 return scene.times.deadline;

@@ -43,6 +43,12 @@ struct Gatherer {
     was_sent: bool,
 }
 
+impl Gatherer {
+    fn new(node: NodeId, tries: u8, due: Time) -> Self {
+        Gatherer { node, tries, due, was_silent: false, has_acked: false, was_sent: false }
+    }
+}
+
 #[derive(Debug)]
 struct Parcel {
     message: Arc<Message>,
@@ -240,6 +246,16 @@ impl Carrier {
             && self.parcels.iter().any(|it| it.is_adrift);
         self.is_stale |= is_needed;
         is_needed
+    }
+
+    /// Rule 12: this node can check those of these votes that no sum has shown.
+    pub(crate) fn give_to(&mut self, node: NodeId, seats: &Seats, now: Time) {
+        let seats = seats.intersection(&self.unshown);
+        for parcel in self.parcels.iter_mut().filter(|it| !it.message.seats.is_disjoint(&seats)) {
+            if parcel.gatherers.len() < 4 * WITNESSES && parcel.gatherers.iter().all(|it| it.node != node) {
+                parcel.gatherers.push(Gatherer::new(node, 0, now));
+            }
+        }
     }
 
     /// Peers have fallen silent or turned up.
@@ -464,14 +480,8 @@ impl Parcel {
         let near = place.mergers(place.row, committee).filter(|_| is_stranded);
         for node in place.mergers(self.home, committee).chain(picked).chain(near) {
             // Witnesses stand in for each other, so each is tried less.
-            let fresh = Gatherer {
-                node,
-                tries: if self.gatherers.len() < WITNESSES / 2 { 0 } else { TRIES - 1 },
-                due: io.now,
-                was_silent: false,
-                has_acked: false,
-                was_sent: false,
-            };
+            let tries = if self.gatherers.len() < WITNESSES / 2 { 0 } else { TRIES - 1 };
+            let fresh = Gatherer::new(node, tries, io.now);
             match self.gatherers.iter_mut().find(|it| it.node == node) {
                 Some(old) if old.was_silent && !io.peers.is_silent(node) => *old = fresh,
                 Some(_) => {}

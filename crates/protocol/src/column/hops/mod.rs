@@ -4,6 +4,7 @@
 pub(super) mod carrier;
 pub(super) mod cells;
 pub(super) mod forwards;
+pub(super) mod lone;
 pub(super) mod merging;
 pub(super) mod repeats;
 pub(super) mod waves;

@@ -314,7 +314,7 @@ impl<P: Point> Duty<P> {
         io.pick(column.into_iter(), committee, (count, 2), scene)
     }
 
-    fn visit(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &Io<P>) {
+    pub(crate) fn visit(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &Io<P>) {
         if kind == WantKind::Follow {
             self.walk.supplier = Some(node);
         }

@@ -172,6 +172,14 @@ impl Server {
         self.by_committee.contains_key(&committee)
     }
 
+    pub(crate) fn followers(&self, committee: CommitteeIndex) -> impl Iterator<Item = Peer> + '_ {
+        let follows = move |peer: &Peer| {
+            let rest = self.askers[peer].duties[&committee].rest.as_ref();
+            rest.is_some_and(|want| want.kind == WantKind::Follow)
+        };
+        self.by_committee.get(&committee).into_iter().flatten().copied().filter(follows)
+    }
+
     pub(crate) fn is_due(&self) -> bool {
         !self.due.is_empty()
     }

@@ -1,0 +1,59 @@
+//! Rule 2: originals that came in an answer or a wave. As a rule everyone is sent those, so they are not carried.
+//!
+//! But their sender may have given them to us alone. Digests show that, and they then go to their gatherers.
+
+use std::sync::Arc;
+
+use crate::column::duty::Duty;
+use crate::column::io::Io;
+use crate::column::outbox::Turn;
+use crate::column::place::WITNESSES;
+use crate::column::scene::Scene;
+use crate::wire::{Delivery, Mark};
+use crate::{Message, Point, Time};
+
+/// So many more replies must hold fewer votes than we do than not. One is as a rule from a node that is behind.
+const MAJORITY: i8 = 2;
+
+#[derive(Debug)]
+struct Lone {
+    original: Arc<Message>,
+    /// From when on others should have it too.
+    spread_at: Time,
+    /// How many more replies have held fewer votes than not, since then.
+    lacking: i8,
+}
+
+/// One duty's such originals, until digests have shown whether others have them.
+#[derive(Debug, Default)]
+pub(crate) struct Lones(Vec<Lone>);
+
+impl Lones {
+    pub(crate) fn watch(&mut self, original: &Arc<Message>, spread_at: Time) {
+        self.0.push(Lone { original: original.clone(), spread_at, lacking: 0 });
+    }
+}
+
+impl<P: Point> Duty<P> {
+    /// A peer has replied to our digest with this mark, or with none because it holds what we do.
+    pub(crate) fn compare_lones(&mut self, salt: u16, mark: Option<&Mark>, scene: &Scene, io: &mut Io<P>) {
+        let (place, ours) = (&scene.place, self.holding.history_for(salt).now());
+        // After a fault all sets differ, and requests show who holds what.
+        let is_lesser = !scene.times.is_mending && mark.is_some_and(|it| usize::from(it.count) < ours.len());
+        let now = io.now;
+        let is_settled = |it: &mut Lone| {
+            if it.spread_at <= now && it.original.seats.is_subset(ours) {
+                it.lacking += if is_lesser { 1 } else { -1 };
+            }
+            it.lacking.abs() >= MAJORITY
+        };
+        for Lone { original, .. } in self.lones.0.extract_if(.., is_settled).filter(|it| it.lacking > 0) {
+            let Some(home) = scene.committee(self.committee).common_home(&original.seats) else { continue };
+            let others = place.gatherers(home, self.committee).filter(|it| !place.is_me(*it));
+            let to = Vec::from_iter(others.filter(|it| !io.peers.is_silent(*it)).take(WITNESSES / 2));
+            let is_late = original.seats.is_disjoint(self.holding.owed());
+            let delivery = if is_late { Delivery::Late } else { Delivery::Urgent };
+            self.forwards.push(&original, &to, (delivery, Turn::Repair), io);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+# 628. A single or batch that was given to one node went no further
+
+**Fixed.** Found by a model that gave whole cores one valid vote, once, under each mark that a frame allows. It is the plain part of [bug 61](61-attackers-honest-validators.md).
+
+**How it showed.** A vote that came unmarked or late was everywhere in time, whoever took it. But if a builder's supplier sent it as an *answer*, no other node ever had it. If a merger sent another row's as a *wave* to one merger, 52 to 67 of 73 nodes lacked it at the deadline (simulated).
+An honest sender that dies between two frames leaves the same state.
+
+**Cause.** Answers and waves go to everyone, so their receivers did not carry them. The holder's digests did differ, but the replies showed a set that it had held before, which raises no doubt.
+
+**Fix.** Rule 2. A node watches each original that it counts from an answer or a wave. If two more digests hold fewer votes than not, it sends that original to four gatherers. The rule goes by replies and not by a timer, so a silent network does not set it off.
+
+**Tests.** `crates/protocol/tests/safety/once.rs`. Those for answers and waves fail without the rule.
+
+**What is left.** A sum of several votes cannot be pushed by a follower or a builder. If its sender dies and it overlaps the other mergers' sums, nobody cuts it: `sim --random 7100339 --size small` loses one late vote so. Hostile batches that overlap are still bug 61.
