@@ -1,6 +1,6 @@
 # 347. A builder that was wrongly taken for a bridge missed its own totals
 
-**Open.** Two fixes were built. Each caused misses elsewhere, and was undone.
+**Fixed,** at the third try, but for one late seed that the end of this page names. The first two fixes caused misses elsewhere, and were undone.
 
 **Found by** the simulated `box-128-thin`, on its own seed, once the mend of [bug 346](346-a-carried-rival-keeps-out-every-sum.md) had moved that. The fix of [bug 54](54-builders-carry-nothing.md) brought it in. It was not shown on real processes.
 

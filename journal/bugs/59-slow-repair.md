@@ -58,7 +58,7 @@ It is not traced further, and no fix was tried. `known_issue_59_128_nodes_delive
 A follower had counted a sum of 25 votes from an attacker, and every honest piece with the missing vote cut across that. The witnesses that could cut it were hostile or cut off, and the one signer in reach that could was not the seat's operator.
 We had a troubled merger ask its whole row for such votes. That passes the seed, but 8 of 100 fresh ones missed with it as without, so it was not kept. The seed is now an expected failure at those prices.
 
-**Tests,** which are expected to fail: `known_issue_59_128_nodes_deliver_under_attack`, `known_issue_59_128_nodes_deliver_on_thin_links`, `known_issue_59_small_networks_repair_in_time` and `known_issue_59_seed_534_is_delivered_at_the_first_rounds_prices`, in `lab/sim/src/known_issues.rs`.
+**Tests,** which are expected to fail: `known_issue_59_small_networks_repair_in_time` and `known_issue_59_a_realistic_day_is_delivered_under_attack`, in `lab/sim/src/known_issues.rs`.
 All are simulated. `.ci/run boxes` runs the real nodes. It needs 32 quiet cores and does not fail every time, so it is not one of CI's steps.
 
 **With [the lag](../lag.md),** three saved cases pass and are plain tests: `box-128-attacks`, seed 9 of `box-128-thin`, and seed 534 at the first round's prices. The last two are single seeds of shapes that still miss at times.

@@ -5,6 +5,7 @@ From 68 on, each area was given a block of numbers, so that they could be worked
 
 A file says how the bug showed, what caused it, how it was fixed and at what cost, and which test shows it. If a second reader has tried to break the fix, its
 last section says what they found. The file of a bug that is still open says so in its first lines, and lists what is left to try.
+A page that was mended in steps names the expected failures of its day. Those became the plain tests that its first lines or its "Outcome" name.
 
 | numbers | kind |
 | --- | --- |

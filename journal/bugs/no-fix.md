@@ -35,8 +35,7 @@ If it is "did not vote", it is wrong in the second run. We tried three ways roun
 - Have a signer stop while its node is cut off. That loses votes which the promises owe to its side, and binds no other client.
 - Ask the chain. The watch does that beside a beacon chain, and so sees such votes if they reach it.
 
-So only the line can be moved, and we draw it where the chain does, at a third. The test is `known_issue_01_a_node_that_is_cut_off_is_not_taken_for_one_that_is_down`.
-The other run is `a_node_with_one_of_four_down_says_who_did_not_vote_though_nobody_votes`, and no node can pass both.
+So only the line can be moved, and we draw it where the chain does, at a third.
 
 **The head's parent** ([bug 163](163-head-after-a-restart-or-reorg.md)). An external chain tells a node only values. If it names blocks 1, 2 and 3 in three slots, those are the same bytes whether 3 builds on 2 or has orphaned it,
 and whether 3 is of the third slot or came late in the second. Any parent or slot that the node gives is wrong in one of these, unless it never gives any, and `headers/head` must have a slot. Only the chain's own client can say.
@@ -48,11 +47,10 @@ An older release sends no proof. A proof that comes after its slot has ended can
 
 **A key's first vote in a slot's last moments** ([bug 180](180-denied-while-behind.md)). In one run a key is idle. In the other it votes a millisecond before the slot ends, at a node 50 ms away, and has never been late before.
 A node that is asked as the slot ends has been sent the same in both, and in the first a watch must get its "no". To hold back every "no" until word of the ended slot has crossed the network would narrow that to lost words.
-We did not build it: it would delay or refuse all answers of every healthy network, and a client that asks within the slot can be told only what has happened so far. The test is `known_issue_180_a_vote_in_a_slots_last_moments_is_not_denied`.
+We did not build it: it would delay or refuse all answers of every healthy network, and a client that asks within the slot can be told only what has happened so far.
 
 **Peers that keep votes back, and a lucky sample** (bugs 1 and [10](10-readiness.md)). Peers that say that they hold nothing send the same bytes as honest ones on a network where nobody has voted, and there a node must become ready and a watch must pass.
-And a node of 2,500 can ask only some, so one that it did not ask may be cut off, or be the only honest one. The tests are `known_issue_01_peers_that_answer_and_keep_votes_back_are_found_out`, `known_issue_01_a_lucky_sample_gives_no_quorum`,
-`known_issue_10_a_node_that_asks_only_liars_is_not_ready` and `known_issue_10_a_node_finds_the_one_honest_peer_among_a_hundred`.
+And a node of 2,500 can ask only some, so one that it did not ask may be cut off, or be the only honest one. The tests are `known_issue_10_a_node_that_asks_only_liars_is_not_ready` and `known_issue_10_a_node_finds_the_one_honest_peer_among_a_hundred`.
 
 **The moment after a split heals** (bug 10). A node that restarts in a split must become ready, since its side is all that it is connected to. Until a packet has crossed, it has been sent the same whether or not the split has healed.
 The test is `known_issue_10_a_node_is_not_ready_in_the_moment_after_a_split_heals`, and the other run is `a_node_is_ready_in_a_split_and_has_the_other_sides_votes_soon_after_it_heals`.
