@@ -11,4 +11,6 @@ An honest sender that dies between two frames leaves the same state.
 
 **Tests.** `crates/protocol/tests/safety/once.rs`. Those for answers and waves fail without the rule.
 
-**What is left.** A sum of several votes cannot be pushed by a follower or a builder. If its sender dies and it overlaps the other mergers' sums, nobody cuts it: `sim --random 7100339 --size small` loses one late vote so. Hostile batches that overlap are still bug 61.
+**Cost.** None shows in 2,000 fresh small networks (simulated, seeds from 7100000): 46 broke a clause before, and 44 now, all with an attacker. Seed 7101111 has a new miss, of 9 ms under a censor. Its shape has 4 misses on 30 seeds without the rule, and 3 with it.
+
+**What is left.** A follower or a builder cannot push a sum of several votes, so one whose sender dies can still end there. Hostile batches that overlap are still bug 61.
