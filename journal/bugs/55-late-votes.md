@@ -38,3 +38,7 @@ A tester of the later rules found late votes complete in 800 of 800 final readin
 **Both cells lost.** If both twins' frames to the other rows are lost for 160 ms at three-quarters slot, 43 of 48 nodes end the slot without that wave's vote (simulated). A cell is sent only once. We infer that too few digests then sample the one row that holds more.
 That is mended: near the slot's end, a node [asks the peer that showed more](../stalled-nodes.md#each-change). The test is `a_late_vote_outlives_the_loss_of_both_its_cells`.
 Since then, two of six fresh seeds of `box-128-thin` break the clause, 2 and 12 times, and the saved ones still do.
+
+**With ordinary faults.** Of 300 drawn networks of 128 nodes in 15 rows, with crashes, pauses and cuts, none missed the deadline, and 12 lost late votes, 266 in all (simulated). One-way cuts caused 256.
+In the two that we traced, a merger beyond the cut still sent a follower its totals, and those crossed what a near merger had given it. Only mergers have sums cut, so the votes stayed on that follower's shelf.
+Left to try: that follower could ask its supplier for the part that the two sums share. The test is `known_issue_55_late_votes_that_only_followers_were_sent_spread_beyond_a_one_way_cut`.
