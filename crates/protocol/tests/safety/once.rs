@@ -58,7 +58,8 @@ fn misses(plan: &Plan, gift: Gift) -> usize {
 /// Gives it to a builder and to some nodes of each network: mergers of its home and of other rows, and followers.
 fn assert_arrives(from: Peer, delivery: Delivery) {
     let mut missed = Vec::new();
-    for (plan, millis) in plans().into_iter().flat_map(|plan| [(plan.clone(), 1330), (plan, 2990)]) {
+    for (plan, millis) in plans().into_iter().flat_map(|plan| [300, 1330, 2990].map(|it| (plan.clone(), it)))
+    {
         let builder = plan.nodes as usize;
         for to in [1, 6, 8, 11, 16].into_iter().filter(|it| *it < builder).chain([builder]) {
             let gift = Gift { from, to, millis, delivery, is_single: to % 2 == 0 };

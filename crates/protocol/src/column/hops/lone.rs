@@ -4,23 +4,28 @@
 
 use std::sync::Arc;
 
+use types::Seats;
+
 use crate::column::duty::Duty;
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
 use crate::column::place::WITNESSES;
+use crate::column::repair::digests::{History, is_mark_of};
 use crate::column::scene::Scene;
 use crate::wire::{Delivery, Mark};
 use crate::{Message, Point, Time};
 
-/// So many more replies must hold fewer votes than we do than not. One is as a rule from a node that is behind.
+/// So many more replies must lack it than hold it. One is as a rule from a node that is behind.
 const MAJORITY: i8 = 2;
+/// Each try costs a hash.
+const MOST_TRIED: usize = 16;
 
 #[derive(Debug)]
 struct Lone {
     original: Arc<Message>,
     /// From when on others should have it too.
     spread_at: Time,
-    /// How many more replies have held fewer votes than not, since then.
+    /// How many more replies have lacked it than held it, since then.
     lacking: i8,
 }
 
@@ -32,18 +37,29 @@ impl Lones {
     pub(crate) fn watch(&mut self, original: &Arc<Message>, spread_at: Time) {
         self.0.push(Lone { original: original.clone(), spread_at, lacking: 0 });
     }
+
+    /// What a peer holds, if we have held the same, or would without one of these originals or without all.
+    fn set_of(&self, mark: Option<&Mark>, salt: u16, history: &History) -> Option<Seats> {
+        let (ours, Some(&mark)) = (history.now(), mark) else { return Some(history.now().clone()) };
+        let each = self.0.iter().map(|it| &it.original.seats);
+        let all = each.clone().fold(Seats::new(), |all, it| all.union(it));
+        let mut without = [&all].into_iter().chain(each.take(MOST_TRIED)).map(|it| ours.difference(it));
+        history.find(mark, salt).cloned().or_else(|| without.find(|it| is_mark_of(it, salt, mark)))
+    }
 }
 
 impl<P: Point> Duty<P> {
     /// A peer has replied to our digest with this mark, or with none because it holds what we do.
     pub(crate) fn compare_lones(&mut self, salt: u16, mark: Option<&Mark>, scene: &Scene, io: &mut Io<P>) {
-        let (place, ours) = (&scene.place, self.holding.history_for(salt).now());
-        // After a fault all sets differ, and requests show who holds what.
-        let is_lesser = !scene.times.is_mending && mark.is_some_and(|it| usize::from(it.count) < ours.len());
-        let now = io.now;
+        let (place, history, now) = (&scene.place, self.holding.history_for(salt), io.now);
+        if self.lones.0.is_empty() {
+            return;
+        }
+        // A set that we cannot name says nothing of these, and raises a doubt.
+        let Some(theirs) = self.lones.set_of(mark, salt, history) else { return };
         let is_settled = |it: &mut Lone| {
-            if it.spread_at <= now && it.original.seats.is_subset(ours) {
-                it.lacking += if is_lesser { 1 } else { -1 };
+            if it.spread_at <= now && it.original.seats.is_subset(history.now()) {
+                it.lacking += if it.original.seats.is_subset(&theirs) { -1 } else { 1 };
             }
             it.lacking.abs() >= MAJORITY
         };
