@@ -12,6 +12,6 @@
 
 Asking for a new credential at every `key_in_use` was the simpler option. Two nodes with one key would then take the place from each other in every slot.
 
-**Tests.** The last tests in `crates/operator/tests/it/members.rs` show the first three rows. The last two were checked only with the testers' scripts.
+**Tests.** The last tests in `crates/operator/tests/it/members.rs` show the first three rows. The last two have `exited_keys_are_tried_in_turn_and_not_one_a_slot` and `a_validator_is_active_in_the_epoch_before_a_chain_first_lists_it`.
 
 **Cost.** One more check of a signature at each roster node when a signer connects, and one in each slot for a member's last two epochs if all its keys exit. A signer with many keys and no active one signs up to ten credentials a second.

@@ -192,6 +192,15 @@ mod tests {
     }
 
     #[test]
+    fn a_validator_is_active_in_the_epoch_before_a_chain_first_lists_it() {
+        let (_folder, node) = Handle::idle();
+        let mut set = node.validator_set().unwrap();
+        let listed = chain::Committees::cut(node.chain().spec(), set.epoch, 1, vec![ValidatorIndex(0)]);
+        set.info.committees = Some(listed.into());
+        assert_eq!([0, 3, 64].map(|it| set.is_active(ValidatorIndex(it))), [true, true, false]);
+    }
+
+    #[test]
     fn a_credential_is_of_no_use_on_another_chain() {
         let (_folder, node) = Handle::idle();
         let credential = signed(&node, 3, &Hash256::ZERO, Duration::ZERO);

@@ -1,5 +1,6 @@
 //! What the Keymanager API says, against what the next start finds.
 
+mod credentials;
 mod kept;
 mod watched;
 
