@@ -111,7 +111,10 @@ impl Datagrams {
     fn read(&mut self, cx: &mut Context<'_>) {
         // Before reading, so that what waited out a pause shares its window with what comes fresh.
         if self.heard.turn(Instant::now()) {
-            self.metrics.traffic.clock_skew.set(self.heard.clock_ahead());
+            // A node whose clock is far out is sent too few packets to tell by, and its questions are still answered.
+            let by_stamps = Some(self.heard.clock_ahead()).filter(|ahead| *ahead != 0.0);
+            let ahead = by_stamps.or_else(|| self.timekeeper.as_ref()?.clock_far_ahead());
+            self.metrics.traffic.clock_skew.set(ahead.unwrap_or(0.0));
         }
         if let Some(own_port) = &mut self.own_port {
             own_port.poll(&mut self.socket, &mut self.reader, cx);

@@ -75,6 +75,10 @@ impl Timekeeper {
         }
     }
 
+    pub(super) fn clock_far_ahead(&self) -> Option<f64> {
+        self.poll.far_ahead(steady_time(), self.node.clock().unix_time())
+    }
+
     fn note_ports(&mut self) {
         let (chain, slot) = (self.node.chain(), self.node.current_slot().unwrap_or_default());
         if let Some(epoch) = chain.feed().epoch(chain.spec().epoch_of(slot)) {

@@ -283,3 +283,24 @@ fn the_operators_word_frees_signers_that_one_slow_peer_holds_back_and_the_remote
     });
     assert!(confirmed.is_completed());
 }
+
+#[test]
+fn a_node_whose_clock_is_far_out_reports_that_though_too_few_peers_send_it_packets() {
+    let (mut net, votes) = (network_of(4), &Votes::default());
+    (1..3).for_each(|peer| start_peer(&mut net, peer));
+    for slots_behind in [-60, 60] {
+        run(
+            &Life {
+                net: &net,
+                votes,
+                remote: &development_keys(),
+                head: u32::from(slots_behind > 0),
+                slots_behind,
+            },
+            |_| {
+                net.metric(0, "sealcast_clock_skew_seconds")
+                    .is_some_and(|skew| skew.round() as i64 == -slots_behind)
+            },
+        );
+    }
+}
