@@ -6,7 +6,7 @@
 
 **Cause.** A vouch saw only the keys that were signing, and asked nobody.
 
-**Fix.** It covers watched keys too, from the moment at which they pass. Before it is taken, the nodes are asked about the 8 epochs up to the start and the 8 up to now. It is refused if a key voted after the last vote in its record.
+**Fix.** It covers watched keys too, from the moment at which they pass. Before it is taken, the nodes are asked about the 8 epochs up to the start and the 8 up to now. It is refused if a key voted after the last vote in its record. At first a block that was signed since the start hid those epochs, which a tester found by reading.
 A remote signer also keeps its peers' time in `known-time`, as a node does, and an export covers the later of that and the clock.
 If the note is over a minute ahead, the export is refused. At first it was not, and a tester got a peer's clock that was a day fast into the history for good.
 

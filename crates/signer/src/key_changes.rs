@@ -126,14 +126,18 @@ impl<S: Scheme> Signer<S> {
         self.unrecorded_since(epoch, &((self.ids_of(keys) & self.keyring.ids()) - &self.used_by_a_client))
     }
 
-    /// Those of these keys whose history has no vote or block from this epoch on.
+    /// Those of these keys whose history has no vote or block from this epoch on. Blocks wait for no vouch, so one of this
+    /// life says nothing of the epochs before it began.
     pub(crate) fn unrecorded_since(&self, epoch: Epoch, keys: &KeySet) -> Vec<PublicKeyBytes> {
         let signed = self.record.export_of(keys, &[], &KeySet::new()).floors(None);
-        let is_idle = |key: &PublicKeyBytes| {
-            let last = signed.of(key);
-            last.target().max(last.block.map(|slot| self.spec.epoch_of(slot))) < Some(epoch)
+        let is_before_start = self.horizon.earlier_lives().is_some_and(|it| epoch < it.target);
+        let if_idle = |key| {
+            let name = self.record.name_of(key)?;
+            let last = signed.of(&name);
+            let block = self.blocks_before.get(&key).filter(|_| is_before_start).unwrap_or(&last.block);
+            (last.target().max(block.map(|slot| self.spec.epoch_of(slot))) < Some(epoch)).then_some(name)
         };
-        keys.iter().filter_map(|key| self.record.name_of(key)).filter(is_idle).collect()
+        keys.iter().filter_map(if_idle).collect()
     }
 
     pub(crate) fn ids_of(&self, keys: &[PublicKeyBytes]) -> KeySet {

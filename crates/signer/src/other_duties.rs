@@ -25,6 +25,7 @@ impl<S: Scheme> Signer<S> {
         let too_new = self.arrivals.barred(bars).into_iter().find(|(_, keys)| keys.contains(key));
         let barred = bars(&mut self.horizon).or(too_new.map(|(why, _)| why));
         let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
+        self.blocks_before.entry(key).or_insert_with(|| self.record.highest_block(key));
         self.record.claim_block(key, slot, root, barred)?;
         let (signing, mut released) = (once_with(|| self.keyring.sign_root(key, root)), None);
         self.record.release(&[Row::Blocks(slot)], signing, |signature| released = signature)?;

@@ -227,6 +227,17 @@ fn a_key_that_may_have_aggregated_for_a_client_is_not_taken_for_idle() {
     assert_eq!(signer.idle_since(8, &[key]), []);
 }
 
+#[test]
+fn a_block_since_the_start_hides_no_earlier_epoch_from_a_vouchs_check() {
+    let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)).name());
+    assert_eq!(rig.refused(&mut rig.start_in(Slot(8), 0), Slot(10), &ALL), []);
+    let mut signer = rig.start_in(Slot(13), 0);
+    rig.reach(&mut signer, Slot(14), 0);
+    signer.sign_block(&key, Slot(14), Default::default()).unwrap();
+    let is_checked = |epoch| signer.unrecorded_since(epoch, &signer.ids_of(&[key])) == [key];
+    assert_eq!([10, 12, 14].map(is_checked), [false, true, false]);
+}
+
 /// The lost vote was cast in slot 12, out of the node's sight.
 #[tokio::test]
 #[should_panic(expected = "the vouch is taken")]
