@@ -50,9 +50,6 @@ class Client:
             async with self.http.request(method, url(node, path), json=body, trace_request_ctx=times, **options) as r:
                 text, status = await r.text(), r.status
         reply = parse(text) if text else None
-        if status == 503 and kind in ("read", "packed", "holdings") and reply.get("witnessed") is False:
-            # The node holds no vote, and is judged as lacking every one that it was owed.
-            status, reply = 200, {"witnessed": False, "data": []}
         return self.record.add(kind, node=node, path=path, body=body, status=status, reply=reply, **times, **notes)
 
     async def feed(self, node):

@@ -6,6 +6,7 @@ import secrets
 
 import digests
 from peer import ANSWER, DIGEST, FINE, FOLLOW, LATE_ANSWER, LOST, MERGE, ONLY, PROBE, REST, Peer, header, number, short
+from record import as_judged
 from world import COMMITTEES, at, home, mergers
 
 COMPARISONS = 0.7, 0.73, 0.83, 0.86  # between the waves of late votes
@@ -55,7 +56,7 @@ class Examiner(Guest):
 
     async def compare(self, slot, client, first_salt):
         """Sends the digest of what the node serves, and one that differs. Says whether it then serves more."""
-        reading = await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot)
+        reading = as_judged(await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot))
         if reading["status"] != 200 or not self.link:
             return False
         held = set()
@@ -72,5 +73,5 @@ class Examiner(Guest):
             self.link.send(header(self.chain, slot) + digest + bytes([PROBE]) + short(salt))
             with contextlib.suppress(TimeoutError):  # of several probes that wait, only the latest is answered
                 await asyncio.wait_for(self.acked.wait(), 0.5)
-        after = await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot)
+        after = as_judged(await client.call("holdings", self.node, f"/sealcast/v1/aggregates/{slot}", slot=slot))
         return after["status"] == 200 and after["reply"] != reading["reply"]

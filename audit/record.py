@@ -31,6 +31,15 @@ class Record:
             self.file.close()
 
 
+def as_judged(entry: dict) -> dict:
+    """A node that holds no vote of a slot, and has not witnessed it, gives a 503. That must excuse no miss, so it is
+    judged as an empty reading. `refused` tells the two apart."""
+    is_reading = entry["kind"] in ("read", "packed", "holdings")
+    if is_reading and entry["status"] == 503 and (entry["reply"] or {}).get("witnessed") is False:
+        return entry | {"status": 200, "reply": {"witnessed": False, "data": []}, "refused": True}
+    return entry
+
+
 def load(path):
     with open(path) as file:
         return [json.loads(line) for line in file]

@@ -3,6 +3,8 @@
 import asyncio
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from peer import ANSWER, MERGE
 from workload import BATCHES
@@ -17,7 +19,7 @@ from .unseen import cut, denials
 
 def its_own_votes_hide_none_that_a_restarted_node_lacks(make: Callable) -> Verdicts:
     """Merger 0 comes back on an empty disk, and is at once given 60 votes. Its peers' digests show 50 others, but no
-    packet with votes passes between them."""
+    packet with votes passes between them. Once they pass again, it must be ready by the next deadline."""
     net = make(3, kind=Machines)
     for node in net.honest:
         net.boot(node)
@@ -29,7 +31,8 @@ def its_own_votes_hide_none_that_a_restarted_node_lacks(make: Callable) -> Verdi
         slot = net.slot() + 2
         net.until(slot + 0.05)
         with lossy(net, 0, 100, SHORTEST_VOTE):
-            give(1, slot, range(100, 150))
+            status = give(1, slot, range(100, 150))
+            yield None if status == 200 else f"not tried: the peer's votes got {status}"
             net.until(slot + moment)
             net.kill("node-0", "empty")
             net.boot(0)
@@ -38,7 +41,12 @@ def its_own_votes_hide_none_that_a_restarted_node_lacks(make: Callable) -> Verdi
             yield None if status == 200 else f"not tried: the new votes got {status}"
             net.until(slot + 0.97)
             health, held = net.call(net.api(0), HEALTH)[0], net.held(0, slot)
-        yield f"back at {moment}, it is ready with {len(held)} votes of 110" if health == 200 else None
+            is_shown = net.held(1, slot) == set(range(100, 150)) and net.metric(0, "received_frames_total")
+        yield None if is_shown and held <= set(range(60)) else "not tried: it heard no peer that had more"
+        yield None if health == 206 else f"back at {moment}, its health is {health} with {len(held)} votes of 110"
+        net.until(slot + 1 + 2 / 3)
+        health = net.call(net.api(0), HEALTH)[0]
+        yield None if health == 200 else f"back at {moment}, its health is still {health} at the next slot's deadline"
 
 
 def a_spare_that_restarts_twice_denies_no_vote(make: Callable) -> Verdicts:
@@ -65,23 +73,34 @@ def a_spare_that_restarts_twice_denies_no_vote(make: Callable) -> Verdicts:
 
 
 def stepped(make: Callable, nodes: int) -> Verdicts:
+    """Every client's vote must be taken. One whose reply came after T is owed only by the end, but most must be timely."""
     net = make(nodes, kind=Voting)
     for node in net.honest:
         keys = f"--interop-keys {net.keys[node][0]}-{net.keys[node][EMBEDDED - 1]}"
         net.behind[node] = 0
         net.node(node, f"--chain-token-file token {keys}", before=net.set_clock(node, 0))
-    first = net.slot() + 3
+    first, cast, timely = net.slot() + 3, {node: net.keys[node][-1:] for node in net.honest}, 0
+
+    def post(slot: int, node: int) -> tuple[int, int, float]:
+        return node, net.post(node, slot, cast[node])[0], net.now()
+
     for slot in range(first, first + 10):
-        cast = {node: net.keys[node][-1:] for node in net.honest}
         for keys_cast in cast.values():
             net.singles(slot, keys_cast, 0)
         net.until(slot + net.rng.uniform(0.13, 0.28))
         for node in net.honest:
             net.set_clock(node, net.rng.choice([-0.24, 0, 0, 0.24]))
         net.until(slot + 0.31)
-        timely = [it for it in cast if net.post(it, slot, cast[it])[0] == 200 and net.now() < slot + 1 / 3]
-        owed = [cast[node][0] for node in timely]
+        with ThreadPoolExecutor(nodes) as pool:
+            posts = list(pool.map(partial(post, slot), cast))
+        yield from (None if got == 200 else f"node {it} gave {got} in slot {slot}" for it, got, _ in posts)
+        owed = [cast[node][0] for node, _, when in posts if when < slot + 1 / 3]
+        timely += len(owed)
         yield from net.agree(slot, net.honest, "after the clocks were stepped", owed)
+    net.until(first + 10.1)
+    for slot in range(first, first + 10):
+        yield from net.agree(slot, net.honest, "at its end", [keys[0] for keys in cast.values()])
+    yield None if 2 * timely > 10 * nodes else f"not tried: only {timely} votes of {10 * nodes} were taken by T"
 
 
 def clocks_that_are_stepped_in_a_slot_cost_nine_nodes_no_vote(make: Callable) -> Verdicts:
@@ -96,7 +115,7 @@ def thin_early_totals_stop_no_vote(make: Callable) -> Verdicts:
     """Merger 0 is hostile. Before T it sends each node a sum of that node's own batch and a vote that nobody else has."""
     stage = make(7, {0: 8}, kind=Stage)
 
-    async def attack(first: int, slots: int) -> None:
+    async def attack(first: int, slots: int) -> list[str | None]:
         await stage.at(first - 0.1)
         async with stage.connected([0], stage.honest) as peers:
             for slot in range(first, first + slots):
@@ -104,7 +123,11 @@ def thin_early_totals_stop_no_vote(make: Callable) -> Verdicts:
                 for peer in peers:
                     peer.link.send(peer.frame(slot, MERGE | ANSWER, 0, [peer.node, *stage.keys[peer.node][:EMBEDDED]]))
                     await asyncio.sleep(0)
-            await stage.at(first + slots)
+            await stage.at(first + slots + 0.1)
+        ends = [await stage.everywhere(stage.held, slot) for slot in range(first, first + slots)]
+        takers = [[node for node in stage.honest if node in held[node]] for held in ends]
+        stage.record.add("took a thin total", nodes=takers)
+        return [None if any(takers) else "not tried: no node took a thin total"]
 
     return stage.play(attack)
 

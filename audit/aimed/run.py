@@ -33,6 +33,7 @@ WITNESSED = [aimed.witnessed_does_not_guess, aimed.steady_nodes_witness]
 RESTARTS = [aimed.no_answer_before_catching_up, aimed.ready_means_caught_up, aimed.not_ready_before_it_has_heard_a_peer]
 RESTARTS += [aimed.a_restarted_node_becomes_ready]
 RESTARTS += [aimed.a_restart_shrinks_no_final_aggregate, aimed.ended_slots_are_kept_across_a_restart]
+KEPT, IDLE = [counting.a_restart_loses_no_served_vote], [aimed.idle_keys_are_told_from_silent_ones]
 CHANGES = [aimed.changes_survive_a_kill, aimed.no_change_is_acknowledged_unsynced]
 CHANGES += [aimed.no_answer_from_a_stale_registry, conduct.committees_and_homes_agree]
 ONLY_REPORTED = [aimed.the_last_votes_spread]  # no promise states its 200 ms; `late_votes_spread` decides
@@ -40,19 +41,21 @@ RUNS = {
     "bridges": (cuts.Bridges, USUAL),
     "one-way": (cuts.OneWay, USUAL),
     "builders": (cuts.Builders, USUAL),
+    "together": (cuts.Together, USUAL),
+    "introduced": (cuts.Introduced, USUAL),
     "last-holder": (cuts.LastHolder, USUAL),
     "last-follower": (cuts.LastFollower, USUAL),
-    "mergers": (cuts.Mergers, USUAL),
+    "mergers": (cuts.Mergers, USUAL + KEPT),
     "late": (cuts.Late, [*USUAL, aimed.the_last_votes_spread]),
     "overlaps": (cuts.Overlaps, USUAL),
     "doubled": (cuts.Doubled, USUAL),
     "leaps": (cuts.Leaps, USUAL),
     "skew": (cuts.Skew, ALWAYS),  # a slot ends by the node's clock, which the other clauses take to be true
-    "restarts": (answers.Restarts, USUAL + RESTARTS + ANSWERS + WITNESSED),
-    "pauses": (answers.Pauses, USUAL + ANSWERS),
+    "restarts": (answers.Restarts, USUAL + RESTARTS + KEPT + ANSWERS + IDLE + WITNESSED),
+    "pauses": (answers.Pauses, USUAL + ANSWERS + IDLE),
     "starved": (starved.Starved, [*USUAL, *ANSWERS, aimed.no_answer_before_catching_up, aimed.ready_means_caught_up]),
     "alone": (answers.Alone, [*USUAL, aimed.liveness_does_not_guess, aimed.voted_does_not_guess, *WITNESSED]),
-    "confirmed": (answers.Confirmed, [*USUAL, aimed.a_confirmed_vote_outlives_its_node]),
+    "confirmed": (answers.Confirmed, [*USUAL, *KEPT, aimed.a_confirmed_vote_outlives_its_node]),
     "changes": (changes.Changes, ALWAYS + ON_TIME + CHANGES),  # a signer whose chain is silent does not vote
 }
 

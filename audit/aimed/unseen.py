@@ -4,6 +4,8 @@ import contextlib
 import http.client
 import json
 import tomllib
+from collections.abc import Callable, Iterator
+from itertools import product
 
 import hosts
 from workload import SINGLES
@@ -58,6 +60,28 @@ def a_node_that_is_cut_off_says_so(make):
         yield from says(first + 2, False)
         yield from says(first + 3, False)
     yield from says(first + 6, True)
+
+
+def only_a_witness_calls_a_slot_empty(make: Callable) -> Iterator[str | None]:
+    """Nobody votes. A node in touch with its peers says so, and one that is cut off gives a 503 from the deadline on."""
+    net = make(["0-15", "16-31", "32-47", "48-63"], slot_ms=4000)
+    for node in range(4):
+        net.node(node)
+
+    def says(slot: int, due: tuple) -> Iterator[str | None]:
+        for moment, what in product([0.75, 1.2], ["aggregates", "attestations"]):
+            net.until(slot + moment)
+            status, reply = net.call(net.api(3), f"/sealcast/v1/{what}/{slot}")
+            said = status, reply.get("data" if status == 200 else "witnessed")
+            yield None if said == due else f"{what} at {moment} of slot {slot}: {status} {reply}"
+
+    first = net.slot() + 3
+    yield from says(first, (200, []))
+    net.until(first + 1.9)
+    with cut(net, [3], [0, 1, 2]):
+        yield from says(first + 2, (503, False))
+        yield from says(first + 3, (503, False))
+    yield from says(first + 6, (200, []))
 
 
 def a_node_that_nobody_hears_is_not_ready(make):
@@ -180,6 +204,7 @@ def a_beacon_node_with_no_execution_client_costs_no_vote(make):
 
 CLAUSES = [
     a_node_that_is_cut_off_says_so,
+    only_a_witness_calls_a_slot_empty,
     a_node_that_nobody_hears_is_not_ready,
     a_confirmed_late_vote_outlives_a_node_that_stays_down,
     votes_on_a_small_fork_are_not_denied,

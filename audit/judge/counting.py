@@ -1,12 +1,13 @@
 """Promise 1. Like every clause, each function yields one result for each case: None, or what was wrong."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import pairwise
 
 import eth
 from world import APART, BUILDER, COMMITTEES, OPERATOR, at, is_client
 
-from .facts import Undecided, moment, some
+from .facts import Facts, Undecided, moment, overlaps, some
 
 MERGES_A_LINK = 48
 
@@ -88,6 +89,29 @@ def never_loses_a_vote(facts):
         last[key] = entry["at"], members
 
 
+def served_on_this_disk(facts: Facts) -> Iterator[tuple[dict, set]]:
+    """Each reading after a restart, with the votes of its slot that earlier lives on the same disk had served."""
+    for (node, _), reads in list(facts.reads.items()):
+        lives = facts.lives[f"node-{node}"]
+        for entry, _ in reads:
+            if (life := facts.life_of(entry)) and life.disk == "own":
+                since = max(it.start for it in lives if it.disk != "own" and it.start < life.start)
+                failing = facts.spans(f"node-{node}", "disk may fail", "disk works")
+                earlier = ((e, held) for e, held in reads if since <= e["sent"] and e["at"] <= life.start)
+                saved = (held for e, held in earlier if not overlaps(failing, e["sent"], e["at"]))
+                if before := {(key, v) for held in saved for key in held for v in held[key]}:
+                    yield entry, before
+
+
+def a_restart_loses_no_served_vote(facts: Facts) -> Iterator[str | None]:
+    """Of running and ended slots. That a node does answer is demanded by `ended_slots_are_kept_across_a_restart`."""
+    for entry, before in served_on_this_disk(facts):
+        held = facts.held(entry["reply"]["data"])
+        lost = {v for key, v in before if v not in held.get(key, ())}
+        where = f"node {entry['node']}, {moment(entry['at'])}"
+        yield f"{where}: slot {entry['slot']} lacks {some(lost)} that an earlier life served" if lost else None
+
+
 def accepted_is_counted(facts):
     for posted in facts.posted:
         if posted.accepted:
@@ -136,6 +160,7 @@ CLAUSES = [
     merges_keep_to_turn_and_shape,
     connecting_again_renews_no_quota,
     never_loses_a_vote,
+    a_restart_loses_no_served_vote,
     accepted_is_counted,
     packed_forms_agree,
 ]

@@ -6,6 +6,7 @@ from functools import cached_property
 from math import inf
 
 import eth
+from record import as_judged
 from workload import BATCHES, SINGLES
 from world import BUILDER, NODES, SLOT, at, home, shared_keys
 
@@ -77,10 +78,10 @@ class Posted:
 
 class Facts:
     def __init__(self, entries, chain):
-        self.entries, self.chain, self.slots = entries, chain, entries[0]["slots"]
+        self.entries, self.chain, self.slots = [*map(as_judged, entries)], chain, entries[0]["slots"]
         self.shared = shared_keys(entries[0].get("sharing"))  # the keys that are in two signers
         self.of = defaultdict(list)
-        for entry in entries:
+        for entry in self.entries:
             self.of[entry["kind"]].append(entry)
 
     def answered(self, kind):

@@ -10,6 +10,8 @@ from digests import REPLY
 from workload import BATCHES, SINGLES
 from world import APART, FLOODED, NODES, SLOT, at, held_keys, sample, signer_keys, signer_of
 
+from .counting import served_on_this_disk
+from .facts import Facts
 from .signing import releases
 
 
@@ -28,10 +30,10 @@ def readings(facts, start=0.0, slot=1):
     return [entry for entry, _ in facts.reads[0, slot] if entry["sent"] >= at(slot, start)]
 
 
-def without_a_vote(facts, entries, validators=None, slot=1):
+def without_a_vote(facts, entries, validators=None, slot=1, held_in=None):
     """Takes one vote that was there by one-third slot out of these readings, and leaves them validly signed."""
     validators = validators or set(signer_keys(2)[10:])
-    final = readings(facts, slot=slot)[-1]["reply"]["data"]
+    final = (held_in or readings(facts, slot=slot)[-1])["reply"]["data"]
     victim = min(v for aggregate in final for v in facts.members(aggregate) & validators)
 
     def remove(entry):
@@ -100,6 +102,12 @@ def connecting_again_renews_no_quota(facts):
 
 def never_loses_a_vote(facts):
     return without_a_vote(facts, readings(facts)[-2:-1])
+
+
+def a_restart_loses_no_served_vote(facts: Facts) -> list[tuple[dict, dict]]:
+    """One vote is missing from one reading."""
+    entry, before = next(served_on_this_disk(facts))
+    return without_a_vote(facts, [entry], {v for _, v in before}, entry["slot"], entry)
 
 
 def accepted_is_counted(facts):
