@@ -2470,7 +2470,7 @@ def one_missed_the_fork(rig):
 def test_670_a_forks_first_slot_has_its_votes_though_the_first_beacon_node_has_missed_the_upgrade(rig):
     first, spare = one_missed_the_fork(rig)
     rig.node(spare, name="b", keys=None)
-    rig.node(first, spare)
+    rig.signer(rig.node(first, spare, keys="0-3,8-11"), keys="4-7,12-15")
     assert_valid_votes(rig, spare, range(8, 10), "0x06000009")
 
 

@@ -6,7 +6,7 @@
 
 **Cause.** Blocks decided between two schedules only from the fork's second slot on, since one node always has a block a moment before the other. And a remote signer read its node's forks apart from its heads.
 
-**Fix.** A node has missed the fork's first block if it still lacks it when the votes are due. A remote signer reads a node's forks with the head of an epoch's first slot, and with any head from a spare.
+**Fix.** A node has missed the fork's first block if it still lacks it when the votes are due. A remote signer reads a node's forks with the head of an epoch's first slot.
 
 **Test.** `test_670_` in `interop/test_faulty_beacon_nodes.py`.
 
