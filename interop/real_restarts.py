@@ -1,7 +1,7 @@
 """What a restart of a Sealcast node costs beside a real chain, with the default settings. `interop/clients` runs this.
 
 Stock clients that keep their keys list the beacon node after Sealcast's, and the signer apart lists a second node. Those nodes are
-killed. The node with the keys in it is once stopped in order, and once killed.
+killed. The node with the keys in it is stopped in order, killed after a slot's vote, and killed before one.
 """
 
 import pytest
@@ -14,7 +14,7 @@ KEYS = {"embedded": range(0, 64), "apart": range(64, 128), "lodestar": range(128
 KEYLESS, JUDGED, EPOCHS = ["apart", "lodestar", "vero"], range(SLOTS, 5 * SLOTS), 6
 # When the keyless nodes are killed and started: before the votes, about them, before the aggregates, and across an epoch's start.
 OUTAGES = [(10.0, 10.1), (13.1, 14.5), (19.6, 19.7), (22.9, 25.2)]
-STOPPED_AT, KILLED_AT = 27.4, 34.4
+STOPPED_AT, KILLED_AFTER_A_VOTE_AT, KILLED_AT = 27.4, 34.4, 36.001
 
 
 @pytest.fixture(scope="module")
@@ -29,7 +29,7 @@ def missing(tmp_path_factory):
         steps = [(epoch * SLOTS + 0.8, lambda epoch=epoch: chain.note_committees(chain.nodes[0], epoch)) for epoch in range(EPOCHS + 1)]
         for killed, started in OUTAGES:
             steps += [(killed, lambda: [node(it).kill() for it in KEYLESS]), (started, lambda: [start(it) for it in KEYLESS])]
-        for at, end in [(STOPPED_AT, "terminate"), (KILLED_AT, "kill")]:
+        for at, end in [(STOPPED_AT, "terminate"), (KILLED_AFTER_A_VOTE_AT, "kill"), (KILLED_AT, "kill")]:
             steps.append((at, lambda end=end: [getattr(node("embedded"), end)(), node("embedded").wait(), start("embedded")]))
         for at, step in sorted(steps, key=lambda it: it[0]):
             chain.sleep_until(at)
@@ -44,6 +44,6 @@ def test_keys_outside_the_node_lose_nothing(missing, name):
     assert missing[name] == []
 
 
-def test_keys_in_the_node_lose_nothing_by_an_orderly_restart_within_a_slot_and_by_a_kill_the_rest_of_that_epoch(missing):
+def test_keys_in_the_node_lose_nothing_by_a_restart_within_a_slot_but_by_a_kill_before_its_vote_the_rest_of_that_epoch(missing):
     print(f"{len(missing['embedded'])} of {len(KEYS['embedded']) * len(JUDGED) // SLOTS} votes were lost")
-    assert missing["embedded"] and set(missing["embedded"]) <= set(range(int(KILLED_AT) + 1, 5 * SLOTS))
+    assert missing["embedded"] and set(missing["embedded"]) <= set(range(int(KILLED_AT), 5 * SLOTS))
