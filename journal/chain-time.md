@@ -28,7 +28,7 @@ The older floors stay, by the clock and by the feed's slots, and the highest cou
 | the development chain | none: it is the machine's clock | none | that clock is right |
 | a feed that embeds the node | its own, if it gives any | its own | it keeps [the guide's rule](../docs/guides/embedding.md) |
 
-One beacon node's readings are carried forward by the monotonic clock, widened by 0.05% for drift, and narrow each other. One that contradicts the others starts afresh, unless it is under a second behind them: some servers write their `Date` only once a second. The guess is [not put back](bugs/368-a-kept-date-holds-back-the-slot.md) by such a `Date` either.
+One beacon node's readings are carried forward by the monotonic clock, widened by 0.05% for drift, and narrow each other. Other clocks can [give that allowance back](bugs/673-blocks-fade-in-an-outage.md). One that contradicts the others starts afresh, unless it is under a second behind them: some servers write their `Date` only once a second. The guess is [not put back](bugs/368-a-kept-date-holds-back-the-slot.md) by such a `Date` either.
 
 ## Each hop
 

@@ -26,6 +26,10 @@ const TOLERANCE: Duration = Duration::from_millis(250);
 /// Two clocks drift apart by one part in this many at most, which is as fast as NTP slews.
 const DRIFT_DIVISOR: u32 = 2000;
 
+pub(crate) fn drift_in(time: Duration) -> Duration {
+    time / DRIFT_DIVISOR
+}
+
 /// The time that has surely come, by our clock as far as the `proven` time bears it out.
 pub(crate) fn reached(our_clock: Duration, proven: Duration) -> Duration {
     if our_clock.saturating_sub(TOLERANCE) > proven { proven } else { our_clock }
@@ -46,9 +50,13 @@ impl Reading {
         self.range.end.saturating_sub(self.range.start) > self.grain.saturating_add(TOLERANCE)
     }
 
+    pub(crate) fn start_without_drift(&self, monotonic: Monotonic) -> Duration {
+        self.range.start.saturating_add(monotonic.since(self.at))
+    }
+
     pub(crate) fn range_at(&self, monotonic: Monotonic) -> Range<Duration> {
         let since = monotonic.since(self.at);
-        let drift = since / DRIFT_DIVISOR;
+        let drift = drift_in(since);
         self.range.start.saturating_add(since - drift)..self.range.end.saturating_add(since + drift)
     }
 }

@@ -20,7 +20,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
-use crate::chain_time::{ChainTime, Reading, reached};
+use crate::chain_time::{ChainTime, Reading, drift_in, reached};
 use crate::lineage::Lineage;
 use crate::reports::{Followed, Report, Reports};
 use crate::time_bounds::TimeBounds;
@@ -243,10 +243,18 @@ impl BeaconFeed {
         self.state.write().bounds.note(rank, reading, 2 * self.spec.slot_duration());
     }
 
-    /// The same from a beacon node that may be unusable. It can bar a slot, and opens none.
+    /// The same from a beacon node that may be unusable. It can bar a slot, and otherwise only [confirm](Self::confirm_time).
     pub(crate) fn bound_latest(&self, rank: usize, range: Range<Duration>, asked_at: Monotonic) {
+        self.confirm_time(range.start, Duration::ZERO);
         let reading = self.reading(range, asked_at);
         self.state.write().any_bounds.note(rank, reading, 2 * self.spec.slot_duration());
+    }
+
+    /// Another clock has reached `time`, by a word that has been carried forward for `age`. That opens no slot before a usable
+    /// beacon node's last answer would, if the monotonic clock were known not to drift.
+    pub fn confirm_time(&self, time: Duration, age: Duration) {
+        let monotonic = self.monotonic();
+        self.state.write().bounds.confirm(time.saturating_sub(drift_in(age)), monotonic);
     }
 
     fn reading(&self, range: Range<Duration>, asked_at: Monotonic) -> Reading {

@@ -2,6 +2,8 @@
 //!
 //! If one of these clocks is right, the true time is before the later bound, however late its answers came and whatever
 //! the others say. If none is ahead, the true time has reached the earlier bound. `journal/chain-time.md` has the argument.
+//!
+//! An answer that is carried forward loses an allowance for drift. Any other clock may give that back, and no more.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,14 +11,18 @@ use std::time::Duration;
 
 use chain::Monotonic;
 
-use crate::chain_time::Reading;
+use crate::chain_time::{Reading, drift_in};
 
 /// Some servers write their `Date` only once in this time.
 const DATE_KEPT_FOR: Duration = Duration::from_secs(1);
 
-/// The range that each beacon node's clock is in, by its place in the list.
 #[derive(Default)]
-pub(crate) struct TimeBounds(BTreeMap<usize, Reading>);
+pub(crate) struct TimeBounds {
+    /// The range that each beacon node's clock is in, by its place in the list.
+    readings: BTreeMap<usize, Reading>,
+    /// A time that some other clock had reached, and by when.
+    confirmed: (Duration, Monotonic),
+}
 
 impl TimeBounds {
     /// Other nodes' readings that are older than `kept_for` are forgotten.
@@ -30,17 +36,33 @@ impl TimeBounds {
                 reading.range = before;
             }
         }
-        self.0.retain(|_, other| other.at + kept_for >= reading.at);
-        self.0.insert(rank, reading);
+        self.readings.retain(|_, other| other.at + kept_for >= reading.at);
+        self.readings.insert(rank, reading);
     }
 
     pub(crate) fn of(&self, rank: usize, monotonic: Monotonic) -> Option<Range<Duration>> {
-        Some(self.0.get(&rank)?.range_at(monotonic))
+        Some(self.readings.get(&rank)?.range_at(monotonic))
+    }
+
+    /// Another clock has reached `time`.
+    pub(crate) fn confirm(&mut self, time: Duration, monotonic: Monotonic) {
+        if time > self.confirmed_at(monotonic) {
+            let furthest = self.readings.values().map(|it| it.start_without_drift(monotonic)).max();
+            self.confirmed = (time.min(furthest.unwrap_or_default()), monotonic);
+        }
+    }
+
+    fn confirmed_at(&self, monotonic: Monotonic) -> Duration {
+        let (time, at) = self.confirmed;
+        time.saturating_add(monotonic.since(at) - drift_in(monotonic.since(at)))
     }
 
     /// By the latest clock.
     pub(crate) fn at(&self, monotonic: Monotonic) -> Option<Range<Duration>> {
-        let ranges = self.0.values().map(|reading| reading.range_at(monotonic));
+        let ranges = self.readings.values().map(|reading| {
+            let range = reading.range_at(monotonic);
+            self.confirmed_at(monotonic).clamp(range.start, reading.start_without_drift(monotonic))..range.end
+        });
         ranges.reduce(|a, b| a.start.max(b.start)..a.end.max(b.end))
     }
 }

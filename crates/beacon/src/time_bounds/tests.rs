@@ -399,3 +399,36 @@ fn a_slow_clock_that_every_beacon_node_shares_reopens_no_slot_if_the_peers_are_r
         assert!(!world.signs_by(&feed, &mut signer, 2)[1], "it votes twice in one epoch");
     }
 }
+
+/// Whether a block is signed as its slot begins, four hours after the last answer of a usable beacon node, and a second
+/// earlier by clocks that are that fast. A moment before each, `witness` is given the feed.
+fn signs_after_an_outage(witness: impl Fn(&World, &BeaconFeed)) -> [bool; 2] {
+    [0, 1000].map(|early| {
+        let world = World::new(12_000, 1);
+        let (feed, mut signer) = (world.feed(), world.signer());
+        world.answer(&feed, 0, RIGHT, 0, 0);
+        world.tell(&mut signer, world.word(&feed).unwrap());
+        world.set_errors(early as i64);
+        world.go_to(1199 * 12_000);
+        witness(&world, &feed);
+        world.go_to(1200 * 12_000 - early);
+        world.signs_by(&feed, &mut signer, 1200)[0]
+    })
+}
+
+#[test]
+fn blocks_go_on_in_a_long_outage_while_another_clock_shows_that_ours_has_not_drifted() {
+    assert_eq!(signs_after_an_outage(|_, _| {}), [false; 2]);
+    for ahead in [0, 3_600_000] {
+        let peers = |world: &World, feed: &BeaconFeed| {
+            feed.confirm_time(MS(world.now() + ahead), Duration::from_secs(100));
+        };
+        assert_eq!(signs_after_an_outage(peers), [true, false]);
+    }
+    let unusable_node = |world: &World, feed: &BeaconFeed| {
+        feed.bound_latest(0, world.range(RIGHT, world.now()), Monotonic(MS(world.now())));
+    };
+    assert_eq!(signs_after_an_outage(unusable_node), [true, false]);
+    let old_word = |world: &World, feed: &BeaconFeed| feed.confirm_time(MS(world.now()), MS(1199 * 12_000));
+    assert_eq!(signs_after_an_outage(old_word), [false; 2]);
+}

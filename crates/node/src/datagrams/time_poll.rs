@@ -9,7 +9,7 @@
 //! Ports, NAT and absent peers change who can answer, and never what is needed.
 //!
 //! There is one round of questions at the start. More follow, one a slot, only while most peers have not answered or our
-//! clock seems to differ from theirs. See `journal/peers-time.md`.
+//! clock seems to differ from theirs, and now and then while no beacon node tells the time. See `journal/peers-time.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -34,6 +34,8 @@ const HARMLESS: Duration = Duration::from_millis(250);
 const OLD_PACKET: Duration = Duration::from_secs(1);
 /// The pause between rounds until the time is confirmed, as when the machine's network is not up yet.
 const UNANSWERED_PAUSE: Duration = Duration::from_millis(500);
+/// Two clocks may drift apart by 50 ms in this time.
+const RENEW_AFTER: Duration = Duration::from_secs(100);
 /// How far a good clock can seem from its peers': each may be out either way, and a question takes time to get there.
 const AGREES_WITHIN: Duration = Duration::from_millis(750);
 
@@ -155,6 +157,8 @@ pub(super) struct TimePoll {
     is_round_open: bool,
     /// Whether signers have waited for the first answers as long as they will.
     has_waited: bool,
+    /// Whether old answers are renewed, as the chain does not tell the time.
+    pub(super) renews: bool,
 }
 
 impl TimePoll {
@@ -170,6 +174,7 @@ impl TimePoll {
             due: now,
             is_round_open: false,
             has_waited: false,
+            renews: false,
         }
     }
 
@@ -219,7 +224,8 @@ impl TimePoll {
                 self.clocks(now).is_some_and(|it| is_off(it.earliest) || is_off(it.latest.max(clock)))
                     || !(-HARMLESS.as_secs_f64()..=OLD_PACKET.as_secs_f64()).contains(&seems_ahead_s);
             let has_enough = self.is_confirmed() && 2 * self.prompt_answers() > self.within_reach();
-            if self.peers.is_empty() || (has_enough && !differs) {
+            let is_old = self.renews && self.clocks(now).is_some_and(|it| it.age > Some(RENEW_AFTER));
+            if self.peers.is_empty() || (has_enough && !differs && !is_old) {
                 self.due = now + self.slot;
                 return Vec::new();
             }

@@ -66,6 +66,7 @@ impl Timekeeper {
     pub(super) fn poll(&mut self, socket: &mut Socket, seems_ahead_s: f64, cx: &mut Context<'_>) {
         while self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
             self.note_ports();
+            self.stand_in_for_beacon_nodes();
             let due = self.poll.take_due(steady_time(), self.node.clock().unix_time(), seems_ahead_s);
             due.into_iter().for_each(|node| socket.ask_time(node));
             let next = Instant::now() + self.poll.next_due().since(steady_time());
@@ -85,6 +86,17 @@ impl Timekeeper {
             self.poll.set_portless(
                 epoch.roster.active().filter(|(_, it)| !it.reachable).map(|(id, _)| id).collect(),
             );
+        }
+    }
+
+    /// While none is usable, only the peers can show that the time which the last one told has not drifted since.
+    fn stand_in_for_beacon_nodes(&mut self) {
+        let Some(chain) = self.node.beacon_chain() else { return };
+        self.poll.renews = chain.pool.states().iter().all(|(_, is_usable)| !is_usable);
+        if let Some(peers) = self.node.peers_clocks().told().filter(|_| self.poll.renews)
+            && let Some(age) = peers.age
+        {
+            chain.feed.confirm_time(peers.earliest, age);
         }
     }
 
