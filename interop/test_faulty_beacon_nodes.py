@@ -23,7 +23,7 @@ import tap
 from faulty_beacon_nodes import AGGREGATES, ALL, EVENTS, KEYS, SECONDS, SINGLES, SYNCING, VALUE, BeaconNode, Rig, key_of, refuse
 from made_up_chain import root
 from network import SEALCAST, Node, doctor, events, free_ports, sealcast, wait_for
-from oracle import public_key, secret_key, spec
+from oracle import from_json, public_key, secret_key, spec
 
 AT_ONCE, STORIES = 12, {}
 # Each vote waits for a sync, which other programs' writing can hold up past its deadline. No story here is about the disk.
@@ -2474,16 +2474,26 @@ def test_670_a_forks_first_slot_has_its_votes_though_the_first_beacon_node_has_m
     assert_valid_votes(rig, spare, range(8, 10), "0x06000009")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block has yet shown which beacon node is right")
 @story
-def test_known_issue_670_a_client_that_has_the_fork_gets_its_first_block_signed(rig):
+def test_670_a_client_that_has_the_fork_gets_one_first_block_signed_under_it(rig):
     (first, spare), api = one_missed_the_fork(rig), Node(port := rig.ports.pop())
     spare.empty = first.empty
     rig.node(spare, name="b", keys=None)
     rig.signer(rig.node(first, spare, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
-    fork = {"genesis_validators_root": root(), "fork": {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x06000009"}}
+    header = {"slot": "8", "proposer_index": "0", "parent_root": root(), "state_root": root(), "body_root": root()}
+    subjects = {"beacon_block": {"version": "FULU", "block_header": header}, "randao_reveal": {"epoch": "2"}, "attestation": spare.value(8)}
+
+    def ask(kind, **other):
+        fork = {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x06000009"} | other
+        return have_signed(api, 0, kind, **subjects, fork_info={"genesis_validators_root": root(), "fork": fork})
+
     rig.until(8)
-    assert have_signed(api, 0, "RANDAO_REVEAL", randao_reveal={"epoch": "2"}, fork_info=fork).ok
+    assert ask("RANDAO_REVEAL").ok
+    signature = wait_for("the block", lambda: ask("BLOCK_V2")).text
+    domain = spec.compute_domain(spec.DOMAIN_BEACON_PROPOSER, spec.Version("0x06000009"), spec.Root(root()))
+    assert bls.Sign(secret_key(0), spec.compute_signing_root(from_json(spec.BeaconBlockHeader, header), domain)).hex() in signature
+    others = ask("BLOCK_V2", current_version="0x05000009"), ask("BLOCK_V2", epoch="1"), ask("BLOCK_V2", previous_version="0x04000009"), ask("ATTESTATION")
+    assert [it.status_code for it in others] == [412, 400, 400, 400]
 
 
 @story

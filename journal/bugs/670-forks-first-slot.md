@@ -12,4 +12,6 @@
 
 **Cost.** One more request in such a slot. If a fork is called off, a spare that still has it now wins by a block on it if the first node's is a third of a slot late, and not a whole slot.
 
-**What is left.** The block of the fork's very first slot is still refused or built by the old rules, since no block has decided yet: `test_known_issue_670_`. Believing the spare in advance would lose that block wherever a spare has missed a withdrawal instead. The signer would have to take either version for a block, which its node cannot yet tell it.
+**The very first block** comes before any can decide. So a proposer's RANDAO, block and payload are signed under the client's version, if that is unknown to the signer and follows its last fork in that same epoch. The record still allows one block in a slot. A client that has missed a withdrawal can now spend it on the dead fork, as it would with its own keys.
+
+**Not chosen.** Believing a spare's fork in advance would lose that slot wherever the spare has missed a withdrawal.

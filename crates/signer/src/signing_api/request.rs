@@ -1,14 +1,15 @@
 //! Reads a Remote Signing API request, and works out from its content what is to be signed.
 //!
 //! The root is always made here, under the network file's chain and forks. A client's `signingRoot` and `fork_info`
-//! are only compared with it, so no request can pass off a vote or a block as something that needs no record.
+//! are only compared with it, so no request can pass off a vote or a block as something that needs no record. Only the version of a
+//! [fork that has just begun](for_proposer) is taken from a proposer.
 
 use std::sync::Arc;
 
 use tree_hash::TreeHash;
 use types::{
-    AggregateAndProof, Attestation, AttestationData, Domain, Epoch, ForkVersion, Hash256, KNOWN_FORKS, Slot,
-    Spec,
+    AggregateAndProof, Attestation, AttestationData, Domain, Epoch, FeedKind, Fork, ForkVersion, Hash256,
+    KNOWN_FORKS, Slot, Spec,
 };
 
 use super::containers::{
@@ -96,6 +97,10 @@ impl Request {
         };
         let in_slot_of =
             |part: &Part<'_>, root, domain| in_epoch(root, domain, spec.epoch_of(Slot(part.number("slot")?)));
+        let as_proposer = |root, domain, epoch| {
+            let spec = for_proposer(spec, body, epoch)?;
+            check_fork(&spec, body, epoch).map(|()| spec.signing_root(root, domain, epoch))
+        };
         let mut subject = Subject::Unslashable;
         let signing_root = match kind {
             Kind::Attestation => {
@@ -105,12 +110,13 @@ impl Request {
             }
             Kind::BlockV2 => {
                 let header = body.at("beacon_block").at("block_header");
-                subject = Subject::Block(Slot(header.number("slot")?));
-                in_slot_of(&header, header.root(&BLOCK_HEADER)?, Domain::BeaconProposer)?
+                let slot = Slot(header.number("slot")?);
+                subject = Subject::Block(slot);
+                as_proposer(header.root(&BLOCK_HEADER)?, Domain::BeaconProposer, spec.epoch_of(slot))?
             }
             Kind::RandaoReveal => {
                 let epoch = body.at("randao_reveal").number("epoch")?;
-                in_epoch(epoch.tree_hash_root(), Domain::Randao, epoch)?
+                as_proposer(epoch.tree_hash_root(), Domain::Randao, epoch)?
             }
             Kind::AggregationSlot => {
                 let part = body.at("aggregation_slot");
@@ -151,7 +157,7 @@ impl Request {
                 let part = body.at("execution_payload_envelope").at("data");
                 let slot = Slot(part.at("payload").number("slot_number")?);
                 check_payload_is_known(spec, body, slot)?;
-                in_epoch(part.root(&ENVELOPE)?, Domain::BEACON_BUILDER, spec.epoch_of(slot))?
+                as_proposer(part.root(&ENVELOPE)?, Domain::BEACON_BUILDER, spec.epoch_of(slot))?
             }
             Kind::PayloadAttestationMessage => {
                 let part = body.at("payload_attestation_message").at("data");
@@ -194,6 +200,24 @@ fn check_chain(spec: &Spec, body: &Part<'_>) -> Result<(), String> {
         return Ok(());
     }
     Err(format!("`{}` is not {ours}; give client and signer the settings of one chain", theirs.path))
+}
+
+/// With the client's fork, if that is unknown to us and follows ours in this very epoch. Our first beacon node may have missed
+/// the upgrade, and only a block on the fork can show that. The record allows one block in a slot, under whichever fork.
+fn for_proposer(spec: &Spec, body: &Part<'_>, epoch: Epoch) -> Result<Spec, String> {
+    check_chain(spec, body)?;
+    let (theirs, mut forks) = (body.at("fork_info").at("fork"), spec.forks.to_vec());
+    if spec.feed == FeedKind::Beacon
+        && let Some(last) = forks.last().filter(|last| last.epoch < epoch)
+        && theirs.number("epoch")? == epoch
+        && theirs.at("previous_version").read::<ForkVersion>()? == last.version
+    {
+        let version = theirs.at("current_version").read()?;
+        if forks.iter().all(|it| it.version != version) {
+            forks.push(Fork { epoch, version, ..last.clone() });
+        }
+    }
+    Ok(Spec { forks: forks.into(), ..spec.clone() })
 }
 
 /// A signature under another fork than the client's would be of no use to it.
