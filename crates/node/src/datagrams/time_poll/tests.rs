@@ -224,3 +224,11 @@ fn a_word_from_earlier_in_this_boot_yields_only_to_enough_peers() {
     assert_eq!(latest(slow(1, 1), then), Some(then), "the only peer cannot take back a wrong word");
     assert_eq!(latest(slow(2, 2), now), Some(then));
 }
+
+#[test]
+fn old_answers_are_renewed_while_no_beacon_node_tells_the_time() {
+    let mut rig = Rig::new(3);
+    assert_eq!(rig.run(10 * RENEW_AFTER, |_| Some(0)), 3);
+    rig.poll.renews = true;
+    assert_eq!(rig.run(3 * RENEW_AFTER, |_| Some(0)), 9);
+}
