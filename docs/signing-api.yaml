@@ -84,7 +84,7 @@ components:
       properties:
         fork_info:
           type: object
-          description: Needed for all but `VALIDATOR_REGISTRATION` and `BUILDER_REQUEST_AUTH`, and only compared with the signer's.
+          description: Needed for all but `VALIDATOR_REGISTRATION` and `BUILDER_REQUEST_AUTH`, and compared with the signer's.
           required: [fork, genesis_validators_root]
           properties:
             fork: {type: object, required: [previous_version, current_version, epoch]}
