@@ -8,6 +8,7 @@ use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
+use std::thread;
 
 use tempfile::{NamedTempFile, TempPath};
 
@@ -31,7 +32,22 @@ pub fn sync_above(folder: &Path) -> io::Result<()> {
     let (folder, device) = (folder.canonicalize()?, folder.metadata()?.dev());
     let is_inner =
         |it: &&Path| it.parent().is_some_and(|up| up.metadata().is_ok_and(|up| up.dev() == device));
-    folder.ancestors().take_while(is_inner).try_for_each(sync_parent)
+    side_by_side(folder.ancestors().take_while(is_inner), &sync_parent)
+}
+
+/// So that on a slow disk a deep folder takes no longer than a shallow one.
+fn side_by_side<'a>(
+    folders: impl Iterator<Item = &'a Path>,
+    sync: &(impl Fn(&Path) -> io::Result<()> + Sync),
+) -> io::Result<()> {
+    thread::scope(|scope| {
+        let begun =
+            Vec::from_iter(folders.map(|it| (it, thread::Builder::new().spawn_scoped(scope, || sync(it)))));
+        begun.into_iter().try_for_each(|(folder, thread)| match thread {
+            Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            Err(_) => sync(folder),
+        })
+    })
 }
 
 /// Syncs a file that someone else wrote, and its name. A pipe, or one that is gone or not ours to sync, is left alone.
@@ -167,6 +183,24 @@ mod tests {
         fs::write(inner.join("file"), "").unwrap();
         assert!(synced().is_empty());
         make_folder(&inner.join("file/c")).unwrap_err();
+    }
+
+    #[test]
+    fn no_folders_sync_waits_for_anothers_and_any_failure_counts() {
+        let (tell, told) = std::sync::mpsc::channel();
+        let told = std::sync::Mutex::new(told);
+        let outcome = side_by_side(["slow", "full"].map(Path::new).into_iter(), &|folder| {
+            if folder.ends_with("slow") {
+                return told
+                    .lock()
+                    .unwrap()
+                    .recv_timeout(std::time::Duration::from_secs(60))
+                    .map_err(io::Error::other);
+            }
+            tell.send(()).unwrap();
+            Err(ErrorKind::StorageFull.into())
+        });
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::StorageFull);
     }
 
     #[test]
