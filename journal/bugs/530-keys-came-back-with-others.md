@@ -16,6 +16,9 @@ Missed exports are noted for each key, by time, and every command that has both 
 **Options that were dropped.** Reviving only by a flag breaks every documented return. A mark inside the EIP-3076 file would miss earlier releases' exports, whose shape shows them as well.
 Failing before the history is written would leave the other keys without it, if a script went on.
 
+**Attacked.** Another model got three double votes on real processes. A client's repeat of our own entry passed for our export; now the whole file must be one. The folder that a key came from passed for one that it went to; now that must end later, and a deleted key is always named.
+A key whose keystore was removed passed for a development key; now its retirement says that it had one.
+
 **Tests.** `crates/operator/tests/it/keys/returns.rs`, and `model.rs` beside it, which plays random days on three signers. It caught a first version that refused a move back after a backup.
 
 **Cost.** A key needs `keys import` to come back with an earlier release's export, with one that lacks its seals, or with a history that also names keys in use. A backup of a signer whose keys have all left now exits with 2.

@@ -130,6 +130,9 @@ struct Details {
     /// Whether a later export has stopped other keys.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     left_earlier: bool,
+    /// Whether it is known to be no development key, though its keystore may since have been removed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    had_keystore: bool,
 }
 
 impl Retirement {
@@ -184,13 +187,26 @@ impl Retirement {
             _ if had_left => Shown::Left,
             _ if !is_as_late => Shown::Older,
             _ if own_export.is_some() => Shown::Stopped,
-            // Its own, with other keys' entries taken out.
-            _ if !is_later && block.is_none_or(|it| floor.block == Some(it)) => Shown::Stopped,
             Ending::Stopped => Shown::Stopped,
             Ending::Voted if is_later => Shown::Stopped,
             Ending::Early => Shown::Early,
             _ => Shown::Unclear,
         }
+    }
+
+    /// Whether this is just what the export gave the key.
+    pub(super) fn gave(&self, floor: Floor) -> bool {
+        let (target, block) = self.end();
+        floor.target() == target && block.is_none_or(|it| floor.block == Some(it))
+    }
+
+    /// Version 1 of the file beside the keystores has no other keys.
+    pub(super) fn had_keystore(&self) -> bool {
+        self.details.as_ref().is_none_or(|it| it.had_keystore)
+    }
+
+    pub(super) fn note_keystore(&mut self) {
+        self.details.iter_mut().for_each(|it| it.had_keystore = true);
     }
 
     /// What follows once it has been exported again, as the `later` one says, which knew nothing of this one.

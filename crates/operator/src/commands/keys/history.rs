@@ -147,10 +147,12 @@ impl History {
         kept.set_apart(if held.is_empty() { &all } else { &held }, &data_folder);
         beside_record.set_apart(&others, &data_folder);
         let time = kept.next_time().max(beside_record.next_time());
+        let once_stored = [kept.once_stored(), held.clone()].concat();
         for (kept, keys) in [(&mut kept, &all), (&mut beside_record, &others)] {
             kept.retire(network, keys, &floors, &data_folder);
             kept.hear(&others, time);
         }
+        kept.note_stored(&once_stored);
         let before = [KeptHistory::read(keystores)?, self.beside_record()?];
         // Keystores of which the record knows some are its signer's, so their word is enough.
         let noted = kept
@@ -227,11 +229,9 @@ impl History {
         let stored = keystores.map_or(Ok(Vec::new()), stated_keys);
         // A keystore that is broken, or states no key, may be of any.
         let stored = stored.unwrap_or_else(|_| history.data.iter().map(|it| it.pubkey).collect());
-        let has_keystore = HashSet::<&PublicKeyBytes>::from_iter(&stored);
+        let once_stored = Vec::from_iter(folder.iter().flat_map(|(kept, ..)| kept.once_stored()));
         let take_back = |kept: &mut KeptHistory| {
-            kept.take_back((&history, seals.as_ref()), (&spec, now), &data_folder, |key| {
-                has_keystore.contains(key)
-            })
+            kept.take_back((&history, seals.as_ref()), (&spec, now), &data_folder, (&stored, &once_stored))
         };
         let mut reach =
             "it protects only a signer with that --data-dir, until that has started and copied it \

@@ -187,6 +187,8 @@ impl World {
         self.desk.rename(&keystore, &format!("{keystore}.deleted"));
         self.desk.write_last_votes(&file, &[(key, 0)]);
         assert!(self.import(&format!("{keystore}.deleted"), to) && self.import_history(&file, to));
+        // As the guide says, once the key is safe elsewhere.
+        fs::remove_file(self.path(&format!("{keystore}.deleted"))).unwrap();
         self.homes.insert(key.into(), to);
     }
 

@@ -283,3 +283,62 @@ fn a_moved_service_with_read_only_keystores_does_not_warn_that_its_history_is_at
     });
     assert!(!said.contains("imported history may be only"), "{said}");
 }
+
+#[test]
+fn another_clients_history_brings_back_no_key_of_which_it_only_repeats_our_entry() {
+    let (desk, elsewhere) = Desk::used();
+    let theirs = desk.new_key("keystores");
+    desk.run("keys export-history out.json");
+    for epochs in [1, 9] {
+        let mut history = desk.json("out.json");
+        let entry = history["data"].as_array_mut().unwrap().iter_mut().find(|it| it["pubkey"] == theirs);
+        let target = &mut entry.unwrap()["signed_attestations"][0]["target_epoch"];
+        *target = json!((target.as_str().unwrap().parse::<u64>().unwrap() + epochs).to_string());
+        desk.write("theirs.json", history.to_string());
+        desk.age();
+        refuses(&mut desk.command("keys import-history theirs.json"), &[&elsewhere]);
+    }
+    assert_eq!(desk.signing(STORED), 0);
+    let mut part = desk.json("out.json");
+    part["data"].as_array_mut().unwrap().retain(|it| it["pubkey"] == theirs);
+    desk.write("part.json", part.to_string());
+    desk.run("keys import-history part.json");
+    assert_eq!(desk.signing(STORED), 1);
+}
+
+#[test]
+fn a_stopped_key_does_not_come_along_from_the_signer_that_it_first_came_from() {
+    for is_deleted in [true, false] {
+        let ((desk, key), there) = (Desk::used(), "--keystores new --data-dir new-data");
+        desk.run("keys export-history out.json");
+        desk.run(&import("keystores", "new"));
+        desk.run(&format!("keys import-history out.json {there}"));
+        desk.age();
+        match is_deleted {
+            true => desk.rename(&format!("new/{key}.json"), &format!("new/{key}.json.deleted")),
+            false => drop(desk.run(&format!("keys export-history on.json {there}"))),
+        }
+        desk.age();
+        desk.run("keys export-history backup.json");
+        refuses(&mut desk.command("keys import-history backup.json"), &[&key]);
+        desk.new_key("fresh");
+        refuses(&mut desk.command(&import("keystores fresh", "new")), &[&key, "alone"]);
+    }
+}
+
+#[test]
+fn a_key_whose_keystore_was_removed_stays_retired_when_the_others_come_back() {
+    let (desk, gone) = Desk::used();
+    desk.new_key("keystores");
+    desk.run(&import("keystores", "originals"));
+    desk.run("keys export-history out.json");
+    desk.rename(&format!("keystores/{gone}.json"), "removed.json");
+    desk.run("keys import-history out.json");
+    desk.age();
+    desk.run("keys export-history backup.json");
+    desk.run("keys import-history backup.json");
+    refuses(&mut desk.command(&import("originals", "keystores")), &[&gone, "alone"]);
+    assert_eq!(desk.signing(STORED), 1);
+    desk.run(&import("removed.json", "keystores"));
+    assert_eq!(desk.signing(STORED), 2);
+}

@@ -37,34 +37,48 @@ impl KeptHistory {
         self.on(network).filter(is_barred).map(|it| it.pubkey).collect()
     }
 
-    /// Why each key that no signer on these keystores has does not sign, unless it has since gone to one of the `sources`.
+    /// Why each key that no signer on these keystores has does not sign, unless its export took it to one of the `sources`.
+    /// Nothing tells where a key went that was set aside.
     pub fn stops(
         &self,
         set_aside: impl IntoIterator<Item = PublicKeyBytes>,
         sources: &[KeptHistory],
     ) -> FxHashMap<PublicKeyBytes, Stop> {
         let retired = self.entries.values().filter_map(|it| Some((it.pubkey, it.exported.as_ref()?.stop()?)));
-        let stops = retired.chain(set_aside.into_iter().map(|key| (key, Stop::SetAside)));
-        stops.filter(|(key, _)| !sources.iter().any(|source| self.has_passed_on(key, source))).collect()
+        let retired =
+            retired.filter(|(key, _)| !sources.iter().any(|source| self.has_passed_on(key, source)));
+        retired.chain(set_aside.into_iter().map(|key| (key, Stop::SetAside))).collect()
     }
 
-    /// Whether the `other` folder got the key's history after it left here. A copy of this folder has the same imports,
-    /// or else ends sooner.
+    /// Whether the `other` folder had the key after it left here. A copy of this folder, or the one that the key came
+    /// from, has the same imports or ends no later.
     pub(in crate::keys) fn has_passed_on(&self, key: &PublicKeyBytes, other: &KeptHistory) -> bool {
-        let end = |it: &Entry| {
-            (it.imported.target(), it.imported.block)
-                .max(it.exported.as_ref().map(Retirement::end).unwrap_or_default())
+        let left_at = |it: &Entry| it.exported.as_ref().filter(|it| it.stop().is_some()).map(Retirement::end);
+        let follows = |ours: &Entry, theirs: &Entry| match left_at(theirs) {
+            _ if theirs.imported == ours.imported => false,
+            None => Some((theirs.imported.target(), theirs.imported.block)) >= left_at(ours),
+            end => end > left_at(ours),
         };
         let after =
             |network: &[u8; 32]| other.entries.range((Excluded((*network, [u8::MAX; 48])), Unbounded)).next();
         let networks = successors(other.entries.first_key_value(), |((network, _), _)| after(network));
-        networks.filter_map(|((network, _), _)| other.entries.get_key_value(&(*network, key.0))).any(
-            |(at, theirs)| {
-                let (imported, our_end) =
-                    self.entries.get(at).map(|it| (it.imported, end(it))).unwrap_or_default();
-                theirs.imported != imported && end(theirs) >= our_end
-            },
-        )
+        let mut theirs =
+            networks.filter_map(|((network, _), _)| other.entries.get_key_value(&(*network, key.0)));
+        theirs.any(|(at, theirs)| self.entries.get(at).is_some_and(|ours| follows(ours, theirs)))
+    }
+
+    /// The exported keys that have had a keystore in its folder.
+    pub fn once_stored(&self) -> Vec<PublicKeyBytes> {
+        let stored =
+            self.entries.values().filter(|it| it.exported.as_ref().is_some_and(Retirement::had_keystore));
+        stored.map(|it| it.pubkey).collect()
+    }
+
+    /// Adds to those.
+    pub fn note_stored(&mut self, keys: &[PublicKeyBytes]) {
+        let keys = FxHashSet::from_iter(keys);
+        let entries = self.entries.values_mut().filter(|it| keys.contains(&it.pubkey));
+        entries.filter_map(|it| it.exported.as_mut()).for_each(Retirement::note_keystore);
     }
 
     /// Those of its folder's `keys` that went their own way: they have left, and others have stayed or left later.
@@ -96,31 +110,48 @@ impl KeptHistory {
 
     /// Lets a signer on `folder`, and no other, have the retired keys that this history brings back in the epoch `now`.
     /// [Stamp](DataFolder::stamp) it first. It tells of the keys that have a keystore, or else of the development keys.
+    /// One that was `once_stored` and has lost its keystore is meant to stay away, if the file is for any that has not.
     pub fn take_back(
         &mut self,
         (history, seals): (&Interchange, Option<&SealInterchange>),
         (spec, now): (&Spec, Epoch),
         folder: &DataFolder,
-        has_keystore: impl Fn(&PublicKeyBytes) -> bool,
+        (stored, once_stored): (&[PublicKeyBytes], &[PublicKeyBytes]),
     ) -> Returns {
         let network = spec.genesis_validators_root;
         let own_export = self.exports.get(&digest(network, &history.floors(None))).copied();
-        let (mut stored, mut others, mut arriving) = (Vec::new(), Vec::new(), Vec::new());
-        for (key, floor, ending) in history.endings(seals, spec, now) {
-            let retirement = self.entries.get(&(network.0, key.0)).and_then(|it| it.exported.as_ref());
-            let in_use = if ending == Ending::Former { Shown::InUseAndLeft } else { Shown::InUse };
-            // No export can tell a development key from one that has left.
-            let ending = if has_keystore(&key) || own_export.is_some() { ending } else { Ending::Stopped };
-            let shown = retirement
+        let endings = history.endings(seals, spec, now);
+        let retirement = |key: &PublicKeyBytes| self.entries.get(&(network.0, key.0))?.exported.as_ref();
+        let is_repeated = |key, floor| retirement(key).is_some_and(|it| it.gave(floor));
+        // Another client repeats the entries of keys that it never had, but beside its own votes.
+        let is_part_of_own =
+            endings.iter().all(|(key, floor, it)| *it == Ending::Raised || is_repeated(key, *floor));
+        let [held, once_held] = [stored, once_stored].map(FxHashSet::from_iter);
+        let held = if endings.iter().any(|(key, ..)| held.contains(key)) { &held } else { &once_held };
+        let (mut stored, mut others, mut arriving, mut removed) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for (key, floor, ending) in &endings {
+            let in_use = if *ending == Ending::Former { Shown::InUseAndLeft } else { Shown::InUse };
+            let ending = match ending {
+                _ if own_export.is_some() => *ending,
+                // No export can tell a development key from one that has left.
+                _ if !held.contains(key) && !once_held.contains(key) => Ending::Stopped,
+                Ending::Raised | Ending::Voted if is_part_of_own && is_repeated(key, *floor) => {
+                    Ending::Stopped
+                }
+                _ => *ending,
+            };
+            let shown = retirement(key)
                 .filter(|it| it.bars(folder))
-                .map(|it| it.shown_by((floor, ending), own_export, folder));
+                .map(|it| it.shown_by((*floor, ending), own_export, folder));
             match shown {
-                _ if has_keystore(&key) => stored.push((key, shown.unwrap_or(in_use))),
-                Some(Shown::Stopped) => arriving.push(key),
-                _ => others.push((key, shown.unwrap_or(in_use))),
+                _ if held.contains(key) => stored.push((*key, shown.unwrap_or(in_use))),
+                Some(Shown::Stopped) if once_held.contains(key) => removed.push(*key),
+                Some(Shown::Stopped) => arriving.push(*key),
+                _ => others.push((*key, shown.unwrap_or(in_use))),
             }
         }
-        let returns = match Returns::of(&others) {
+        let mut returns = match Returns::of(&others) {
             _ if !stored.is_empty() => Returns::of(&stored),
             rest => Returns {
                 back: arriving.clone(),
@@ -132,6 +163,7 @@ impl KeptHistory {
             let retirement = &mut self.entry(network, *key).exported;
             *retirement = retirement.take().and_then(|it| it.arrive(folder));
         }
+        returns.retired.extend(removed);
         returns
     }
 
@@ -174,6 +206,7 @@ impl KeptHistory {
             let ours = &mut self.entry(theirs.genesis_validators_root, theirs.pubkey).exported;
             *ours = ours.take().into_iter().chain(theirs.exported.clone()).reduce(Retirement::followed_by);
         }
+        self.note_stored(stored);
         let stored = FxHashSet::from_iter(stored);
         for (key, theirs) in beside.entries.iter_mut().filter(|(_, it)| stored.contains(&it.pubkey)) {
             beside.is_changed |=
