@@ -72,8 +72,22 @@ The Lodestars had split again, in the story's reorg, where the taps hold block 3
 
 So busy cores were not the cause. There was no time left to play it with `disableBlockInputSync`.
 
+### Through the failovers
+
+These are all the later runs (measured), on five cores that builds at the lowest priority and other tests shared, at loads of up to 126. Lodestar 1.39.1 had no line changed. A few of its libraries were
+not at its lockfile's versions, since `@chainsafe/enr` 5.0.1 could not be had. Vero was 1.3.3, and Lighthouse was not built.
+
+| test | code | result |
+| --- | --- | --- |
+| `real_chain.py` | `a812170d` | Passed, 13 of 13, through the pause, both kills and the restart. All 12,281 votes are in blocks. |
+| `real_chain.py`, twice | with the fixes of bugs 574 to 579, and then also 670 to 673; debug | The same. In the first of them, the paused Lodestar dropped a block on waking, and the other was followed until the kill. |
+| `real_outage.py`, `real_shares.py`, `real_blocks.py` | between those two | Passed, but for Lighthouse's tests, which were skipped. |
+| `real_restarts.py` | the same | **1 of 4 failed,** since no vote was lost. It still demanded the loss that [bug 39](bugs/39-restart-within-a-slot.md) had ended for a kill after the vote. It now kills before a vote too. |
+| `real_restarts.py`, twice more | the same, and the last | **4 and 3 of 4 failed,** each for one slot's votes, which the beacon node had taken. The client that talks to it directly has 89% of the keys, and neither voted nor aggregated in that slot. In the last run, one committee then had no aggregator. In the other, the chain also failed to justify, so the restarted signer sat out one more slot. |
+
+Nothing was changed to keep the Lodestars from splitting, so `real_chain.py` can still stop by its guard.
+
 ## Still open
 
-- `real_chain.py` has not passed with stock Lodestar since these changes.
+- `real_restarts.py` has not passed whole in its present form.
 - No real client or beacon node has been run under Gloas. Prysm, Teku and Nimbus have only been read.
-- A header that no beacon node can give still stops the reading of blocks until it is 64 slots old.
