@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use chain::{Committees, EpochInfo, Lottery};
+use chain::{Committees, EpochInfo, Lottery, ToldSoFar};
 use protocol::{Homes, SlotView, Time, Value};
 use tokio::sync::oneshot;
 use tracing::{info, warn};
@@ -38,6 +38,7 @@ pub(crate) struct Calendar {
     /// The same after the last draw of mergers, and the committees that it was made from.
     drawn: Option<(Weak<Committees>, Arc<Homes>)>,
     own_validators: OwnValidators,
+    told: ToldSoFar,
     /// The last epoch whose committees could not be used.
     unfit: Option<Epoch>,
     /// Each is dropped once its reshuffle has been dealt with. The feed waits for that, so there is one at most.
@@ -55,6 +56,7 @@ impl Calendar {
             homes: None,
             drawn: None,
             own_validators: OwnValidators::default(),
+            told: ToldSoFar::default(),
             unfit: None,
             reshuffles: channel(),
         }
@@ -164,13 +166,15 @@ impl Calendar {
             }
             return None;
         }
+        let told = (self.handle.external_feed().is_some() && self.stack.gives_receipts())
+            .then(|| self.told.of(&info));
         let info = self.handle.schedule().apply(epoch, info);
         let (start, length) = (self.start_of(slot), chain.spec().slot_duration());
         let homes = self.with_mergers(&info, &committees);
         let view = SlotView::new(slot, start, length, homes, committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
         self.verifier.use_registry(&view, info.registry);
-        Some((Prepared { view, roster: info.roster }, committees))
+        Some((Prepared { view, roster: info.roster, told }, committees))
     }
 
     /// The epoch's homes, in a grid whose mergers are drawn if it has more nodes than places.

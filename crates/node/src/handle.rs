@@ -39,6 +39,8 @@ use crate::{Best, Clock, Equivocation, Metrics, PeerInfo};
 pub(crate) struct Prepared {
     pub(crate) view: Arc<SlotView>,
     pub(crate) roster: Arc<Roster>,
+    /// What its frames say of the chain, if they do.
+    pub(crate) told: Option<chain::Told>,
 }
 
 /// A request holds a whole list of messages, so this is far more than a signer and its clients have open.

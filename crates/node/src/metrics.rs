@@ -39,10 +39,23 @@ pub struct Traffic {
     pub(crate) members: Gauge,
     /// Seconds by which our clock is ahead of our peers'.
     pub clock_skew: Real,
-    /// A few peers whose network files differ from ours, and in what, until the log has said so.
+    /// A few peers whose network files or chains differ from ours, and in what, until the log has said so.
     pub(crate) disagreements: Arc<Mutex<BTreeMap<Peer, String>>>,
     /// All such roster nodes, and those with other committees, since the last slot's end.
     pub(crate) estranged: Arc<Mutex<BTreeSet<NodeId>>>,
+}
+
+/// The log names this many peers in a slot. Roster nodes come first, so strangers cannot hide one.
+const MAX_DISAGREEMENTS: usize = 3;
+
+impl Traffic {
+    pub(crate) fn disagrees(&self, peer: Peer, differences: String) {
+        let mut disagreements = self.disagreements.lock();
+        disagreements.insert(peer, differences);
+        if disagreements.len() > MAX_DISAGREEMENTS {
+            disagreements.pop_last();
+        }
+    }
 }
 
 /// The node's counters and gauges. Each one's help text is in `Metrics::new`.

@@ -90,6 +90,14 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
             if let Peer::Node(node) = peer {
                 handle.0.disagreements.lock().insert(node, (summary.slot, differences.clone()));
             }
+            if differences.starts_with("its chain ") {
+                warn!(
+                    ?peer,
+                    differences,
+                    "a peer's chain differs from ours; compare each node's `boot_hash` with the chain's"
+                );
+                continue;
+            }
             warn!(
                 ?peer,
                 differences,

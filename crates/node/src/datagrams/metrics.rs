@@ -6,9 +6,6 @@ use protocol::Peer;
 
 use crate::metrics::{Labelled, Metrics, Traffic};
 
-/// The log names this many peers in a slot. Roster nodes come first, so strangers cannot hide one.
-const MAX_DISAGREEMENTS: usize = 3;
-
 #[derive(Clone, Default)]
 pub(super) struct DatagramMetrics {
     pub(super) traffic: Traffic,
@@ -45,10 +42,6 @@ impl DatagramMetrics {
 
     pub(super) fn disagrees(&self, peer: Peer, differences: &[Difference]) {
         let differences: Vec<String> = differences.iter().map(Difference::to_string).collect();
-        let mut disagreements = self.traffic.disagreements.lock();
-        disagreements.insert(peer, differences.join("; "));
-        if disagreements.len() > MAX_DISAGREEMENTS {
-            disagreements.pop_last();
-        }
+        self.traffic.disagrees(peer, differences.join("; "));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Instant;
 
-use chain::{Feed, PeerId, Roster};
+use chain::{Feed, PeerId, Roster, Told};
 use protocol::{SlotView, Time, Value};
 use tracing::warn;
 use types::{NodeId, Slot};
@@ -87,6 +87,10 @@ impl Slots {
     /// Whether a message for the slot may name seats of the committees that it had before.
     pub(super) fn has_new_committees(&self, slot: Slot) -> bool {
         self.seatings.iter().filter(|(seated, _)| *seated == slot).count() > 1
+    }
+
+    pub(super) fn told_in(&self, slot: Slot) -> Option<Told> {
+        self.held.get(&slot)?.prepared.told
     }
 
     /// Oldest first.
@@ -197,7 +201,7 @@ mod tests {
         let topology = Arc::new(Topology::new([(NodeId(0), None)], Shape { row_size: 64, mergers: 2 }));
         let homes = Arc::new(Homes::new(topology, vec![None; 2]));
         let view = SlotView::new(Slot(slot), Time(0), Duration::ZERO, homes, [[ValidatorIndex(member)]]);
-        Prepared { view: Arc::new(view), roster: Arc::default() }
+        Prepared { view: Arc::new(view), roster: Arc::default(), told: None }
     }
 
     #[test]

@@ -262,21 +262,36 @@ fn signers_in_a_node_and_apart_vote_for_the_first_of_two_heads_that_came_before_
 }
 
 #[test]
-#[should_panic(expected = "neither node has noticed")]
-fn known_issue_609_nodes_notice_that_their_chain_has_told_them_other_stakes() {
+fn nodes_notice_that_their_chain_has_told_them_other_stakes_nodes_or_keys_and_ban_nobody() {
     let mut net = fed_from_outside(Shape { nodes: 2, ..Shape::default() });
+    net.configs[0].signer.interop_keys = "0-23,48".parse().unwrap();
     (0..2).for_each(|node| net.start(node));
-    for slot in [None, Some(0), Some(1), Some(2), Some(3)] {
-        slot.inspect(|slot| net.wait_for_slot(*slot));
-        for node in 0..2 {
-            tell(
-                &net,
-                &[node],
-                slot,
-                &[(1, json!({"stakes": [{"validator": "0", "stake": node.to_string()}]}))],
-            );
-        }
+    let (mut changes, mut slot) = ([Vec::new(), Vec::new()], 0);
+    let first = &net.network.roster.nodes()[0];
+    for (differences, votes, given) in [
+        ("stakes", 48, [0, 1].map(|it| json!({"stakes": [{"validator": "0", "stake": it.to_string()}]}))),
+        (
+            "stakes and nodes",
+            48,
+            [0, 1].map(|stake| json!({"nodes": [RosterNode { stake, ..first.clone() }]})),
+        ),
+        (
+            "keys and stakes and nodes",
+            24,
+            [48, 49].map(|it| json!({"deposits": [Deposit::new(&SecretKey::interop(it))]})),
+        ),
+    ] {
+        changes.iter_mut().zip(given).for_each(|(all, new)| all.push((slot + 2, new)));
+        wait_for(differences, || {
+            net.wait_for_slot(slot);
+            slot = net.slot();
+            (0..2).for_each(|node| tell(&net, &[node], Some(slot), &changes[node]));
+            slot += 1;
+            let words = format!("its chain has given it other {differences}");
+            let has_noticed =
+                |node| net.get(node, "/sealcast/v1/node").is_some_and(|it| it.1.contains(&words));
+            ((0..2).all(has_noticed) && net.logged(1, "slot ended").pop()?["votes"] == votes).then_some(())
+        });
     }
-    let about = |node| serde_json::from_str::<Value>(&net.get(node, "/sealcast/v1/node").unwrap().1).unwrap();
-    assert!((0..2).any(|node| about(node)["data"]["disagreements"] != json!([])), "neither node has noticed");
+    assert_eq!([0, 1].map(|node| net.metric(node, "sealcast_bans_total")), [Some(0.0); 2]);
 }

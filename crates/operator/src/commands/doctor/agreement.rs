@@ -14,6 +14,12 @@ const SAME_FILE: &str =
 pub(super) async fn check(own: &Survey, others: &[Survey]) -> Vec<Finding> {
     let mut findings = recent_slots(own);
     for peer in &own.about.disagreements {
+        if peer.differences.starts_with("its chain ") {
+            let fix = "compare each node's `boot_hash` with the chain's; stop the one that differs, remove the folder \
+                       `chain` from its data folder, and have the chain send its epochs again";
+            findings.push(Finding::warn(format!("node {} differs: {}", peer.node, peer.differences), fix));
+            continue;
+        }
         let what = format!("node {} has another network file: {}", peer.node, peer.differences);
         let is_release = peer.differences.split("; ").any(|it| it.starts_with("version "));
         let fix = if is_release {
