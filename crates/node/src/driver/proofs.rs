@@ -21,6 +21,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
 use types::{AttestationData, NodeId, Slot, Spec, ValidatorIndex};
 
+use super::proof_pieces::{Begun, cut};
 use crate::inquiry::Signed;
 
 /// A proof costs one pairing, and is lost if one of its datagrams is. Only a single batch makes one longer than this.
@@ -50,6 +51,7 @@ pub(super) struct Proofs {
     /// The own votes that were refused here and have yet to be proved, and how many were taken in this slot.
     pub(super) refused: (Vec<Signed>, usize),
     pub(super) waiting: FairQueue<Vec<u8>>,
+    pub(super) begun: Begun,
     pub(super) checking: Option<(Peer, Slot, JoinHandle<Outcome>)>,
     spent: Quota,
     began: Instant,
@@ -61,8 +63,19 @@ pub(super) struct Proofs {
 
 impl Proofs {
     pub(super) fn new() -> Self {
-        let (due, refused, waiting, checking, spent, rest, last_ended, proven) = Default::default();
-        Self { due, refused, waiting, checking, spent, began: Instant::now(), rest, last_ended, proven }
+        let (due, refused, waiting, begun, checking, spent, rest, last_ended, proven) = Default::default();
+        Self {
+            due,
+            refused,
+            waiting,
+            begun,
+            checking,
+            spent,
+            began: Instant::now(),
+            rest,
+            last_ended,
+            proven,
+        }
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
@@ -108,7 +121,9 @@ pub(super) fn encode(originals: impl IntoIterator<Item = Signed>) -> Vec<Vec<u8>
         let value = original.data.as_ssz_bytes();
         match proofs.iter_mut().find(|it| it.starts_with(&value) && it.len() + entry.len() <= USUAL_BYTES) {
             Some(proof) => proof.extend(entry),
-            None if value.len() + entry.len() > MAX_SPLIT_PAYLOAD => {}
+            None if value.len() + entry.len() > MAX_SPLIT_PAYLOAD => {
+                return [proofs, cut(&original)].concat();
+            }
             None => proofs.push([value, entry].concat()),
         }
     }
@@ -136,6 +151,19 @@ pub(super) struct Proof {
 }
 
 impl Proof {
+    /// The one that these bytes are, or complete.
+    pub(super) fn read(from: Peer, bytes: &[u8], begun: &mut Begun) -> Option<Self> {
+        let Some(Signed { data, signature, validators }) = begun.add(from, bytes) else {
+            return Self::decode(bytes);
+        };
+        Some(Self {
+            data,
+            signatures: vec![(signature, validators.len())],
+            new: validators.clone(),
+            validators,
+        })
+    }
+
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
         let (data, mut rest) = bytes.split_at_checked(<AttestationData as Decode>::ssz_fixed_len())?;
         let (mut signatures, mut validators) = (Vec::new(), Vec::new());
@@ -217,14 +245,18 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "no proof holds the batch")]
-    fn known_issue_93_a_batch_of_ten_thousand_keys_is_proved() {
-        let batch = Signed {
-            data: Default::default(),
-            signature: [0; 96],
-            validators: ValidatorIndex::all(10_000).collect(),
-        };
-        assert!(!super::encode([batch]).is_empty(), "no proof holds the batch");
+    fn the_largest_batch_is_proved_in_pieces_that_may_come_in_any_order() {
+        for count in [9_527, 9_528, 10_000, types::MAX_COMMITTEE_SIZE] {
+            let validators = Vec::from_iter((0..count).map(|it| ValidatorIndex(64 * it)));
+            let batch =
+                Signed { data: Default::default(), signature: [0; 96], validators: validators.clone() };
+            let (pieces, mut begun) = (super::encode([batch]), Begun::default());
+            assert!(
+                pieces.len() <= QUEUED_PER_SENDER && pieces.iter().all(|it| it.len() <= MAX_SPLIT_PAYLOAD)
+            );
+            let read = pieces.iter().rev().filter_map(|it| Proof::read(Peer::Guest(0), it, &mut begun));
+            assert!(read.map(|it| it.validators).eq([validators]), "{count}");
+        }
     }
 
     #[test]
