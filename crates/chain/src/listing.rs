@@ -80,8 +80,11 @@ impl NodeRecord {
             Self::Signed(Signed { enr, stake }) => {
                 let mut node = RosterNode::from_record(enr, spec)?;
                 node.stake = held(&node).map_or(0, |it| it.stake);
-                if held(&node).is_some_and(|held| node.seq <= held.seq && node != *held) {
-                    return Err(format!("it is no newer than the roster's entry of {}", node.peer_id));
+                if let Some(held) = held(&node).filter(|held| node.seq <= held.seq && node != **held) {
+                    return Err(format!(
+                        "it is no newer than the roster's entry of {}; to replace that, sign it with `--after {}`",
+                        node.peer_id, held.seq
+                    ));
                 }
                 RosterNode { stake: stake.map_or(node.stake, |it| it.value), ..node }
             }

@@ -30,6 +30,9 @@ pub(super) struct Record {
     /// Whether it is to be on the roster; false leaves it
     #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
     active: bool,
+    /// The sequence number that it must exceed, if a chain has refused a record as no newer
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(..i64::MAX as u64))]
+    after: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -44,7 +47,8 @@ pub(super) fn record(args: Record) -> Result<()> {
     let (network, identity) = (node::load_network(&args.file)?, identity::load(&args.identity)?);
     let peer_id = identity::peer_id(&identity);
     // By the clock, so that no counter has to be kept. The clock of the last record may have been ahead of this one.
-    let next = network.entry_of(&peer_id, Epoch::MAX).map_or(0, |last| last.seq.saturating_add(1));
+    let last = network.entry_of(&peer_id, Epoch::MAX).map(|it| it.seq).max(args.after);
+    let next = last.map_or(0, |last| last.saturating_add(1));
     let entry = RosterNode {
         region: args.region.filter(|it| !it.is_empty()),
         active: args.active,

@@ -335,3 +335,19 @@ fn a_node_can_move_after_a_record_from_a_fast_clock() {
         assert_eq!(moved.address.to_string(), address);
     }
 }
+
+#[test]
+fn a_node_can_move_after_a_record_from_a_fast_clock_that_only_its_chain_has_admitted() {
+    let net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    let (mut roster, identity) =
+        (net.network.roster.clone(), net.configs[0].identity.as_ref().unwrap().display());
+    roster.upsert(chain::RosterNode { seq: 2 * unix_time().as_millis() as u64, ..roster.nodes()[0].clone() });
+    let refusal = |flags: &str| {
+        let line =
+            format!("record network.toml --identity {identity} --address /ip4/127.0.0.1/udp/9005 {flags}");
+        let enr = network(&net.path(""), line.trim()).1.trim().into();
+        let records = [chain::NodeRecord::Signed(chain::Signed { enr, stake: None })];
+        chain::NodeRecord::sift(&records, &roster, &net.network.spec).1.remove(&0)
+    };
+    assert_eq!(refusal(refusal("").unwrap().split('`').nth(1).unwrap()), None);
+}
