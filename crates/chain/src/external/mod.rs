@@ -16,7 +16,7 @@ mod tests;
 mod update;
 mod values;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -65,8 +65,8 @@ struct State {
     saved: usize,
     /// The last changes, which are not in the log yet.
     unlogged: Vec<Unlogged>,
-    /// Whether an epoch without changes is not on the disk yet.
-    has_unsaved_epochs: bool,
+    /// The held epochs without changes that are not on the disk yet.
+    unsaved_epochs: BTreeSet<Epoch>,
     values: Values,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
     present: Option<Present>,
@@ -102,7 +102,7 @@ impl ExternalFeed {
             epochs: Epochs::new(digest, genesis.clone()),
             saved: 0,
             unlogged: Vec::new(),
-            has_unsaved_epochs: false,
+            unsaved_epochs: BTreeSet::new(),
             values: Values::default(),
             present: None,
         };
@@ -129,7 +129,7 @@ impl ExternalFeed {
         if let Err(error) = feed.save_changes() {
             warn!(%error, "cannot move the chain's changes into their log; keep the files change-*.json");
         }
-        feed.write().has_unsaved_epochs = has_older_epochs;
+        feed.write().unsaved_epochs.retain(|_| has_older_epochs);
         recent.slots.into_iter().for_each(|update| drop(feed.write().values.take(&feed.spec, update, now)));
         Ok(feed)
     }
@@ -250,6 +250,16 @@ impl ExternalFeed {
             .collect()
     }
 
+    /// The epochs that it has taken, and that a restart may lose, in order.
+    pub fn unsaved_epochs(&self) -> BTreeSet<Epoch> {
+        let state = self.read();
+        // Those after a change that is lost cannot be taken up either.
+        let after_a_change =
+            state.unlogged.first().into_iter().flat_map(|it| state.epochs.held.range(it.epoch..));
+        let changes = state.unlogged.iter().map(|it| it.epoch);
+        changes.chain(after_a_change.map(|(epoch, _)| *epoch)).chain(state.unsaved_epochs.clone()).collect()
+    }
+
     /// What a boot hash stands for, if this feed has had that hash.
     pub fn manifest(&self, boot_hash: Hash256) -> Option<Manifest> {
         self.read().epochs.manifest(boot_hash)
@@ -293,9 +303,10 @@ impl ExternalFeed {
         if !update.has_changes() {
             let info = EpochInfo { seed: update.seed, ..before };
             let held = Held { info, digest, plain: Some(update.clone()) };
-            let mut state = self.write();
-            self.hold(&mut state.epochs, epoch, held, current);
-            state.has_unsaved_epochs = true;
+            let State { epochs, unsaved_epochs, .. } = &mut *self.write();
+            self.hold(epochs, epoch, held, current);
+            unsaved_epochs.insert(epoch);
+            unsaved_epochs.retain(|it| epochs.held.contains_key(it));
             return Ok(());
         }
         let Checked { change, after, moved, refused } =
@@ -350,10 +361,12 @@ impl ExternalFeed {
     /// Writes down the latest values, and syncs the epochs without changes. A restart then need not wait for the chain.
     pub fn save_recent(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
-        if std::mem::take(&mut self.write().has_unsaved_epochs) {
+        let unsaved = self.read().unsaved_epochs.clone();
+        if !unsaved.is_empty() {
             let epochs =
                 Vec::from_iter(self.read().epochs.held.values().filter_map(|held| held.plain.clone()));
-            self.files.save_plain_epochs(&epochs).inspect_err(|_| self.write().has_unsaved_epochs = true)?;
+            self.files.save_plain_epochs(&epochs)?;
+            self.write().unsaved_epochs.retain(|it| !unsaved.contains(it));
         }
         let slots = self.read().values.latest();
         self.files.save_recent(&Recent { epochs: Vec::new(), slots })

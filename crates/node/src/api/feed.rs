@@ -163,6 +163,7 @@ impl Inlet {
             "boot_hash": status.boot_hash,
             "epoch": status.epoch.map(quoted),
             "missing_epochs": Vec::from_iter(missing.into_iter().map(quoted)),
+            "unsaved_epochs": Vec::from_iter(self.feed.unsaved_epochs().into_iter().map(quoted)),
             "slot": status.slot.map(quoted),
             "nonce": self.nonces.issue(),
             "refused": refused,

@@ -88,3 +88,21 @@ fn a_signer_gets_the_first_head_whatever_has_come_since() {
         );
     }
 }
+
+#[test]
+fn the_epochs_that_a_failing_disk_would_lose_are_named_until_they_are_saved() {
+    for (in_the_way, unsaved) in [("epochs.json", [5, 7]), ("changes-1.log", [6, 7])] {
+        let rig = Rig::new();
+        let (feed, in_the_way) = (rig.open(), folder(&rig).join(in_the_way));
+        std::fs::create_dir(&in_the_way).unwrap();
+        for (epoch, before, body) in [(5, 0, json!({})), (6, 0, json!({"exits": ["2"]})), (7, 1, json!({}))] {
+            feed.take_epoch(&update(epoch, before, body), rig.now()).unwrap();
+        }
+        assert!(feed.save_changes().and(feed.save_recent()).is_err());
+        assert_eq!(feed.unsaved_epochs(), unsaved.into());
+        assert!((5..8).filter(|epoch| rig.open().epoch(*epoch).is_none()).eq(unsaved));
+        std::fs::remove_dir(in_the_way).unwrap();
+        feed.save_changes().and(feed.save_recent()).unwrap();
+        assert!(feed.unsaved_epochs().is_empty() && rig.open().unsaved_epochs().is_empty());
+    }
+}
