@@ -5,15 +5,17 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use axum::extract::State;
+use axum::response::IntoResponse;
 use chain::Assignment;
 use serde::Serialize;
+use serde_utils::quoted_u32::Quoted;
 use types::{Epoch, NodeId, Slot, ValidatorIndex};
 
 use super::beacon::Id;
 use super::duties::draw;
 use super::error::{ApiError, ApiResult};
-use super::format::{Number, Query, data};
-use super::state::Api;
+use super::format::{Body, Number, Query, data};
+use super::state::{Api, blocking};
 use crate::KEPT_SLOTS;
 use crate::history::Coverage;
 use crate::ledger::{Fate, LaterBlocks, Outcome, OwnVote, Place, SlotRecord, Stage, commonest};
@@ -318,6 +320,16 @@ pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResul
         validators.sort_by_key(|own| Reverse(own.failed));
         validators.truncate(api.may_name_own_validators().map_or(0, |()| limit));
         Ok(data(OwnValidators { total, failing, failure, unknown, validators }))
+    })
+    .await
+}
+
+/// A signer apart says whose duties it skips on purpose.
+pub(super) async fn skipped(State(api): State<Api>, Number(slot): Number, body: Body) -> ApiResult {
+    blocking(move || {
+        let validators: Vec<Quoted<ValidatorIndex>> = body.json("a list of validator indices")?;
+        api.node.0.ledger.excuse(Slot(slot), &validators.into_iter().map(|it| it.value).collect());
+        Ok(().into_response())
     })
     .await
 }

@@ -187,6 +187,15 @@ impl Ledger {
         record.clone()
     }
 
+    /// Their signer, which runs apart, skips this slot on purpose. So no vote of theirs is due.
+    pub(crate) fn excuse(&self, slot: Slot, validators: &FxHashSet<ValidatorIndex>) {
+        if let Some(record) = self.slots.lock().get_mut(&slot).filter(|record| record.end.is_none()) {
+            Arc::make_mut(record).votes.retain(|validator, vote| {
+                vote.is_signers || vote.stage != Stage::Due || !validators.contains(validator)
+            });
+        }
+    }
+
     /// Notes, before a slot is closed, whose keys may have voted where this node cannot count that.
     pub(crate) fn doubt(
         &self,

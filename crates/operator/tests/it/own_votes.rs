@@ -255,3 +255,21 @@ fn votes_for_a_head_that_came_late_are_called_late_by_the_api_the_metrics_the_lo
         &["FAIL agreement 48 of its own 48 votes of slot 2 were late", "its head so late"],
     );
 }
+
+#[test]
+fn the_duties_that_a_signer_apart_skips_after_its_start_or_in_its_watch_are_not_missed() {
+    for (watch, skipped) in [("0", 1), ("2", 3)] {
+        let mut net = crate::signer::without_keys(Shape { nodes: 1, slot_ms: 2000, ..Shape::default() });
+        net.start(0);
+        net.wait_until_ready(0);
+        wait_for("a duty that is missed", || net.metric(0, MISSED).filter(|it| *it > 0.0));
+        let (began, before) = (net.slot(), net.metric(0, MISSED).unwrap());
+        let mut command = crate::signer::signer_command(&net, "0-47", &[0]);
+        let _signer = crate::signer::Apart(command.args(["--watch-epochs", watch]).spawn().unwrap());
+        let without_a_signer = (net.wait_for_votes(0, 0, 48) - began).saturating_sub(skipped);
+        assert!(
+            net.metric(0, MISSED).unwrap() - before <= 48.0 * without_a_signer as f64,
+            "with {watch} epochs of watch"
+        );
+    }
+}

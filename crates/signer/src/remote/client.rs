@@ -480,6 +480,15 @@ impl Client {
         Self::data_in(response).await?.context("it is not ready")
     }
 
+    /// Says that these validators skip this slot on purpose.
+    pub(super) async fn sit_out(&self, slot: Slot, validators: &[ValidatorIndex]) -> Result<()> {
+        for some in validators.chunks(ASKED_AT_ONCE) {
+            let ids = Vec::from_iter(some.iter().map(ToString::to_string));
+            self.submit(&format!("/sealcast/v1/skipped/{slot}"), &ids).await?;
+        }
+        Ok(())
+    }
+
     /// Posts a list, and returns the items that were refused.
     pub(super) async fn submit<T: Serialize>(&self, path: &str, items: &[T]) -> Result<Option<Vec<Failure>>> {
         let request = self.http.post(self.at(path)).json(items);

@@ -140,6 +140,7 @@ impl Follower {
         tokio::select! {
             error = listen => error,
             never = credentials::supply(&self.node, self.rank, places, &self.signer, slot) => match never {},
+            never = super::sitting_out::tell(&self.node, &self.signer, &self.knowledge, &self.spec, &self.clock) => match never {},
             error = self.deliver(outbox) => error,
             error = self.read_heads() => error,
             never = self.read_duties() => match never {},

@@ -92,6 +92,8 @@ struct Known {
     key_changes: u64,
     /// Outdated ones serve until they are replaced.
     duties: BTreeMap<Epoch, Duties>,
+    /// The last slot in which votes were barred, and whose.
+    barred: Option<(Slot, Vec<ValidatorIndex>)>,
     /// Parcels that some follower may still hold.
     under_way: Vec<(Slot, Weak<Parcel>)>,
 }
@@ -109,6 +111,7 @@ impl Knowledge {
             validators: 0,
             key_changes: 0,
             duties: BTreeMap::new(),
+            barred: None,
             under_way: Vec::new(),
         });
         Knowledge { known, keys_changed: Notify::new(), has_keystores: false }
@@ -116,6 +119,11 @@ impl Knowledge {
 
     pub(super) fn with_keystores(self, has_keystores: bool) -> Self {
         Self { has_keystores, ..self }
+    }
+
+    /// The last slot in which votes were barred and their validators, unless that is the `known` one.
+    pub(super) fn barred_since(&self, known: Option<Slot>) -> Option<(Slot, Vec<ValidatorIndex>)> {
+        self.lock().barred.as_ref().filter(|(slot, _)| Some(*slot) != known).cloned()
     }
 
     fn lock(&self) -> MutexGuard<'_, Known> {
@@ -377,6 +385,11 @@ impl Host for RemoteHost {
         self.metrics.slot.set(slot.0 as i64);
         for (why, validators) in refused {
             self.metrics.not_signed(why.label()).inc_by(validators.len() as u64);
+        }
+        let barred = refused.iter().filter(|(why, _)| matches!(why, Refusal::Barred { .. }));
+        let barred = Vec::from_iter(barred.flat_map(|(_, validators)| validators).copied());
+        if !barred.is_empty() {
+            self.knowledge.lock().barred = Some((slot, barred));
         }
         let refused: usize = refused.iter().map(|(_, validators)| validators.len()).sum();
         let sync_ms = sync.as_millis() as u64;

@@ -15,6 +15,7 @@ mod gateway;
 mod host;
 mod lookout;
 mod metrics;
+mod sitting_out;
 mod status;
 mod witness;
 
