@@ -68,6 +68,16 @@ impl Ending {
     }
 }
 
+pub(super) fn seats_of<'a>(view: &SlotView, aggregates: impl Iterator<Item = &'a Best>) -> Voters {
+    let mut voters = Voters::new();
+    for (best, committee) in aggregates.filter_map(|it| Some((it, view.committee(it.committee)?))) {
+        let mut seats = Vec::from_iter(best.bits.positions().filter_map(|at| committee.seat_at(at)));
+        seats.sort_unstable();
+        voters.entry(best.committee).or_default().add(&seats.into_iter().collect());
+    }
+    voters
+}
+
 /// Those who have these seats. A reorg may have made a committee smaller since its seats were noted.
 pub(super) fn validators<'a>(
     view: &SlotView,

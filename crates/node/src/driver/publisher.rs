@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use types::{Hash256, NodeId, Seats, Slot, ValidatorIndex};
 
 use super::attendance::Attended;
-use super::ending::{Ending, validators, with_their_operators_others};
+use super::ending::{Ending, seats_of, validators, with_their_operators_others};
 use super::own_votes::{OwnVotes, Submitted, millis_into};
 use super::reach::{Estranged, Looks};
 use super::shown::Shown;
@@ -513,7 +513,6 @@ impl Publisher {
         let reach = self.looks.ended(view, self.handle.node_id(), &voted, peers);
         let (has_quorum, unheard) = (reach.has_quorum(1.0), reach.unheard.clone());
         self.estranged.ended(view, std::mem::take(&mut *metrics.traffic.estranged.lock()), peers);
-        let votes = count(&voted);
         let had_the_head = head.is_some() && coverage != Coverage::Unknown;
         let is_starved = expects_receipts
             && self.is_builder_in(view)
@@ -546,13 +545,16 @@ impl Publisher {
         } else {
             self.handle.recent().keep_partial(view.slot, committees, held.all());
         }
+        // Peers and readers are told of all that it serves, whichever life has counted it.
+        let served =
+            union(seats_of(view, held.all().filter(|_| !Arc::ptr_eq(&held.aggregates, &aggregates))), &voted);
         // Only now, so that a reader of the result waits for that write.
         let aggregates = held.all().cloned().collect();
         self.handle.0.history.lock().record(view.slot, held);
         self.handle.tell_of_earlier(view.slot);
         let end = SlotEnd {
-            votes,
-            voters: self.expected_voters(view, &voted),
+            votes: count(&served),
+            voters: self.expected_voters(view, &served),
             last_vote_ms: last_growth.map(|at| millis_into(view, at)),
             third_ms: millis_into(view, view.third()),
             peers: roster_peers(PeerState::Answering),
@@ -581,11 +583,13 @@ impl Publisher {
             whole: end.is_whole,
         };
         let (lacking, asked) = (only_unchecked(&elsewhere, &voted), reach.peers.clone());
+        let returned = reach.returned.clone();
         let ending = Ending { view: view.clone(), aggregates, lacking, coverage, reach, end, mark, summary };
         self.ending.insert(view.slot, ending);
-        closing.ended(view, &union(voted, &running.unchecked));
+        closing.ended(view, &union(served, &running.unchecked));
         if is_witnessed && expects_receipts {
             closing.compare(view, self.handle.node_id(), asked);
+            closing.compare_also(returned);
         } else {
             self.stop_comparing(closing);
             self.compared(view.slot, Compared::default());

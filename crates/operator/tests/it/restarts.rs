@@ -143,8 +143,8 @@ fn what_was_served_stays_on_every_outlet_whatever_later_lives_count() {
     assert_every_outlet_has(&net, &[0, 1, 2, 3, 4, 5, 6], &[]);
 }
 
-/// Node 0 starts, confirms a batch of 3 and 4 while it is cut off, and is back with its peers late in slot 0, which then ends.
-fn confirm_alone_and_restart_late(net: &mut Testnet) {
+/// Node 0 starts, and confirms a batch of 3 and 4. It is cut off until it restarts.
+fn confirm_alone(net: &mut Testnet) {
     // It is cut off: it listens elsewhere, and nobody does at its peers' addresses.
     let (usual, mut cut_off) = (net.configs[0].clone(), net.network.clone());
     for (entry, port) in net.network.roster.nodes().iter().zip(0..).skip(1) {
@@ -156,12 +156,34 @@ fn confirm_alone_and_restart_late(net: &mut Testnet) {
     net.start(0);
     confirm(net, 0, 0, &[3, 4]);
     net.configs[0] = usual;
+}
+
+/// It is back with its peers late in slot 0, which then ends.
+fn confirm_alone_and_restart_late(net: &mut Testnet) {
+    confirm_alone(net);
     // A node that starts after this is not owed the slot.
     let late = net.network.spec.slot_start(Slot(0)) + Duration::from_millis(4400);
     std::thread::sleep(late.saturating_sub(unix_time()));
     restart(net, 0);
 
     net.wait_for_slot(1);
+}
+
+#[test]
+fn what_an_earlier_life_has_served_counts_in_the_slots_summary_and_in_its_peers_comparisons() {
+    let mut net = without_keys(Shape { nodes: 4, builders: 0, validators: 8, committees: 1, slot_ms: 9000 });
+    net.begin_in(3);
+    (1..4).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    confirm_alone(&mut net);
+    confirm(&net, 1, 0, &[0, 1, 2, 3]);
+    wait_for("its batch", || held(&net, 0, 0).filter(|votes| *votes == 2));
+    restart_without_the_votes(&mut net);
+    net.wait_for_slot(1);
+    let [restarted, steady] =
+        [0, 1].map(|node| wait_for("the slot's end", || net.logged(node, "slot ended").pop()));
+    assert_eq!(read(&net, 1, "/sealcast/v1/aggregates/0")["witnessed"], false);
+    assert_eq!([&restarted["votes"], &steady["votes"]], [5, 4]);
 }
 
 /// Nobody can split either batch, so no peer ever holds what node 0 has counted.

@@ -27,6 +27,8 @@ pub(super) struct Reach {
     share: f64,
     /// Those among them that the core has dealt with.
     pub(super) peers: Vec<NodeId>,
+    /// Those that were out of reach for a while, and answer again.
+    pub(super) returned: Vec<NodeId>,
     /// The nodes of the rows that were mostly out of reach, in order.
     pub(super) unheard: Arc<[NodeId]>,
 }
@@ -88,6 +90,7 @@ impl Looks {
         peers: &[PeerHealth],
     ) -> Reach {
         let (rows, mut answered) = (view.topology().rows(), answers(peers));
+        let returned = self.silent.iter().copied().filter(|node| answered.get(node) == Some(&true)).collect();
         // One that was given up only at the last moment is not yet known to be silent.
         answered.extend(self.answered.iter().filter(|(_, has)| **has));
         answered.extend(self.silent.iter().map(|node| (*node, false)));
@@ -107,7 +110,7 @@ impl Looks {
         let is_listed = |node: &NodeId| view.topology().row_of(*node).is_some();
         let peers = answered.keys().copied().filter(is_in_reach).filter(is_listed).collect();
         *self = Self::default();
-        Reach { share: in_reach / f64::max(known, 1.0), peers, unheard: unheard.into() }
+        Reach { share: in_reach / f64::max(known, 1.0), peers, returned, unheard: unheard.into() }
     }
 }
 

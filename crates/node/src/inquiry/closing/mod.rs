@@ -69,6 +69,8 @@ struct Comparison {
     ours: Arc<Tally>,
     /// The sample, and whether each has answered. A roster node is in its own.
     sample: BTreeMap<NodeId, bool>,
+    /// Those of them that are asked only for their votes, and do not count as in reach.
+    returned: Vec<NodeId>,
     tries_left: u32,
     due: Duration,
     found: Compared,
@@ -86,9 +88,8 @@ impl Comparison {
     /// Most of the sample is of one row, so each row counts by its size.
     fn share_answering(&self) -> f64 {
         let (topology, mut rows) = (self.view.topology(), BTreeMap::<_, (f64, f64)>::new());
-        for (row, has_answered) in
-            self.sample.iter().filter_map(|(it, has)| Some((topology.row_of(*it)?, *has)))
-        {
+        let steady = self.sample.iter().filter(|(node, _)| !self.returned.contains(node));
+        for (row, has_answered) in steady.filter_map(|(it, has)| Some((topology.row_of(*it)?, *has))) {
             let (answered, asked) = rows.entry(row).or_default();
             (*answered, *asked) = (*answered + f64::from(has_answered), *asked + 1.0);
         }
@@ -125,10 +126,21 @@ impl Closing {
             view: view.clone(),
             ours,
             sample: asked.chain(us.map(|node| (node, true))).collect(),
+            returned: Vec::new(),
             tries_left: TRIES,
             due: Duration::ZERO,
             found: Compared::default(),
         });
+    }
+
+    /// Adds peers that were out of reach for a part of that slot. They are the likeliest to have other votes.
+    pub(crate) fn compare_also(&mut self, mut returned: Vec<NodeId>) {
+        let Some(open) = self.open.back_mut() else { return };
+        returned.retain(|node| !open.sample.contains_key(node));
+        returned.shuffle(&mut rand::rng());
+        returned.truncate(OTHERS);
+        open.sample.extend(returned.iter().map(|node| (*node, false)));
+        open.returned = returned;
     }
 
     /// Gives `send` the questions that are due.
