@@ -83,8 +83,11 @@ impl Testimony {
         }
         // A node that has restarted names what it wrote down. That will do for a "no" that is only "not so far", or that a
         // beacon chain bears out. Else each restart would keep stock clients from starting.
-        let is_last_word = has_ended && node.beacon_chain().is_none_or(|chain| !chain.hands_over);
-        let demand = if is_last_word { Demand::WholeEpoch } else { Demand::AnyAnswer };
+        let demand = match node.beacon_chain() {
+            Some(chain) if chain.hands_over => Demand::AnyAnswer,
+            _ if has_ended => Demand::WholeEpoch,
+            _ => Demand::WithRecords,
+        };
         let operators = node.schedule().operators_of(validator, chain.feed().as_ref(), registry);
         let operator = node.schedule().operator_in(epoch, validator, registry);
         replies.suffice_for(validator, demand, operator, operators.into_iter().flatten())

@@ -52,6 +52,8 @@ impl Doubt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
     AnyAnswer,
+    /// Its sender has what it wrote down in the epoch, as far as it can tell.
+    WithRecords,
     /// Its sender has run since the epoch began.
     WholeEpoch,
 }
@@ -63,7 +65,7 @@ pub(crate) struct Replies {
     /// The peers that have answered to the last page, and the most that one of their answers covered.
     answered: BTreeMap<Peer, Demand>,
     /// How many of the awaited meet each demand.
-    counts: [OnceLock<usize>; 2],
+    counts: [OnceLock<usize>; 3],
     stopped: Vec<NodeId>,
     /// The guests that were once on the roster, with their ids there.
     departed: Vec<(Peer, NodeId)>,
@@ -103,8 +105,10 @@ impl Replies {
         let next_page = answer.next_page().filter(|from| *from < validators);
         if let Some(from) = next_page {
             self.unfinished.insert(peer, (from, is_whole));
-        } else if !self.meets(peer, Demand::WholeEpoch) {
-            self.answered.insert(peer, if is_whole { Demand::WholeEpoch } else { Demand::AnyAnswer });
+        } else {
+            let in_part = if answer.is_blank { Demand::AnyAnswer } else { Demand::WithRecords };
+            let most = self.answered.entry(peer).or_insert(in_part);
+            *most = if is_whole { Demand::WholeEpoch } else { in_part.max(*most) };
         }
         self.estranged.retain(|node| self.answered.get(&Peer::Node(*node)) != Some(&Demand::WholeEpoch));
         next_page.is_none()

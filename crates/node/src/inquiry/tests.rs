@@ -199,6 +199,16 @@ fn a_node_that_has_restarted_has_answered_but_not_for_the_whole_epoch() {
 }
 
 #[test]
+fn an_operator_that_is_back_on_an_empty_or_old_disk_bears_out_no_denial() {
+    for (last_on_disk, suffices) in [(None, false), (Some(Slot(8)), false), (Some(Slot(9)), true)] {
+        let mut net = Network::new(7, 0);
+        (net.nodes[0].started, net.nodes[0].witness.last_on_disk) = (net.now, last_on_disk);
+        let verdict = net.ask().suffice_for(ValidatorIndex(7), Demand::WithRecords, Some(NodeId(0)), []);
+        assert_eq!(verdict.is_ok(), suffices);
+    }
+}
+
+#[test]
 fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
     let mut net = Network::new(100, 0);
     (net.loss, net.nodes[0].is_reachable) = (0.1, false);
@@ -339,7 +349,13 @@ fn a_node_answers_only_for_slots_that_have_ended_and_not_wholly_for_those_that_i
 #[test]
 fn an_answer_has_the_documented_bytes_and_no_others_cause_a_panic() {
     let question = Question { slot: Slot(10), from: 0 };
-    let answer = Answer { question, is_whole: true, estranged: None, validators: vec![4..=6, 300..=300] };
+    let answer = Answer {
+        question,
+        is_whole: true,
+        is_blank: false,
+        estranged: None,
+        validators: vec![4..=6, 300..=300],
+    };
     let bytes = answer.encode();
     assert_eq!(hex::encode(&bytes), "000000000000000a0000000001ffffffff0402a50200");
     assert_eq!(Answer::decode(&bytes), Some(answer));
@@ -359,9 +375,10 @@ fn what_a_later_release_adds_to_a_question_or_an_answer_is_passed_over() {
     let question = Question { slot: Slot(10), from: 0 };
     assert_eq!(Question::decode(&[question.encode(), vec![7; 20]].concat()), Some(question));
     for is_whole in [false, true] {
-        let answer = Answer { question, is_whole, estranged: None, validators: vec![4..=6, 9..=9] };
+        let answer =
+            Answer { question, is_whole, is_blank: false, estranged: None, validators: vec![4..=6, 9..=9] };
         let mut bytes = answer.encode();
-        bytes[question.encode().len()] |= 0xfe;
+        bytes[question.encode().len()] |= 0xfc;
         assert_eq!(Answer::decode(&bytes), Some(answer));
     }
 }

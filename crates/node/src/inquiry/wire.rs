@@ -73,6 +73,8 @@ pub(crate) struct Answer {
     pub(crate) question: Question,
     /// Whether its sender has run since the epoch began. If not, an earlier process may have taken other votes.
     pub(crate) is_whole: bool,
+    /// Whether it then also lacks what that process wrote down, as on an empty or old disk.
+    pub(crate) is_blank: bool,
     /// A roster node that its sender knows to run with another network file, release or committees.
     pub(crate) estranged: Option<NodeId>,
     /// In order, disjoint, and none below the question's `from`.
@@ -87,7 +89,7 @@ impl Answer {
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut bytes = self.question.encode();
-        bytes.push(self.is_whole.into());
+        bytes.push(u8::from(self.is_whole) | u8::from(self.is_blank) << 1);
         bytes.extend(self.estranged.map_or(NO_NODE, |node| node.0).to_be_bytes());
         let mut next = self.question.from;
         for run in &self.validators {
@@ -101,7 +103,7 @@ impl Answer {
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (question, bytes) = Question::split(bytes)?;
-        // All but the lowest are a later release's.
+        // All but the lowest two are a later release's.
         let (&flags, bytes) = bytes.split_first()?;
         let (estranged, mut bytes) = bytes.split_first_chunk()?;
         let (mut validators, mut next) = (Vec::new(), Some(question.from));
@@ -114,6 +116,12 @@ impl Answer {
             (next, bytes) = (last.checked_add(1), rest);
         }
         let estranged = Some(NodeId(u32::from_be_bytes(*estranged))).filter(|node| node.0 != NO_NODE);
-        bytes.is_empty().then_some(Self { question, is_whole: flags & 1 == 1, estranged, validators })
+        bytes.is_empty().then_some(Self {
+            question,
+            is_whole: flags & 1 == 1,
+            is_blank: flags & 2 == 2,
+            estranged,
+            validators,
+        })
     }
 }

@@ -29,12 +29,21 @@ pub(crate) struct Witness {
     unwritten: BTreeMap<Epoch, RoaringBitmap>,
     /// Whom earlier lives wrote down. These say nothing of which epochs are kept whole.
     earlier: BTreeMap<Epoch, RoaringBitmap>,
+    /// The latest slot of which they have left anything.
+    pub(crate) last_on_disk: Option<Slot>,
 }
 
 impl Witness {
     pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
         let (epochs, unwritten, earlier) = Default::default();
-        Self { spec: spec.clone(), room: Self::room(spec, kept_slots), epochs, unwritten, earlier }
+        Self {
+            spec: spec.clone(),
+            room: Self::room(spec, kept_slots),
+            epochs,
+            unwritten,
+            earlier,
+            last_on_disk: None,
+        }
     }
 
     /// How many epochs it keeps.
@@ -112,6 +121,8 @@ impl Witness {
         Some(Answer {
             question,
             is_whole: was_running && is_kept,
+            is_blank: !was_running
+                && self.last_on_disk.is_none_or(|it| self.spec.epoch_of(it) < epoch.saturating_sub(1)),
             estranged,
             validators: std::iter::from_fn(|| named.as_mut()?.next_range()).take(RUNS_PER_PAGE).collect(),
         })
