@@ -71,6 +71,8 @@ pub struct Split {
 
 pub(crate) enum Request {
     Submit(Vec<Submission>, oneshot::Sender<Vec<Verdict>>),
+    /// Originals that peers had brought to an earlier life.
+    Carry(Vec<protocol::Message>),
     Announce(Slot, Vec<Membership>, Source),
     /// The answer is none if the slot has ended.
     Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Option<Running>>),
@@ -577,7 +579,7 @@ impl Handle {
         self.0.requests.is_closed()
     }
 
-    fn tell(&self, request: Request) -> Result<(), Busy> {
+    pub(crate) fn tell(&self, request: Request) -> Result<(), Busy> {
         self.enqueue(&self.0.requests, request)
     }
 

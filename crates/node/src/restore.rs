@@ -15,6 +15,7 @@ use types::{Slot, ValidatorIndex};
 
 use crate::Handle;
 use crate::gate::Awaited;
+use crate::handle::Request;
 use crate::recent::{KeptVote, Left};
 
 const TRY_EVERY: Duration = Duration::from_millis(20);
@@ -52,6 +53,8 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     // Names are not synced, and these votes may be all that a power cut has left.
     node.0.witness.lock().restore(votes.iter().flat_map(voters));
     node.0.witness.lock().restore_names(names);
+    let carried = Vec::from_iter(votes.extract_if(.., |vote| vote.is_carried()));
+    tokio::spawn(carry_on(node.clone(), carried));
     let confirmed = votes.iter().filter(|vote| !vote.is_refused());
     let (voters, has_served) = (confirmed.flat_map(voters).collect(), !served.is_empty());
     node.0.weighing.unverified.lock().extend(slots.iter().chain(&served).map(|(slot, _)| *slot));
@@ -86,6 +89,24 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         let are_far_off = Instant::now() >= until && votes.iter().all(|vote| vote.data().slot > now + 1);
         sleep(if are_far_off { length / 4 } else { TRY_EVERY }).await;
     }
+}
+
+/// Gives the core the running slot's originals that peers had brought. It waits until the node has caught up, so that the
+/// core passes over those that the last life has forwarded.
+async fn carry_on(node: Handle, mut votes: Vec<KeptVote>) -> Option<()> {
+    let slot = node.current_slot()?;
+    votes.retain(|vote| vote.data().slot == slot);
+    while !votes.is_empty() && node.current_slot() == Some(slot) {
+        if let Some(view) = node.view(slot).filter(|view| view.third() <= node.now())
+            && node.pulse().is_some_and(|it| it.is_ready)
+        {
+            let values = node.chain().feed().values(slot);
+            let due = votes.extract_if(.., |vote| values.contains(vote.data()));
+            node.tell(Request::Carry(due.filter_map(|vote| vote.message(&view)).collect())).ok()?;
+        }
+        sleep(TRY_EVERY).await;
+    }
+    Some(())
 }
 
 fn voters(vote: &KeptVote) -> impl Iterator<Item = (Slot, ValidatorIndex)> {

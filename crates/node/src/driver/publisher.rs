@@ -28,6 +28,8 @@ use crate::{Best, Equivocation, Handle, Split, health};
 
 /// No promise has a vote reach every node that comes after this share of the slot.
 const LAST_OWED: f64 = 0.75;
+/// How many of its peers' originals a node writes down in a slot: two committees' from each node of a row.
+const MOST_CARRIED: usize = 128;
 
 #[derive(Default)]
 struct Running {
@@ -55,6 +57,8 @@ struct Running {
     of_guests: Voters,
     /// Whether a batch was refused as an overlap, and so may yet be counted with no client waiting for it.
     had_overlap: bool,
+    /// How many of its peers' originals are written down.
+    carried: usize,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
     unseated: FxHashSet<ValidatorIndex>,
     /// Whether it got the reorg's committees too late to be sure of their votes.
@@ -397,6 +401,7 @@ impl Publisher {
             self.name_voters(message);
         }
         self.keep_piece(event);
+        self.keep_carried(event);
         if let Event::Arrived { from: Source::Peer(Peer::Node(_)), message } = event
             && let Some(running) = self.running.get_mut(&message.slot())
         {
@@ -458,6 +463,20 @@ impl Publisher {
         };
         if let Some(view) = self.handle.view(message.slot()) {
             self.handle.recent().note_checked((view, message.clone()));
+        }
+    }
+
+    /// Writes down a peer's original, since that peer may be gone by the time that our next life could ask for it.
+    fn keep_carried(&mut self, event: &Event) {
+        if let Event::Accepted { from: Source::Peer(_), message, answer: false } = event
+            && self.gives_receipts
+            && message.form != Form::Merge
+            && let Some(running) =
+                self.running.get_mut(&message.slot()).filter(|it| it.carried < MOST_CARRIED)
+            && let Some(view) = self.handle.view(message.slot())
+        {
+            running.carried += 1;
+            self.handle.recent().note_carried((view, message.clone()));
         }
     }
 

@@ -152,6 +152,11 @@ impl Recent {
         self.send(1, Job::Pieces(vec![piece], Kind::Checked));
     }
 
+    /// An original that a peer has brought, and that may have reached no other node. Never waits.
+    pub(crate) fn note_carried(&self, original: Counted) {
+        self.send(1, Job::Carried(original));
+    }
+
     /// More validators whose votes have entered here, in the epoch that begins with this slot. Never waits.
     pub(crate) fn keep_names(&self, slot: Slot, names: &RoaringBitmap) {
         self.desk.backlog.names.add(slot, names.clone(), |new, old| new | old);

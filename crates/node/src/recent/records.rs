@@ -13,9 +13,12 @@ use crate::history::Ended;
 #[derive(Clone, Debug, PartialEq, Eq, Encode)]
 pub(crate) struct KeptVote {
     signed: Signed,
-    /// Whether it was refused as an overlap.
-    is_refused: bool,
+    /// 0 if it was confirmed, 1 if it was refused as an overlap, or [`CARRIED`].
+    kind: u8,
 }
+
+/// A peer has brought it. It is not this node's own, and nobody was told that it is saved.
+const CARRIED: u8 = 2;
 
 impl ssz::Decode for KeptVote {
     fn is_ssz_fixed_len() -> bool {
@@ -26,11 +29,11 @@ impl ssz::Decode for KeptVote {
     fn from_ssz_bytes(bytes: &[u8]) -> Result<Self, ssz::DecodeError> {
         let older = |mut signed: Signed| {
             let is_refused = signed.validators.pop_if(|last| *last == u32::MAX).is_some();
-            (signed, is_refused)
+            (signed, u8::from(is_refused))
         };
-        let (signed, is_refused) =
+        let (signed, kind) =
             ssz::Decode::from_ssz_bytes(bytes).or_else(|_| ssz::Decode::from_ssz_bytes(bytes).map(older))?;
-        Ok(Self { signed, is_refused })
+        Ok(Self { signed, kind })
     }
 }
 
@@ -65,15 +68,23 @@ impl KeptVote {
             signature: SignatureBytes(message.signature),
             proof,
         };
-        Some(Self { signed, is_refused: false })
+        Some(Self { signed, kind: 0 })
     }
 
     pub(super) fn refused(self) -> Self {
-        Self { is_refused: true, ..self }
+        Self { kind: 1, ..self }
     }
 
     pub(crate) fn is_refused(&self) -> bool {
-        self.is_refused
+        self.kind == 1
+    }
+
+    pub(super) fn carried(self) -> Self {
+        Self { kind: CARRIED, ..self }
+    }
+
+    pub(crate) fn is_carried(&self) -> bool {
+        self.kind == CARRIED
     }
 
     pub(crate) fn data(&self) -> &AttestationData {

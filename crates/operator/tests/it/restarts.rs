@@ -186,6 +186,22 @@ fn what_an_earlier_life_has_served_counts_in_the_slots_summary_and_in_its_peers_
     assert_eq!([&restarted["votes"], &steady["votes"]], [5, 4]);
 }
 
+#[test]
+fn a_batch_that_only_one_merger_got_from_a_node_that_is_gone_spreads_after_that_mergers_restart() {
+    let mut net =
+        without_keys(Shape { nodes: 2, builders: 1, validators: 8, committees: 1, slot_ms: 12_000 });
+    net.begin_in(3);
+    [0, 2].into_iter().for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    confirm(&net, 2, 0, &[4, 5]);
+    wait_for("the batch", || held(&net, 0, 0).filter(|votes| *votes == 2));
+    net.stop(2, Signal::KILL);
+    restart(&mut net, 0);
+    net.start(1);
+    assert_eq!(wait_for("the slot's end", || net.logged(1, "slot ended").pop())["votes"], 2);
+    assert_eq!(net.metric(0, "sealcast_own_votes_total"), Some(0.0));
+}
+
 /// Nobody can split either batch, so no peer ever holds what node 0 has counted.
 #[test]
 fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot_with_both() {
