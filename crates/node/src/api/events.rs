@@ -166,7 +166,7 @@ fn quorums(node: Handle, from: Slot) -> Events {
         if next.is_some_and(|next| next < node.oldest_kept()) {
             return None;
         }
-        let Quorum { data, stake, total_stake } = node.next_quorum(next.unwrap_or(from)).await.ok()?;
+        let Quorum { data, stake, total_stake } = node.quorum_in_turn(next.unwrap_or(from)).await.ok()??;
         let body =
             json!({ "slot": quoted(data.slot), "data": data, "stake": stake, "total_stake": total_stake });
         Some((event("quorum", body).id(data.slot.to_string()), (node, Some(data.slot + 1))))

@@ -43,13 +43,30 @@ impl Handle {
     /// Waits for a quorum in `from` or a later slot, and gives the earliest that the node keeps. To be told of each once,
     /// go on from the slot after it. Fails only once the node has stopped.
     pub async fn next_quorum(&self, from: Slot) -> Result<Quorum, Busy> {
+        loop {
+            if let Some(quorum) = self.quorum_in_turn(from).await? {
+                return Ok(quorum);
+            }
+        }
+    }
+
+    /// The same, but none if the caller has stopped polling until a slot that it was waiting for is no longer kept.
+    pub(crate) async fn quorum_in_turn(&self, from: Slot) -> Result<Option<Quorum>, Busy> {
+        let mut last: Option<(Slot, Slot)> = None;
         while !self.has_stopped() {
+            let now = self.current_slot().unwrap_or_default();
+            if last
+                .is_some_and(|(looked_in, undecided)| looked_in + 1 < now && undecided < self.oldest_kept())
+            {
+                return Ok(None);
+            }
             let look = async move |node: Handle| {
                 node.follow_for_a_while();
                 node.look_or_wait(from).await
             };
-            if let Some(quorum) = self.in_task(look).await? {
-                return Ok(quorum);
+            match self.in_task(look).await? {
+                Ok(quorum) => return Ok(Some(quorum)),
+                Err(undecided) => last = Some((now, undecided)),
             }
         }
         Err(Busy)
@@ -86,16 +103,20 @@ impl Handle {
         });
     }
 
-    /// If it finds none, it returns once another look is worth it.
-    pub(super) async fn look_or_wait(&self, from: Slot) -> Option<Quorum> {
+    /// If it finds none, it gives the first slot that may yet have one, once another look is worth it.
+    pub(super) async fn look_or_wait(&self, from: Slot) -> Result<Quorum, Slot> {
         let (mut growth, now) = (self.growth(), self.current_slot().unwrap_or_default());
         // Clocks differ, so the next slot can have votes before it begins here.
         let mut slots = Slot::range(from.max(self.oldest_kept())..now + 2);
+        let mut undecided = from.max(now);
         for slot in slots.by_ref() {
             match self.look_at(slot).await {
-                Ok(Finding::Quorum(quorum)) => return Some(quorum),
+                Ok(Finding::Quorum(quorum)) => return Ok(quorum),
                 Ok(Finding::Nothing) => {}
-                Ok(Finding::Undecided) | Err(Busy) => break,
+                Ok(Finding::Undecided) | Err(Busy) => {
+                    undecided = slot;
+                    break;
+                }
             }
         }
         // This has the stakes of the later slots read meanwhile.
@@ -103,7 +124,7 @@ impl Handle {
         sleep(REST).await;
         _ = timeout(LOOK_EVERY, async { while growth.recv().await.is_ok_and(|(slot, _)| slot < from) {} })
             .await;
-        None
+        Err(undecided)
     }
 
     async fn look_at(&self, slot: Slot) -> Result<Finding, Busy> {

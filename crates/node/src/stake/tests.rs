@@ -123,7 +123,7 @@ async fn a_reader_does_not_go_past_a_slot_that_a_slow_disk_may_still_hold() {
     let (_folder, node, slot) = node_that_reads_its_disk();
     hold(&node, slot, Standing::Missed, &[]);
     hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
-    assert_eq!(node.look_or_wait(slot).await, None);
+    assert_eq!(node.look_or_wait(slot).await.ok(), None);
 
     let served =
         Ended { aggregates: votes(&node, slot, 0, 0..2).into(), committees: None, is_witnessed: false };
@@ -161,7 +161,7 @@ async fn a_reader_does_not_go_past_a_running_slot() {
     let (_folder, node, _) = node();
     let slot = node.current_slot().unwrap();
     hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
-    assert!(node.look_or_wait(slot).await.is_none() || node.current_slot() > Some(slot));
+    assert!(node.look_or_wait(slot).await.is_err() || node.current_slot() > Some(slot));
     hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..2)]);
     assert_eq!(node.look_or_wait(slot).await.unwrap().data.slot, slot);
 }
@@ -173,7 +173,7 @@ async fn a_disk_that_hangs_at_a_start_keeps_new_quorums_from_a_reader_only_for_a
     let (_never_read, left) = tokio::sync::oneshot::channel();
     tokio::spawn(crate::restore::run(node.clone(), left));
     hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
-    let told = async { while node.look_or_wait(slot).await.is_none() {} };
+    let told = async { while node.look_or_wait(slot).await.is_err() {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), told).await.unwrap();
 }
 
@@ -184,4 +184,16 @@ async fn a_reader_with_no_runtime_can_wait_for_a_slot_that_has_just_ended() {
     let read = move || futures::executor::block_on(node.certificates(slot));
     let read = tokio::task::spawn_blocking(|| std::thread::spawn(read).join().unwrap()).await;
     assert_eq!(read.unwrap().unwrap().unwrap().by_stake[0].stake, Stake(124));
+}
+
+#[tokio::test]
+async fn a_reader_that_is_parked_until_its_slot_is_gone_is_given_no_later_quorum() {
+    let (_folder, node, _requests) = Handle::with_requests(|network| network.spec.slot_ms = 10);
+    node.0.weighing.restore(Vec::new());
+    let mut reader = std::pin::pin!(node.quorum_in_turn(node.current_slot().unwrap()));
+    assert!(futures::FutureExt::now_or_never(&mut reader).is_none());
+    tokio::task::yield_now().await;
+    tokio::time::sleep(100 * node.chain().spec().slot_duration()).await;
+    let told = tokio::time::timeout(std::time::Duration::from_secs(30), reader).await;
+    assert_eq!(told.expect("it waits for a later one").unwrap(), None);
 }
