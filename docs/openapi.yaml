@@ -404,29 +404,47 @@ paths:
       tags: [Signer]
       summary: Whether this node needs a credential, by which it proves a validator key while it is off the roster
       security: *write
+      parameters:
+        - {name: held, in: query, description: "Asks only about this validator's credential, however old, and says that its signer is in touch.", schema: *uint}
       responses:
         "200":
-          description: Its Ed25519 public key. It wants one if it has none, or one that is half expired or whose validator is exiting. `key_in_use` is that validator, while roster nodes say that another node has its place.
+          description: Its Ed25519 public key. It wants one if it has none, or one that is half expired or whose validator is exiting. `key_in_use` is that validator, while roster nodes say that another node has its place. `listed` says that the node is on the roster.
           content:
             application/json:
               schema:
                 type: object
                 required: [data]
                 properties:
-                  data: {type: object, required: [identity, wanted], properties: {identity: {$ref: "#/components/schemas/Root"}, wanted: {type: boolean}, key_in_use: *uint}}
+                  data: {type: object, required: [identity, wanted], properties: {identity: {$ref: "#/components/schemas/Root"}, wanted: {type: boolean}, key_in_use: *uint, listed: {type: boolean}}}
         default: *error
     post:
       tags: [Signer]
       summary: Give this node a credential
       description: Sealcast's signers do this by themselves. `docs/datagrams.md` says what is signed. One that is false, expired or not an active validator's gets a 400. The node keeps it only in memory.
       security: *write
+      parameters:
+        - {name: idle_issued_ms, in: query, description: "Of an older credential, which the node shows instead once nobody has asked with `held` for a second.", schema: *uint}
+        - {name: idle_signature, in: query, schema: {type: string}}
       requestBody:
         required: true
         content:
           application/json:
             schema: {type: object, required: [validator_index, issued_ms, signature], properties: {validator_index: *uint, issued_ms: *uint, signature: {type: string, pattern: "^0x[0-9a-f]{192}$"}}}
       responses:
-        "200": {description: The node shows it from now on.}
+        "200": {description: "The node shows it from now on, unless another signer's is likelier to keep a place."}
+        default: *error
+  /sealcast/v1/skipped/{slot}:
+    post:
+      tags: [Signer]
+      summary: Say whose duties a remote signer skips on purpose, after its start or during a watch
+      security: *write
+      parameters:
+        - {name: slot, in: path, required: true, schema: *uint}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: *uint}}}
+      responses:
+        "200": {description: "If the slot is running, the node does not count them as missed."}
         default: *error
   /sealcast/v1/voted/{epoch}:
     post:
@@ -948,12 +966,13 @@ paths:
                 properties:
                   data:
                     type: object
-                    required: [changes, boot_hash, epoch, missing_epochs, slot, nonce, refused]
+                    required: [changes, boot_hash, epoch, missing_epochs, unsaved_epochs, slot, nonce, refused]
                     properties:
                       changes: *uint
                       boot_hash: {description: The hash of its network file and those changes., $ref: "#/components/schemas/Root"}
                       epoch: &latest {oneOf: [*uint, {type: "null"}]}
                       missing_epochs: {description: "Those that it lacks, from 64 slots back up to `epoch`.", type: array, items: *uint}
+                      unsaved_epochs: {description: "Those that it has taken, and that a restart may lose.", type: array, items: *uint}
                       slot: *latest
                       nonce: {type: string}
                       refused:

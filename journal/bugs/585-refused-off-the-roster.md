@@ -12,4 +12,4 @@
 
 **Cost.** Such a key is in doubt until a vote of it is counted, or for 64 slots at least. A client's false signature spoils the proof that it is in.
 
-**Left.** A vote that comes over a slot late is not proved, since anyone can repeat an old one. Nor is a batch of over 9,500 keys: `known_issue_93_a_batch_of_ten_thousand_keys_is_proved`.
+**Left.** A vote that comes over a slot late is not proved, since anyone can repeat an old one.

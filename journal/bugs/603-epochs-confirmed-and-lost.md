@@ -13,3 +13,4 @@
 **Cost.** Two syncs an epoch. After a downgrade the chain must send those epochs again.
 
 **What stays.** If the disk fails or takes over 500 ms, such an epoch still gets its 200. A client that repeats a post until it succeeds would else stop feeding a node that can count votes.
+The reply lists it in `unsaved_epochs` (`the_epochs_that_a_failing_disk_would_lose_are_named_until_they_are_saved`).

@@ -10,4 +10,4 @@
 
 **Test.** `a_node_can_move_after_a_record_from_a_fast_clock`.
 
-**Cost.** None. The node needs a copy of the file that has that entry, as the refusal now says. A record that only a chain's own feed has admitted is in no such file, so that case remains.
+**Cost.** None. The node needs a copy of the file that has that entry, as the refusal now says. A record that only a chain's own feed has admitted is in no such file, so there the refusal gives the number, for `network record --after` (`a_node_can_move_after_a_record_from_a_fast_clock_that_only_its_chain_has_admitted`). Refusing records that are dated ahead would give old and new releases different rosters.

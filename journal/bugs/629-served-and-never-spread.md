@@ -1,0 +1,13 @@
+# 629. Votes that a restarted merger served were never spread
+
+**Found by** a model that checked a record of clients' requests under faults, on real processes.
+
+**How it showed.** A member's votes reached one merger. The member died, and the merger restarted early in the slot. It served them from its disk, and no other node ever got them.
+
+**Cause.** The core got back only its own clients' votes. Served sums cannot go in, since they are neither singles nor sealed batches.
+
+**Fix.** A node writes down the first 128 originals that peers push to it in a slot. Its next life gives them to the core once it has caught up, from one-third slot on, so those that had spread add nothing. They are not counted as its own.
+
+**Test.** `a_batch_that_only_one_merger_got_from_a_node_that_is_gone_spreads_after_that_mergers_restart`.
+
+**Cost.** Up to 128 small writes a slot, with no sync, off the network thread. Originals beyond those, and sums that came from other mergers, are still only served.
