@@ -156,7 +156,7 @@ async fn serve(
     let mut network_ended = spawn("network", move || network_runtime.run_until(driver::run(parts), stopped))?;
     let calendar_ended = spawn("calendar", move || calendar.run())?;
     let (tell_left, left) = oneshot::channel();
-    let recent_ended = spawn("recent", move || writer.run(tell_left))?;
+    let recent_ended = futures::FutureExt::shared(spawn("recent", move || writer.run(tell_left))?);
     let (stop_boot, boot_stopped) = oneshot::channel::<()>();
     let mut boot_ended = serve_newcomers(config, &handle, boot_stopped)?;
     handle.spawn("restore", restore::run(handle.clone(), left));
@@ -190,7 +190,7 @@ async fn serve(
     let outcome = tokio::select! {
         biased;
         _ = &mut network_ended => return Err(Failure::Crashed("network")),
-        _ = recent_ended => Err(Failure::Crashed("recent")),
+        _ = recent_ended.clone() => Err(Failure::Crashed("recent")),
         _ = calendar_ended => Err(Failure::Crashed("calendar")),
         Err(failure) = signer_failed => Err(failure),
         Some(ended) = following => Err(ended.map_or(Failure::Crashed("beacon"), Failure::Start)),
@@ -207,6 +207,7 @@ async fn serve(
     }
     drop((stop, stop_boot));
     let _ = (network_ended.await, OptionFuture::from(boot_ended).await);
+    handle.recent().stop(recent_ended).await;
     outcome.inspect(|()| info!("node stopped"))
 }
 

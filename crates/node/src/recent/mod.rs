@@ -221,6 +221,13 @@ impl Recent {
         }
     }
 
+    /// Has the writer finish, and waits until it has `ended`, unless the disk hangs.
+    pub(crate) async fn stop(&self, ended: impl Future) {
+        if self.send(0, Job::Stop) && !self.is_hung() {
+            let _ = timeout(2 * HUNG_AFTER, ended).await;
+        }
+    }
+
     fn flush(&self) -> Option<(Shared<oneshot::Receiver<()>>, Instant)> {
         let mut flushes = self.flushes.lock();
         if std::mem::take(&mut flushes.is_due) && !self.desk.is_flush_queued.swap(true, Ordering::SeqCst) {

@@ -56,6 +56,8 @@ pub(super) enum Job {
     Backlog,
     /// The sender is used or dropped once the backlog and all that has been served by then are synced, or cannot be.
     Flush(oneshot::Sender<()>),
+    /// The backlog is written once more, and then nothing.
+    Stop,
 }
 
 /// What the node shares with the thread.
@@ -190,7 +192,7 @@ impl Writer {
         }
     }
 
-    /// Tells what earlier lives have left, and then writes until the node drops its side.
+    /// Tells what earlier lives have left, and then writes until the node stops.
     pub(crate) fn run(mut self, left: oneshot::Sender<Left>) {
         *self.desk.busy_since.lock() = Some(Instant::now());
         let _ = left.send(self.read());
@@ -212,7 +214,7 @@ impl Writer {
             let to_sync = sync_at.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             let next =
                 self.jobs.recv_timeout(if self.is_behind { to_sync.min(RETRY_AFTER) } else { to_sync });
-            let is_last = matches!(next, Err(RecvTimeoutError::Disconnected));
+            let is_last = matches!(next, Ok((Job::Stop, _)) | Err(RecvTimeoutError::Disconnected));
             let (job, _room) = next.ok().unzip();
             *self.desk.busy_since.lock() = Some(Instant::now());
             let mut reader = None;
@@ -227,7 +229,7 @@ impl Writer {
                     .try_for_each(|batches| self.write_votes(batches[0].0.slot, batches, kind)),
                 Job::Carried((view, message)) => KeptVote::new(&view, &message)
                     .map_or(Ok(()), |vote| self.votes.append(view.slot, &vec![vote.carried()])),
-                Job::Backlog => {
+                Job::Backlog | Job::Stop => {
                     self.desk.is_backlog_queued.store(false, Ordering::SeqCst);
                     self.write_backlog()
                 }

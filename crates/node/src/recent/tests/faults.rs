@@ -93,3 +93,14 @@ fn a_file_that_cannot_be_opened_keeps_no_other_from_being_written() {
     assert_eq!(Vec::from_iter(left.slots.iter().map(|(slot, _)| slot.0)), slots);
     assert_eq!(Vec::from_iter(left.votes.iter().map(|it| it.data().slot.0)), [7, 8]);
 }
+
+#[tokio::test]
+async fn a_stop_ends_the_writer_with_all_written_though_the_nodes_handle_lives_on() {
+    let (folder, node) = Handle::idle();
+    let (recent, writer) = Recent::new(folder.path(), node.network(), None);
+    let writing = thread::spawn(move || writer.run(oneshot::channel().0));
+    recent.keep_slot(Slot(7), aggregates(7));
+    recent.stop(async {}).await;
+    wait_until("it never ended", || writing.is_finished());
+    assert!(life(folder.path(), node.network(), &[], &[]).slots == [(Slot(7), aggregates(7))]);
+}
