@@ -6,7 +6,9 @@
 
 **Cause.** A name is a bare word, and is heeded.
 
-**Why it is not fixed.** No fix was built. To ignore bare names would pass live keys: honest nodes name votes that they could not check, and those of the last release prove none.
-The same node could also hold a watch up by offering votes for an unknown value, or by its digests. So a fix needs signatures on all three.
+**What was tried.** A build heeded a roster node's name only from the key's operator, from the asker itself, or from two nodes. On real processes it called a key idle that had just signed (`a_vote_that_the_api_refuses_is_not_denied`), which lets a second signer start. It was dropped.
+
+**Why it is not fixed.** An honest node of the last release that alone has had a key's vote sends the same bytes as the liar, and can prove nothing. So no rule tells them apart while that release must be heard.
+The liar could also offer votes for an unknown value, show false digests, or send one packet with other constants. A fix needs a new version of the wire, with the validator's signature behind each of those.
 
 **Test.** `known_issue_588_a_roster_node_that_names_every_key_holds_up_none`.

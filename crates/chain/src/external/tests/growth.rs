@@ -200,3 +200,19 @@ fn every_boot_hash_that_a_feed_has_had_stands_for_a_part_of_its_log() {
     assert_eq!(feed.manifest(rig.network.digest()), Some(Manifest::of(&rig.network)));
     assert_eq!(feed.manifest(Hash256::ZERO), None);
 }
+
+#[test]
+#[should_panic(expected = "the log only grows")]
+fn known_issue_597_changes_that_later_ones_undo_take_no_room() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let [early, late] = [0..1000, 1000..10_000].map(|epochs| {
+        for epoch in epochs {
+            let body = json!({"stakes": [{"validator": "0", "stake": epoch.to_string()}]});
+            feed.take_epoch(&update(epoch, epoch, body), rig.network.spec.slot_start(Slot(epoch))).unwrap();
+        }
+        feed.save_changes().unwrap();
+        feed.log_file().metadata().unwrap().len()
+    });
+    assert!(late < 2 * early, "the log only grows");
+}
