@@ -25,7 +25,8 @@ const _: () = assert!(CHALLENGE_BYTES < HELLO_BYTES && TIME_ANSWER_BYTES < TIME_
 
 pub(crate) type Tag = [u8; 16];
 pub(crate) type Cookie = [u8; 16];
-/// In place of its network, in the answer on the time of a node that cannot stand for its clock.
+/// In place of its network, an answer on the time says whether its sender can stand for its clock.
+pub(crate) const CONFIRMED: Fingerprint = [0, 0, 1];
 pub(crate) const UNCONFIRMED: Fingerprint = [0; 3];
 
 /// What ties an answer on the time to its question. It lies where a cookie does.

@@ -10,7 +10,7 @@ use types::NodeId;
 use super::outgoing::Outgoing;
 use super::receive::spend;
 use super::state::{Endpoint, Event, Question};
-use crate::packet::{Packet, UNCONFIRMED};
+use crate::packet::{CONFIRMED, Packet, UNCONFIRMED};
 use crate::peers::Standing;
 use crate::quota::Rate;
 use crate::{Dropped, Now, Peer, Priority, PublicKey};
@@ -81,7 +81,11 @@ impl Endpoint {
         }
         self.questions.remove(place);
         let round_trip = now.steady.saturating_sub(asked_at);
-        let is_confirmed = answer.header.network != UNCONFIRMED;
+        let is_confirmed = match answer.header.network {
+            CONFIRMED => Some(true),
+            UNCONFIRMED => Some(false),
+            _ => None,
+        };
         self.report(Event::Time { node, unix_micros: answer.header.stamp, round_trip, is_confirmed });
         Ok(())
     }

@@ -10,7 +10,7 @@ use super::outgoing::Outgoing;
 use super::state::{Endpoint, Inquiry};
 use crate::calls::{Held, RETRY};
 use crate::keys::PairKeys;
-use crate::packet::{Cookie, HELLO_BYTES, Header, Kind, Tag};
+use crate::packet::{CONFIRMED, Cookie, HELLO_BYTES, Header, Kind, Tag, UNCONFIRMED};
 use crate::{Batch, Dropped, Identity, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
 
 impl Endpoint {
@@ -185,7 +185,8 @@ impl Endpoint {
         let own = &self.config.identity;
         let mut stamp = self.stamper.take(now, outgoing.size().datagrams);
         let network = match outgoing {
-            Outgoing::TimeAnswer { .. } if !self.is_clock_confirmed(now) => crate::packet::UNCONFIRMED,
+            Outgoing::TimeAnswer { .. } if self.is_clock_confirmed(now) => CONFIRMED,
+            Outgoing::TimeAnswer { .. } => UNCONFIRMED,
             _ => self.network.fingerprint(stamp),
         };
         let mut header = |kind| {

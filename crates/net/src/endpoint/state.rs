@@ -81,8 +81,8 @@ pub enum Event {
         unix_micros: u64,
         /// How long ago it was asked.
         round_trip: Duration,
-        /// Whether it [stands for](Endpoint::confirm_clock) that clock.
-        is_confirmed: bool,
+        /// Whether it [stands for](Endpoint::confirm_clock) that clock. The previous release does not say.
+        is_confirmed: Option<bool>,
     },
 }
 

@@ -46,7 +46,14 @@ pub(super) fn steady_time() -> Monotonic {
 
 /// What the peers have said, as any thread can read it. Its age is as of the moment of its times.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Tally(pub(crate) PeersTime<PeersClocks<Reached>>);
+pub(crate) struct Tally(pub(crate) PeersTime<Said>);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Said {
+    clocks: PeersClocks<Reached>,
+    /// Whether those that have answered are no majority of the roster, and none of them has had the time from elsewhere.
+    may_all_be_restored: bool,
+}
 
 impl Tally {
     /// As of now, together with what was `noted` earlier in this boot. `clock` is ours.
@@ -54,12 +61,16 @@ impl Tally {
         let told = self.at(steady_time());
         match noted {
             Some(noted) if noted.is_own_clock => or_as_when_alone(told, noted.now(), clock),
+            Some(noted) if self.0.told().is_some_and(|it| it.may_all_be_restored) => {
+                let weak = told.map(|it| PeersClocks { backing: it.backing.min(Backing::Weak), ..it });
+                weigh(weak, Some(noted.now()), clock)
+            }
             _ => weigh(told, noted.map(BootTime::now), clock),
         }
     }
 
     fn at(self, now: Monotonic) -> PeersTime<PeersClocks> {
-        self.0.map(|clocks| {
+        self.0.map(|Said { clocks, .. }| {
             let age = clocks.age.map(|age| age + now.since(clocks.latest.by));
             PeersClocks { age, ..clocks.map(|it| it.at(now)) }
         })
@@ -101,11 +112,9 @@ fn or_as_when_alone(
 
 /// Whether a peer may take our `clock` for confirmed.
 pub(super) fn bears_out(told: PeersTime<PeersClocks>, clock: Duration) -> bool {
-    let agrees = |it: PeersClocks| {
-        // A note's earlier end may be our own clock.
-        let earliest = if it.age.is_some() { it.earliest } else { it.earliest.min(it.latest) };
-        it.latest.saturating_sub(clock).max(clock.saturating_sub(earliest)) <= AGREES_WITHIN
-    };
+    // With both ends, since those cross if the answers are evenly split.
+    let agrees =
+        |it: PeersClocks| [it.earliest, it.latest].iter().all(|end| end.abs_diff(clock) <= AGREES_WITHIN);
     !told.holds_up(true) && told.told().is_none_or(agrees)
 }
 
@@ -121,7 +130,7 @@ struct Answer {
     time: Duration,
     asked_at: Monotonic,
     heard_at: Monotonic,
-    is_confirmed: bool,
+    is_confirmed: Option<bool>,
 }
 
 impl Answer {
@@ -194,7 +203,7 @@ impl TimePoll {
         node: NodeId,
         time: Duration,
         round_trip: Duration,
-        is_confirmed: bool,
+        is_confirmed: Option<bool>,
     ) {
         let answer = Answer {
             node,
@@ -223,7 +232,7 @@ impl TimePoll {
             let differs =
                 self.clocks(now).is_some_and(|it| is_off(it.earliest) || is_off(it.latest.max(clock)))
                     || !(-HARMLESS.as_secs_f64()..=OLD_PACKET.as_secs_f64()).contains(&seems_ahead_s);
-            let has_enough = self.is_confirmed() && 2 * self.prompt_answers() > self.within_reach();
+            let has_enough = self.is_confirmed(now) && 2 * self.prompt_answers() > self.within_reach();
             let is_old = self.renews && self.clocks(now).is_some_and(|it| it.age > Some(RENEW_AFTER));
             if self.peers.is_empty() || (has_enough && !differs && !is_old) {
                 self.due = now + self.slot;
@@ -241,7 +250,7 @@ impl TimePoll {
         }
         if self.tries_left == 0 || self.awaited.is_empty() {
             (self.is_round_open, self.has_waited) = (false, true);
-            self.due = now + if self.is_confirmed() { self.slot } else { UNANSWERED_PAUSE };
+            self.due = now + if self.is_confirmed(now) { self.slot } else { UNANSWERED_PAUSE };
             return Vec::new();
         }
         (self.tries_left, self.due) = (self.tries_left - 1, now + TRY_EVERY);
@@ -253,9 +262,14 @@ impl TimePoll {
     }
 
     pub(super) fn tally(&self, now: Monotonic) -> Tally {
+        let are_few = 2 * self.answers.len() <= self.sample_size() + 1;
+        let may_all_be_restored = are_few && self.answers.iter().all(|it| it.is_confirmed == Some(false));
         Tally(match self.clocks(now) {
             _ if !self.has_waited => PeersTime::Asking,
-            Some(clocks) => PeersTime::Told(clocks.map(|time| Reached { time, by: now })),
+            Some(clocks) => PeersTime::Told(Said {
+                clocks: clocks.map(|time| Reached { time, by: now }),
+                may_all_be_restored,
+            }),
             None if self.peers.is_empty() => PeersTime::Alone,
             None => PeersTime::Silent,
         })
@@ -271,36 +285,35 @@ impl TimePoll {
         (ahead.abs() > AGREES_WITHIN.as_secs_f64()).then_some(ahead)
     }
 
-    fn is_confirmed(&self) -> bool {
-        self.answers.len() >= self.sample_size().div_ceil(2).max(1)
-            || self.answers.iter().any(|it| it.is_confirmed)
+    fn is_confirmed(&self, now: Monotonic) -> bool {
+        self.clocks(now).is_some_and(|it| it.backing > Backing::Few)
     }
 
-    /// It takes over half of the answers to hold a signer back, at either end. In a tie our own clock decides.
-    /// Confirmed answers also speak for the silent peers, so that a few machines which were restored together cannot outvote them.
+    /// It takes half of the answers to hold a signer back, at either end. If the other half differs, the confirmed ones
+    /// decide between the two, and else our own clock does.
     fn clocks(&self, now: Monotonic) -> Option<PeersClocks> {
-        let each = |of: &dyn Fn(&Answer) -> Duration| Vec::from_iter(self.answers.iter().map(of));
-        let of_the_sample = |middle: usize, of: &dyn Fn(&Answer) -> Duration| {
-            let mut times = each(of);
-            if let Some(confirmed) =
-                middles(self.answers.iter().filter(|it| it.is_confirmed).map(of).collect())
-            {
-                times.resize(times.len().max(self.sample_size()), confirmed[middle]);
-            }
-            Some(middles(times)?[middle])
+        let (lower, upper) = (0, 1);
+        let end = |middle: usize, of: fn(&Answer, Monotonic) -> Duration| {
+            let all = middles(self.answers.iter().map(|it| of(it, now)).collect())?;
+            let confirmed = self.answers.iter().filter(|it| it.is_confirmed == Some(true));
+            let chosen = middles(confirmed.map(|it| of(it, now)).collect()).unwrap_or(all);
+            Some(chosen[middle].clamp(all[lower], all[upper]))
+        };
+        let (earliest, latest) = (end(upper, Answer::earliest)?, end(lower, Answer::latest)?);
+        // A peer stands only for the time that it has given itself.
+        let stands_for_it = |it: &Answer| {
+            let apart = it.earliest(now).saturating_sub(latest).max(earliest.saturating_sub(it.latest(now)));
+            it.is_confirmed != Some(false) && apart <= AGREES_WITHIN
         };
         let backing = match self.prompt_answers() >= self.within_reach().div_ceil(2).max(2) {
-            _ if !self.is_confirmed() => Backing::Few,
+            _ if 2 * self.answers.len() < self.sample_size() && !self.answers.iter().any(stands_for_it) => {
+                Backing::Few
+            }
             true => Backing::Firm,
             false => Backing::Weak,
         };
-        let (lower, upper, latest) = (0, 1, &|it: &Answer| it.latest(now));
-        Some(PeersClocks {
-            earliest: of_the_sample(upper, &|it| it.earliest(now))?,
-            latest: of_the_sample(lower, latest)?.max(middles(each(latest))?[lower]),
-            backing,
-            age: Some(middles(each(&|it| now.since(it.asked_at)))?[lower]),
-        })
+        let age = middles(self.answers.iter().map(|it| now.since(it.asked_at)).collect())?[lower];
+        Some(PeersClocks { earliest, latest, backing, age: Some(age) })
     }
 
     fn prompt_answers(&self) -> usize {

@@ -51,11 +51,11 @@ impl Timekeeper {
         node: NodeId,
         time: Duration,
         round_trip: Duration,
-        is_confirmed: bool,
+        is_confirmed: Option<bool>,
     ) {
         self.poll.answered(steady_time(), node, time, round_trip, is_confirmed);
         // It may need our answer, and can ask only while we call it.
-        if !is_confirmed && self.is_on_roster && !socket.endpoint().is_reachable() {
+        if is_confirmed == Some(false) && self.is_on_roster && !socket.endpoint().is_reachable() {
             socket.keep_open(node, CALL_FOR);
         }
         self.publish();

@@ -23,7 +23,8 @@ fn anyone_is_told_the_time_whatever_its_clock_and_constants_are() {
         network.run(DELAY);
         let unix_micros = network.now(0).unix_micros;
         network.run(DELAY);
-        let told = Event::Time { node: NodeId(0), unix_micros, round_trip: 2 * DELAY, is_confirmed: false };
+        let told =
+            Event::Time { node: NodeId(0), unix_micros, round_trip: 2 * DELAY, is_confirmed: Some(false) };
         assert_eq!(network.events(asker), [told]);
     }
     assert_eq!(network.hosts[0].endpoint.key_of(STRANGER), None, "a stranger takes no place by it");
@@ -41,7 +42,7 @@ fn an_answer_is_confirmed_only_until_the_clock_is_set() {
         ask(&mut network, 1, 0, 7);
         network.run(2 * DELAY);
         assert!(
-            matches!(network.events(1)[..], [Event::Time { is_confirmed, .. }] if is_confirmed == expected)
+            matches!(network.events(1)[..], [Event::Time { is_confirmed, .. }] if is_confirmed == Some(expected))
         );
     }
 }

@@ -33,7 +33,13 @@ impl Rig {
             for node in self.poll.take_due(self.now, self.clock(), 0.0) {
                 questions += 1;
                 if let Some(ahead) = ahead_s(node.0) {
-                    self.poll.answered(self.now, node, self.clock() + Duration::from_secs(ahead), MS, true);
+                    self.poll.answered(
+                        self.now,
+                        node,
+                        self.clock() + Duration::from_secs(ahead),
+                        MS,
+                        Some(true),
+                    );
                 }
             }
         }
@@ -81,7 +87,7 @@ fn peers_can_take_their_word_back_but_not_by_silence_or_a_slow_answer() {
     let mut rig = Rig::new(1);
     rig.run(SLOT, |_| Some(14));
     rig.run(10 * SLOT, |_| None);
-    rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, true);
+    rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, Some(true));
     assert_eq!(rig.peers_ahead_s(), PeersTime::Told(14));
     rig.run(2 * SLOT, |_| Some(0));
     assert_eq!(rig.peers_ahead_s(), PeersTime::Told(0));
@@ -91,7 +97,7 @@ fn peers_can_take_their_word_back_but_not_by_silence_or_a_slow_answer() {
 fn an_answer_that_was_held_up_does_not_bear_out_a_slow_clock() {
     let mut rig = Rig::new(1);
     rig.run(SLOT, |_| None);
-    rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, true);
+    rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, Some(true));
     assert_eq!(rig.peers_ahead_s(), PeersTime::Told(14));
 }
 
@@ -100,7 +106,7 @@ fn answers_that_waited_out_our_own_pause_are_asked_for_again() {
     let mut rig = Rig::new(1);
     rig.run((TRIES - 1) * TRY_EVERY, |_| None);
     rig.now = rig.now + 14_000 * MS;
-    rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, true);
+    rig.poll.answered(rig.now, NodeId(0), rig.clock(), 14_000 * MS, Some(true));
     assert_eq!(rig.poll.take_due(rig.now, rig.clock(), 0.0), [NodeId(0)]);
     assert_eq!(rig.peers_ahead_s(), PeersTime::Asking);
 }
@@ -120,7 +126,7 @@ fn answered_by(peers: u32, behind_ms: &[u32], round_trip: Duration) -> (Rig, Pee
     let mut rig = Rig::new(peers);
     rig.run(SLOT, |_| None);
     for (node, behind) in (0..).zip(behind_ms) {
-        rig.poll.answered(rig.now, NodeId(node), rig.clock() - *behind * MS, round_trip, false);
+        rig.poll.answered(rig.now, NodeId(node), rig.clock() - *behind * MS, round_trip, Some(false));
     }
     let clocks = rig.poll.clocks(rig.now).unwrap();
     (rig, clocks)
@@ -159,15 +165,39 @@ fn fewer_confirm_it_only_if_one_of_them_is_confirmed_whoever_has_a_port() {
     }
 }
 
+/// After so many unconfirmed peers have agreed with our clock, and one more has said that it is a slot later or earlier.
+fn contradicted(peers: u32, agreeing: usize, is_confirmed: Option<bool>) -> [(bool, Backing); 2] {
+    let (mut rig, _) = answered_by(peers, &vec![0; agreeing], Duration::ZERO);
+    [rig.clock() + SLOT, rig.clock() - SLOT].map(|time| {
+        rig.poll.answered(rig.now, NodeId(peers - 1), time, Duration::ZERO, is_confirmed);
+        let clocks = rig.poll.clocks(rig.now).unwrap();
+        ((clocks.earliest..=clocks.latest).contains(&time), clocks.backing)
+    })
+}
+
 #[test]
-fn a_few_unconfirmed_peers_do_not_outvote_a_confirmed_one() {
-    for (peers, restored) in [(4, 1), (9, 3)] {
-        let (mut rig, _) = answered_by(peers, &vec![0; restored], Duration::ZERO);
-        for truth in [rig.clock() + SLOT, rig.clock() - SLOT] {
-            rig.poll.answered(rig.now, NodeId(peers - 1), truth, Duration::ZERO, true);
-            let clocks = rig.poll.clocks(rig.now).unwrap();
-            assert!((clocks.earliest..=clocks.latest).contains(&truth), "{restored} of {peers}");
-        }
+fn a_confirmed_peer_breaks_a_tie_and_neither_outvotes_others_nor_confirms_their_time() {
+    assert_eq!(contradicted(4, 1, Some(true)), [(true, Backing::Firm); 2]);
+    assert_eq!(contradicted(5, 2, Some(true)), [(false, Backing::Firm); 2]);
+    assert_eq!(contradicted(9, 3, Some(true)), [(false, Backing::Few); 2]);
+    assert_eq!(contradicted(4, 1, None), [(false, Backing::Firm); 2], "an older node has broken the tie");
+}
+
+#[test]
+fn a_tie_confirms_no_clock() {
+    let (rig, clocks) = answered_by(4, &[0, 9000], MS);
+    assert!(!bears_out(PeersTime::Told(clocks), rig.clock()));
+}
+
+#[test]
+fn unconfirmed_peers_outweigh_our_clock_and_an_earlier_word_only_if_they_are_most_of_the_roster() {
+    for (slow, is_still_confirmed) in [(2, true), (3, false)] {
+        let (mut poll, now) = (answered_by(4, &vec![0; slow], MS).0.poll, steady_time());
+        let noted = BootTime::if_it_is(TODAY);
+        (0..slow as u32)
+            .for_each(|node| poll.answered(now, NodeId(node), TODAY - 99 * SLOT, MS, Some(false)));
+        let clock = noted.now();
+        assert_eq!(bears_out(poll.tally(now).with_note(Some(noted), clock), clock), is_still_confirmed);
     }
 }
 
