@@ -130,7 +130,7 @@ impl<S: Scheme> Signer<S> {
     /// life says nothing of the epochs before it began.
     pub(crate) fn unrecorded_since(&self, epoch: Epoch, keys: &KeySet) -> Vec<PublicKeyBytes> {
         let signed = self.record.export_of(keys, &[], &KeySet::new()).floors(None);
-        let is_before_start = self.horizon.earlier_lives().is_some_and(|it| epoch < it.target);
+        let is_before_start = epoch < self.spec.epoch_of(self.horizon.first_slot().saturating_sub(1));
         let if_idle = |key| {
             let name = self.record.name_of(key)?;
             let last = signed.of(&name);
