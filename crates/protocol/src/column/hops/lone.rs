@@ -6,14 +6,9 @@ use std::sync::Arc;
 
 use types::Seats;
 
-use crate::column::duty::Duty;
-use crate::column::io::Io;
-use crate::column::outbox::Turn;
-use crate::column::place::WITNESSES;
 use crate::column::repair::digests::{History, is_mark_of};
-use crate::column::scene::Scene;
-use crate::wire::{Delivery, Mark};
-use crate::{Message, Point, Time};
+use crate::wire::Mark;
+use crate::{Message, Time};
 
 /// So many more replies must lack it than hold it. One is as a rule from a node that is behind.
 const MAJORITY: i8 = 2;
@@ -46,30 +41,26 @@ impl Lones {
         let mut without = [&all].into_iter().chain(each.take(MOST_TRIED)).map(|it| ours.difference(it));
         history.find(mark, salt).cloned().or_else(|| without.find(|it| is_mark_of(it, salt, mark)))
     }
-}
 
-impl<P: Point> Duty<P> {
-    /// A peer has replied to our digest with this mark, or with none because it holds what we do.
-    pub(crate) fn compare_lones(&mut self, salt: u16, mark: Option<&Mark>, scene: &Scene, io: &mut Io<P>) {
-        let (place, history, now) = (&scene.place, self.holding.history_for(salt), io.now);
-        if self.lones.0.is_empty() {
-            return;
-        }
+    /// A peer has replied to our digest with this mark, or with none because it holds what we do. Returns the originals
+    /// that others are now known to lack.
+    pub(crate) fn compare(
+        &mut self,
+        mark: Option<&Mark>,
+        salt: u16,
+        history: &History,
+        now: Time,
+    ) -> Vec<Arc<Message>> {
         // A set that we cannot name says nothing of these, and raises a doubt.
-        let Some(theirs) = self.lones.set_of(mark, salt, history) else { return };
+        let Some(theirs) = self.0.first().and_then(|_| self.set_of(mark, salt, history)) else {
+            return Vec::new();
+        };
         let is_settled = |it: &mut Lone| {
             if it.spread_at <= now && it.original.seats.is_subset(history.now()) {
                 it.lacking += if it.original.seats.is_subset(&theirs) { -1 } else { 1 };
             }
             it.lacking.abs() >= MAJORITY
         };
-        for Lone { original, .. } in self.lones.0.extract_if(.., is_settled).filter(|it| it.lacking > 0) {
-            let Some(home) = scene.committee(self.committee).common_home(&original.seats) else { continue };
-            let others = place.gatherers(home, self.committee).filter(|it| !place.is_me(*it));
-            let to = Vec::from_iter(others.filter(|it| !io.peers.is_silent(*it)).take(WITNESSES / 2));
-            let is_late = original.seats.is_disjoint(self.holding.owed());
-            let delivery = if is_late { Delivery::Late } else { Delivery::Urgent };
-            self.forwards.push(&original, &to, (delivery, Turn::Repair), io);
-        }
+        self.0.extract_if(.., is_settled).filter(|it| it.lacking > 0).map(|it| it.original).collect()
     }
 }

@@ -7,17 +7,15 @@ use std::collections::BTreeMap;
 
 use types::{NodeId, Seats};
 
-use crate::column::duty::Duty;
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
 use crate::column::place::WITNESSES;
 use crate::column::quotas::{HOLDERS_PER_DUTY, UNKNOWN_VALUES_PER_DUTY, spend};
-use crate::column::repair::requests::Ask;
 use crate::column::scene::Scene;
 use crate::column::serving::server::Server;
-use crate::column::times::{NEVER, SLACK, TICK};
-use crate::wire::{Item, Subject, Want, WantKind};
-use crate::{CommitteeIndex, Peer, Point, Source, Time, ValueName};
+use crate::column::times::{NEVER, TICK};
+use crate::wire::{Item, Subject, Want};
+use crate::{CommitteeIndex, Peer, Time, ValueName};
 
 /// Nothing acknowledges a referral, so it is sent this often.
 const TIMES_TOLD: u8 = 2;
@@ -174,32 +172,17 @@ pub(crate) struct Referred {
     pub(crate) seats: Seats,
 }
 
-impl<P: Point> Duty<P> {
-    /// A `merger` says that this node holds these votes, or wants them. We know their value.
-    pub(crate) fn refer(&mut self, merger: Peer, node: NodeId, seats: &Seats, scene: &Scene, io: &Io<P>) {
-        let (place, holders) = (&scene.place, &mut self.referred.holders);
-        if !holders.contains(&node) {
-            if holders.len() >= HOLDERS_PER_DUTY || place.is_me(node) || place.topology.row_of(node).is_none()
-            {
-                return;
-            }
-            holders.push(node);
+impl Referred {
+    /// Returns whether the quota has room for this holder.
+    pub(crate) fn admit(&mut self, node: NodeId) -> bool {
+        if !self.holders.contains(&node) && self.holders.len() < HOLDERS_PER_DUTY {
+            self.holders.push(node);
         }
-        if place.me.is_none() {
-            self.carrier.give_to(node, seats, io.now);
-            self.carry_at = self.carrier.next_due();
-        }
-        let is_for_all = seats.len() == scene.committee(self.committee).size();
-        if self.i_merge || !is_for_all || !place.merges(node, self.committee) {
-            self.referred.seats.add(seats);
-            self.requests.plan(Ask::Lead, Peer::Node(node), seats, io.now);
-        } else if [merger, Peer::Node(node)].iter().any(|it| self.walk.is_supplier(Source::Peer(*it)))
-            && spend(&mut self.referred.follows, 2 * usize::from(TIMES_TOLD))
-        {
-            self.visit(node, WantKind::Follow, scene, io);
-            // Few digests would show that one of its totals was lost.
-            let last_chance = scene.times.due_after(io.now) - scene.times.trips.far - 2 * SLACK;
-            self.requests.plan(Ask::Rest(WantKind::Rest), Peer::Node(node), &Seats::new(), last_chance);
-        }
+        self.holders.contains(&node)
+    }
+
+    /// Uses up one of the times that a supplier may hand us on.
+    pub(crate) fn may_follow(&mut self) -> bool {
+        spend(&mut self.follows, 2 * usize::from(TIMES_TOLD))
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use rand::seq::{IteratorRandom, SliceRandom};
 use types::{NodeId, Seats};
 
+use super::requests::Ask;
 use super::walk::MUCH;
 use crate::column::duty::Duty;
 use crate::column::io::Io;
@@ -16,7 +17,7 @@ use crate::column::place::{ENOUGH_MERGERS, WITNESSES};
 use crate::column::scene::Scene;
 use crate::column::times::{SLACK, TICK};
 use crate::wire::WantKind;
-use crate::{Peer, Point, Row};
+use crate::{Peer, Point, Row, Source};
 
 /// How many steps are spent on what may not exist: a row or a committee of which we have nothing may not have voted.
 const SEARCHES: usize = 3;
@@ -81,6 +82,30 @@ impl<P: Point> Duty<P> {
     pub(crate) fn follow_more(&mut self, count: usize, scene: &Scene, io: &mut Io<P>) {
         for node in self.next_mergers(count, scene, io) {
             self.visit(node, WantKind::Follow, scene, io);
+        }
+    }
+
+    /// Rule 12: a `merger` says that this node holds these votes, or wants them. We know their value.
+    pub(crate) fn refer(&mut self, merger: Peer, node: NodeId, seats: &Seats, scene: &Scene, io: &Io<P>) {
+        let place = &scene.place;
+        if place.is_me(node) || place.topology.row_of(node).is_none() || !self.referred.admit(node) {
+            return;
+        }
+        if place.me.is_none() {
+            self.carrier.give_to(node, seats, io.now);
+            self.carry_at = self.carrier.next_due();
+        }
+        let is_for_all = seats.len() == scene.committee(self.committee).size();
+        if self.i_merge || !is_for_all || !place.merges(node, self.committee) {
+            self.referred.seats.add(seats);
+            self.requests.plan(Ask::Lead, Peer::Node(node), seats, io.now);
+        } else if [merger, Peer::Node(node)].iter().any(|it| self.walk.is_supplier(Source::Peer(*it)))
+            && self.referred.may_follow()
+        {
+            self.visit(node, WantKind::Follow, scene, io);
+            // Few digests would show that one of its totals was lost.
+            let last_chance = scene.times.due_after(io.now) - scene.times.trips.far - 2 * SLACK;
+            self.requests.plan(Ask::Rest(WantKind::Rest), Peer::Node(node), &Seats::new(), last_chance);
         }
     }
 
@@ -314,7 +339,7 @@ impl<P: Point> Duty<P> {
         io.pick(column.into_iter(), committee, (count, 2), scene)
     }
 
-    pub(crate) fn visit(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &Io<P>) {
+    fn visit(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &Io<P>) {
         if kind == WantKind::Follow {
             self.walk.supplier = Some(node);
         }
