@@ -13,11 +13,11 @@ info:
     reply. An SSZ container has its fields in the order given here.
 
     **Writing.** Operations marked with a token need one if the node has `--api-token-file`. Without that file they
-    are open on loopback (but not to web pages), and closed on any other address. The API speaks plain HTTP: put
-    TLS in front of it before a token crosses a network that you do not trust.
+    are open on loopback (but not to web pages), and closed on any other address. The API speaks plain HTTP unless
+    the node has a certificate. Give it one before a token crosses a network that you do not trust.
 
     **Beside a beacon chain** the node itself answers only `genesis`, `committees`, `fork_schedule`, `attestation_data`,
-    `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node`. Every other path under `beacon`, `builder`,
+    `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node` but `peer_count`. Every other path under `beacon`, `builder`,
     `config`, `events` and `validator` goes to its beacon node, and needs the right to write. If that is slow or fails on `duties/attester`,
     the node answers from its own committees, and to `liveness` it adds the votes that it has counted, also before a restart.
     If it has votes of that epoch whose committees it no longer has, or a stop cut that validator's slot short, an answer that would hold a `false` is a 503.

@@ -126,6 +126,16 @@ fn a_service_with_read_only_keystores_needs_no_operator_when_its_moved_disk_is_l
 }
 
 #[test]
+#[should_panic(expected = "a folder that never got the history has the keys")]
+fn known_issue_530_read_only_keystores_give_moved_keys_to_no_other_folder() {
+    let (desk, _) = Desk::used();
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    let signs = desk.while_read_only("keystores", || desk.signs_on("empty"));
+    assert!(!signs, "a folder that never got the history has the keys");
+}
+
+#[test]
 fn an_empty_disk_gets_no_keys_where_their_former_signer_saw_its_folder() {
     let (desk, _) = Desk::used();
     desk.rename("data", "in-container");
