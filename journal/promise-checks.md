@@ -6,7 +6,7 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 ## How to repeat it
 
 ```bash
-audit/all                                       # as root; a release build, then 43 runs: 13 minutes on 32 cores (calculated), 2 GB under runs/
+audit/all                                       # as root; a release build, then 45 runs: 13 minutes on 32 cores (calculated), 2 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
@@ -15,7 +15,70 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores. `SEALCAST` and `SEALCAST_LAB` name binaries that are built already. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
 
-## The last check, at `64160c88`
+## The last check, at `34f15ee4`
+
+A model that wrote none of the product played 34 of the 45 runs on fresh seeds, and 30 passed. It had two to five cores of a busy machine, and some runs shared theirs.
+It also [mended checks that could not fail](bugs/720-audit-checks-that-could-not-fail.md). **`plain`, `pauses`, `stops` and `crashes` had the earlier binary `38868352`.**
+Not played: shared-keys, flood, bridges, one-way, last-holder, last-follower, late, overlaps, doubled, starved, hostile and simulated.
+
+No signer signed a conflict, no aggregate was false, and nothing confirmed was lost.
+
+- `together` fails by [bug 54](bugs/54-builders-carry-nothing.md), which `--meet-others` had hidden. All 18 misses are between the two builders.
+- `spares` fails as before, by [a limit](../docs/limits.md#clocks).
+- In `restarts`, one steady node once said `unknown` of every idle key. Its own vote had come 2.9 s into that slot, so it was probably short of CPU. That was not proved.
+- `stops` shared two cores with three other runs, and 12 cases had no timely reading.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 617542761 | PASS |  |
+| asked | 241652329 | PASS |  |
+| beacon | 611393513 | PASS |  |
+| beacons | 894436996 | PASS |  |
+| behind | 49905782 | PASS |  |
+| builders | 972539312 | PASS |  |
+| changes | 386471094 | PASS |  |
+| confirmed | 612449761 | PASS |  |
+| crashes | 681130076 | PASS |  |
+| harsh | 581778967 | PASS |  |
+| honest | 303155719 | PASS |  |
+| introduced | 315502300 | PASS |  |
+| keys | 682622798 | PASS |  |
+| lab | 246601550 | PASS |  |
+| leaps | 442286487 | PASS |  |
+| members | 826361209 | PASS |  |
+| mergers | 866888959 | PASS |  |
+| newcomers | 634835356 | PASS |  |
+| operators | 143376313 | PASS |  |
+| pauses | 857812220 | PASS |  |
+| plain | 786709392 | PASS |  |
+| quorums | 542810001 | PASS |  |
+| rebooted | 291705259 | PASS |  |
+| rest | 133409198 | PASS |  |
+| restarts | 577255422 | FAIL | `idle_keys_are_told_from_silent_ones` 1 and 0 of 488 |
+| restored | 914702760 | PASS |  |
+| rosters | 140717637 | PASS |  |
+| skew | 483125935 | PASS |  |
+| small | 518794465 | PASS |  |
+| spares | 306234398 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| stops | 773595001 | UNDECIDED | `delivered_by_two_thirds` 0 and 12 of 361 |
+| together | 838722618 | FAIL | `delivered_by_two_thirds` 7 and 0 of 392; `late_votes_spread` 11 and 0 of 392 |
+| unseen | 544345737 | PASS |  |
+| upgraded | 12399287 | PASS |  |
+
+Before that, these runs had the binary `38868352`. These passed: asked 200428135, beacons 196276199, behind 846439413, members 835079008, newcomers 876395330, quorums 678665369, rebooted 266530125, restored 96353077, rosters 916852224, small 424610192, unseen 104742151, upgraded 740857950. These did not:
+
+| run | seed | what showed | why |
+| --- | --- | --- | --- |
+| spares | 970133849 | as above | the same limit |
+| keys | 637528664 | with an empty disk and 400 ms syncs, the next slot's votes came after 3,986 ms | A first start syncs each folder above its own in turn, and this one lay deep. `a812170d` fails alike. The later run, which passed, was one folder less deep |
+| restarts | 772801154 | 2 misses, 5 undecided | Its 14 nodes shared two cores with three other runs, which is below the minimum. Votes were signed after up to 2.9 s |
+| | | `steady_nodes_witness` 24 of 485 | **The clause was wrong.** The nodes did lack a last vote, and the clause did not count its holder as a peer if that had restarted in the slot before. It now counts all that are connected at the slot's end |
+| | | the two clauses on outcomes, 22 and 51 of 488 | Their first form [was wrong](bugs/720-audit-checks-that-could-not-fail.md) |
+| confirmed | 821966058 | 117 misses, 74 undecided, one late signer | The same two cores |
+| together | 29015968 | 507 misses, 44 undecided, late signers and readings | The same, beside bug 54 |
+| beacon | 261483396 | 2 undecided | The same two cores |
+
+## The check at `64160c88`
 
 A model that wrote none of the product or the audit started `audit/all` once, on fresh seeds, with a release build of the laboratory's `sealcast` and all 32 cores. The reports name `0c927bcb`, which has the same code. No clause was changed, and no run was played again.
 
