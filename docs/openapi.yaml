@@ -34,8 +34,8 @@ info:
     A signer sends `Sealcast-Signer: true` with the right to write, and then shares no turn, stream or room with any other client.
     Writers get 64 event streams of `head`, `split` and `shared_keys`, and 64 of any topic. All others share 64 more. When these are taken,
     a newcomer closes one of an address that has more than its own. A list for `homes` or `liveness` may have 524,288 items.
-    Off loopback, all requests without the token together get an eighth of `uplink_mbit_s` and a twentieth of the
-    time, and their addresses take turns for both. Their large replies may fill 16 MiB. Then one that is larger than a newcomer's, or has not been read for 10 s,
+    All who may not write get a twentieth of a core together, and the address that has used least goes first.
+    Off loopback, their addresses also take turns for an eighth of `uplink_mbit_s`, and their large replies may fill 16 MiB. Then one that is larger than a newcomer's, or has not been read for 10 s,
     or is of an address that holds more, is cut off. A 503 says that there is no such reply, and a 403 that the one asked for is over 16 MiB, or would list over 65,536 duties.
     So a validator's client should send the token when it reads too. After a 503, sending again is always safe.
 servers:

@@ -26,7 +26,7 @@ Left out are runs that our own loop spoilt, by a binary that was missing or olde
 | `three_hosts_run_one_network_...` | 1 of 5; none of 67 since | The launcher dated a loss of power before a reply that it had recorded | [Bug 68](bugs/68-host-taken-for-dead-too-soon.md) |
 | `on_a_chain_that_is_not_justifying_...` | 1 of 20; none of 59 since | The test read of a slot's end, and had 50 ms to stop the chain justifying before the next vote. When late, it took back a source that had been voted on, and the signer rightly refused that for ever | It stops at the running slot |
 | `a_key_that_moves_to_and_fro_...` | not counted; none of 80 since | It demands a seal from each node, but removed the key as soon as it had voted, which is just before its first seal | It waits for those seals |
-| `validators_and_nodes_join_leave_and_move_...` | 1 of 38 | With 16 other runs on its cores, the votes of slot 0 came 1.4 s into a slot of 1.5 s at every node | None. A machine that stalls for a second fails any test of a deadline |
+| `validators_and_nodes_join_leave_and_move_...` | 1 of 38 | With 16 other runs on its cores, the votes of slot 0 came 1.4 s into a slot of 1.5 s at every node. The test's one client posted twelve epochs in a row before the first head, and each post waits for the disk. With 60 ms added to each sync it failed in that way, and with 40 ms it passed | Each node has a client of its own. A machine that stalls for a second still fails any test of a deadline |
 | `datagrams_are_delayed_cut_off_...` | 1 of 19; none of 105 since | The core | Bug 69 |
 | the story of `test_signing_api.py` | 11 of 77, most in three bursts that hit all copies at once | Its slots last 1 s, and its client asks for three blocks and up to eight votes in each. Starved, it got a 400 for its vote, or the signer had voted for another head. The replies were not kept; the logs' times suggest that the slot was over | None. **It is the first to fail on a crowded machine** |
 | `test_36_without_events_...` and `test_66_...` | 1 of 23 each | Each fell in the same second as a failure of that story. In the second, the node also took 0.7 s to follow its beacon node again, which leaves little room | Each judges a real deadline, with 0.7 to 1 s to spare (measured for the second in eight runs, calculated for the first), and a vote's sync lies within that. So these stories now keep their folders in memory. That is a precaution: neither failed again, with it or without, at loads of up to 100 |

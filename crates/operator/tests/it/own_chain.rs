@@ -129,7 +129,11 @@ fn validators_and_nodes_join_leave_and_move_with_no_vote_missed() {
             net.start(1);
             up.push(1);
         }
-        tell(&net, &up, Some(slot), &changes);
+        // Each node has a client of its own. One for all would wait for every node's disk before it gave the first head.
+        let (net, changes) = (&net, &changes);
+        std::thread::scope(|clients| {
+            up.iter().for_each(|&node| _ = clients.spawn(move || tell(net, &[node], Some(slot), changes)));
+        });
     }
 
     // Node 1 and its 16 validators are down from early in slot 7, and barred in the slot of its restart.
