@@ -1,15 +1,16 @@
 //! `sealcast-history`. The first part is its `keys`, and the second the digests of its exports. Its checksum is right
 //! if the JSON is as a signer writes it. What is read can be used, and loses nothing by being saved.
+//! A third part is a history that is imported.
 #![no_main]
 
 use sealcast_fuzz::parts;
 use sha2::{Digest, Sha256};
 use signer::keys::{DataFolder, HISTORY_FILE, KeptHistory};
-use types::Hash256;
+use types::{Hash256, Spec};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let file = match parts(bytes)[..] {
-        [keys, exports] => {
+        [keys, exports, ..] => {
             let exports =
                 std::collections::BTreeSet::from_iter(exports.as_chunks().0.iter().map(Hash256::from));
             let checksum =
@@ -31,7 +32,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let floors = history.floors(network);
     let keys = [0x81, 0x82, 0x83].map(|byte| types::PublicKeyBytes([byte; 48]));
     history.take_along(&read().unwrap(), |_| true);
-    history.take_back(network, &floors, &folder, |_| false);
+    if let Some(Ok(imported)) = parts(bytes).get(2).map(|json| serde_json::from_slice(json)) {
+        let spec = Spec { genesis_validators_root: network, ..Spec::larchmont() };
+        history.take_back((&imported, None), (&spec, 12), &folder, (&keys[1..], &keys));
+    }
     history.retire(network, &keys, &floors, &folder);
     history.save().unwrap();
     let saved = read().unwrap();
