@@ -666,3 +666,33 @@ These tests were both added and changed since `a812170d`:
 - `a_node_wants_another_credential_...` passes if the node never got its first.
 - `a_reader_waits_until_what_it_gets_...` passes whenever the wait uses up the reader's patience.
 - `test_556_a_slow_answer_is_beaten_neither_...` asks until the first beacon node wins once, so a spare may win any number of times before that.
+
+## A second reading of `38868352` to `8b9ac567`
+
+These verdicts are a model's, by reading. It wrote none of these changes, and ran none of these tests. No CI script, old scenario or seed changed.
+
+| what changed | verdict |
+| --- | --- |
+| The audit's `steady_nodes_tell_outcomes` | Stricter for idle keys. **Looser, without cause,** for a vote that was cast and is not here. If its operator was steady and in reach, only `unknown` passed. Now `not_seen` passes too whenever the record cannot tell whether two thirds of the roster answered, though that operator knows of the vote |
+| The stories of `test_faulty_beacon_nodes.py` keep their folders in memory | **Looser, without a cause that was shown.** No deadline there includes a real sync any more. It is [a precaution](chance-failures.md), and no failure was traced to the disk |
+| The audit's `steady_nodes_witness` counts every peer at the slot's end | **Looser, with cause,** after a failure in which `false` was the truth. The vote must still be lacking, and from the last quarter |
+| The story of `test_signing_api.py` | **Looser, with cause:** genesis is 3 s later, since a signer rightly sat out epoch 0, and the client's own checks no longer use up the slot. Keys vote side by side, and the gauge is read at the story's end. Slots and assertions are the same |
+| The tests of `time_poll` move, and their rig's answers are confirmed | As strict, but `peers_with_no_inbound_port_...` is **looser, with cause:** its old demand was bug 508. A new test demands the reverse of unconfirmed answers |
+| `what_a_later_release_adds_...` sets six unknown bits for seven; the fuzz target `inquiry` allows bytes after a question | **Looser, with cause:** that bit now has a meaning, and an older test demands that such bytes are passed over. That target and `datagram` reach more code |
+| The audit's builders have default settings | Stricter. `introduced` is the old run `builders` whole, and `together` fails by bug 54 |
+| The three clauses of `behind`; `ended_slots_are_kept_...`; `audit/today`; the client's 503 | Stricter, and each can now fail. **Still thin:** `thin_early_totals_...` needs only one taker in one slot, and only `only_a_witness_...` demands the 503 |
+| The expected failures of bugs 93, 524, 550, 562, 609, 627 and 669 are plain tests | Stricter. That of 609 now waits for its condition, and demands it of both nodes |
+| `real_restarts.py` has a second kill | Stricter: a kill after the vote may no longer cost the next slot |
+| Two tests in `keys/retired.rs`, one in `keys/stored.rs`, the wire's list of items, and `anyone_is_told_the_time_...` | Stricter: the same cases, and more demands |
+| Two planted bugs follow a line that changed; `test_369_...` and `test_564_...` share helpers; other tests take new arguments or types | As strict. Every planted bug's anchor matches once |
+
+**Strict again** are the last section's slow node (4.5 s), the four nodes with two behind NAT, the flipped `recent.json`, `held`, `lost_datagrams_...`, `assert_no_circle`, the delivery half of bug 624's test, and all four weak tests.
+The devnet's client still reads the 503 as no votes.
+
+**New tests.** None asserts nothing. The new fuzz targets were not read. These could fail by chance, the likeliest first:
+
+- The three of `test_signers_forks.py` demand every vote by two-thirds slot, once, and their folders are on the disk. An empty slot leaves a second.
+- `a_batch_that_only_one_merger_got_...` and `what_an_earlier_life_has_served_...` kill a node right after a reading, which waits only 100 ms for the disk's writer.
+- `test_670_a_client_...` asks once, at the slot's first instant. `test_671_...` demands a refusal for the last epoch as soon as this epoch's reorg shows.
+- `the_duties_that_a_signer_apart_skips_...` reads the slot and the counter one after the other, and its bound has no slack.
+- `a_reader_is_answered_while_another_pays_...` bounds a count that grows with the processor's speed, and with any stall of the test.
