@@ -667,7 +667,7 @@ These tests were both added and changed since `a812170d`:
 - `a_reader_waits_until_what_it_gets_...` passes whenever the wait uses up the reader's patience.
 - `test_556_a_slow_answer_is_beaten_neither_...` asks until the first beacon node wins once, so a spare may win any number of times before that.
 
-## A second reading of `38868352` to `8b9ac567`
+## A second reading of `38868352` to `9d7efb91`
 
 These verdicts are a model's, by reading. It wrote none of these changes, and ran none of these tests. No CI script, old scenario or seed changed.
 
@@ -677,6 +677,7 @@ These verdicts are a model's, by reading. It wrote none of these changes, and ra
 | The stories of `test_faulty_beacon_nodes.py` keep their folders in memory | **Looser, without a cause that was shown.** No deadline there includes a real sync any more. It is [a precaution](chance-failures.md), and no failure was traced to the disk |
 | The audit's `steady_nodes_witness` counts every peer at the slot's end | **Looser, with cause,** after a failure in which `false` was the truth. The vote must still be lacking, and from the last quarter |
 | The story of `test_signing_api.py` | **Looser, with cause:** genesis is 3 s later, since a signer rightly sat out epoch 0, and the client's own checks no longer use up the slot. Keys vote side by side, and the gauge is read at the story's end. Slots and assertions are the same |
+| `validators_and_nodes_join_leave_...` gives each node its own chain client | **Looser, with cause:** one client waited for all four disks in turn before the first head. Slots and counts are the same |
 | The tests of `time_poll` move, and their rig's answers are confirmed | As strict, but `peers_with_no_inbound_port_...` is **looser, with cause:** its old demand was bug 508. A new test demands the reverse of unconfirmed answers |
 | `what_a_later_release_adds_...` sets six unknown bits for seven; the fuzz target `inquiry` allows bytes after a question | **Looser, with cause:** that bit now has a meaning, and an older test demands that such bytes are passed over. That target and `datagram` reach more code |
 | The audit's builders have default settings | Stricter. `introduced` is the old run `builders` whole, and `together` fails by bug 54 |
