@@ -12,6 +12,6 @@
 
 **Cost.** If the first node is rolled back to a release without the fork, the spare's schedule is taken only a slot after the fork has begun.
 
-**Second fix.** A node that starts after the withdrawal, with the fork in its network file, cannot tell that from a missed upgrade, and cast no vote from the old date until a block came. It need not tell them apart. For 16 slots it votes by its beacon node's schedule, as a stock client would, while its health is 503, so that clients and signers with another node turn to that one. With no block by then, it takes the upgrade for missed.
+**What is left.** A node that starts after the withdrawal, with the fork in its network file, cannot tell that from a missed upgrade. It casts no vote from the old date until a block comes, and its health is 503 so that clients try another node. `test_known_issue_562_` shows it. Remove the fork from the network file.
 
-**Its cost.** Beside beacon nodes that have all missed an upgrade, the node's own keys cast worthless votes for 16 slots, where they cast none, and peers on the fork do not hear it meanwhile.
+**Tried, and undone.** For 16 slots the node voted by its beacon node's schedule, while its health stayed 503. That passed the test. But where the upgrade was really missed, its signer then refused all votes and sync messages of a client with a good beacon node of its own, as a model that attacked the fix showed. That case is the likelier. A fix needs a signer that can vote under two forks at once.

@@ -5,9 +5,6 @@
 //! chain's if only those who have it get blocks from its first slot on, and it was called off if only the one who lacks it
 //! does. If both do, a fork that we have once had is kept.
 //!
-//! A fork that only the network file has is *doubted* from its first slot on, while no block has come and the node is not far
-//! behind. Votes are then cast by the node's schedule, as its own clients' are, and those who have another node are sent there.
-//!
 //! A node that is far behind one on another fork is *left*, and the next decides. A rare block does not bring it back:
 //! it must come to the other's fork, or get more blocks than it. A node's word stands for an epoch, so that a short failure
 //! changes nothing.
@@ -47,8 +44,6 @@ pub(crate) struct Schedules {
     /// The most forks that we have had.
     most: usize,
     has_decided: bool,
-    /// The doubted fork, and those after it.
-    set_aside: Vec<Fork>,
 }
 
 impl Schedules {
@@ -62,18 +57,14 @@ impl Schedules {
         self.left = left.map(|it| (*it, self.left.get(it).copied().unwrap_or(0))).collect();
         let ours = spec.forks.to_vec();
         self.most = self.most.max(ours.len());
-        let held = [ours.clone(), std::mem::take(&mut self.set_aside)].concat();
-        let mut chosen = self.choose(spec, now, &held).to_vec();
-        if let Some(at) = chosen.iter().position(|fork| self.is_doubted(spec, now, fork)) {
-            self.set_aside = chosen.split_off(at);
-        }
+        let chosen = self.choose(spec, now, &ours).to_vec();
         if std::mem::replace(&mut self.has_decided, true) && chosen == ours {
             return;
         }
         for fork in chosen.iter().filter(|fork| !ours.contains(fork)) {
             info!(fork = fork.name, epoch = fork.epoch, "the chain has scheduled a fork");
         }
-        for fork in ours.iter().skip(chosen.len()).filter(|_| self.set_aside.is_empty()) {
+        for fork in ours.iter().skip(chosen.len()) {
             warn!(fork = fork.name, epoch = fork.epoch, "the chain has gone on without this fork");
         }
         if let Some(last) = chosen.last().filter(|fork| !KNOWN_FORKS.contains(&&*fork.name)) {
@@ -88,20 +79,7 @@ impl Schedules {
 
     /// Whether any beacon node has listed the fork that `spec` has in slot `now`.
     pub(crate) fn has_heard_of(&self, spec: &Spec, now: Slot) -> bool {
-        self.is_listed(spec.version_at(spec.epoch_of(now)))
-    }
-
-    fn is_listed(&self, version: ForkVersion) -> bool {
-        self.listed.iter().any(|(_, listed)| *listed == version)
-    }
-
-    fn is_doubted(&self, spec: &Spec, now: Slot, fork: &Fork) -> bool {
-        !self.is_listed(fork.version)
-            && now.since(spec.first_slot(fork.epoch)).is_some_and(|age| age < FAR_BEHIND)
-    }
-
-    pub(crate) fn doubted(&self) -> Option<&Fork> {
-        self.set_aside.first()
+        self.listed.iter().any(|(_, version)| *version == spec.version_at(spec.epoch_of(now)))
     }
 
     fn count_block(&mut self, rank: usize, head: Slot) {
