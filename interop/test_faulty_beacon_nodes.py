@@ -2555,3 +2555,13 @@ def test_671_a_slot_from_before_a_restart_is_offered_for_a_block_once_the_chain_
     only.shuffling = lambda epoch: 1
     wait_for("the reorg", lambda: members_listed(node, slot := int(rig.now())) == only.members(slot))
     assert not ask().ok
+
+
+@story
+def test_576_every_lot_is_posted_though_the_first_gets_no_answer_in_time(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path == SINGLES and time.sleep(SECONDS)
+    node = rig.node(only, keys=None)
+    rig.until(2)
+    node.post(SINGLES, [unsigned_vote(only, 1) | {"attester_index": str(it)} for it in range(1000)])
+    wait_for("all votes", lambda: len({it["attester_index"] for it in only.singles}) == 1000)

@@ -11,3 +11,5 @@
 **Test.** `test_576_` in `interop/test_faulty_beacon_nodes.py`.
 
 **Cost.** The other lots wait for the first one's answer. The size is found anew for each post, and if one lot fails, all are posted again.
+
+**Attacked** by a model that did not write the fix, on real processes. A timeout of the first lot ended the try, so a beacon node that was only slow never got the others. They are now posted all the same.

@@ -9,7 +9,6 @@ use reqwest::StatusCode;
 use serde_json::value::RawValue;
 
 use crate::BeaconNode;
-use crate::client::is_timeout;
 use crate::post::Post;
 use crate::refusal::Refused;
 
@@ -37,7 +36,7 @@ pub(crate) async fn publish(node: &BeaconNode, post: &Post) -> Result<()> {
         let first = node.publish(post, body).await;
         if is_too_long(&first) && count > 1 {
             limit /= 2;
-        } else if is_too_long(&first) || first.as_ref().is_err_and(is_timeout) {
+        } else if is_too_long(&first) {
             return first;
         } else {
             let others = futures::stream::iter(cut(&items[count..], limit));
