@@ -2565,3 +2565,26 @@ def test_576_every_lot_is_posted_though_the_first_gets_no_answer_in_time(rig):
     rig.until(2)
     node.post(SINGLES, [unsigned_vote(only, 1) | {"attester_index": str(it)} for it in range(1000)])
     wait_for("all votes", lambda: len({it["attester_index"] for it in only.singles}) == 1000)
+
+
+def spare_with_a_fork_that_was_called_off(rig, branch):
+    first, spare = one_missed_the_fork(rig)
+    first.empty, spare.empty, spare.branch = {8}, set(range(8, 99)), branch
+    return first, spare
+
+
+@story
+def test_670_one_block_on_a_fork_that_was_called_off_does_not_keep_the_node_there(rig):
+    first, spare = spare_with_a_fork_that_was_called_off(rig, "called off")
+    spare.empty.remove(8)
+    node = rig.node(first, spare)
+    wait_for("the first to be heard first", lambda: usable(node)[0])
+    rig.node(first, name="b", keys=None)
+    assert_valid_votes(rig, first, range(12, 14), "0x05000009")
+
+
+@story
+def test_670_a_fallback_that_is_a_sealcast_node_wins_no_fork_without_a_block(rig):
+    first, spare = spare_with_a_fork_that_was_called_off(rig, "main")
+    rig.node(first, rig.node(spare, name="b", keys=None))
+    assert_valid_votes(rig, first, range(8, 11), "0x05000009")

@@ -15,3 +15,5 @@
 **The very first block** comes before any can decide. So a proposer's RANDAO, block and payload are signed under the client's version, if that is unknown to the signer and follows its last fork in that same epoch. The record still allows one block in a slot. A client that has missed a withdrawal can now spend it on the dead fork, as it would with its own keys.
 
 **Not chosen.** Believing a spare's fork in advance would lose that slot wherever the spare has missed a withdrawal.
+
+**Attacked** by a model that did not write the fix, on real processes. One late block left a node on a called-off fork for good, as a short outage always had. A fork that only a spare's block has brought now goes to the side that has lately got more blocks. And a fallback that is a Sealcast node won with no block, since it gives the present slot as its head's. It is now asked for its head's header.

@@ -3,7 +3,8 @@
 //! The first beacon node that is synced decides, whatever the date that a fork had before, and also if it withdraws one.
 //! But one that has never listed a fork may only have missed an upgrade, and then the blocks decide: the fork is the
 //! chain's if only those who have it get blocks from its first slot on, and it was called off if only the one who lacks it
-//! does. If both do, a fork that we have once had is kept.
+//! does. If both do, a fork that we have once had is kept, unless only a spare's block brought it. That one stays in
+//! [contest](Contest), and the side that has lately got more blocks wins.
 //!
 //! A node that is far behind one on another fork is *left*, and the next decides. A rare block does not bring it back:
 //! it must come to the other's fork, or get more blocks than it. A node's word stands for an epoch, so that a short failure
@@ -33,6 +34,15 @@ impl Schedule {
     }
 }
 
+/// A fork that was taken only because a spare had the first block after its date.
+struct Contest {
+    start: Slot,
+    /// How many forks come before it.
+    at: usize,
+    /// How many more blocks those who lack it have got than those who have it, up to [`WELL_AHEAD`] either way.
+    lead: i64,
+}
+
 #[derive(Default)]
 pub(crate) struct Schedules {
     /// By the beacon node's place in the list, with the slot in which it said so.
@@ -43,6 +53,7 @@ pub(crate) struct Schedules {
     left: BTreeMap<usize, u64>,
     /// The most forks that we have had.
     most: usize,
+    contest: Option<Contest>,
     has_decided: bool,
 }
 
@@ -52,12 +63,21 @@ impl Schedules {
         self.synced.retain(|_, (heard, _)| heard.0.abs_diff(now.0) <= spec.slots_per_epoch);
         self.listed.extend(schedule.forks.iter().map(|fork| (rank, fork.version)));
         self.count_block(rank, schedule.head_slot);
+        self.count_for_contest(&schedule);
         self.synced.insert(rank, (now, schedule));
         let left = self.synced.keys().filter(|it| self.is_left(**it, spec.epoch_of(now)));
         self.left = left.map(|it| (*it, self.left.get(it).copied().unwrap_or(0))).collect();
         let ours = spec.forks.to_vec();
         self.most = self.most.max(ours.len());
         let chosen = self.choose(spec, now, &ours).to_vec();
+        if let Some((first, (_, its))) = self.synced.first_key_value()
+            && let Some(fork) = chosen.get(its.forks.len())
+            && chosen.len() > self.most
+            && !self.left.contains_key(first)
+        {
+            self.contest =
+                Some(Contest { start: spec.first_slot(fork.epoch), at: its.forks.len(), lead: -1 });
+        }
         if std::mem::replace(&mut self.has_decided, true) && chosen == ours {
             return;
         }
@@ -88,6 +108,16 @@ impl Schedules {
             *lead += u64::from(is_news_to(&rank));
         } else if self.synced.keys().filter(|it| !self.left.contains_key(it)).all(is_news_to) {
             self.left.values_mut().for_each(|lead| *lead = lead.saturating_sub(1));
+        }
+    }
+
+    fn count_for_contest(&mut self, new: &Schedule) {
+        let Some(Contest { start, at, lead }) = &mut self.contest else { return };
+        let has_it = |node: &Schedule| node.forks.len() > *at;
+        let mut same_side = self.synced.values().filter(|(_, it)| has_it(it) == has_it(new));
+        if new.head_slot >= *start && same_side.all(|(_, it)| it.head_slot < new.head_slot) {
+            let most = WELL_AHEAD as i64;
+            *lead = (*lead + if has_it(new) { -1 } else { 1 }).clamp(-most, most);
         }
     }
 
@@ -125,13 +155,15 @@ impl Schedules {
         let has_missed = |heard: Slot, node: &Schedule| {
             !has_passed(node) && (now > start || heard == start && node.is_last)
         };
+        let lead = self.contest.as_ref().filter(|it| (it.at, it.start) == (lacked, start)).map(|it| it.lead);
         match rival {
             None if has_passed(first) => &first.forks,
             Some((heard, rival)) if has_passed(first) && has_missed(heard, rival) => &first.forks,
             Some((_, rival)) if has_passed(rival) && has_missed(first_heard, first) => &rival.forks,
             _ if self.is_withdrawn(fork) => &first.forks,
+            _ if lead > Some(0) => &first.forks,
             _ if ours.len() > lacked => ours,
-            Some((_, rival)) if self.most > lacked => &rival.forks,
+            Some((_, rival)) if self.most > lacked && lead != Some(0) => &rival.forks,
             _ => &first.forks,
         }
     }
@@ -227,6 +259,16 @@ mod tests {
         let words = [(150, 0, with, 150), (150, 1, with, 150), (159, 0, without, 159), (161, 1, with, 161)];
         assert_eq!([3, 4].map(|count| learnt_from(with, &words[..count])), [without, with]);
         assert_eq!(learnt_from(with, &[words[0], words[1], (151, 1, without, 151)]), with);
+    }
+
+    #[test]
+    fn a_fork_that_one_block_of_a_spare_has_brought_goes_to_the_side_with_more_blocks() {
+        let (with, without) = (&[0, 5][..], &[0][..]);
+        let heads = [(0, 159), (1, 160), (0, 161), (0, 162), (1, 163), (1, 164)];
+        let words =
+            heads.map(|(rank, head): (usize, u64)| (head.max(161), rank, [without, with][rank], head));
+        let learnt = [2, 3, 4, 5, 6].map(|count| learnt_from(without, &words[..count]));
+        assert_eq!(learnt, [with, with, without, without, with]);
     }
 
     #[test]
