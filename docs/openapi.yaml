@@ -151,7 +151,7 @@ paths:
     get:
       tags: [Aggregates]
       summary: The same, packed as Electra's on-chain attestations
-      description: A 404 also says that a reorg has changed the slot's committees, so that no block could hold them. Beside a beacon chain, a slot that ended before the node's last start gets a 503, and so does one whose committees a reorg has put in doubt until they are read again.
+      description: A 404 also says that a reorg has changed the slot's committees, so that no block could hold them. Beside a beacon chain, a slot that ended before the node's last start gets a 503 unless it is of this epoch or the last, and so does one whose committees a reorg has put in doubt until they are read again.
       parameters: [*slot]
       responses:
         "200":
