@@ -2588,3 +2588,44 @@ def test_670_a_fallback_that_is_a_sealcast_node_wins_no_fork_without_a_block(rig
     first, spare = spare_with_a_fork_that_was_called_off(rig, "main")
     rig.node(first, rig.node(spare, name="b", keys=None))
     assert_valid_votes(rig, first, range(8, 11), "0x05000009")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each keeps the other's slot for good, and teaches it back")
+@story
+def test_known_issue_674_restarts_in_turn_end_a_wrong_time_at_nodes_that_are_each_others_fallback(rig):
+    own, ports = dict(zip("ab", rig.beacon_nodes("main", "main"), strict=True)), {name: rig.ports.pop() for name in "ab"}
+    rig.network(own["a"], "ab")
+    slot_at = lambda name: int(Node(ports[name]).data(SYNCING)["head_slot"])
+    own["b"].clock_ahead = 1200
+    for name, other in "ab", "ba":
+        flags = ["--identity", f"{name}.key", "--data-dir", name, "--api", f"127.0.0.1:{ports[name]}"]
+        rig.start(name, SEALCAST, "node", *flags, "--beacon-node", f"{own[name].url},{Node(ports[other]).url}")
+    wait_for("the wrong time", lambda: slot_at("a") > 1000)
+    own["b"].clock_ahead = 0
+    for name in "ba":
+        rig.started[name].kill()
+        rig.started[name].wait()
+        rig.start(name, *rig.started[name].args)
+        wait_for("its fallback", lambda name=name: all(usable(Node(ports[name]))))
+    assert slot_at("a") < 1000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fallback's 200 is taken for a beacon node's")
+@story
+def test_known_issue_675_a_fallback_that_hands_no_votes_over_has_not_taken_them_for_the_chain(rig):
+    first, other = rig.beacon_nodes("main", "main")
+    first.fault = lambda path, *_: path == SINGLES and refuse(400)
+    rig.network(first, "ab")
+    node = rig.node(first, rig.node(other, name="b", keys=None, more=["--no-hand-over"]), keys=None)
+    rig.until(2)
+    assert all(not_handed_over(rig, node, first) == [0, 1] for _ in range(5))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="blocks decide between two dates only once the first is 16 slots behind")
+@story
+def test_known_issue_676_votes_go_on_beside_a_first_beacon_node_that_missed_a_postponement(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.forks, first.empty, spare.forks = fulu_at(1), set(range(4, 99)), fulu_at(100)
+    rig.network(spare)
+    rig.node(first, spare)
+    rig.assert_all_voted(spare, range(5, 7))
