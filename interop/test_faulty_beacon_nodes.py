@@ -2590,16 +2590,16 @@ def test_670_a_fallback_that_is_a_sealcast_node_wins_no_fork_without_a_block(rig
     assert_valid_votes(rig, first, range(8, 11), "0x05000009")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each keeps the other's slot for good, and teaches it back")
 @story
-def test_known_issue_674_restarts_in_turn_end_a_wrong_time_at_nodes_that_are_each_others_fallback(rig):
+def test_674_restarts_in_turn_end_a_wrong_time_at_nodes_that_are_each_others_fallback(rig):
     own, ports = dict(zip("ab", rig.beacon_nodes("main", "main"), strict=True)), {name: rig.ports.pop() for name in "ab"}
     rig.network(own["a"], "ab")
     slot_at = lambda name: int(Node(ports[name]).data(SYNCING)["head_slot"])
-    own["b"].clock_ahead = 1200
     for name, other in "ab", "ba":
         flags = ["--identity", f"{name}.key", "--data-dir", name, "--api", f"127.0.0.1:{ports[name]}"]
         rig.start(name, SEALCAST, "node", *flags, "--beacon-node", f"{own[name].url},{Node(ports[other]).url}")
+    wait_for("both fallbacks", lambda: all(all(usable(Node(port))) for port in ports.values()))
+    own["b"].clock_ahead = 1200
     wait_for("the wrong time", lambda: slot_at("a") > 1000)
     own["b"].clock_ahead = 0
     for name in "ba":

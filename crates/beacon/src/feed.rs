@@ -63,6 +63,8 @@ struct State {
     any_bounds: TimeBounds,
     /// The latest slot that is known to have begun. Later ones may have too.
     begun: Option<Slot>,
+    /// The same without the word of Sealcast nodes that are only fallbacks.
+    begun_firsthand: Option<Slot>,
     epochs: BTreeMap<Epoch, EpochInfo>,
     /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
     doubts: BTreeMap<Epoch, Hash256>,
@@ -214,9 +216,24 @@ impl BeaconFeed {
     }
 
     /// Notes a beacon node's word that `slot` has begun.
-    pub(crate) fn hear_of(&self, slot: Slot) {
+    pub(crate) fn hear_of(&self, slot: Slot, is_firsthand: bool) {
         let mut state = self.state.write();
         state.begun = state.begun.max(Some(slot));
+        state.begun_firsthand = state.begun_firsthand.max(is_firsthand.then_some(slot));
+    }
+
+    /// The [slot](Feed::rough_slot) for another Sealcast node. That may be our fallback, and must not be told its own word back.
+    pub fn firsthand_slot(&self) -> Option<(Slot, u64)> {
+        self.rough_slot_by(|state| state.begun_firsthand)
+    }
+
+    fn rough_slot_by(&self, begun: impl Fn(&State) -> Option<Slot>) -> Option<(Slot, u64)> {
+        let state = self.state.read();
+        let (earliest, latest) = state.time.bounds(self.now(), self.monotonic())?;
+        // A `Date` that a server has kept for a second must not put the time back behind what earlier ones have proven.
+        let proven = state.bounds.at(self.monotonic()).map(|bounds| reached(self.now(), bounds.start));
+        let slot = self.spec.slot_at(earliest.max(proven.unwrap_or_default())).max(begun(&state))?;
+        Some((slot, self.spec.slot_at(latest).and_then(|latest| latest.since(slot)).unwrap_or(0)))
     }
 
     pub(crate) fn monotonic(&self) -> Monotonic {
@@ -525,12 +542,7 @@ impl Feed for BeaconFeed {
     }
 
     fn rough_slot(&self, _: Duration) -> Option<(Slot, u64)> {
-        let state = self.state.read();
-        let (earliest, latest) = state.time.bounds(self.now(), self.monotonic())?;
-        // A `Date` that a server has kept for a second must not put the time back behind what earlier ones have proven.
-        let proven = state.bounds.at(self.monotonic()).map(|bounds| reached(self.now(), bounds.start));
-        let slot = self.spec.slot_at(earliest.max(proven.unwrap_or_default())).max(state.begun)?;
-        Some((slot, self.spec.slot_at(latest).and_then(|latest| latest.since(slot)).unwrap_or(0)))
+        self.rough_slot_by(|state| state.begun)
     }
 
     fn time_bounds(&self, _: Duration) -> Option<Range<Duration>> {

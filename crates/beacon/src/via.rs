@@ -28,6 +28,11 @@ impl Via {
         Self(ids)
     }
 
+    /// Whether the request is a Sealcast node's.
+    pub fn is_from_node(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// For [`FROM_NODE`].
     pub fn header(&self) -> HeaderValue {
         let ids = Vec::from_iter(self.0.iter().map(u64::to_string));

@@ -81,7 +81,7 @@ pub(super) async fn divert(
     next: Next,
 ) -> Response {
     let via = Via::read(request.headers());
-    let is_from_node = !via.0.is_empty();
+    let is_from_node = via.is_from_node();
     let mut response = if is_from_node && pool.upstream().iter().any(|it| via.0.contains(it)) {
         let message = "this is a Sealcast node, by way of which yours follows itself; give --beacon-node the address of \
                        a beacon node, and --api another port than that";

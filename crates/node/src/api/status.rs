@@ -94,7 +94,10 @@ fn is_well(api: &Api) -> bool {
 
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
     let (feed, now) = (api.node.chain().feed(), api.node.clock().chain_time());
-    let told = feed.rough_slot(now);
+    let told = match api.node.beacon_chain() {
+        Some(chain) if beacon::Via::current().is_from_node() => chain.feed.firsthand_slot(),
+        _ => feed.rough_slot(now),
+    };
     let (head, rough) = match told {
         Some((slot, 0)) => (slot, None),
         // A signer that knows nothing of the header must not take such a slot for the present.
