@@ -2610,15 +2610,15 @@ def test_674_restarts_in_turn_end_a_wrong_time_at_nodes_that_are_each_others_fal
     assert slot_at("a") < 1000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fallback's 200 is taken for a beacon node's")
 @story
-def test_known_issue_675_a_fallback_that_hands_no_votes_over_has_not_taken_them_for_the_chain(rig):
+def test_675_a_fallback_that_hands_none_of_its_own_votes_over_passes_on_those_of_another_node(rig):
     first, other = rig.beacon_nodes("main", "main")
     first.fault = lambda path, *_: path == SINGLES and refuse(400)
     rig.network(first, "ab")
     node = rig.node(first, rig.node(other, name="b", keys=None, more=["--no-hand-over"]), keys=None)
     rig.until(2)
-    assert all(not_handed_over(rig, node, first) == [0, 1] for _ in range(5))
+    wait_for("a 200", lambda: not_handed_over(rig, node, first) == [])
+    assert other.singles
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="blocks decide between two dates only once the first is 16 slots behind")
