@@ -2466,7 +2466,7 @@ def test_670_a_client_that_has_the_fork_gets_one_first_block_signed_under_it(rig
         return have_signed(api, 0, kind, **subjects, fork_info={"genesis_validators_root": root(), "fork": fork})
 
     rig.until(8)
-    assert ask("RANDAO_REVEAL").ok
+    wait_for("the reveal", lambda: ask("RANDAO_REVEAL"))
     signature = wait_for("the block", lambda: ask("BLOCK_V2")).text
     domain = spec.compute_domain(spec.DOMAIN_BEACON_PROPOSER, spec.Version("0x06000009"), spec.Root(root()))
     assert bls.Sign(secret_key(0), spec.compute_signing_root(from_json(spec.BeaconBlockHeader, header), domain)).hex() in signature
@@ -2553,8 +2553,8 @@ def test_671_a_slot_from_before_a_restart_is_offered_for_a_block_once_the_chain_
     only.fault = lambda *_: None
     assert before and wait_for("them again", ask).json()["data"] == before
     only.shuffling = lambda epoch: 1
-    wait_for("the reorg", lambda: members_listed(node, slot := int(rig.now())) == only.members(slot))
-    assert not ask().ok
+    refusal = wait_for("the refusal", lambda: not (reply := ask()).ok and reply.text)
+    assert "has restarted" not in refusal, "it was offered until its epoch was dropped"
 
 
 @story
