@@ -152,6 +152,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [audit](audit.md) | What did an audit find that had not read the code? |
 | [audit-last](audit-last.md) | What still failed after the last fixes, and were the changed tests as strict? |
 | [record-of-a812170d](record-of-a812170d.md) | Which promises held in a record of clients' requests under loss, one-way cuts and stalls? |
+| [record-after-the-fixes](record-after-the-fixes.md) | Which promises held in such a record once the worst bugs were fixed? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since `a812170d` cost? |
 | [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
 | [changed-tests](changed-tests.md) | Which tests changed while those bugs were mended, and are they as strict? |
 

@@ -61,4 +61,4 @@ The step now runs first, alone and with `--frozen`, which rules out both. If the
 | A commit in the checkout during a run makes the next Cargo command link `sealcast` again, under the tests that start it | unchanged: do not commit there |
 | Any change to a Rust file gives the property tests a new seed | by design. A run speaks only for the sources that it ran on |
 
-`test_signing_api.py` later passed 15 of 15 runs at a load of about 100, and its cause was still not found. Once the whole machine stood still for 31 s, and 17 tests in three separate runs failed together.
+`test_signing_api.py` is now traced. Its client checked schemas and pairings inside the slot, and voted key after key; and a signer that starts under 1.5 s before genesis sits out the first epoch. With 8 copies and 24 busy loops on 3 cores, 24 of 24 runs failed before, and none of 16 now (measured). Once the whole machine stood still for 31 s, and 17 tests in three separate runs failed together.

@@ -16,13 +16,14 @@ In the node:
 
 - With no block, a signer that hands its votes to a beacon node votes just after one-third slot, so none of them is owed.
 - A restarted node may be ready only in the next slot. `cargo bench -p sealcast-operator --bench restart` asks for 2 s, and failed when it was last run.
-- A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)), nor that its chain told another node something else ([chain-feed](chain-feed.md)).
-- Two nodes cannot be each other's fallback. A stop does not wait for votes that a beacon node refused with a 400. Hand-overs are not cut into lots, so a 413 is final. Registrations get only three quarters of a slot.
-- A relayed 200 that repeats the beacon node's address is passed on as it is. Under Gloas a beacon node is called slow only after a quarter of a slot.
-- An epoch without changes gets its 200 while the disk fails. A stored aggregate is served unverified if the chain no longer gives its committees.
+- A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)).
+- A stop does not wait for votes that no beacon node has taken for over two slots.
+- A secret that looks like a name or a number [can pass](bugs/574-key-in-a-success.md) in a relayed 200. Under Gloas a beacon node is called slow only after a quarter of a slot.
+- An epoch without changes gets its 200 while the disk fails, and is only listed as unsaved. A stored aggregate is served unverified if the chain no longer gives its committees.
 - With a third of the roster behind NAT, guests may witness no slot.
-- Two `network new` at once on one name both succeed, and `confirm-time` takes a signer's folder that a node once used. Release 0.1.0 signs with retired development keys.
-- A signed record from a fast clock that only a chain's feed has admitted bars that node's later records.
+- Release 0.1.0 signs with retired development keys. Those wait for `import-history` if a data folder that was moved is then lost.
+- An export with the wrong `--keystores` is known only to the data folder, until a start or a history command meets both. `export-history` refuses a torn copy of a record.
+- After an export that was killed, a repeat that is imported straight back exits with 2, and the keys need `keys import`.
 - Homes by index count exited validators, so on a real chain the rows would be uneven.
 
 In the checks:

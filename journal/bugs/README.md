@@ -43,7 +43,8 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 600 to 619 | quorums, recent slots and a chain's epochs across a restart |
 | 620 to 639 | ports, the roster and the core |
 | 640 to 659 | what strangers can cost a node |
-| 660 to 679 | aggregators, embedding, booting and network files |
+| 660 to 679 | aggregators, embedding, booting, network files, and blocks at a fork or in an outage |
+| 720 | checks of the audit that could not fail |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.
