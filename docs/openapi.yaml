@@ -408,14 +408,14 @@ paths:
         - {name: held, in: query, description: "Asks only about this validator's credential, however old, and says that its signer is in touch.", schema: *uint}
       responses:
         "200":
-          description: Its Ed25519 public key. It wants one if it has none, or one that is half expired or whose validator is exiting. `key_in_use` is that validator, while roster nodes say that another node has its place. `listed` says that the node is on the roster.
+          description: Its Ed25519 public key. It wants one if it has none, or one that is half expired or whose validator is exiting. `key_in_use` is that validator, while roster nodes say that another node has its place. `issued_ms` is the credential's date. `listed` says that the node is on the roster.
           content:
             application/json:
               schema:
                 type: object
                 required: [data]
                 properties:
-                  data: {type: object, required: [identity, wanted], properties: {identity: {$ref: "#/components/schemas/Root"}, wanted: {type: boolean}, key_in_use: *uint, listed: {type: boolean}}}
+                  data: {type: object, required: [identity, wanted], properties: {identity: {$ref: "#/components/schemas/Root"}, wanted: {type: boolean}, key_in_use: *uint, issued_ms: *uint, listed: {type: boolean}}}
         default: *error
     post:
       tags: [Signer]

@@ -28,6 +28,7 @@ In the node:
 
 In the checks:
 
+- `sealcast check` has no clause that served votes outlive a restart, which only the audit demands. A devnet's named builders still have `meet_others` on.
 - The checker takes the ceiling of frames, bytes and signatures from the core that it judges.
 - A real node's syncs are on record only if a disk fault is planned for it, so `durable` judges the others only by what they reproduce after a restart.
 - The excuse for overlaps is wide: one doubled key beyond a cut cost two nodes 107 votes ([audit](audit.md), finding 3).

@@ -9,6 +9,7 @@
 | A signer with one key lost all votes with the link to its spare | The spare had the later credential |
 | An import under `--fail-over` made a slot's votes late | Keys were dealt to the nodes anew, so one unseated the other |
 | One of a signer's nodes was a stranger for good | All the keys that were dealt to it had exited |
+| With the first fix, a signer that watched for a key at the node that it voted through cost that node its place | Its credential replaced the voter's. The voter now sees the date, and gives its own again |
 
 **Fix.** A credential's date [says how much its node needs the place](../../docs/datagrams.md#members): voting, spare, watching or idle. A signer gives the idle one along with the other, and keeps in touch.
 After a second of silence the node shows another signer's, or else the idle one. A node keeps its key while it can, and may have any that no earlier node of its signer has. Roster nodes and the wire are unchanged.

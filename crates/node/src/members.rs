@@ -108,6 +108,7 @@ impl Handle {
             identity: self.public_key(),
             wanted: !credential.is_some_and(will_last),
             key_in_use: displaced.map(|value| Quoted { value }),
+            issued_ms: credential.map(|it| serde_utils::quoted_u64::Quoted { value: it.issued_ms }),
             listed: self.node_id().is_some(),
         }
     }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use serde_utils::quoted_u32::Quoted;
+use serde_utils::quoted_u64;
 use tokio::time::{Instant, sleep};
 use tracing::info;
 use types::{Credential, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
@@ -40,6 +41,9 @@ pub struct Need {
     /// Its credential's validator, if roster nodes say that another node has taken that place.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_in_use: Option<Quoted<ValidatorIndex>>,
+    /// That credential's date. A node holds one for each validator, so another signer's may have replaced ours.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issued_ms: Option<quoted_u64::Quoted<u64>>,
     /// Whether it is on the roster, and so shows none for now.
     #[serde(default)]
     pub listed: bool,
@@ -278,8 +282,10 @@ impl Case {
         useless.extend(self.given.filter(|_| self.is_review).map(|it| (it.sponsor, slot)));
         let kept =
             self.given.filter(|it| !self.is_review && is_ours(it.sponsor) && claim(it.sponsor) >= it.claim);
-        let is_outdated =
-            |it: &Choice| claim(it.sponsor) > it.claim || now_ms.abs_diff(it.made_ms) >= HOUR_MS;
+        let is_outdated = |it: &Choice| {
+            let is_replaced = self.need.issued_ms.is_some_and(|held| held.value < it.claim.date(it.made_ms));
+            is_replaced || claim(it.sponsor) > it.claim || now_ms.abs_diff(it.made_ms) >= HOUR_MS
+        };
         let renewed = kept.filter(is_outdated).map(|it| it.sponsor);
         if renewed.is_some() || kept.is_some_and(|it| it.claim == Claim::Voting) {
             return renewed.map(|it| (it, claim(it)));

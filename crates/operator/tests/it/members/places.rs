@@ -65,6 +65,16 @@ fn a_watched_key_unseats_no_node_that_it_votes_through_but_does_one_that_it_has_
 }
 
 #[test]
+fn a_signer_that_watches_for_a_key_leaves_the_place_with_the_node_that_it_votes_through() {
+    let net = with_two_members();
+    let _voter = Apart(signer_command(&net, "40", &[1, 2]).arg("--fail-over").spawn().unwrap());
+    wait_for("the spare's refusal", || was_unseated(&net, 2).then_some(()));
+    net.wait_for_votes(0, net.slot(), 41);
+    let _watcher = Apart(signer_command(&net, "40-40", &[1]).args(["--watch-epochs", "9"]).spawn().unwrap());
+    net.wait_for_votes(0, net.slot() + 5, 41);
+}
+
+#[test]
 fn a_signer_with_one_key_votes_through_whichever_node_it_can_reach() {
     for lost in [1, 0] {
         let net = with_two_members();

@@ -11,7 +11,7 @@ struct Refuses(mpsc::UnboundedSender<PublicKeyBytes>);
 
 impl Holder for Refuses {
     async fn need_of(&self, _: Option<ValidatorIndex>) -> Result<Need> {
-        Ok(Need { identity: Hash256::ZERO, wanted: true, key_in_use: None, listed: false })
+        Ok(Need { identity: Hash256::ZERO, wanted: true, key_in_use: None, issued_ms: None, listed: false })
     }
 
     async fn validator(&self, key: PublicKeyBytes) -> Option<ValidatorIndex> {
