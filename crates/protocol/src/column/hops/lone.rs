@@ -33,13 +33,15 @@ impl Lones {
         self.0.push(Lone { original: original.clone(), spread_at, lacking: 0 });
     }
 
-    /// What a peer holds, if we have held the same, or would without one of these originals or without all.
+    /// What a peer holds, if that is what we do, but for some of these originals.
     fn set_of(&self, mark: Option<&Mark>, salt: u16, history: &History) -> Option<Seats> {
         let (ours, Some(&mark)) = (history.now(), mark) else { return Some(history.now().clone()) };
         let each = self.0.iter().map(|it| &it.original.seats);
         let all = each.clone().fold(Seats::new(), |all, it| all.union(it));
         let mut without = [&all].into_iter().chain(each.take(MOST_TRIED)).map(|it| ours.difference(it));
-        history.find(mark, salt).cloned().or_else(|| without.find(|it| is_mark_of(it, salt, mark)))
+        // One that lacks other votes too is only behind.
+        let held = history.find(mark, salt).filter(|it| ours.difference(it).is_subset(&all));
+        held.cloned().or_else(|| without.find(|it| is_mark_of(it, salt, mark)))
     }
 
     /// A peer has replied to our digest with this mark, or with none because it holds what we do. Returns the originals
