@@ -42,9 +42,9 @@ In the checks:
 - **On real machines at full size:** attacks, a fifth of a core, slots under 2 s, a million validators, and machines of one core.
 - **`larchmont-open`** has been [simulated](drawn-mergers.md#larchmont-open-still-misses) only at three tenths of its size. The whole needs over 63 GB.
 - **The attacks `outbid`, `wave` and `turns`** [won on an older core](attacking-the-core.md), and have no figures for this one.
-- **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md#on-cores-of-their-own), `real_blocks.py` passed, but `real_chain.py` stopped before its failovers, since Lodestar dropped a block. It last passed on earlier code, with one line of Lodestar changed.
+- **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md), `real_chain.py` passed through its failovers with unchanged Lodestar, three times of three. `real_restarts.py` has not passed whole in its present form.
 - **Promises** that the latest check did not play are marked in [the audit's list](../audit/checklist.md). It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and most from 300 on.
-- **The dashboard and alert rules** were never loaded into their tools, nor the container image built. Each fuzz target ran for a minute or two.
+- **The dashboard** was never loaded into Grafana, nor the container image built. The older fuzz targets ran for a minute or two, and [the newer](fuzzing-the-new-decoders.md) for ten.
 
 ## The changes most likely to shorten the slot
 

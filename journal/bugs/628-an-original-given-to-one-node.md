@@ -7,7 +7,9 @@ An honest sender that dies between two frames leaves the same state.
 
 **Cause.** Answers and waves go to everyone, so their receivers did not carry them. The holder's digests did differ, but the replies showed a set that it had held before, which raises no doubt.
 
-**Fix.** Rule 2. A node watches each original that it counts from an answer or a wave. If two more digests hold fewer votes than not, it sends that original to four gatherers. The rule goes by replies and not by a timer, so a silent network does not set it off.
+**Fix.** Rule 2. A node watches each original that it counts from an answer or a wave. If two more digests lack only such originals than hold it, it sends that one to four gatherers. The rule goes by replies and not by a timer, so a silent network does not set it off.
+
+**What failed.** At first any digest with fewer votes counted, which a censor sets off everywhere. Then any set that the node had held before counted, which every slow peer sets off. Each form flipped a saved seed, with one or two misses at a follower that waited for its mergers.
 
 **Tests.** `crates/protocol/tests/safety/once.rs`. Those for answers and waves fail without the rule.
 
