@@ -154,6 +154,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [record-of-a812170d](record-of-a812170d.md) | Which promises held in a record of clients' requests under loss, one-way cuts and stalls? |
 | [record-after-the-fixes](record-after-the-fixes.md) | Which promises held in such a record once the worst bugs were fixed? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since `a812170d` cost? |
+| [fuzzing-the-new-decoders](fuzzing-the-new-decoders.md) | Do the decoders that are new since the first release panic? |
 | [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
 | [changed-tests](changed-tests.md) | Which tests changed while those bugs were mended, and are they as strict? |
 
