@@ -777,7 +777,7 @@ paths:
               required: true
               schema: {type: string}
             Sealcast-Peers-Limit:
-              description: A time that most of those answers do not pass, who backs it, and the answers' median age in milliseconds, as in `10020 firm 950`. The backing is `few` if under half of the peers answered, `firm` if half and at least two did so promptly, and else `weak`. A time from earlier in this boot has no age. It is `none` if the header above has no time. A remote signer signs no slot that begins over 250 ms later.
+              description: A time that most of those answers do not pass, who backs it, and the answers' median age in milliseconds, as in `10020 firm 950`. The backing is `few` if under half of the peers gave that time, `firm` if half and at least two answered promptly, and else `weak`. A time from earlier in this boot has no age. It is `none` if the header above has no time. A remote signer signs no slot that begins over 250 ms later.
               schema: {type: string}
           content:
             application/json:

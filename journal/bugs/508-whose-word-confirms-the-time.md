@@ -25,3 +25,6 @@ It also had two restored machines of five overturn a confirmed node (all measure
 
 **What still waits.** If under half of a roster is up, and none of those has had the time since its boot, one of them needs `keys confirm-time`. The previous release voted there.
 Two new nodes of five, and two that were restored together and are cut off, have the same disks, clocks and messages. We chose not to vote twice.
+
+**A hole in the fix.** A later tester restored three of seven nodes 12 s slow, and a signer voted twice (measured): a right node's answer made up the half, though it disagreed.
+Now only the answers that give the time count (`an_answer_that_disagrees_...`), so a peer with a wrong clock helps no more than an absent one. Two assertions of `a_confirmed_peer_breaks_a_tie_...` had expected the wrong count, and now expect `Few`.

@@ -12,3 +12,6 @@ Demanding a whole run of the operator would make each healthy restart refuse sto
 **Test.** `an_operator_that_is_back_on_an_empty_or_old_disk_bears_out_no_denial`.
 
 **Cost.** A new node's idle keys get a 503 until its first epoch ends. A backup from this epoch or the last still passes for a current disk, as does any disk under the last release.
+
+**A hole in the fix.** A later tester restarted the node once more in that epoch, and what it had written since passed for a current disk. Now the disk needs a slot of the epoch before, or slot 0 in epoch 0
+(`a_second_restart_does_not_make_an_empty_or_old_disk_pass_for_current`). A disk that is lost and replaced within slot 0 still passes after a second restart.

@@ -11,3 +11,6 @@
 **Test.** `a_batch_that_only_one_merger_got_from_a_node_that_is_gone_spreads_after_that_mergers_restart`.
 
 **Cost.** Up to 128 small writes a slot, with no sync, off the network thread. Originals beyond those, and sums that came from other mergers, are still only served.
+
+**What it broke.** The core takes them for a client's. So if two shared a key, a merger with no signer logged "RISK OF SLASHING" (found by a later tester).
+The node now leaves out keys whose votes it only carries on (`keys_whose_votes_are_only_carried_on_raise_no_alarm`).

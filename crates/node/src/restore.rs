@@ -49,7 +49,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     let Left { mut votes, slots, served, quorums, names } = left.unwrap_or_default();
     let written =
         slots.iter().chain(&served).map(|(slot, _)| *slot).chain(votes.iter().map(|it| it.data().slot));
-    node.0.witness.lock().last_on_disk = written.max();
+    node.0.witness.lock().on_disk = written.collect();
     // Names are not synced, and these votes may be all that a power cut has left.
     node.0.witness.lock().restore(votes.iter().flat_map(voters));
     node.0.witness.lock().restore_names(names);

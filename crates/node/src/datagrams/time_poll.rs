@@ -5,7 +5,7 @@
 //! goes stale, and silence takes none away. Only newer answers do.
 //!
 //! **A time is confirmed only if it goes back to half of the roster's other nodes, or to an operator.** Fewer may have been
-//! restored together with this machine. So we need the answers of that half, or of one peer whose own clock is confirmed.
+//! restored together with this machine. So that half must give it, or one peer whose own clock is confirmed.
 //! Ports, NAT and absent peers change who can answer, and never what is needed.
 //!
 //! There is one round of questions at the start. More follow, one a slot, only while most peers have not answered or our
@@ -51,7 +51,7 @@ pub(crate) struct Tally(pub(crate) PeersTime<Said>);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Said {
     clocks: PeersClocks<Reached>,
-    /// Whether those that have answered are no majority of the roster, and none of them has had the time from elsewhere.
+    /// Whether those that give this time are no majority of the roster, and none of them has had the time from elsewhere.
     may_all_be_restored: bool,
 }
 
@@ -147,6 +147,10 @@ impl Answer {
     fn earliest(&self, now: Monotonic) -> Duration {
         let way_back = self.heard_at.since(self.asked_at).min(PROMPT) / 2;
         now.unix_time(self.time.saturating_add(way_back), self.heard_at)
+    }
+
+    fn gives(&self, time: Duration, now: Monotonic) -> bool {
+        self.earliest(now).saturating_sub(time).max(time.saturating_sub(self.latest(now))) <= AGREES_WITHIN
     }
 }
 
@@ -262,9 +266,11 @@ impl TimePoll {
     }
 
     pub(super) fn tally(&self, now: Monotonic) -> Tally {
-        let are_few = 2 * self.answers.len() <= self.sample_size() + 1;
-        let may_all_be_restored = are_few && self.answers.iter().all(|it| it.is_confirmed == Some(false));
-        Tally(match self.clocks(now) {
+        let clocks = self.clocks(now);
+        let backers = clocks.map(|it| self.backers([it.earliest, it.latest], now)).unwrap_or_default();
+        let are_few = 2 * backers.len() <= self.sample_size() + 1;
+        let may_all_be_restored = are_few && backers.iter().all(|it| it.is_confirmed == Some(false));
+        Tally(match clocks {
             _ if !self.has_waited => PeersTime::Asking,
             Some(clocks) => PeersTime::Told(Said {
                 clocks: clocks.map(|time| Reached { time, by: now }),
@@ -305,15 +311,21 @@ impl TimePoll {
             let apart = it.earliest(now).saturating_sub(latest).max(earliest.saturating_sub(it.latest(now)));
             it.is_confirmed != Some(false) && apart <= AGREES_WITHIN
         };
+        let are_few = 2 * self.backers([earliest, latest], now).len() < self.sample_size();
         let backing = match self.prompt_answers() >= self.within_reach().div_ceil(2).max(2) {
-            _ if 2 * self.answers.len() < self.sample_size() && !self.answers.iter().any(stands_for_it) => {
-                Backing::Few
-            }
+            _ if are_few && !self.answers.iter().any(stands_for_it) => Backing::Few,
             true => Backing::Firm,
             false => Backing::Weak,
         };
         let age = middles(self.answers.iter().map(|it| now.since(it.asked_at)).collect())?[lower];
         Some(PeersClocks { earliest, latest, backing, age: Some(age) })
+    }
+
+    /// The answers that give the time with these `ends`. Those are two times after a tie, and then the commoner counts.
+    fn backers(&self, ends: [Duration; 2], now: Monotonic) -> Vec<&Answer> {
+        let [one, other] =
+            ends.map(|end| Vec::from_iter(self.answers.iter().filter(|it| it.gives(end, now))));
+        std::cmp::max_by_key(one, other, Vec::len)
     }
 
     fn prompt_answers(&self) -> usize {

@@ -59,6 +59,10 @@ struct Running {
     had_overlap: bool,
     /// How many of its peers' originals are written down.
     carried: usize,
+    /// Whose originals an earlier life wrote down so. The core takes those for a client's.
+    carried_on: Voters,
+    /// Whose votes or memberships our signer and clients have given.
+    entered: Voters,
     /// The unchecked under committees that a reorg has replaced, in which the seats were other validators'.
     unseated: FxHashSet<ValidatorIndex>,
     /// Whether it got the reorg's committees too late to be sure of their votes.
@@ -171,6 +175,7 @@ impl Publisher {
         origin: &Origin<Signature>,
     ) {
         self.handle.metrics().own_votes.inc_by(message.seats.len() as u64);
+        self.entered(message.slot(), message.committee, &message.seats);
         let by_signer = matches!(origin, Origin::Signer { .. });
         let learnt = self.running.get(&message.slot()).and_then(|it| it.values.get(&message.value.root));
         let head_at = match origin {
@@ -359,9 +364,33 @@ impl Publisher {
         let _ = self.handle.0.splits.send(Split { committee, value, validators });
     }
 
-    pub(super) fn shared_keys(&mut self, validators: Vec<ValidatorIndex>) {
-        self.shared_keys.extend(&validators);
-        let _ = self.handle.0.shared_keys.send(validators);
+    pub(super) fn entered(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
+        if let Some(running) = self.running.get_mut(&slot) {
+            running.entered.entry(committee).or_default().add(seats);
+        }
+    }
+
+    pub(super) fn carries_on(&mut self, message: &Message) {
+        if let Some(running) = self.running.get_mut(&message.slot()) {
+            running.carried_on.entry(message.committee).or_default().add(&message.seats);
+        }
+    }
+
+    /// Keys whose votes it only carries on do not vote through this node.
+    pub(super) fn shared_keys(&mut self, mut shared: Vec<ValidatorIndex>) {
+        let (mut carried, mut own) = (FxHashSet::default(), FxHashSet::default());
+        if self.running.values().any(|it| !it.carried_on.is_empty()) {
+            for (slot, running) in &self.running {
+                let Some(view) = self.handle.view(*slot) else { continue };
+                carried.extend(validators(&view, &running.carried_on));
+                own.extend(validators(&view, &running.entered));
+            }
+        }
+        shared.retain(|it| own.contains(it) || !carried.contains(it));
+        if !shared.is_empty() {
+            self.shared_keys.extend(&shared);
+            let _ = self.handle.0.shared_keys.send(shared);
+        }
     }
 
     pub(super) fn evidence(&self, evidence: &Evidence) {
@@ -693,6 +722,24 @@ mod tests {
         publisher.event(Time(1), &Event::Arrived { from: Source::Peer(Peer::Node(NodeId(1))), message });
         publisher.verdict(0, &Verdict::Counted);
         assert!(node.0.ledger.are_confirmed(Slot(0), ValidatorIndex::all(1)));
+    }
+
+    #[test]
+    fn keys_whose_votes_are_only_carried_on_raise_no_alarm() {
+        let (_folder, node) = Handle::idle();
+        let (mut publisher, mut told) =
+            (Publisher::new(node.clone(), mpsc::channel(1).0, true), node.shared_keys());
+        publisher.slot_prepared(Slot(0), vec![one_committee_of(3).into()]);
+        let [foreign, own] = [0, 1].map(|seat| {
+            let (value, seats) = (Value::new(Default::default()), Seats::one(Seat(seat)));
+            Arc::new(Message { committee: 0, value, seats, signature: [7; 96], form: Form::Single })
+        });
+        publisher.submitted(Time(0), 0, &own, &Origin::Api);
+        [foreign, own].iter().for_each(|it| publisher.carries_on(it));
+        publisher.shared_keys(vec![ValidatorIndex(0)]);
+        publisher.shared_keys(ValidatorIndex::all(2).collect());
+        assert_eq!(told.try_recv().unwrap(), [ValidatorIndex(1)]);
+        assert_eq!(publisher.shared_keys, BTreeSet::from([ValidatorIndex(1)]));
     }
 
     #[test]

@@ -202,9 +202,27 @@ fn a_node_that_has_restarted_has_answered_but_not_for_the_whole_epoch() {
 fn an_operator_that_is_back_on_an_empty_or_old_disk_bears_out_no_denial() {
     for (last_on_disk, suffices) in [(None, false), (Some(Slot(8)), false), (Some(Slot(9)), true)] {
         let mut net = Network::new(7, 0);
-        (net.nodes[0].started, net.nodes[0].witness.last_on_disk) = (net.now, last_on_disk);
+        (net.nodes[0].started, net.nodes[0].witness.on_disk) = (net.now, last_on_disk.into_iter().collect());
         let verdict = net.ask().suffice_for(ValidatorIndex(7), Demand::WithRecords, Some(NodeId(0)), []);
         assert_eq!(verdict.is_ok(), suffices);
+    }
+}
+
+#[test]
+fn a_second_restart_does_not_make_an_empty_or_old_disk_pass_for_current() {
+    let spec = Spec { slots_per_epoch: 8, ..spec() };
+    for (slot, on_disk, is_blank) in [
+        (5, [2, 3], true),
+        (5, [0, 3], false),
+        (21, [16, 19], true),
+        (21, [7, 19], true),
+        (21, [15, 19], false),
+    ] {
+        let mut witness = Witness::new(&spec, 64);
+        witness.on_disk = on_disk.map(Slot).into();
+        let (question, now) = (Question { slot: Slot(slot), from: 0 }, spec.slot_start(Slot(slot + 1)));
+        let answer = witness.answer(question, (now, Duration::ZERO), None).unwrap();
+        assert_eq!(answer.is_blank, is_blank, "{on_disk:?}");
     }
 }
 

@@ -1,6 +1,6 @@
 //! Whose votes have entered the network through this node, by epoch.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use net::CLOCK_TOLERANCE;
@@ -29,8 +29,8 @@ pub(crate) struct Witness {
     unwritten: BTreeMap<Epoch, RoaringBitmap>,
     /// Whom earlier lives wrote down. These say nothing of which epochs are kept whole.
     earlier: BTreeMap<Epoch, RoaringBitmap>,
-    /// The latest slot of which they have left anything.
-    pub(crate) last_on_disk: Option<Slot>,
+    /// The slots of which they have left anything.
+    pub(crate) on_disk: BTreeSet<Slot>,
 }
 
 impl Witness {
@@ -42,7 +42,7 @@ impl Witness {
             epochs,
             unwritten,
             earlier,
-            last_on_disk: None,
+            on_disk: BTreeSet::new(),
         }
     }
 
@@ -99,6 +99,12 @@ impl Witness {
         }
     }
 
+    /// A record of the epoch itself may be from a life that began on an empty or old disk. Nothing precedes slot 0.
+    fn had_its_disk_before(&self, epoch: Epoch) -> bool {
+        let [from, until] = [epoch.saturating_sub(1), epoch].map(|it| self.spec.first_slot(it));
+        self.on_disk.range(from..until.max(Slot(1))).next().is_some()
+    }
+
     /// None until the slot has ended. `now` is the Unix time, and the process has [surely](sure_uptime) run for `uptime`.
     pub(crate) fn answer(
         &self,
@@ -121,8 +127,7 @@ impl Witness {
         Some(Answer {
             question,
             is_whole: was_running && is_kept,
-            is_blank: !was_running
-                && self.last_on_disk.is_none_or(|it| self.spec.epoch_of(it) < epoch.saturating_sub(1)),
+            is_blank: !was_running && !self.had_its_disk_before(epoch),
             estranged,
             validators: std::iter::from_fn(|| named.as_mut()?.next_range()).take(RUNS_PER_PAGE).collect(),
         })

@@ -178,9 +178,26 @@ fn contradicted(peers: u32, agreeing: usize, is_confirmed: Option<bool>) -> [(bo
 #[test]
 fn a_confirmed_peer_breaks_a_tie_and_neither_outvotes_others_nor_confirms_their_time() {
     assert_eq!(contradicted(4, 1, Some(true)), [(true, Backing::Firm); 2]);
-    assert_eq!(contradicted(5, 2, Some(true)), [(false, Backing::Firm); 2]);
+    assert_eq!(contradicted(5, 2, Some(true)), [(false, Backing::Few); 2]);
     assert_eq!(contradicted(9, 3, Some(true)), [(false, Backing::Few); 2]);
-    assert_eq!(contradicted(4, 1, None), [(false, Backing::Firm); 2], "an older node has broken the tie");
+    assert_eq!(contradicted(4, 1, None), [(false, Backing::Few); 2], "an older node has broken the tie");
+}
+
+#[test]
+fn an_answer_that_disagrees_neither_makes_up_half_of_the_peers_nor_spoils_it() {
+    for (peers, half) in [(3, 2), (4, 2), (5, 3), (6, 3)] {
+        assert_eq!(contradicted(peers, half - 1, Some(false)), [(false, Backing::Few); 2], "{peers}");
+        assert_eq!(contradicted(peers, half, Some(false)), [(false, Backing::Firm); 2], "{peers}");
+    }
+    for behind_ms in [&[0, 9000][..], &[0, 0, 9000, 9000], &[0, 0, 5000, 9000]] {
+        assert_eq!(answered_by(behind_ms.len() as u32, behind_ms, MS).1.backing, Backing::Firm);
+    }
+}
+
+#[test]
+fn an_answer_that_disagrees_does_not_make_restored_peers_most_of_the_roster() {
+    let (rig, _) = answered_by(6, &[9000, 9000, 9000, 0], MS);
+    assert!(rig.poll.tally(rig.now).0.told().unwrap().may_all_be_restored);
 }
 
 #[test]
