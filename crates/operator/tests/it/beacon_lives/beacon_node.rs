@@ -222,6 +222,8 @@ async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
         Some(data) => {
             ([(DATE, date)], Json(json!({"dependent_root": root(1 + reorgs), "data": data}))).into_response()
         }
+        // A stop waits for votes that were refused, and the next life would then begin slots later.
+        None if uri.path().ends_with("/pool/attestations") => [(DATE, date)].into_response(),
         None => StatusCode::BAD_REQUEST.into_response(),
     }
 }
