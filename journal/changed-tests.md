@@ -697,3 +697,9 @@ The devnet's client still reads the 503 as no votes.
 - `test_670_a_client_...` asks once, at the slot's first instant. `test_671_...` demands a refusal for the last epoch as soon as this epoch's reorg shows.
 - `the_duties_that_a_signer_apart_skips_...` reads the slot and the counter one after the other, and its bound has no slack.
 - `a_reader_is_answered_while_another_pays_...` bounds a count that grows with the processor's speed, and with any stall of the test.
+
+Changed after that reading, and not yet read by another:
+
+- `steady_nodes_tell_outcomes` again demands `unknown` of a cast vote whose operator is steady. The audit was not run on that.
+- Two assertions of `a_confirmed_peer_breaks_a_tie_...` now demand that the time is not confirmed, since a peer that disagrees no longer counts.
+- The made-up beacon node of `beacon_lives` takes posted votes, where it gave a 400. A stop waits for refused votes, so the restart had left its slot, and the planted `slow-clock-beats-the-beacon-nodes` went uncaught.

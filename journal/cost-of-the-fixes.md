@@ -18,3 +18,19 @@ sealcast devnet scenarios/box-160-day.toml --seed 5310901
 
 No run lost a late vote. The fixes were not timed one by one. We infer that the frames are the comparison at each slot's end, and most of the CPU the check of a node's own seals, which takes two pairings for each batch.
 On the day, the p99 is now within 50 to 260 ms of the 1,333 that the promise allows. That is the first thing to win back.
+
+## The scorecard
+
+Simulated on the fresh seed 366845249, before and after bugs [510](bugs/510-batches-left-no-time-to-vote.md), 627 and [628](bugs/628-an-original-given-to-one-node.md) were mended. No row that had no miss has one now, and the tidy slot and the day cost the same. These rows moved most:
+
+| row | misses |
+| --- | --- |
+| `day-2s/stalled` | 760 → 3,060 |
+| `half-split/short` | 1,120 → 2,026 |
+| `heal/short` | 3 → 27 |
+| `censor/ample` | 31 → 62 |
+| `day-attacks/ample` | 218 → 271 |
+| `day-attacks/short` | 4,684 → 3,376 |
+| `bridges/ample` | 163 → 126 |
+
+On three other seeds the old core has 577 to 4,468 misses in `half-split/short`, and 181 to 374 in `heal/short`, so those two are within what seeds differ by. The other rows were not repeated. `day-2s/stalled` now also breaks `late_accepted`, and is the first to check.

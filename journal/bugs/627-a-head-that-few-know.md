@@ -29,3 +29,6 @@ A merger that waited a round for the block made a builder's late votes miss.
 
 **What is left.** Anyone could make up a stranger's votes, and each referral goes to every node, so there is none for them. They reach only those of 16 gatherers that know the head: `known_issue_627_a_strangers_votes_on_a_small_fork_arrive_in_time`.
 Guests cannot exchange votes for a head that no roster node knows.
+
+**Attacked** by a model that had not written it, on 47 real nodes with 1% loss, of which 15% knew the other heads. Of 846 readings at the deadline, 107 lacked a vote before the fix, and 1 and 4 in two runs with it (measured).
+In two slots whose block came at half the slot, all nodes lacked late votes at the end, and `liveness` denied a vote that a member had taken at 0.8 slot. The older core shows both too, and the run's proxy may have been overloaded. That is not traced.

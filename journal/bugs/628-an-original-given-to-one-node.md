@@ -13,6 +13,8 @@ An honest sender that dies between two frames leaves the same state.
 
 **Tests.** `crates/protocol/tests/safety/once.rs`. Those for answers and waves fail without the rule.
 
-**Cost.** None shows in 2,000 fresh small networks (simulated, seeds from 7100000): 46 broke a clause before, and 44 now, all with an attacker. Seed 7101111 has a new miss, of 9 ms under a censor. Its shape has 4 misses on 30 seeds without the rule, and 3 with it.
+**Cost.** None shows in 2,000 fresh small networks (simulated, seeds from 7100000): 46 broke a clause without the rule, and 43 with its second form. [The scorecard](../cost-of-the-fixes.md#the-scorecard) has the last.
+
+**Attacked** by a model that had not written it. It gave 96 singles once each to one of 17 real nodes, under four marks, and all arrived everywhere in time (measured).
 
 **What is left.** A follower or a builder cannot push a sum of several votes, so one whose sender dies can still end there. Hostile batches that overlap are still bug 61.
