@@ -15,7 +15,7 @@ Each ran for 601 s by the clock, with debug assertions and no sanitizer. They ha
 | `certificate` | 407,734 |
 | `change_log` | 51,403 |
 | `inquiry` | 468,966 |
-| `kept_history` | 843,837 |
+| `kept_history` | 843,837, and 1,826,111 after imports of history were changed |
 | `http`, after [bug 642](bugs/642-strangers-kept-the-api-busy.md) | 183,685 |
 | `port`, after [bug 643](bugs/643-floods-filled-the-kernels-queues.md) | 19,122 |
 

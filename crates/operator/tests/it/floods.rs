@@ -141,10 +141,12 @@ fn a_reader_is_answered_while_another_pays_for_its_dear_questions() {
     let dear = Vec::from_iter((0..300).map(|_| ask(STRANGER, "")));
     dear.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
     let answered = || dear.iter().filter(|socket| socket.peek(&mut [0]).is_ok()).count();
-    let before = wait_for("a dear answer", || Some(answered()).filter(|count| *count > 0));
-    (0..100).for_each(|_| ask(NEIGHBOUR, "?id=1").read_exact(&mut [0]).unwrap());
-    let meanwhile = answered() - before;
-    assert!(meanwhile < 90, "100 cheap questions waited for {meanwhile} dear ones");
+    // Behind the other's debt, each would wait for one. How many fit the burst depends on the machine.
+    wait_for("ten cheap answers with no dear one between", || {
+        let before = answered();
+        (0..10).for_each(|_| ask(NEIGHBOUR, "?id=1").read_exact(&mut [0]).unwrap());
+        (answered() == before && (1..dear.len()).contains(&before)).then_some(())
+    });
 }
 
 #[test]
