@@ -703,3 +703,4 @@ Changed after that reading, and not yet read by another:
 - `steady_nodes_tell_outcomes` again demands `unknown` of a cast vote whose operator is steady. The audit was not run on that.
 - Two assertions of `a_confirmed_peer_breaks_a_tie_...` now demand that the time is not confirmed, since a peer that disagrees no longer counts.
 - The made-up beacon node of `beacon_lives` takes posted votes, where it gave a 400. A stop waits for refused votes, so the restart had left its slot, and the planted `slow-clock-beats-the-beacon-nodes` went uncaught.
+- `a_reader_is_answered_while_...` waits for ten cheap answers with no dear one between, where it bounded a count that depends on the machine's speed. It still fails on the old binary.

@@ -19,6 +19,6 @@ A model that wrote none of the code put real processes under load, with kills, p
 - **Q21.** A node that was paused again and again, for under 500 ms each time, once served an unwitnessed slot without its owed votes, where a 503 was due. Votes that [miss on stalling machines](../docs/known-issues.md#with-no-fault) are a known issue.
 - **Q23.** A running slot was still `witnessed` a quarter of a slot into a cut, and lacked 2 of 192 votes. That is [limit 5](../docs/limits.md#aggregates). Twice a steady node said `false`, which is the safe side.
 - **Q84, Q85 and Q183.** Votes were denied whose only node was out of reach and not their operator, as [limit 4](../docs/limits.md#watching-for-a-key-that-votes-elsewhere) says.
-- **Q193 and Q195.** Only in the two runs with nodes of `a812170d`, whose replies to a chain lack the new field `unsaved_epochs`.
+- **Q193 and Q195.** Only in the two runs with nodes of `a812170d`, whose replies to a chain lack the new fields `missing_epochs` and `unsaved_epochs`.
 
 Power cuts, short CPU, thin links and a beacon chain were not played.
