@@ -18,6 +18,7 @@ mod config;
 mod constants;
 mod cookie;
 mod counters;
+mod earnings;
 mod endpoint;
 mod failures;
 mod fellows;

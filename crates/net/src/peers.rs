@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use types::{Credential, NodeId, ValidatorIndex};
 
+use crate::earnings::Earnings;
 use crate::keys::PairKeys;
 use crate::packet::Hint;
 use crate::quota::Quota;
@@ -119,6 +120,7 @@ pub(crate) struct Entry {
     /// Its own parts of its class's [shares](crate::share).
     pub(crate) taken: Quota,
     pub(crate) sent: Quota,
+    pub(crate) earnings: Earnings,
     /// We tell the peer our constants, and the operator the peer's, only now and then.
     pub(crate) tell_from: Duration,
     pub(crate) report_from: Duration,
@@ -149,6 +151,7 @@ impl Entry {
             time_questions,
             taken,
             sent,
+            earnings: Earnings::default(),
             tell_from,
             report_from,
             credential: None,

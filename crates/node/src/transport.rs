@@ -79,6 +79,9 @@ pub trait Transport: Send {
     /// Says that a stranger's frames have taken this much CPU time, so that fewer are taken from it.
     fn charge(&mut self, _stranger: Peer, _work: Duration) {}
 
+    /// Says that a single or a batch from a stranger has been counted, so that more are taken from it.
+    fn reward(&mut self, _stranger: Peer) {}
+
     /// Reads frames that arrive densely no more often than this.
     fn set_pause(&mut self, _pause: Duration) {}
 

@@ -147,6 +147,9 @@ impl Endpoint {
         let has_part = self.peers.has_part(peer);
         let entry = self.peers.get_mut(peer).ok_or(Dropped::UnknownSender)?;
         let (limits, cost) = (&self.config.limits, packet.len().max(LEAST_CHARGE) as u64);
+        if entry.earnings.spend(&mut self.quotas.earnings, cost, now.steady) {
+            return Ok(());
+        }
         let (bytes_per_second, share) = match peer {
             Peer::Node(_) => (Some(limits.node_bytes_per_second), Some(&mut self.from_roster)),
             Peer::Guest(_) if peer.is_member() => (None, Some(&mut self.members.taken)),

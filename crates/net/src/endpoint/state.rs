@@ -98,6 +98,7 @@ pub(super) struct Question {
 pub(super) struct SharedQuotas {
     pub(super) challenges: Quota,
     pub(super) agreements: Quota,
+    pub(super) earnings: Quota,
     pub(super) clock_checks: Quota,
     pub(super) constants_sent: Quota,
     pub(super) time_questions: Quota,
@@ -229,7 +230,16 @@ impl Endpoint {
         if let Some(entry) = self.peers.get_mut(peer).filter(|_| peer.is_stranger()) {
             let cost = micros(work).saturating_mul(BYTES_PER_MICROSECOND);
             let shares = if peer.is_member() { &mut self.members } else { &mut self.strangers };
-            shares.taken.charge(&mut entry.taken, cost, now.steady);
+            if !entry.earnings.spend(&mut self.quotas.earnings, cost, now.steady) {
+                shares.taken.charge(&mut entry.taken, cost, now.steady);
+            }
+        }
+    }
+
+    /// A single or a batch of this peer's has been counted. A stranger that is no member may send some more for that.
+    pub fn reward(&mut self, peer: Peer) {
+        if let Some(entry) = self.peers.get_mut(peer).filter(|_| peer.is_stranger() && !peer.is_member()) {
+            entry.earnings.add_vote();
         }
     }
 

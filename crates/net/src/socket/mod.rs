@@ -355,6 +355,11 @@ impl Socket {
         self.endpoint.charge(self.now(), peer, work);
     }
 
+    /// See [`Endpoint::reward`].
+    pub fn reward(&mut self, peer: Peer) {
+        self.endpoint.reward(peer);
+    }
+
     /// See [`Endpoint::is_banned`].
     pub fn is_banned(&self, peer: Peer) -> bool {
         self.endpoint.is_banned(self.now(), peer)

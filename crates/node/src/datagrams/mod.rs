@@ -292,6 +292,10 @@ impl Transport for Datagrams {
         self.socket.charge(to_net(stranger), work);
     }
 
+    fn reward(&mut self, stranger: Peer) {
+        self.socket.reward(to_net(stranger));
+    }
+
     fn set_pause(&mut self, pause: Duration) {
         self.socket.set_read_interval(pause.max(net::Options::READ_INTERVAL));
     }

@@ -39,6 +39,7 @@ mod spoilt;
 mod stake;
 mod strain;
 mod strangers;
+mod strangers_votes;
 mod support;
 mod testnet;
 mod upgrade;

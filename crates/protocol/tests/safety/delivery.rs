@@ -76,8 +76,7 @@ fn singles_of_a_stranger_that_overrun_its_share_are_sent_until_they_arrive() {
 }
 
 #[test]
-#[should_panic(expected = "the strangers' share is too small")]
-fn known_issue_240_a_stranger_delivers_more_singles_than_its_share_holds() {
+fn a_stranger_delivers_more_singles_than_its_share_holds() {
     let held = held_of_a_strangers_singles(10_000);
     assert!(held.iter().all(|it| *it > 3000), "{held:?}");
     assert_eq!(held, [10_000; 3], "the strangers' share is too small");
@@ -88,21 +87,29 @@ fn held_of_a_strangers_singles(singles: u32) -> [usize; 3] {
     // The strangers' pool, as the transport keeps it: bytes a second, and what the work for one vote counts as.
     const POOL: i64 = 128 << 10;
     const WORK: usize = 65;
+    // What the stranger earns with each vote that is counted, and how much of that it may save.
+    const EARNED: i64 = 512;
+    const MOST_SAVED: i64 = 256 << 10;
     let plan = Plan { nodes: 3, builders: 1, are_builders_named: false, committees: 64, ..Plan::default() };
     let mut world = World::new(Plan { validators: singles, ..plan });
-    let pools = Rc::new(RefCell::new([POOL; 3]));
+    let pools = Rc::new(RefCell::new([(POOL, 0); 3]));
     let left = pools.clone();
     world.loses = Box::new(move |from, to, frame| {
         let Some(left) = &mut (from == 3).then(|| left.borrow_mut()) else { return false };
         let votes = frame.items.iter().filter(|it| matches!(it, Item::Votes(..))).count();
-        let is_dropped = left[to] <= 0;
-        left[to] -= if is_dropped { 0 } else { (frame.encode().len().max(256) + WORK * votes) as i64 };
+        let ((pool, earned), cost) = (&mut left[to], (frame.encode().len().max(256) + WORK * votes) as i64);
+        let payer = if cost <= *earned { earned } else { pool };
+        let is_dropped = *payer <= 0;
+        *payer -= if is_dropped { 0 } else { cost };
         is_dropped
     });
     let (view, value) = (world.view(world.slot(0)), world.value(world.slot(0), 0));
     for millis in (10..2666).step_by(10) {
         world.run_until(world.at(0, millis));
-        pools.borrow_mut().iter_mut().for_each(|left| *left = POOL.min(*left + POOL / 100));
+        for ((pool, earned), node) in pools.borrow_mut().iter_mut().zip(&mut world.nodes) {
+            *pool = POOL.min(*pool + POOL / 100);
+            *earned = MOST_SAVED.min(*earned + EARNED * std::mem::take(&mut node.from_strangers) as i64);
+        }
         for (committee, members) in (0..).zip(&view.committees).filter(|_| millis == 100) {
             for seat in members.all().iter() {
                 world.submit(3, world.keys.original(&view, committee, &value, Seats::one(seat)), true);

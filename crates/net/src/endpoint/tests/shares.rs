@@ -67,6 +67,21 @@ fn strangers_together_get_one_share_however_many_they_are_and_a_modest_one_loses
 }
 
 #[test]
+fn a_stranger_whose_votes_are_counted_is_not_rationed_and_earns_nothing_for_a_flooder() {
+    const SINGLES_IN_FULL: usize = 10;
+    let (mut network, mut taken) = (with_strangers(1, 2), Vec::new());
+    for _ in 0..1000 {
+        let step = keep_on(&mut network, DELAY, |network, _| flood(network, 1..3, 8));
+        let votes = SINGLES_IN_FULL * step.iter().filter(|(peer, _)| *peer == stranger(0)).count();
+        (0..votes).for_each(|_| network.hosts[0].endpoint.reward(stranger(0)));
+        taken.extend(step);
+    }
+    let (votes, junk): (Vec<_>, Vec<_>) = taken.into_iter().partition(|(peer, _)| *peer == stranger(0));
+    assert_eq!(votes.len(), 8000);
+    assert_rate(&junk, 256 << 10, LONG, 2);
+}
+
+#[test]
 fn hostile_roster_nodes_share_one_pool_and_a_modest_one_loses_nothing() {
     let (mut network, span) = (Network::new(100), 4 * SECOND);
     let taken = keep_on(&mut network, span, |network, nth| {
