@@ -92,6 +92,8 @@ pub(crate) enum Standing {
     Member,
     /// Holds one of the strangers' places, for as long as it has a return path.
     Stranger,
+    /// Has found no place, and is sent nothing. Until this moment its votes are taken all the same.
+    Placeless(Duration),
     /// Refused, and remembered until this moment only so that nothing of its can be replayed.
     Gone(Duration),
 }
@@ -184,8 +186,13 @@ impl Entry {
         self.address = address;
     }
 
+    /// Whether it needs a stranger's place, and has none.
     pub(crate) fn is_gone(&self) -> bool {
-        matches!(self.standing, Standing::Gone(_))
+        matches!(self.standing, Standing::Placeless(_) | Standing::Gone(_))
+    }
+
+    pub(crate) fn is_placeless(&self) -> bool {
+        matches!(self.standing, Standing::Placeless(_))
     }
 
     /// Whether its payloads are taken.
@@ -444,6 +451,10 @@ impl Peers {
             }
             match entry.standing {
                 Standing::Gone(forget) if forget <= now => self.remove(peer),
+                Standing::Placeless(until) if until <= now => {
+                    entry.standing = Standing::Gone(now + FORGET_AFTER);
+                    self.transient.push(peer);
+                }
                 _ if entry.is_gone() || entry.path.is_some() => self.transient.push(peer),
                 _ => {}
             }

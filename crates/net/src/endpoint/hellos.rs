@@ -7,6 +7,7 @@ use super::receive::spend;
 use super::state::{Endpoint, Event};
 use crate::admission::Caller;
 use crate::packet::{Kind, Packet};
+use crate::peers::{LEASE, Standing};
 use crate::quota::Rate;
 use crate::replay::check_fresh;
 use crate::{Dropped, Now, Peer, Priority, PublicKey, Refusal};
@@ -15,6 +16,8 @@ use crate::{Dropped, Now, Peer, Priority, PublicKey, Refusal};
 const CHALLENGES: Rate = Rate::per_second(256);
 /// Key agreements with strangers that have proved an address: about 2 ms of CPU a second.
 const AGREEMENTS: Rate = Rate::per_second(32);
+/// Leases of strangers that have no place. So about 300 are heard at most.
+const HEARINGS: Rate = Rate::per_second(32);
 /// One known peer's hellos. An honest caller sends five a second at most.
 const HELLOS: Rate = Rate::per_second(8);
 
@@ -68,15 +71,17 @@ impl Endpoint {
                 if is_applicant {
                     self.tell_refusal(now, caller, Refusal::Busy);
                 }
-                self.check_room(caller)?;
-                spend(&mut self.quotas.agreements, AGREEMENTS, now)?;
+                self.may_be_stranger(caller)?;
+                spend(&mut self.quotas.agreements, AGREEMENTS, now)
+                    .or_else(|why| self.check_room(caller).and(Err(why)))?;
                 self.meet(now, caller, hello)?
             }
         };
         self.open_hello(now, peer, hello)?;
         let Some(peer) = self.hear_credential(now, peer, caller, has_paid) else { return Ok(()) };
         if self.is_gone(peer) {
-            self.check_room(caller)?;
+            self.may_be_stranger(caller)?;
+            self.check_room(caller).inspect_err(|_| self.hear_without_place(now, peer))?;
         }
         self.pay_for(now, peer, hello)?;
         self.let_in(now, peer, caller)
@@ -84,6 +89,22 @@ impl Endpoint {
 
     fn is_gone(&self, peer: Peer) -> bool {
         self.peers.get(peer).is_none_or(|entry| entry.is_gone())
+    }
+
+    /// With or without a place. An operator who gives strangers none wants nothing from them.
+    fn may_be_stranger(&self, caller: &Caller) -> Result<(), Dropped> {
+        let may = self.config.limits.max_strangers > 0 && self.peers.has_room_for(&caller.key, usize::MAX);
+        if may { Ok(()) } else { Err(Dropped::NoRoom) }
+    }
+
+    /// A place is for being sent to. Nobody needs one to bring a vote, or idle callers could keep all votes out.
+    fn hear_without_place(&mut self, now: Now, peer: Peer) {
+        if let Some(entry) = self.peers.get_mut(peer)
+            && !matches!(entry.standing, Standing::Placeless(until) if now.steady + LEASE / 4 < until)
+            && self.quotas.hearings.spend(HEARINGS, 1, now.steady)
+        {
+            entry.standing = Standing::Placeless(now.steady + LEASE);
+        }
     }
 
     fn check_room(&self, caller: &Caller) -> Result<(), Dropped> {

@@ -114,16 +114,21 @@ impl Endpoint {
     fn identify(&mut self, now: Now, packet: &Packet<'_>) -> Result<(Peer, PublicKey), Dropped> {
         let mut why = Dropped::UnknownSender;
         for peer in self.peers.hinted(packet.header.sender) {
-            let Some(key) = self.peers.get(peer).filter(|entry| entry.is_heard()).map(|entry| entry.key)
-            else {
-                continue;
-            };
+            let heard = self.peers.get(peer).filter(|entry| self.hears(entry, packet.header.kind));
+            let Some(key) = heard.map(|entry| entry.key) else { continue };
             match self.open(now, peer, packet) {
                 Ok(_) => return self.pay_for(now, peer, packet).map(|()| (peer, key)),
                 Err(other) => why = other,
             }
         }
         Err(why)
+    }
+
+    /// What comes from one that may be a member in a moment is kept until then.
+    fn hears(&self, entry: &Entry, kind: Kind) -> bool {
+        let may_hold_votes = matches!(kind, Kind::Payload | Kind::Part | Kind::Proof);
+        entry.is_heard()
+            || (entry.is_placeless() && may_hold_votes && self.admission.waiting(&entry.key).is_none())
     }
 
     /// Opens a fresh packet into `self.plain`, and records its stamp.
@@ -146,6 +151,8 @@ impl Endpoint {
     pub(super) fn pay_for(&mut self, now: Now, peer: Peer, packet: &Packet<'_>) -> Result<(), Dropped> {
         let has_part = self.peers.has_part(peer);
         let entry = self.peers.get_mut(peer).ok_or(Dropped::UnknownSender)?;
+        // A hello is paid for only by one who is about to get a place.
+        let has_part = has_part && (!entry.is_placeless() || packet.header.kind == Kind::Hello);
         let (limits, cost) = (&self.config.limits, packet.len().max(LEAST_CHARGE) as u64);
         if entry.earnings.spend(&mut self.quotas.earnings, cost, now.steady) {
             return Ok(());

@@ -99,6 +99,7 @@ pub(super) struct SharedQuotas {
     pub(super) challenges: Quota,
     pub(super) agreements: Quota,
     pub(super) earnings: Quota,
+    pub(super) hearings: Quota,
     pub(super) clock_checks: Quota,
     pub(super) constants_sent: Quota,
     pub(super) time_questions: Quota,

@@ -27,6 +27,7 @@ use std::time::{Duration, Instant};
 use bls::Signature;
 use bytes::Bytes;
 use net::{Batch, Event, Inquiry, Origin, Priority, Socket};
+use protocol::wire::{Frame, Item};
 use protocol::{Input, Peer, Time};
 use rustc_hash::FxHashMap;
 use tracing::warn;
@@ -138,7 +139,9 @@ impl Datagrams {
                 self.heard.payload(node, now, Time(origin.stamp));
             }
             self.meet(peer);
-            self.inputs.push_back(Input::Frame(peer, Bytes::copy_from_slice(frame)));
+            let is_placeless = peer.is_stranger() && !self.up.contains_key(&peer);
+            let frame = if is_placeless { only_votes(frame) } else { Some(Bytes::copy_from_slice(frame)) };
+            self.inputs.extend(frame.map(|frame| Input::Frame(peer, frame)));
         }
         self.metrics.traffic.frames_received.inc_by(payloads.len() as u64);
         self.metrics.traffic.peers.set(self.heard.count() as i64);
@@ -324,6 +327,14 @@ impl Transport for Datagrams {
         };
         self.up.iter().filter_map(in_touch).collect()
     }
+}
+
+/// The core must spend nothing on the requests of one that cannot be answered. None if the frame has no vote.
+fn only_votes(frame: &[u8]) -> Option<Bytes> {
+    let mut frame = Frame::decode(frame).ok()?;
+    let is_of_votes = |item: &Item| matches!(item, Item::Votes(..) | Item::Membership(_));
+    frame.items.retain(|it| is_of_votes(it) || matches!(it, Item::Seating(_) | Item::Extension(..)));
+    frame.items.iter().any(is_of_votes).then(|| frame.encode())
 }
 
 fn to_net(peer: Peer) -> net::Peer {

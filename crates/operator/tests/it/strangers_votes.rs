@@ -36,3 +36,14 @@ fn a_stranger_delivers_many_times_the_singles_that_its_share_holds() {
     net.wait_until_ready(1);
     deliver(&net, 1, validators);
 }
+
+#[test]
+fn a_stranger_delivers_its_votes_though_an_idle_one_has_the_only_place() {
+    let mut net = without_keys(Shape { nodes: 1, builders: 2, validators: 8, committees: 1, slot_ms: 2000 });
+    net.configs[0].guests.max_guests = 1;
+    (0..2).for_each(|node| net.start(node));
+    net.wait_until_ready(1);
+    net.start(2);
+    deliver(&net, 2, 8);
+    assert_eq!(net.metric(0, "sealcast_guests"), Some(1.0));
+}

@@ -282,8 +282,7 @@ fn known_issue_641_false_credentials_from_many_subnets_do_not_hold_up_a_member()
 }
 
 #[test]
-#[should_panic(expected = "the newcomer's vote is lost")]
-fn known_issue_641_idle_strangers_leave_a_place_for_one_with_a_vote() {
+fn idle_strangers_do_not_keep_out_a_newcomers_vote() {
     let mut network = Network::new(1);
     (0..Limits::default().max_strangers).for_each(|_| _ = network.start_guest());
     network.run(20 * SECOND);

@@ -82,6 +82,24 @@ fn a_stranger_whose_votes_are_counted_is_not_rationed_and_earns_nothing_for_a_fl
 }
 
 #[test]
+fn strangers_with_no_place_are_heard_within_the_one_share_and_leave_nothing_behind() {
+    let mut network = with_strangers(1, 2);
+    (0..20).for_each(|_| _ = network.start_guest());
+    network.run(SECOND);
+    let span = 2 * LONG;
+    let taken = keep_on(&mut network, span, |network, nth| {
+        flood(network, 3..23, 1);
+        flood(network, 1..2, usize::from(nth % 50 == 0));
+    });
+    assert_rate(&taken, 256 << 10, span, 2);
+    assert_eq!(taken.iter().filter(|(peer, _)| *peer == stranger(0)).count(), 40);
+    assert_eq!((network.events(0), network.send(0, stranger(2), b"total")), (vec![], Err(Dropped::NoRoute)));
+    network.cut = true;
+    network.run(LEASE + 2 * CLOCK_TOLERANCE + 2 * SECOND);
+    assert!(!network.hosts[0].endpoint.peers.needs_sweeping());
+}
+
+#[test]
 fn hostile_roster_nodes_share_one_pool_and_a_modest_one_loses_nothing() {
     let (mut network, span) = (Network::new(100), 4 * SECOND);
     let taken = keep_on(&mut network, span, |network, nth| {
