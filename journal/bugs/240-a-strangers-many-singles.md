@@ -1,6 +1,6 @@
 # 240. A node off the roster lost a fifth of 5,700 timely singles
 
-**Partly open,** with [no fix](no-fix.md#more-singles-than-the-strangers-share-holds): singles that do not fit the strangers' share.
+**Fixed,** in two steps.
 
 **Found by** a tester of the operator's tools. It was left of [bug 47](47-spare-nodes-singles.md).
 
@@ -17,7 +17,9 @@ This replaces the rule of bug 47, by which a try was free if the gatherer had ta
 
 **What failed.** Pacing only what was left after the three tries. The tries and the copies for witnesses used up the guest's own ceiling of frames, and 3,405 of 5,000 arrived (simulated).
 
-**What is left.** Of 7,500 singles, about 850 came only after two-thirds slot (measured). What does not fit the share is late or lost, and that has [no fix](no-fix.md#more-singles-than-the-strangers-share-holds). The guides now say to name such a node.
-`known_issue_240_a_stranger_delivers_more_singles_than_its_share_holds` shows it.
+**The second step.** Of 7,500 singles, about 850 still came only after two-thirds slot (measured). We had argued that any fixed share is too small for some number of singles. But a slot has only so many votes, and none can be made up.
+So each single or batch that is counted now earns its sender 512 bytes beyond the share (`net/src/earnings.rs`). They are the sender's own, since a flood would take a refund to the pool.
+`a_stranger_delivers_more_singles_than_its_share_holds` was the expected failure, with 10,000 singles. `a_stranger_delivers_many_times_the_singles_that_its_share_holds` shows it on real nodes.
+It costs up to 2 MiB a second more from all strangers, and only while they bring new votes. A gatherer still lets only 128 of a stranger's messages wait for a check, so a far stranger with thousands needs many round trips. A named one does not.
 
 **Attacked.** A tester sent 5,000 singles through a node that had left the roster, and 4,000 through one that was never on it, while a roster node was paused for 0.6 s. Every node had them all by two-thirds slot (measured, one run each).

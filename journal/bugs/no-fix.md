@@ -74,9 +74,8 @@ both demand a reading of every running node, and fail a run that lacks one. So t
 
 ## More singles than the strangers' share holds
 
-Bug [240](240-a-strangers-many-singles.md). All strangers together have a fixed share of each node, and nobody takes a merge from one. A single has a signature of 96 bytes of its own.
-So whatever the share is, some number of singles does not fit it by two-thirds slot. The same goes for the totals that strangers are sent ([bug 72](72-builders-starve-each-other.md)).
-The tests are `known_issue_240_a_stranger_delivers_more_singles_than_its_share_holds` and `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads`.
+For singles this was wrong, and [bug 240](240-a-strangers-many-singles.md) is mended. It holds for the totals that strangers are sent ([bug 72](72-builders-starve-each-other.md)): all strangers together have a fixed share of each node,
+and whatever that is, some number of them does not fit it by two-thirds slot. The test is `known_issue_72_as_many_strangers_as_a_node_has_places_for_get_eight_heads`.
 
 ## Votes that the signing promise costs
 
