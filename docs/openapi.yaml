@@ -464,6 +464,30 @@ paths:
             application/json:
               schema: {type: object, required: [data], properties: {data: {type: array, items: {type: string}}}}
         default: *error
+  /sealcast/v1/seen/{epoch}:
+    post:
+      tags: [Signer]
+      summary: What shows that any of these keys was in use in an epoch, for a signer that is being vouched for
+      description: The epoch may still be running. The node gives what it has found within 2 s and asks no peer, so an empty list proves nothing.
+      security: *write
+      parameters:
+        - {name: epoch, in: path, required: true, schema: *uint}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, maxItems: 10000, items: {type: string, pattern: "^0x[0-9a-f]{96}$"}}}}
+      responses:
+        "200":
+          description: The keys with each sign. `voted` is a vote in an aggregate or a block. `live` is a beacon node's word, which it also gives for a block or an aggregate. `live_or_included` is the same, but may also mean that a block holds the key's vote of the epoch before.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: array
+                    items: {type: object, required: [sign, keys], properties: {sign: {enum: [voted, live, live_or_included]}, keys: {type: array, items: {type: string}}}}
+        default: *error
   /sealcast/v1/signer/vote:
     post:
       tags: [Signer]

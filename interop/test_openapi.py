@@ -172,6 +172,8 @@ def test_every_operation_is_as_described(network):
     network.sleep_until(slot + 1.1)
     assert post("/sealcast/v1/voted/{epoch}", [voter, absent], epoch=slot)["data"] == [voter]
     post("/sealcast/v1/voted/{epoch}", [absent], epoch=slot + 1000, status=503)
+    assert post("/sealcast/v1/seen/{epoch}", [voter, absent], epoch=slot)["data"] == [{"sign": "voted", "keys": [voter]}]
+    assert post("/sealcast/v1/seen/{epoch}", [voter], epoch=2**64 - 1)["data"] == []
     post("/sealcast/v1/skipped/{slot}", ["60"], slot=slot)
     identity, issued_ms = get("/sealcast/v1/credential")["data"]["identity"], int(time.time() * 1000)
     signature = oracle.credential(60, bytes.fromhex(identity[2:]), issued_ms)

@@ -20,6 +20,7 @@ libfuzzer_sys::fuzz_target!(|body: &[u8]| {
         Subject::Vote(data) => assert_eq!(request.signing_root, spec.vote_root(&data)),
         Subject::Block(_) => assert_eq!(request.kind, Kind::BlockV2),
         Subject::Aggregate(_) => assert_eq!(request.kind, Kind::AggregateAndProofV2),
+        Subject::PayloadVote(_) => assert_eq!(request.kind, Kind::PayloadAttestationMessage),
         Subject::Unslashable => assert!(![Kind::Attestation, Kind::BlockV2].contains(&request.kind)),
     }
 });

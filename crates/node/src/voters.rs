@@ -1,4 +1,4 @@
-//! Which keys voted in an epoch, for a signer that watches for its own elsewhere.
+//! Which keys voted in an epoch, for a signer that watches for its own elsewhere, or is being vouched for.
 //!
 //! "None of them" is said only by a node that could have seen them, and has [asked](crate::testimony) the others. One that
 //! follows a beacon chain asks that too,
@@ -9,12 +9,15 @@
 //! this one could have heard is known to hold no sign of the keys.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use beacon::attesters;
+use bls::ProvenKey;
 use chain::{Assignment, Committees, Registry};
 use rustc_hash::FxHashMap;
-use signer::manager::{Blind, Lookout};
+use signer::manager::{Blind, LOOK_FOR, Lookout, Seen, Sign};
+use tokio::time::{Instant, timeout_at};
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::Handle;
@@ -42,8 +45,7 @@ impl Lookout for Handle {
 
         let (node, keys, registry) = (self.clone(), keys.to_vec(), info.registry.clone());
         let (validators, mut voters) = tokio::task::spawn_blocking(move || {
-            let identify = |key: PublicKeyBytes| Some((registry.index_of(&key.decode().ok()?)?, key));
-            let validators: Validators = keys.into_iter().filter_map(identify).collect();
+            let validators = identify(&registry, keys);
             let voters = in_our_aggregates(&node, epoch, &validators);
             (validators, voters)
         })
@@ -73,6 +75,71 @@ impl Lookout for Handle {
         }
         Ok(voters.iter().filter_map(|voter| validators.get(voter)).copied().collect())
     }
+
+    async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<Seen> {
+        let (node, keys) = (self.clone(), keys.to_vec());
+        let prepared = tokio::task::spawn_blocking(move || {
+            node.current_slot().filter(|now| epoch <= node.chain().spec().epoch_of(*now))?;
+            Some((
+                identify(&node.chain().feed().epoch(epoch)?.registry, keys),
+                node.chain().committees(epoch),
+            ))
+        });
+        let Ok(Some((validators, committees))) = prepared.await else { return Vec::new() };
+        let (asked, committees) = (Vec::from_iter(validators.keys().copied()), committees.as_ref());
+        let until = Instant::now() + LOOK_FOR;
+        let (counted, blocks, live) = tokio::join!(
+            async { Some(counted(self, epoch, committees?, &asked, until).await) },
+            async {
+                timeout_at(until, in_blocks(self.beacon_chain()?, epoch, committees?, &asked))
+                    .await
+                    .ok()?
+                    .ok()
+            },
+            async { timeout_at(until, self.beacon_chain()?.pool.live(epoch, &asked)).await.ok() },
+        );
+        let is_plain =
+            |it: &ValidatorIndex| blocks.as_ref().is_some_and(|read| !read.carried_over.contains(it));
+        let (live, unclear) = live.into_iter().flat_map(|it| it.seen).partition(is_plain);
+        let voted =
+            counted.into_iter().flatten().chain(blocks.into_iter().flat_map(|it| it.voters)).collect();
+        let named = |(sign, seen): (Sign, BTreeSet<ValidatorIndex>)| {
+            let keys = Vec::from_iter(seen.iter().filter_map(|it| validators.get(it)).copied());
+            (!keys.is_empty()).then_some(Seen { sign, keys })
+        };
+        let signs = [(Sign::Voted, voted), (Sign::Live, live), (Sign::LiveOrIncluded, unclear)];
+        signs.into_iter().filter_map(named).collect()
+    }
+}
+
+/// A key that the registry has is sound, so the costly part of decoding is left out.
+fn identify(registry: &Registry, keys: Vec<PublicKeyBytes>) -> Validators {
+    keys.into_iter()
+        .filter_map(|key| Some((registry.index_of(ProvenKey::on_beacon_chain(&key.0).ok()?.key())?, key)))
+        .collect()
+}
+
+/// Those of the `asked` that are in any aggregate which a reader would get, of the running slot or an earlier life too.
+async fn counted(
+    node: &Handle,
+    epoch: Epoch,
+    chains: &Arc<Committees>,
+    asked: &[ValidatorIndex],
+    until: Instant,
+) -> Vec<ValidatorIndex> {
+    let mut voters = Vec::new();
+    for slot in slots(node.chain().spec(), epoch).filter(|slot| Some(*slot) <= node.current_slot()) {
+        let held = match timeout_at(until, node.held(slot)).await {
+            Ok(Ok(held)) => [held, node.restored(slot)],
+            _ => [node.0.history.lock().get(slot), None],
+        };
+        let committees = node.committees_in(slot, chains);
+        let is_in = |duty: Assignment| {
+            duty.slot == slot && held.iter().flatten().any(|it| Place::from(duty).is_in(&it.aggregates))
+        };
+        voters.extend(asked.iter().filter(|it| committees.assignment(**it).is_some_and(is_in)));
+    }
+    voters
 }
 
 fn slots(spec: &Spec, epoch: Epoch) -> impl Iterator<Item = Slot> {

@@ -1,8 +1,9 @@
 //! Adding and removing a running signer's keys, and moving their history.
 
-use types::{Epoch, PublicKeyBytes};
+use types::{Epoch, FeedKind, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
+use crate::lookout::Sign;
 use crate::record::{KeySet, Row};
 use crate::{FEW_SINGLES, Floors, Key, RecordError, Scheme, Signer};
 
@@ -105,7 +106,7 @@ impl<S: Scheme> Signer<S> {
         self.keys_changed |= !held.is_empty();
         // Keys must be able to leave a signer whose disk has failed. The next sync then carries this.
         let _ = self.strike_from_note(&leaving);
-        held.iter().filter_map(|key| self.record.name_of(key)).collect()
+        self.names_of(&held)
     }
 
     /// Whether removing these keys now would turn many votes that are sealed, and yet to be cast, into singles.
@@ -121,23 +122,29 @@ impl<S: Scheme> Signer<S> {
         singles.sum::<u64>() > FEW_SINGLES as u64
     }
 
-    /// Those of these keys that it holds, and that have given no sign of life from this epoch on.
-    pub(crate) fn idle_since(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
-        self.unrecorded_since(epoch, &((self.ids_of(keys) & self.keyring.ids()) - &self.used_by_a_client))
+    /// Those of these keys that it holds, and that have not voted from this epoch on.
+    pub(crate) fn waiting_since(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
+        self.names_of(&((self.ids_of(keys) & self.keyring.ids()) - self.record.voted_since(epoch)))
     }
 
-    /// Those of these keys whose history has no vote or block from this epoch on. Blocks wait for no vouch, so one of this
-    /// life says nothing of the epochs before it began.
-    pub(crate) fn unrecorded_since(&self, epoch: Epoch, keys: &KeySet) -> Vec<PublicKeyBytes> {
-        let signed = self.record.export_of(keys, &[], &KeySet::new()).floors(None);
-        let is_before_start = epoch < self.spec.epoch_of(self.horizon.first_slot().saturating_sub(1));
-        let if_idle = |key| {
-            let name = self.record.name_of(key)?;
-            let last = signed.of(&name);
-            let block = self.blocks_before.get(&key).filter(|_| is_before_start).unwrap_or(&last.block);
-            (last.target().max(block.map(|slot| self.spec.epoch_of(slot))) < Some(epoch)).then_some(name)
-        };
-        keys.iter().filter_map(if_idle).collect()
+    /// Those of these keys for which nothing in the record explains this `sign` in an epoch.
+    pub(crate) fn unexplained(
+        &self,
+        sign: Sign,
+        epoch: Epoch,
+        keys: &[PublicKeyBytes],
+    ) -> Vec<PublicKeyBytes> {
+        let since = if sign == Sign::LiveOrIncluded { epoch.saturating_sub(1) } else { epoch };
+        let mut keys = self.ids_of(keys) - self.record.voted_since(since);
+        // On any other chain, only a vote makes a key live.
+        if sign != Sign::Voted && self.spec.feed == FeedKind::Beacon {
+            keys -= self.record.used_in(&self.spec, epoch);
+        }
+        self.names_of(&keys)
+    }
+
+    pub(crate) fn names_of(&self, keys: &KeySet) -> Vec<PublicKeyBytes> {
+        keys.iter().filter_map(|key| self.record.name_of(key)).collect()
     }
 
     pub(crate) fn ids_of(&self, keys: &[PublicKeyBytes]) -> KeySet {

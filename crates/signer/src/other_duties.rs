@@ -25,8 +25,8 @@ impl<S: Scheme> Signer<S> {
         let too_new = self.arrivals.barred(bars).into_iter().find(|(_, keys)| keys.contains(key));
         let barred = bars(&mut self.horizon).or(too_new.map(|(why, _)| why));
         let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
-        self.blocks_before.entry(key).or_insert_with(|| self.record.highest_block(key));
         self.record.claim_block(key, slot, root, barred)?;
+        self.note_use(key, slot);
         let (signing, mut released) = (once_with(|| self.keyring.sign_root(key, root)), None);
         self.record.release(&[Row::Blocks(slot)], signing, |signature| released = signature)?;
         released.ok_or(Refusal::UnknownValidator)
@@ -73,8 +73,28 @@ impl<S: Scheme> Signer<S> {
         root: Hash256,
     ) -> Result<S::Signature, Refusal> {
         let key = self.held(key)?;
-        self.used_by_a_client.insert(key);
         self.keyring.sign_root(key, root).ok_or(Refusal::UnknownValidator)
+    }
+
+    /// The same for a message of `slot` that makes beacon nodes call the key live, which must not pass for a lost vote.
+    pub(crate) fn sign_noted(
+        &mut self,
+        key: &PublicKeyBytes,
+        slot: Slot,
+        root: Hash256,
+    ) -> Result<S::Signature, Refusal> {
+        let id = self.held(key)?;
+        self.note_use(id, slot);
+        // A note that is lost can only have a vouch refused, so a disk that fails costs no signature.
+        if !self.record.has_failed {
+            let _ = self.record.sync_row(Row::Uses);
+        }
+        self.sign_unslashable(key, root)
+    }
+
+    fn note_use(&mut self, key: KeyId, slot: Slot) {
+        let now = self.spec.slot_at(self.horizon.time().latest).unwrap_or_default();
+        self.record.note_use(key, self.spec.epoch_of(slot), self.spec.epoch_of(now));
     }
 
     /// Whether this signer's own votes in `slot` are still to come.

@@ -13,7 +13,7 @@ use crate::arrivals::Arrivals;
 use crate::horizon::{Basis, Horizon};
 use crate::keyring::Keyring;
 use crate::plan::Plan;
-use crate::record::{KeyId, KeySet, Row, Span, Stop, Verdict};
+use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
 use crate::{
     Ballot, Bls, Clock, Duty, Key, Latest, Observer, PeersWord, Progress, Record, RecordError, Refusal,
@@ -73,10 +73,6 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) vouched: KeySet,
     /// The same for keys that are still watched for. It counts once they are added.
     pub(crate) vouched_ahead: KeySet,
-    /// The keys that have signed something for a client that no record holds. Beacon nodes call them live for an aggregate.
-    pub(crate) used_by_a_client: KeySet,
-    /// For each key that has been asked for a block in this life, its last one before that.
-    pub(crate) blocks_before: BTreeMap<KeyId, Option<Slot>>,
     /// The keys that a [note](crate::stop) may name, which therefore cast nothing new before its `next_slot`.
     pub(crate) noted: Stop,
     /// Whether keys have come or gone since the host was last told.
@@ -130,8 +126,6 @@ impl<S: Scheme> Signer<S> {
             arrivals: Arrivals::default(),
             vouched: KeySet::new(),
             vouched_ahead: KeySet::new(),
-            used_by_a_client: KeySet::new(),
-            blocks_before: BTreeMap::new(),
             noted: Stop::default(),
             keys_changed: false,
             is_feed_silent: false,

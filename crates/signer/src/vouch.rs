@@ -3,6 +3,7 @@
 //! After a start, a signer votes only from a source that no forgotten vote can exceed (see `horizon.rs`). A chain that
 //! is not justifying never offers one, and needs its validators most. The operator may then vouch for the record, which
 //! alone decides what would surround. The signer refuses that if its nodes know of a recent vote which the record lacks.
+//! A beacon node's word that a key was live counts as one, unless the record has a block or an aggregate of that very epoch.
 //!
 //! A vouch is given to the running signer, and lives only in its memory. A flag could be left in a unit file, and
 //! would then vouch for a restored backup too. It travels as a file in the record's folder, so it needs no port, and
@@ -18,11 +19,10 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 use tracing::warn;
 use types::{Epoch, PublicKeyBytes};
 
-use crate::manager::Lookout;
+use crate::lookout::{Lookout, Seen};
 use crate::service::Mailbox;
 use crate::{RecordError, Scheme, Signer, record_dir};
 
@@ -30,9 +30,7 @@ const REQUEST_FILE: &str = "vouch";
 const ANSWER_FILE: &str = "vouch-answer";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the nodes have to show a vote that the record lacks.
-const CHECK_FOR: Duration = Duration::from_secs(2);
-/// They are asked about so many epochs up to the signer's start, and as many up to now.
+/// The nodes are asked about so many epochs up to the signer's start, and as many up to now.
 const EPOCHS_CHECKED: u64 = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -76,14 +74,18 @@ impl<S: Scheme> Signer<S> {
         self.load()?;
         let keys = (self.keyring.ids() | self.ids_of(watched)) & self.record.vouchable();
         let now = self.spec.slot_at(self.horizon.time().latest).map(|slot| self.spec.epoch_of(slot));
-        let (start, unused) =
-            (self.horizon.earlier_lives().map(|it| it.target), &keys - &self.used_by_a_client);
-        let keys_in = |epoch| if Some(epoch) < start { &keys } else { &unused };
-        let ends = start.into_iter().chain(now);
+        let ends = self.horizon.earlier_lives().map(|it| it.target).into_iter().chain(now);
         let epochs =
             BTreeSet::from_iter(ends.flat_map(|last| last.saturating_sub(EPOCHS_CHECKED - 1)..=last));
-        let silent = epochs.into_iter().map(|epoch| (epoch, self.unrecorded_since(epoch, keys_in(epoch))));
+        let silent =
+            epochs.into_iter().map(|epoch| (epoch, self.names_of(&(&keys - self.record.voted_since(epoch)))));
         Ok(silent.filter(|(_, keys)| !keys.is_empty()).collect())
+    }
+
+    /// The last of these epochs in which a key seems to have cast a vote that the record lacks, and that key.
+    fn lost_vote(&self, signs: &[(Epoch, Vec<Seen>)]) -> Option<(Epoch, PublicKeyBytes)> {
+        let mut signs = signs.iter().rev().flat_map(|(epoch, seen)| seen.iter().map(|it| (*epoch, it)));
+        signs.find_map(|(epoch, seen)| Some((epoch, self.unexplained(seen.sign, epoch, &seen.keys).pop()?)))
     }
 }
 
@@ -160,11 +162,10 @@ async fn take(signer: &Mailbox, watched: Vec<PublicKeyBytes>, lookout: &impl Loo
     let silent = signer.ask(move |signer| signer.silent_by_the_record(&keys)).await??;
     let mut asking = Vec::new();
     for (epoch, keys) in &silent {
-        asking.push(async move {
-            Some((*epoch, *timeout(CHECK_FOR, lookout.voters(*epoch, keys)).await.ok()?.ok()?.first()?))
-        });
+        asking.push(async move { (*epoch, lookout.signs(*epoch, keys).await) });
     }
-    if let Some((epoch, key)) = join_all(asking).await.into_iter().flatten().next_back() {
+    let signs = join_all(asking).await;
+    if let Some((epoch, key)) = signer.ask(move |signer| signer.lost_vote(&signs)).await? {
         let why = format!(
             "the key {key} voted in epoch {epoch}, and the record lacks that vote, so it cannot be vouched for; stop any \
              other signer of these keys, and wait for the chain to justify or import their current history"

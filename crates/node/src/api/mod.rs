@@ -182,6 +182,7 @@ fn voters_routes(writers: Writers) -> Router<Api> {
         .route("/sealcast/v1/memberships", post(submit::memberships))
         .route("/sealcast/v1/signer/vote", post(signing::vote))
         .route("/sealcast/v1/signer/seal", post(signing::seal))
+        .route("/sealcast/v1/seen/{epoch}", post(signing::seen))
         .route("/sealcast/v1/skipped/{slot}", post(votes::skipped))
         .route("/sealcast/v1/voted/{epoch}", post(signing::voted))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))

@@ -1,5 +1,5 @@
 //! Asking the embedded signer to sign, through its usual checks, which is off unless the operator switches it on.
-//! And what a signer apart asks while it watches for its keys elsewhere.
+//! And what a signer apart asks while it watches for its keys elsewhere, or before it takes a vouch.
 
 use std::sync::atomic::Ordering;
 
@@ -70,12 +70,20 @@ pub(super) async fn seal(State(api): State<Api>, body: Body) -> ApiResult {
     Ok(reply(&validators, answers.map_err(ApiError::unavailable)?))
 }
 
-pub(super) async fn voted(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
+async fn keys_in(body: Body) -> ApiResult<Vec<PublicKeyBytes>> {
     let keys: Vec<PublicKeyBytes> = blocking(move || body.json("a list of public keys")).await?;
     if keys.len() > MAX_WATCHED {
         return Err(ApiError::bad_request(format!("name at most {MAX_WATCHED} keys at once")));
     }
-    match api.node.voters(epoch, &keys).await {
+    Ok(keys)
+}
+
+pub(super) async fn seen(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
+    Ok(data(api.node.signs(epoch, &keys_in(body).await?).await))
+}
+
+pub(super) async fn voted(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
+    match api.node.voters(epoch, &keys_in(body).await?).await {
         Ok(voters) => Ok(data(voters)),
         Err(error) => {
             let mark = error.is::<Blind>().then_some([(BLIND, "true")]);

@@ -23,10 +23,10 @@ pub(crate) use self::api::{Error, bad_request};
 use self::held::{Failure, HeldKeys};
 pub use self::held::{KEY_COUNTS_HELP, KeyCounts};
 use self::watch::Watch;
-pub use self::watch::{Blind, Lookout};
 use crate::keys::{
     CACHE_FILE, DataFolder, Folder, HISTORY_FILE, KeptHistory, KeystoresLock, blame, keeps_only_history,
 };
+pub use crate::lookout::{Blind, LOOK_FOR, Lookout, Seen, Sign};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
 use crate::{Clock, Floors, Key, Settings, Signer, record_dir};

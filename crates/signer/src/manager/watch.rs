@@ -17,26 +17,11 @@ use tracing::{info, warn};
 use types::{Epoch, PublicKeyBytes, Slot, Spec};
 
 use super::held::HeldKeys;
+use crate::lookout::{Blind, Lookout, Sign};
 use crate::service::Mailbox;
 use crate::{CLOCK_MARGIN, Clock};
 
-/// Why a node cannot tell, if it has no sign of the keys and only has not seen enough. Then another's "none" will do.
-/// Any other failure is a doubt, which no other node can lift.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Blind(pub String);
-
-/// The node, as the watch sees it.
-pub trait Lookout: Send + Sync {
-    /// Those of `keys` that voted in an epoch that has just ended, or why the node cannot tell.
-    fn voters(
-        &self,
-        epoch: Epoch,
-        keys: &[PublicKeyBytes],
-    ) -> impl Future<Output = Result<Vec<PublicKeyBytes>>> + Send;
-}
-
-/// The keys that have passed the watch, by the epoch in which they did, until they have signed.
+/// The keys that have passed the watch, by the epoch in which they did, until they have voted.
 type Passed = BTreeMap<Epoch, Vec<PublicKeyBytes>>;
 
 #[derive(Clone)]
@@ -145,15 +130,18 @@ async fn look_again(
     passed.retain(|_, lot| !lot.is_empty());
     for (&since, lot) in passed.iter_mut() {
         let all = lot.clone();
-        *lot = signer.ask(move |signer| signer.idle_since(since, &all)).await?;
+        *lot = signer.ask(move |signer| signer.waiting_since(since, &all)).await?;
     }
     let waiting = Vec::from_iter(passed.range(..=epoch).flat_map(|(_, lot)| lot).copied());
-    if waiting.is_empty() {
+    let unexplained = |keys: Vec<_>| signer.ask(move |signer| signer.unexplained(Sign::Live, epoch, &keys));
+    let asked = unexplained(waiting.clone()).await?;
+    if asked.is_empty() {
         return Ok(());
     }
-    let seen = match lookout.voters(epoch, &waiting).await {
+    let seen = match lookout.voters(epoch, &asked).await {
         Err(error) if error.is::<Blind>() => return Ok(()),
-        seen => seen?,
+        // A client may have had a late aggregate signed meanwhile.
+        seen => unexplained(seen?).await?,
     };
     if !seen.is_empty() {
         let mut keys = keys.lock().await;

@@ -8,10 +8,6 @@ use super::{KeyId, Record, Row};
 use crate::Refusal;
 
 impl Record {
-    pub(crate) fn highest_block(&self, key: KeyId) -> Option<Slot> {
-        self.history.highest_block(key)
-    }
-
     /// Claims the block with this signing root, if the key may sign it. `barred` refuses only a new one.
     pub(crate) fn claim_block(
         &mut self,

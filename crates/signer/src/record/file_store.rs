@@ -50,6 +50,7 @@ fn table(row: Row) -> TableDefinition<'static, u64, &'static [u8]> {
         Row::Keys => "keys.v1",
         Row::Marks => "marks.v1",
         Row::Stop => "stop.v1",
+        Row::Uses => "uses.v1",
         Row::Votes(_) => "votes.v1",
         Row::Seals(_) => "seals.v1",
         Row::Memberships(_) => "memberships.v1",
@@ -368,7 +369,8 @@ impl Store for FileStore {
         self.with_database(|database| {
             let transaction = database.begin_read()?;
             let mut rows = Vec::new();
-            let singletons: [fn(Slot) -> Row; 3] = [|_| Row::Keys, |_| Row::Marks, |_| Row::Stop];
+            let singletons: [fn(Slot) -> Row; 4] =
+                [|_| Row::Keys, |_| Row::Marks, |_| Row::Stop, |_| Row::Uses];
             for row_at in singletons.into_iter().chain(SLOT_ROWS) {
                 let rows_of_kind = match transaction.open_table(table(row_at(Slot(0)))) {
                     Err(TableError::TableDoesNotExist(_)) => continue,

@@ -19,6 +19,7 @@ pub mod interchange;
 mod kept;
 mod rows;
 mod store;
+mod uses;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -114,6 +115,7 @@ impl Record {
                     (history.marks, [history.only_imported, history.begun, history.reimported]) = row
                 }),
                 Row::Stop => rows::read_stop(bytes).map(|row| last_stop = row),
+                Row::Uses => from_bytes(bytes).map(|row| history.uses = row),
                 Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
                 Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
                 Row::Blocks(slot) => from_bytes(bytes).map(|row| drop(history.blocks.insert(slot, row))),
@@ -325,11 +327,22 @@ impl Record {
     }
 
     fn changes(&self) -> Changes {
-        let History { marks, only_imported, reimported, begun, kept: _, votes, seals, memberships, blocks } =
-            &self.history;
+        let History {
+            marks,
+            only_imported,
+            reimported,
+            begun,
+            kept: _,
+            votes,
+            seals,
+            memberships,
+            blocks,
+            uses,
+        } = &self.history;
         let mut rows = self.unsynced.clone();
         if self.rewrite {
             rows.extend([Row::Keys, Row::Marks]);
+            rows.extend((!uses.is_empty()).then_some(Row::Uses));
             rows.extend(votes.keys().copied().map(Row::Votes));
             rows.extend(seals.keys().copied().map(Row::Seals));
             rows.extend(memberships.keys().copied().map(Row::Memberships));
@@ -342,6 +355,7 @@ impl Record {
             }
             Row::Marks => postcard::to_stdvec(&(marks, only_imported, begun, reimported)),
             Row::Stop => rows::write_stop(self.last_stop.as_ref()),
+            Row::Uses => postcard::to_stdvec(uses),
             Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
             Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),
             Row::Memberships(slot) => rows::write_memberships(&memberships[&slot]),

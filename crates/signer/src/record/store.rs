@@ -34,6 +34,8 @@ pub enum Row {
     Marks,
     /// The note for a start in the slot in which the last life ended.
     Stop,
+    /// The keys that signed a block or an aggregate in each recent epoch, before they had voted in it.
+    Uses,
     /// One slot's votes.
     Votes(Slot),
     /// One slot's seals.
@@ -48,7 +50,7 @@ impl Row {
     /// The slot that it is about, if it is about one.
     pub fn slot(self) -> Option<Slot> {
         match self {
-            Row::Keys | Row::Marks | Row::Stop => None,
+            Row::Keys | Row::Marks | Row::Stop | Row::Uses => None,
             Row::Votes(slot) | Row::Seals(slot) | Row::Memberships(slot) | Row::Blocks(slot) => Some(slot),
         }
     }

@@ -21,7 +21,7 @@ use types::{
 
 use super::status::{ROUGH_SLOT, Status};
 use crate::credentials::{Holder, Need};
-use crate::manager::Blind;
+use crate::lookout::{Blind, Seen, Sign};
 use crate::{CommitteeAggregate, Duty, Membership};
 
 pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
@@ -41,7 +41,7 @@ const CREDENTIAL: &str = "/sealcast/v1/credential";
 const NOTICES: &str = "/sealcast/v1/events?topics=split,shared_keys";
 
 /// Validators in one question, well within the node's limits.
-const ASKED_AT_ONCE: usize = 10_000;
+pub(super) const ASKED_AT_ONCE: usize = 10_000;
 /// Twice the longest honest reply, which lists that many validators.
 const MAX_REPLY_BYTES: usize = 16 << 20;
 /// A node keeps its event streams alive every 10 s.
@@ -478,6 +478,16 @@ impl Client {
             return Err(error.context("the node cannot tell"));
         }
         Self::data_in(response).await?.context("it is not ready")
+    }
+
+    /// What shows any of the keys in an epoch. The caller sets the deadline.
+    pub(super) async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<Seen>> {
+        let request = self.http.post(self.at(&format!("/sealcast/v1/seen/{epoch}"))).json(keys);
+        match Self::data_in(self.with_token(request).send().await?).await {
+            Ok(Some(seen)) => Ok(seen),
+            // A node of the previous release, or one whose proxy does not know the path.
+            _ => Ok(vec![Seen { sign: Sign::Live, keys: self.voters_among(epoch, keys).await? }]),
+        }
     }
 
     /// Says that these validators skip this slot on purpose.

@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
+use tokio::time::timeout;
 use types::{Epoch, PublicKeyBytes, Spec};
 
-use super::client::Client;
-use crate::manager::{Blind, Lookout};
+use super::client::{ASKED_AT_ONCE, Client};
+use crate::lookout::{Blind, LOOK_FOR, Lookout, Seen};
 
 pub(super) struct Nodes {
     pub nodes: Vec<Client>,
@@ -33,5 +34,18 @@ impl Lookout for Nodes {
             Ok(seen) => 2 + seen.len(),
         };
         join_all(asking).await.into_iter().max_by_key(weight).context("there is no node")?
+    }
+
+    async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<Seen> {
+        let mut asking = Vec::new();
+        for node in &self.nodes {
+            for some in keys.chunks(ASKED_AT_ONCE) {
+                asking.push(timeout(LOOK_FOR * 3 / 2, async {
+                    node.check_network(&self.spec).await?;
+                    node.signs(epoch, some).await
+                }));
+            }
+        }
+        join_all(asking).await.into_iter().filter_map(|answer| answer.ok()?.ok()).flatten().collect()
     }
 }

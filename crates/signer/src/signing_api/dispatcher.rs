@@ -93,6 +93,9 @@ impl Dispatcher {
         let root = request.signing_root;
         match request.subject {
             Subject::Unslashable => self.signer.ask(move |signer| signer.sign_unslashable(&key, root)).await,
+            Subject::PayloadVote(slot) => {
+                self.signer.ask(move |signer| signer.sign_noted(&key, slot, root)).await
+            }
             Subject::Aggregate(aggregate) => loop {
                 let (slot, aggregate) = (aggregate.data.slot, aggregate.clone());
                 let start = self.spec.slot_start(slot);
@@ -101,7 +104,7 @@ impl Dispatcher {
                 let may_wait = start <= now && now < self.spec.aggregates_due(slot) + wait;
                 let attempt = move |signer: &mut Signer| {
                     (!(may_wait && signer.would_displace_own_votes(&aggregate)))
-                        .then(|| signer.sign_unslashable(&key, root))
+                        .then(|| signer.sign_noted(&key, slot, root))
                 };
                 match self.signer.ask(attempt).await? {
                     Some(answer) => return Ok(answer),

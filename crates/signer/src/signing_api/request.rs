@@ -50,8 +50,9 @@ pub(crate) enum Kind {
 pub(crate) enum Subject {
     Block(Slot),
     Vote(AttestationData),
-    /// It cannot be slashed either.
+    /// These two cannot be slashed either, but beacon nodes call a key live for them.
     Aggregate(Arc<Attestation>),
+    PayloadVote(Slot),
     Unslashable,
 }
 
@@ -161,6 +162,7 @@ impl Request {
             }
             Kind::PayloadAttestationMessage => {
                 let part = body.at("payload_attestation_message").at("data");
+                subject = Subject::PayloadVote(Slot(part.number("slot")?));
                 in_slot_of(&part, part.root(&PAYLOAD_ATTESTATION)?, Domain::PtcAttester)?
             }
             Kind::ProposerPreferences => {

@@ -67,7 +67,10 @@ fn each_type_that_gloas_adds_has_the_root_that_the_specs_give_it() {
     for mut body in of_gloas() {
         let expected = body["signingRoot"].take();
         let Request { kind, subject, signing_root } = read_under("gloas", &body).unwrap();
-        assert_eq!((json!(signing_root), subject), (expected, Subject::Unslashable), "{kind:?}");
+        let slot = body["payload_attestation_message"]["data"]["slot"].as_str();
+        let about =
+            slot.map_or(Subject::Unslashable, |it| Subject::PayloadVote(types::Slot(it.parse().unwrap())));
+        assert_eq!((json!(signing_root), subject), (expected, about), "{kind:?}");
     }
 }
 

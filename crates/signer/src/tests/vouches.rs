@@ -219,23 +219,26 @@ async fn a_vouch_is_refused_if_a_node_has_seen_a_vote_that_the_record_lacks() {
 }
 
 #[test]
-fn a_key_that_may_have_aggregated_for_a_client_is_not_taken_for_idle() {
-    let (rig, key) = (Rig::new(), Key::from(SecretKey::interop(0)).name());
-    let mut signer = rig.start_in(Slot(8), 0);
-    assert_eq!(signer.idle_since(8, &[key]), [key]);
-    signer.sign_unslashable(&key, Default::default()).unwrap();
-    assert_eq!(signer.idle_since(8, &[key]), []);
-}
-
-#[test]
-fn a_block_since_the_start_hides_no_earlier_epoch_from_a_vouchs_check() {
+fn a_block_or_an_aggregate_explains_only_a_beacon_nodes_word_in_its_own_epoch_and_does_so_in_later_lives() {
+    use manager::Sign::*;
     let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)).name());
     assert_eq!(rig.refused(&mut rig.start_in(Slot(8), 0), Slot(10), &ALL), []);
     let mut signer = rig.start_in(Slot(13), 0);
-    rig.reach(&mut signer, Slot(14), 0);
-    signer.sign_block(&key, Slot(14), Default::default()).unwrap();
-    let is_checked = |epoch| signer.unrecorded_since(epoch, &signer.ids_of(&[key])) == [key];
-    assert_eq!([10, 12, 14].map(is_checked), [false, true, false]);
+    for slot in [14, 16].map(Slot) {
+        rig.reach(&mut signer, slot, 0);
+        signer.sign_unslashable(&key, Default::default()).unwrap();
+        signer.sign_block(&key, slot, Default::default()).unwrap();
+    }
+    signer.sign_noted(&key, Slot(17), Default::default()).unwrap();
+    let judge = |signer: Signer| {
+        let lost = |sign| Vec::from_iter((9..19).filter(|it| signer.unexplained(sign, *it, &[key]) == [key]));
+        assert_eq!(lost(Voted), Vec::from_iter(11..19));
+        assert_eq!(lost(Live), [11, 12, 13, 15, 18]);
+        assert_eq!(lost(LiveOrIncluded), [12, 13, 15, 18]);
+        assert_eq!(signer.waiting_since(11, &[key]), [key], "it is no longer watched for");
+    };
+    judge(signer);
+    judge(rig.start_in(Slot(18), 0));
 }
 
 /// The lost vote was cast in slot 12, out of the node's sight.

@@ -1,0 +1,46 @@
+//! The epochs in which keys have signed something other than a vote for which a beacon node calls them live.
+//!
+//! It bars no signature. Without an entry, a key's sign of life only passes for a vote that the record lacks.
+
+use types::{Epoch, Spec};
+
+use super::history::History;
+use super::{KeyId, KeySet, Record, Row};
+
+/// Beacon nodes tell who was live in the last two or three.
+const EPOCHS_KEPT: usize = 32;
+
+impl Record {
+    /// The next sync carries it. A vote of that epoch or a later one explains as much, so then nothing is noted.
+    pub(crate) fn note_use(&mut self, key: KeyId, epoch: Epoch, now: Epoch) {
+        if self.history.spans().any(|(span, keys)| span.target >= epoch && keys.contains(key)) {
+            return;
+        }
+        let uses = &mut self.history.uses;
+        if uses.entry(epoch).or_default().insert(key) {
+            self.unsynced.insert(Row::Uses);
+        }
+        if uses.len() > EPOCHS_KEPT {
+            uses.keys()
+                .copied()
+                .max_by_key(|it| it.abs_diff(now))
+                .and_then(|furthest| uses.remove(&furthest));
+        }
+    }
+
+    /// The keys with such a use in this epoch. Imported blocks, and those of earlier releases, have no entry.
+    pub(crate) fn used_in(&self, spec: &Spec, epoch: Epoch) -> KeySet {
+        let History { uses, blocks, marks, kept, .. } = &self.history;
+        let recent = blocks.iter().flat_map(|(slot, signed)| signed.keys().map(move |key| (key, slot)));
+        let blocks = recent.chain(&marks.blocks).chain(&kept.blocks);
+        let proposers = blocks.filter(|(_, slot)| spec.epoch_of(**slot) == epoch).map(|(key, _)| *key);
+        proposers.chain(uses.get(&epoch).into_iter().flatten()).collect()
+    }
+
+    /// The keys with a vote for this target or a later one.
+    pub(crate) fn voted_since(&self, epoch: Epoch) -> KeySet {
+        let kept = self.history.kept.votes.iter().map(|(span, keys)| (*span, keys));
+        let later = self.history.spans().chain(kept).filter(|(span, _)| span.target >= epoch);
+        later.fold(KeySet::new(), |all, (_, keys)| all | keys)
+    }
+}

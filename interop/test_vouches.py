@@ -1,0 +1,95 @@
+"""A vouch beside a beacon chain that has stopped justifying, while a validator client goes on using the key."""
+
+import shutil
+import subprocess
+import time
+
+import pytest
+from faulty_beacon_nodes import EPOCH, KEYS, Rig
+from made_up_chain import ELECTRA, root
+from network import SEALCAST, Node, free_ports, wait_for
+
+FORK = {"genesis_validators_root": root(), "fork": {"epoch": "0", "previous_version": ELECTRA, "current_version": ELECTRA}}
+SIGNATURE = "0x" + "c0" + "00" * 95
+
+
+class Story:
+    """Key 0 has voted in epoch 1, and its stopped signer's record is in `backup`. Its duties are in each epoch's first slot."""
+
+    def __init__(self, rig, name):
+        self.rig, self.name, self.api = rig, name, Node(port := rig.ports.pop())
+        [self.chain], self.live = rig.beacon_nodes("main"), set()
+        value = self.chain.value
+        self.chain.value = lambda slot: value(slot) | {"source": value(0)["source"]}
+        self.chain.fault = self.liveness
+        flags = ["--signing-api", f"127.0.0.1:{port}"]
+        if name == "signer":
+            self.node = rig.node(self.chain, keys=None)
+            rig.signer(self.node, keys="0", flags=[*flags, "--data-dir", name])
+        else:
+            self.node = rig.node(self.chain, keys="0", more=flags)
+        self.record = rig.folder / name / "signer"
+        self.last = self.next_vote(0)
+        self.restart(lambda: shutil.copytree(self.record, rig.folder / "backup"))
+
+    def liveness(self, path, _, body):
+        return "liveness" in path and {"data": [{"index": it, "is_live": int(path.split("/")[-1]) in self.live} for it in body]}
+
+    def next_vote(self, after):
+        self.rig.until(after + EPOCH)
+        later = lambda: [int(it["data"]["slot"]) for it in self.chain.singles if int(it["data"]["slot"]) > after]
+        wait_for("its vote", later)
+        return later()[0]
+
+    def restart(self, meanwhile=lambda: None):
+        process = self.rig.started[self.name]
+        process.terminate()
+        process.wait()
+        meanwhile()
+        self.rig.start(self.name, *process.args)
+        wait_for("the signer", lambda: self.signs("AGGREGATION_SLOT", aggregation_slot={"slot": str(int(self.rig.now()))}))
+        wait_for("the node", lambda: self.node.get("/eth/v1/node/health").status_code == 200)
+
+    def signs(self, kind, **message):
+        return self.api.post(f"/api/v1/eth2/sign/{KEYS[0]}", {"type": kind, "fork_info": FORK} | message).ok
+
+    def aggregate(self, slot):
+        sum_ = {"aggregation_bits": "0xff01", "data": self.chain.value(slot), "signature": SIGNATURE, "committee_bits": "0x01" + "00" * 7}
+        message = {"aggregator_index": "0", "aggregate": sum_, "selection_proof": SIGNATURE}
+        assert self.signs("AGGREGATE_AND_PROOF_V2", aggregate_and_proof=message)
+        self.live.add(slot // EPOCH)
+
+    def vouch(self):
+        return subprocess.run([SEALCAST, "keys", "vouch", "--data-dir", self.record.parent], capture_output=True, text=True, check=False)
+
+    def restore(self):
+        shutil.rmtree(self.record)
+        shutil.copytree(self.rig.folder / "backup", self.record)
+
+
+@pytest.fixture(params=["a", "signer"])
+def story(request, tmp_path):
+    with Rig(tmp_path, free_ports(3)) as rig:
+        yield Story(rig, request.param)
+
+
+def test_506_a_vouch_for_a_restored_record_is_refused_whatever_a_client_has_signed_since(story):
+    assert story.vouch().returncode == 0
+    lost = story.next_vote(story.last)
+    story.rig.until(lost + 1.5)
+    story.restart(story.restore)
+    story.aggregate(lost)
+    assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr
+    story.chain.fault = lambda path, *_: "liveness" in path and time.sleep(8)
+    assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr, "a beacon node that hangs has hidden the vote"
+
+
+def test_512_a_clients_aggregate_explains_a_beacon_nodes_word_after_a_restart_but_only_in_its_epoch(story):
+    story.rig.until(slot := story.last + EPOCH)
+    story.aggregate(slot)
+    story.rig.until(slot + EPOCH)
+    story.restart()
+    story.live.add(other := slot // EPOCH + 1)
+    assert f"voted in epoch {other}" in story.vouch().stderr
+    story.live.remove(other)
+    assert (answer := story.vouch()).returncode == 0, answer.stderr
