@@ -17,7 +17,6 @@ If the note is over a minute ahead, the export is refused. At first it was not, 
 **What failed.** A node that has restarted has only the names of those who voted through it, so an old record is still vouched for (measured). We had such a name refuse the vouch too.
 That refused a true one (measured), since a key is also named when an old vote of its is sent again, or one with a false signature. Nothing overrides a refusal, so it was undone.
 
-**Still open.** A node that cannot tell within those 2 s does not stop a vouch, as the test `known_issue_506_` shows. To ask peers for the votes that they counted would narrow that, and needs a new question on the wire.
-A model that attacked this got a false vouch taken although `liveness` showed the lost vote: after a client's selection proof or block in that vote's epoch, or a block and another restart (measured). Such a key's liveness is put down to that use. To note each use with its epoch, on disk, is left to try.
+**Still open.** A vouch is taken if no node can show a later vote, as the test `known_issue_506_` shows. [Bug 730](730-a-client-hid-a-lost-vote.md) mended the cases in which one could.
 Nothing closes it. A current disk, and an old one whose later votes no living node has seen, look the same, and a vouch exists to let the first vote.
 Nor does anything correct a slow clock in an export if the signer has not run since the boot.

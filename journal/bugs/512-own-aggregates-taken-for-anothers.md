@@ -12,4 +12,4 @@
 
 **Cost.** A key that could not vote no longer aggregates for others.
 
-**What is left.** A validator client can still have an aggregate signed for a key that waits. After another restart, that refuses a vouch for as long as the beacon node tells of that epoch. It cannot be told from a vote that the record has lost.
+A validator client's aggregates for a key that waits are [bug 730](730-a-client-hid-a-lost-vote.md).
