@@ -70,8 +70,8 @@ pub(super) struct Question {
 #[derive(Clone, Copy)]
 struct Heard {
     word: PeersWord,
-    /// Whether more than a [few](Backing::Few) peers have had a say in it.
-    is_enough: bool,
+    /// The time that over half of the peers have reached, once more than a [few](Backing::Few) have had a say.
+    reached: Option<Reached>,
     at: Monotonic,
 }
 
@@ -183,7 +183,7 @@ impl Knowledge {
         known.is_time_told |= !told.holds_up(self.has_keystores);
         let Some(clocks) = told.told() else { return };
         let (last, was_enough) =
-            known.peers_time.get(&rank).map_or((None, false), |it| (Some(it.word), it.is_enough));
+            known.peers_time.get(&rank).map_or((None, false), |it| (Some(it.word), it.reached.is_some()));
         // It moves the last word no further than it must, so a slow answer neither bars more nor less.
         let near = |new: Reached, last: Option<Reached>| {
             let expected = last.map_or(new.by, |last| last.by.when(last.time, new.time));
@@ -209,12 +209,22 @@ impl Knowledge {
         if let Some(age) = clocks.age.filter(|_| clocks.backing == Backing::Firm) {
             known.peers_time.retain(|_, heard| given.start.since(heard.at) <= age.max(GONE_AFTER));
         }
-        known.peers_time.insert(rank, Heard { word, is_enough: is_enough || was_enough, at: given.end });
+        let before = known.peers_time.get(&rank).and_then(|it| it.reached);
+        let reached = is_enough.then(|| near(reached, before)).or(before);
+        known.peers_time.insert(rank, Heard { word, reached, at: given.end });
     }
 
     pub(super) fn peers_time(&self) -> Option<Vec<PeersWord>> {
         let known = self.lock();
-        known.is_time_told.then(|| known.peers_time.values().map(|it| it.word).collect())
+        let mut words = Vec::from_iter(known.peers_time.values().map(|it| it.word));
+        // Nodes of the previous release give no limit. Their one time is too low if half of their peers are slow, so it
+        // stands in only where nothing else would stop a clock that is ahead.
+        if self.has_keystores && words.iter().all(|it| it.earliest.is_none()) {
+            let now = known.peers_time.values().map(|it| it.at).max().unwrap_or_default();
+            let limit = known.peers_time.values().filter_map(|it| it.reached).max_by_key(|it| it.at(now));
+            words.iter_mut().for_each(|it| it.earliest = limit);
+        }
+        known.is_time_told.then_some(words)
     }
 
     pub(super) fn latest(&self) -> Vec<Latest> {
@@ -527,6 +537,20 @@ mod tests {
             let limits = knowledge.peers_time().unwrap().into_iter().filter_map(|it| it.earliest);
             assert_eq!(limits.map(|it| it.at(at(20)).as_secs()).min(), Some(limit));
         }
+    }
+
+    #[test]
+    fn nodes_that_give_no_limit_hold_keystores_to_the_latest_of_their_times_until_another_gives_one() {
+        let knowledge = Knowledge::new(&[]).with_keystores(true);
+        let older = |time| PeersClocks { earliest: Duration::MAX, ..clocks(time, Backing::Weak, None) };
+        let answers =
+            [(0, older(100)), (1, older(90)), (1, older(105)), (2, clocks(110, Backing::Firm, Some(0)))];
+        let limits = answers.map(|(rank, told)| {
+            knowledge.hear_peers(rank, PeersTime::Told(told), at(10)..at(10));
+            let limits = knowledge.peers_time().unwrap().into_iter().filter_map(|it| it.earliest);
+            limits.map(|it| it.at(at(10)).as_secs()).min()
+        });
+        assert_eq!(limits, [100, 100, 105, 110].map(Some));
     }
 
     #[test]

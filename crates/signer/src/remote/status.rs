@@ -79,7 +79,7 @@ impl Status {
         };
         let limit = (peers.told().is_some() && headers.contains_key(PEERS_LIMIT)).then(limit).transpose()?;
         let peers = peers.map(|latest| {
-            // The other time may be one slow peer's, and is no limit.
+            // The other time may be one slow peer's, so it is a limit only for want of any other.
             let (earliest, backing, age) = limit.unwrap_or((Duration::MAX, Backing::Weak, None));
             PeersClocks { earliest, latest, backing, age }
         });
