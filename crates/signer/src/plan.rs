@@ -81,6 +81,11 @@ impl<S: Scheme> Plan<S> {
         duties
     }
 
+    /// The memberships that are signed in memory only.
+    pub(crate) fn drafts(&self) -> impl Iterator<Item = Arc<Membership<S::Signature>>> {
+        self.groups.iter().filter_map(|group| group.draft.as_ref()?.membership.clone())
+    }
+
     /// Forgets these keys, and every batch whose summed secret could hold one.
     pub(crate) fn remove(&mut self, leaving: &KeySet) {
         self.on_duty -= leaving;

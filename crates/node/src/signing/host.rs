@@ -38,8 +38,8 @@ pub(super) struct NodeHost {
     /// The registry in which our keys were last looked for, and the validators found so far.
     registry: Weak<Registry>,
     validators: Vec<ValidatorIndex>,
-    /// The memberships that were last announced, and so need no second check.
-    announced: Vec<Arc<signer::Membership>>,
+    /// The memberships of one slot that were verified ahead of their votes, and so need no second check.
+    verified: Vec<Arc<signer::Membership>>,
     /// The votes of recent slots that have been asked for again because they were spoilt.
     asked_again: BTreeSet<(Slot, ValidatorIndex)>,
     /// Each submission holds a clone until the core has judged it.
@@ -67,7 +67,7 @@ impl NodeHost {
             is_time_told: false,
             registry: Weak::new(),
             validators: Vec::new(),
-            announced: Vec::new(),
+            verified: Vec::new(),
             asked_again: BTreeSet::new(),
             sending,
             _running: running,
@@ -111,15 +111,19 @@ impl NodeHost {
             .or_else(|| self.registry.upgrade())
     }
 
+    fn verified(&self) -> BTreeSet<*const signer::Membership> {
+        self.verified.iter().map(Arc::as_ptr).collect()
+    }
+
     /// Drops the ballots that do not verify, and asks once for their votes again, as singles.
     fn drop_spoilt(&mut self, data: &AttestationData, ballots: &mut Vec<Ballot>) {
         // Without one the node has no committees, and only a beacon node gets the votes.
         let Some(registry) = self.registry_of(data.slot) else { return };
         let checker = Checker { spec: self.node.chain().spec(), keys: registry.keys() };
-        let announced = BTreeSet::from_iter(self.announced.iter().map(Arc::as_ptr));
+        let verified = self.verified();
         let mut spoilt = checker.spoilt_votes(data, ballots);
         spoilt.extend(checker.spoilt_memberships(ballots, |ballot| match ballot {
-            Ballot::Batch(membership, _) if !announced.contains(&Arc::as_ptr(membership)) => Some(membership),
+            Ballot::Batch(membership, _) if !verified.contains(&Arc::as_ptr(membership)) => Some(membership),
             _ => None,
         }));
         if spoilt.is_empty() {
@@ -210,11 +214,21 @@ impl Host for NodeHost {
         head.filter(|_| !self.node.beacon_chain().is_some_and(|chain| chain.feed.awaits_committees(slot)))
     }
 
-    fn announce(&mut self, slot: Slot, mut memberships: Vec<Arc<signer::Membership>>) {
-        let Some((view, registry)) = self.node.view(slot).zip(self.registry_of(slot)) else { return };
+    fn check_ahead(&mut self, slot: Slot, mut memberships: Vec<Arc<signer::Membership>>) {
+        let Some(registry) = self.registry_of(slot) else { return };
+        self.verified.retain(|it| it.slot == slot);
+        let verified = self.verified();
+        memberships.retain(|it| !verified.contains(&Arc::as_ptr(it)));
         let checker = Checker { spec: self.node.chain().spec(), keys: registry.keys() };
         checker.spoilt_memberships(&mut memberships, |membership| Some(membership));
-        self.announced.clone_from(&memberships);
+        self.verified.extend(memberships);
+    }
+
+    fn announce(&mut self, slot: Slot, mut memberships: Vec<Arc<signer::Membership>>) {
+        let Some(view) = self.node.view(slot) else { return };
+        self.check_ahead(slot, memberships.clone());
+        let verified = self.verified();
+        memberships.retain(|it| verified.contains(&Arc::as_ptr(it)));
         let memberships =
             memberships.iter().filter_map(|membership| membership_by_seat(&view, membership)).collect();
         // Without it the batches still count, and are only checked later.

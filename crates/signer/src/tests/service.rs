@@ -374,3 +374,46 @@ fn a_signer_whose_batches_leave_no_time_for_its_votes_sends_singles_and_later_ba
     // The first slot has no seals, and two are lost.
     assert!(sent.iter().filter(|(slot, _)| (4..14).contains(slot)).count() >= 8, "{sent:?}");
 }
+
+/// It tells, of each batch that it is to send, whether it has had the membership ahead.
+struct Checking(AttestationData, Vec<Arc<Membership>>, Sender<bool>);
+
+impl Host for Checking {
+    fn progress(&mut self) -> Option<Progress> {
+        None
+    }
+
+    fn check_ahead(&mut self, _: Slot, drafts: Vec<Arc<Membership>>) {
+        self.1 = drafts;
+    }
+
+    fn duties(&mut self, slot: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        (slot == self.0.slot).then(Vec::new)
+    }
+
+    fn submit(&mut self, _: &AttestationData, ballots: Vec<Ballot>, _: Duration) {
+        for ballot in ballots {
+            if let Ballot::Batch(membership, _) = ballot {
+                self.2.send(self.1.iter().any(|it| Arc::ptr_eq(it, &membership))).unwrap();
+            }
+        }
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        Some(self.0.clone())
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {}
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+    fn missed(&mut self, _: Slot, _: u64) {}
+    fn synced(&mut self, _: Duration) {}
+}
+
+#[test]
+fn the_host_can_verify_large_batches_memberships_before_their_votes_are_due() {
+    let (rig, (told, heard)) = (Rig { announce_up_to: 2, ..Rig::new() }, channel());
+    let host = Checking(rig.value(Slot(5), 0), Vec::new(), told);
+    let mut worker = Worker::new(rig.sealed_for(Slot(5)), Routine { batches: true, script: None }, host);
+    while worker.step().is_none() {}
+    assert_eq!(Vec::from_iter(heard.try_iter()), [true, true]);
+}
