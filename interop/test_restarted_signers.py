@@ -1,5 +1,8 @@
 """What a signer does beside a beacon chain just after its start, or its node's."""
 
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from faulty_beacon_nodes import EPOCH, KEYS, SECONDS, Rig, refuse
 from made_up_chain import ELECTRA, FULU, root
@@ -61,3 +64,23 @@ def test_514_a_remote_signer_signs_blocks_though_it_or_its_node_restarts_while_t
     rig.until(rig.now() + 2)
     wait_for("a later block", lambda: signs(int(rig.now())))
     assert not signs(int(rig.now()) + 20)
+
+
+def test_313_blocks_that_wait_for_a_hung_node_hold_up_nothing_that_needs_no_word_on_the_time(rig):
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    rig.genesis -= 100
+    only.forks = {"SECONDS_PER_SLOT": 60}
+    rig.signer(rig.node(only, keys=None), flags=["--signing-api", f"127.0.0.1:{port}"])
+    fork = {"genesis_validators_root": root(), "fork": {"epoch": "0", "previous_version": ELECTRA, "current_version": ELECTRA}}
+    header = {"slot": "1", "proposer_index": "0", "parent_root": root(), "state_root": root(), "body_root": root()}
+    ask = lambda kind, **message: api.post(f"/api/v1/eth2/sign/{KEYS[0]}", {"type": kind, "fork_info": fork} | message).ok
+    reveals = lambda: ask("RANDAO_REVEAL", randao_reveal={"epoch": "0"})
+    wait_for("the signer", reveals)
+    with ThreadPoolExecutor(4) as client:
+        rig.started["a"].send_signal(signal.SIGSTOP)
+        try:
+            blocks = [client.submit(ask, "BLOCK_V2", beacon_block={"block_header": header}) for _ in range(4)]
+            rig.until(rig.now() + 0.5)
+            assert reveals() and not any(it.done() for it in blocks)
+        finally:
+            rig.started["a"].send_signal(signal.SIGCONT)

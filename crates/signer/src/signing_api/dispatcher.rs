@@ -38,7 +38,9 @@ pub(super) struct Dispatcher {
     is_sending: Box<dyn Fn() -> bool + Send + Sync>,
     ask_time: Option<AskTime>,
     /// Apart, so that a block waits neither for votes nor for an epoch's selection proofs.
-    proposals: Semaphore,
+    blocks: Semaphore,
+    /// What is due at once and needs no word on the time, so it must not queue behind requests that wait for one.
+    urgent: Semaphore,
     votes: Semaphore,
     repeats: Semaphore,
     aggregates: Semaphore,
@@ -53,14 +55,15 @@ impl Dispatcher {
         is_sending: Box<dyn Fn() -> bool + Send + Sync>,
         ask_time: Option<AskTime>,
     ) -> Self {
-        let [proposals, votes, repeats, aggregates, others] = [LANE_WIDTH; 5].map(Semaphore::new);
+        let [blocks, urgent, votes, repeats, aggregates, others] = [LANE_WIDTH; 6].map(Semaphore::new);
         Dispatcher {
             signer,
             spec,
             clock,
             is_sending,
             ask_time,
-            proposals,
+            blocks,
+            urgent,
             votes,
             repeats,
             aggregates,
@@ -75,11 +78,12 @@ impl Dispatcher {
 
     pub(super) async fn sign(&self, key: PublicKeyBytes, request: Request) -> Result<Answer, Busy> {
         let lane = match request.kind {
-            Kind::BlockV2
-            | Kind::RandaoReveal
+            Kind::BlockV2 => &self.blocks,
+            Kind::Attestation => &self.votes,
+            Kind::RandaoReveal
             | Kind::ExecutionPayloadEnvelope
-            | Kind::BuilderRequestAuth => &self.proposals,
-            Kind::Attestation | Kind::PayloadAttestationMessage => &self.votes,
+            | Kind::BuilderRequestAuth
+            | Kind::PayloadAttestationMessage => &self.urgent,
             Kind::AggregateAndProofV2 => &self.aggregates,
             _ => &self.others,
         };
