@@ -263,7 +263,11 @@ fn the_duties_that_a_signer_apart_skips_after_its_start_or_in_its_watch_are_not_
         net.start(0);
         net.wait_until_ready(0);
         wait_for("a duty that is missed", || net.metric(0, MISSED).filter(|it| *it > 0.0));
-        let (began, before) = (net.slot(), net.metric(0, MISSED).unwrap());
+        // A slot's duties are counted a little after its end by the clock, and before its line in the log.
+        let last_ended = || net.logged(0, "slot ended").last().and_then(|line| line["slot"].as_u64());
+        let running = net.slot();
+        let began = wait_for("the end of a slot", || last_ended().filter(|it| *it >= running)) + 1;
+        let before = net.metric(0, MISSED).unwrap();
         let mut command = crate::signer::signer_command(&net, "0-47", &[0]);
         let _signer = crate::signer::Apart(command.args(["--watch-epochs", watch]).spawn().unwrap());
         let without_a_signer = (net.wait_for_votes(0, 0, 48) - began).saturating_sub(skipped);
