@@ -23,5 +23,4 @@ A key whose keystore was removed passed for a development key; now its retiremen
 
 **Cost.** A key needs `keys import` to come back with an earlier release's export, with one that lacks its seals, or with a history that also names keys in use. A backup of a signer whose keys have all left now exits with 2.
 
-**What is left.** No command can know that the keys of one file are meant for two signers. With read-only keystores that were copied away after a move, the old signer signs if its folder is both emptied and given a new path.
-The test is `known_issue_530_read_only_keystores_give_moved_keys_to_no_other_folder`. The previous release does the same.
+**What is left.** No command can know that the keys of one file are meant for two signers. Read-only keystores have [since](732-read-only-keystores-failed-open.md) stopped giving moved keys to any folder.

@@ -128,6 +128,11 @@ impl<'a> Draft<'a> {
         Ok(Draft { file: NamedTempFile::from_parts(file, TempPath::try_from_path(name)?), path })
     }
 
+    /// Where it is until it gets its name.
+    pub fn location(&self) -> &Path {
+        self.file.path()
+    }
+
     /// Writes and syncs its content.
     pub fn with(self, bytes: &[u8]) -> io::Result<Self> {
         self.file.as_file().write_all(bytes)?;

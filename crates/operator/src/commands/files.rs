@@ -44,17 +44,17 @@ pub(super) fn refuse_to_replace(path: &Path) -> anyhow::Result<()> {
 
 /// Writes JSON to a file that only its owner can read: whole, durably, and never over another.
 pub(super) fn write_new(path: &Path, content: &impl Serialize) -> anyhow::Result<()> {
-    draft(path, content)?()
+    draft(path, content)?.1()
 }
 
-/// The same in two steps, of which it returns the second. Most that can fail is in the first.
+/// The same in two steps, and most that can fail is in the first. Returns the draft's path, and the second.
 pub(super) fn draft(
     path: &Path,
     content: &impl Serialize,
-) -> anyhow::Result<impl FnOnce() -> anyhow::Result<()>> {
+) -> anyhow::Result<(PathBuf, impl FnOnce() -> anyhow::Result<()>)> {
     refuse_to_replace(path)?;
     let (json, cannot) =
         (serde_json::to_vec_pretty(content)?, move || format!("cannot write {}", path.display()));
     let draft = Draft::new(path, 0o600).and_then(|it| it.with(&json)).with_context(cannot)?;
-    Ok(move || draft.create().with_context(cannot))
+    Ok((draft.location().into(), move || draft.create().with_context(cannot)))
 }

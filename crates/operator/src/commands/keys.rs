@@ -4,6 +4,7 @@ mod begin_record;
 mod folder;
 mod history;
 mod import;
+mod unfinished;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

@@ -19,15 +19,11 @@ use crate::record_dir;
 
 /// Beside the signing record, with one stamp on each line.
 const STAMPS_FILE: &str = "stamps";
-/// Beside it too, with the path by which the last signer knew the folder. In a container, that is not the commands'.
-const PATH_FILE: &str = "last-path";
 
 /// A signer's data folder, as exports and imports of history know it.
 pub struct DataFolder {
     /// The same for each way to spell it.
     path: String,
-    /// By which its last signer knew it.
-    signers_path: Option<String>,
     stamps_file: PathBuf,
     stamps: Vec<String>,
     /// The one that this process has added.
@@ -44,7 +40,6 @@ impl DataFolder {
         };
         Ok(DataFolder {
             path: data_dir.canonicalize().as_deref().unwrap_or(data_dir).to_string_lossy().into(),
-            signers_path: text::read(&stamps_file.with_file_name(PATH_FILE)).ok(),
             stamps_file,
             stamps: String::from_utf8_lossy(&text).split_whitespace().map(Into::into).collect(),
             new_stamp: None,
@@ -66,13 +61,6 @@ impl DataFolder {
             .map_err(blame(&self.stamps_file))
     }
 
-    /// For a signer that starts on it, even if its disk is full.
-    pub(super) fn note_path(&self) {
-        if self.signers_path.as_ref() != Some(&self.path) {
-            let _ = std::fs::write(self.stamps_file.with_file_name(PATH_FILE), &self.path);
-        }
-    }
-
     fn visit(&self) -> Option<Visit> {
         Some(Visit { path: self.path.clone(), stamp: self.new_stamp.clone()?, signers_path: None })
     }
@@ -87,7 +75,7 @@ impl DataFolder {
 struct Visit {
     path: String,
     stamp: String,
-    /// Another by which the signer that the key left knew the folder.
+    /// Unused, but under the checksum of some files.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signers_path: Option<String>,
 }
@@ -149,8 +137,7 @@ impl Retirement {
         }
         details.export =
             if could_sign_here { Some(digest) } else { details.export.filter(|it| *it != digest) };
-        let signers_path = folder.signers_path.clone().filter(|it| *it != folder.path);
-        details.departures.extend(folder.visit().map(|it| Visit { signers_path, ..it }));
+        details.departures.extend(folder.visit());
         details.arrivals.clear();
         details.left_earlier &= !could_sign_here;
         this.from.insert(folder.path.clone());
@@ -237,12 +224,6 @@ impl Retirement {
         let arrivals = &self.details.as_ref()?.arrivals;
         let likeliest = arrivals.iter().rfind(|it| it.path == folder.path).or(arrivals.last())?;
         arrivals.iter().all(|it| !folder.has_had(it)).then_some(&likeliest.stamp)
-    }
-
-    /// Whether `folder` may be the disk of a signer that the key has left.
-    pub(super) fn may_have_left(&self, folder: &DataFolder) -> bool {
-        let mut departures = self.details.iter().flat_map(|it| &it.departures);
-        self.has_left(folder) || departures.any(|it| it.signers_path.as_ref() == Some(&folder.path))
     }
 
     /// For a signer on `folder`, or else for any.

@@ -10,8 +10,9 @@ use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
 use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in};
 use signer::{RECORD_FILE, Record, record_dir};
-use types::{PublicKeyBytes, Spec};
+use types::{Epoch, PublicKeyBytes, Spec};
 
+use super::unfinished::{self, UnderWay};
 use crate::commands::files::draft;
 
 const A_HISTORY: &str = "an EIP-3076 interchange file, which each client's own command exports from its slashing-protection database";
@@ -119,6 +120,7 @@ impl History {
             )
         })?;
         let held = stated_keys(keystores)?;
+        unfinished::clear(keystores, |history| self.undo_export(&history, &spec, keystores, &held))?;
         let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
         let known = record.export().data.len();
@@ -139,7 +141,9 @@ impl History {
         let floors = history.floors(None);
         let retired = HashSet::<PublicKeyBytes>::from_iter(kept.retired(network, &data_folder));
         sealed.note_stopped(&floors, |key| stored.contains(key) && !retired.contains(key));
-        let (publish, publish_seals) = (draft(&self.file, &history)?, draft(&seals, &sealed)?);
+        let ((drafted, publish), (_, publish_seals)) =
+            (draft(&self.file, &history)?, draft(&seals, &sealed)?);
+        let _under_way = UnderWay::note(keystores, &drafted);
         let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
         let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
         // Keys must be able to leave a full disk. The folder is then known by its path.
@@ -196,6 +200,28 @@ impl History {
         Ok(())
     }
 
+    /// Takes back the keys that left with a `history` which nobody has got, as its import would.
+    fn undo_export(
+        &self,
+        history: &Interchange,
+        spec: &Spec,
+        keystores: &Path,
+        held: &[PublicKeyBytes],
+    ) -> Result<()> {
+        let (kept, mut data_folder) = (KeptHistory::read(keystores)?, DataFolder::at(self.data_dir())?);
+        let (once_stored, now) = (kept.once_stored(), self.epoch(spec));
+        data_folder.stamp()?;
+        for mut kept in [kept, self.beside_record()?] {
+            kept.take_back((history, None), (spec, now), &data_folder, (held, &once_stored));
+            kept.save()?;
+        }
+        Ok(())
+    }
+
+    fn epoch(&self, spec: &Spec) -> Epoch {
+        spec.epoch_of(spec.slot_at(latest_time(self.data_dir())).unwrap_or_default())
+    }
+
     pub(super) fn import(&self, keystores: Option<&Path>) -> Result<()> {
         let history: Interchange = read(&self.file, A_HISTORY)?;
         let read_seals = || read::<SealInterchange>(&self.seals_file(), "a file of seals");
@@ -225,7 +251,7 @@ impl History {
         let (floors, mut beside_record) = (history.floors(seals.as_ref()), self.beside_record()?);
         let mut data_folder = DataFolder::at(self.data_dir())?;
         data_folder.stamp()?;
-        let now = spec.epoch_of(spec.slot_at(latest_time(self.data_dir())).unwrap_or_default());
+        let now = self.epoch(&spec);
         let stored = keystores.map_or(Ok(Vec::new()), stated_keys);
         // A keystore that is broken, or states no key, may be of any.
         let stored = stored.unwrap_or_else(|_| history.data.iter().map(|it| it.pubkey).collect());
@@ -240,6 +266,7 @@ impl History {
         let mut returns = Returns::default();
         if let Some((kept, dir, _)) = &mut folder {
             kept.reconcile(&mut beside_record, &stored, &data_folder);
+            kept.note_path(&data_folder);
             kept.raise(network, &floors);
             returns = take_back(kept);
             kept.save().context(

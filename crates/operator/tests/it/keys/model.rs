@@ -28,6 +28,8 @@ struct Site {
     snapshot: Option<String>,
     /// To its signer, as under the shipped unit.
     is_read_only: bool,
+    /// The path to which its data folder was last moved.
+    moved_to: String,
 }
 
 struct World {
@@ -50,7 +52,7 @@ impl World {
             fs::create_dir(world.path(&keystores)).unwrap();
             let root = world.spec().genesis_validators_root;
             drop(signer::Record::open(&signer::record_dir(&world.path(&data)), root).unwrap());
-            world.sites[at] = Site { keystores, data, snapshot: None, is_read_only: world.rng.random() };
+            world.sites[at] = Site { keystores, data, is_read_only: world.rng.random(), ..Site::default() };
         }
         world
     }
@@ -225,6 +227,7 @@ impl World {
             }
             (7, _) => {
                 self.desk.rename(&data, &fresh);
+                self.sites[at].moved_to.clone_from(&fresh);
                 self.sites[at].data = fresh;
             }
             (8, _) => {
@@ -234,6 +237,13 @@ impl World {
             (9, _) => {
                 fs::remove_dir_all(self.path(&data)).unwrap();
                 self.sites[at].snapshot.take().inspect(|snapshot| self.copy(snapshot, &data));
+                // Such keystores have never learnt that path, so it could be any signer's.
+                if self.sites[at].is_read_only && self.sites[at].moved_to == data {
+                    let signing = self.start(at);
+                    for key in self.at_home(at).iter().filter(|key| !signing.contains(*key)) {
+                        assert!(self.import(&self.keystore(at, key), at));
+                    }
+                }
             }
             (_, key) if self.keys.iter().any(|key| self.path(&self.keystore(at, key)).exists()) => {
                 let file = self.export(at);

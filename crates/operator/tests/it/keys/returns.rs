@@ -108,7 +108,7 @@ fn a_repeated_export_moves_the_same_keys_as_the_first() {
 }
 
 #[test]
-fn a_service_with_read_only_keystores_needs_no_operator_when_its_moved_disk_is_lost() {
+fn a_service_with_read_only_keystores_needs_its_history_again_when_its_moved_disk_is_lost() {
     let (desk, _) = Desk::used();
     desk.run("keys export-history out.json");
     desk.run("keys import-history out.json --data-dir new");
@@ -117,8 +117,11 @@ fn a_service_with_read_only_keystores_needs_no_operator_when_its_moved_disk_is_l
         assert!(desk.signs_on("service"));
         desk.rename("service", "lost");
         desk.rename("data", "old");
-        assert_eq!(["service", "data", "old"].map(|it| desk.signs_on(it)), [true, false, false]);
+        assert_eq!(["service", "data", "old"].map(|it| desk.signs_on(it)), [false, false, false]);
     });
+    desk.run("keys import-history out.json --data-dir service");
+    desk.rename("service", "lost-again");
+    assert!(desk.while_read_only("keystores", || desk.signs_on("service")), "that path is known by now");
     desk.run("keys import-history first.json --data-dir service");
     desk.run("keys export-history backup.json --data-dir service");
     desk.run("keys import-history backup.json --data-dir service");
@@ -126,8 +129,18 @@ fn a_service_with_read_only_keystores_needs_no_operator_when_its_moved_disk_is_l
 }
 
 #[test]
-#[should_panic(expected = "a folder that never got the history has the keys")]
-fn known_issue_530_read_only_keystores_give_moved_keys_to_no_other_folder() {
+fn an_import_tells_read_only_keystores_where_their_folder_was_moved_to() {
+    let (desk, _) = Desk::used();
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    desk.rename("new", "service");
+    desk.run("keys import-history out.json --data-dir service");
+    desk.rename("service", "lost");
+    assert!(desk.while_read_only("keystores", || desk.signs_on("service")));
+}
+
+#[test]
+fn read_only_keystores_give_moved_keys_to_no_other_folder() {
     let (desk, _) = Desk::used();
     desk.run("keys export-history out.json");
     desk.run("keys import-history out.json --data-dir new");
@@ -270,6 +283,33 @@ fn an_export_that_fails_retires_no_key_and_a_full_data_disk_fails_none_that_has_
     assert!(!desk.signs_on("data"));
     desk.run("keys import-history out.json");
     assert!(desk.signs_on("data"));
+}
+
+#[test]
+fn a_backup_brings_back_the_keys_of_an_export_that_was_killed_unless_its_file_had_appeared() {
+    for had_appeared in [false, true] {
+        let (desk, ..) = Desk::split();
+        let path = |name: &str| desk.dir.path().join(name);
+        // It stops at this pipe, between the retirement and the file's name, for the sake of a key with no keystore.
+        desk.write_history(&desk.new_key("elsewhere"));
+        desk.run("keys import-history in.json");
+        let (pipe, kept) = (path("data/signer/sealcast-history.draft"), path("keystores/sealcast-history"));
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let before = fs::read(&kept).unwrap();
+        let mut export = desk.command("keys export-history killed.json").spawn().unwrap();
+        wait_for("the retirement", || fs::read(&kept).ok().filter(|it| *it != before));
+        export.kill().and_then(|()| export.wait()).unwrap();
+        fs::remove_file(pipe).unwrap();
+        assert!(!path("killed.json").exists() && !desk.signs_on("data"));
+        if had_appeared {
+            let draft = fs::read_to_string(path("keystores/.sealcast-export")).unwrap();
+            desk.rename(&draft, "taken-away.json");
+        }
+        desk.age();
+        desk.run("keys export-history again.json");
+        let is_imported = desk.command("keys import-history again.json").status().unwrap().success();
+        assert_eq!((is_imported, desk.signing(STORED)), (!had_appeared, u32::from(!had_appeared)));
+    }
 }
 
 #[test]

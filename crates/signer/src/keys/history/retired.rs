@@ -214,28 +214,22 @@ impl KeptHistory {
         }
     }
 
-    /// For a signer that starts on `folder`. If that was moved, it notes the new path. If it has taken the place of a
-    /// lost one, it gives it that one's keys.
-    pub(crate) fn follow(&mut self, folder: &mut DataFolder) {
-        folder.note_path();
+    /// Notes the path of a `folder` that was moved after keys had come to it.
+    pub fn note_path(&mut self, folder: &DataFolder) {
         for retirement in self.entries.values_mut().filter_map(|it| it.exported.as_mut()) {
             self.is_changed |= retirement.follow(folder);
         }
-        let (mut stamps, mut unsure, mut barred) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    }
+
+    /// The same for a signer that starts on it. If it has taken the place of a lost one, it gets that one's keys.
+    pub(crate) fn follow(&mut self, folder: &mut DataFolder) {
+        self.note_path(folder);
+        let (mut stamps, mut barred) = (BTreeSet::new(), BTreeSet::new());
         for it in self.entries.values().filter_map(|it| it.exported.as_ref()) {
-            let kind = match it.bars(folder) {
-                false => &mut stamps,
-                true if it.may_have_left(folder) => &mut barred,
-                true => &mut unsure,
-            };
+            let kind = if it.bars(folder) { &mut barred } else { &mut stamps };
             kind.extend(it.stamp_missing_in(folder).cloned());
         }
-        // Keystores that a signer cannot write have never learnt where its folder was moved to.
-        self.is_changed |= !unsure.is_empty();
-        if !unsure.is_empty() && self.save().is_err() {
-            stamps.append(&mut unsure);
-        }
-        stamps.retain(|it| !barred.contains(it) && !unsure.contains(it));
+        stamps.retain(|it| !barred.contains(it));
         if !stamps.is_empty() {
             let _ = folder.add_stamps(stamps);
         }

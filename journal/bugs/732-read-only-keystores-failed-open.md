@@ -1,0 +1,14 @@
+# 732. Read-only keystores gave moved keys to any data folder
+
+**Who found it.** It was left open by [bug 530](530-keys-came-back-with-others.md), with an expected failure.
+
+**How it showed.** Keys were exported, and imported into a new data folder, which was then taken elsewhere with a copy of the keystores. The old signer signed with them again, on an empty folder at a new path.
+
+**Cause.** Keystores that a signer cannot write never learn where its data folder was moved to. So that the loss of such a folder would need no operator, they gave the keys to every folder that those had not left.
+
+**Fix.** That exception is gone: moved keys sign only on the folder that got their history, or at a path where that is known to have been. `import-history` now notes a new path, as a start does.
+No rule serves both cases, since each has the same keystores, and an empty folder at a path that they do not know.
+
+**Tests.** `read_only_keystores_give_moved_keys_to_no_other_folder`, which was the expected failure, and `an_import_tells_read_only_keystores_...`.
+
+**Cost.** If keys were moved, their new folder was moved again with no import there, and it is then lost, read-only keystores wait for `import-history`.
