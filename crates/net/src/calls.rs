@@ -13,8 +13,11 @@ use crate::packet::{Cookie, Kind, Tag};
 /// Finds a restarted node well within the 2 s after which it owes votes, and keeps any NAT's mapping.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 pub(crate) const RETRY: Duration = Duration::from_millis(250);
-/// Hellos to nodes that have never answered are this far apart on average. A guest in a split may call the whole roster.
-const PER_UNHEARD: Duration = Duration::from_millis(2);
+/// A guest in a split, or after a stall, may call the whole roster. So repeats to nodes that have never answered are this
+/// far apart on average, and so are those to nodes that answered when [`PROMPT`] others had.
+const PER_CALL: Duration = Duration::from_millis(2);
+/// More than the nodes that a guest deals with in a healthy slot.
+const PROMPT: usize = 256;
 /// A challenge may answer any of this many hellos, which allows a round trip of a second.
 const REMEMBERED_HELLOS: usize = 4;
 /// How long a path is kept for the answers to what we sent.
@@ -44,6 +47,10 @@ struct Call {
     wanted_until: Duration,
     due: Duration,
     last_hello: Duration,
+    /// Whether it has one of the [`PROMPT`] places.
+    is_prompt: bool,
+    /// The least time from the last hello to the next, unless a payload or a challenge asks for one.
+    rest: Duration,
     /// A challenge brings the next hello forward, but not twice in a row, or two nodes could spin.
     hurried: bool,
     /// Hellos since the last welcome.
@@ -66,6 +73,10 @@ struct Call {
 impl Call {
     fn is_unheard(&self) -> bool {
         !self.challenged && self.path.is_none()
+    }
+
+    fn renewal(&self) -> Duration {
+        self.last_hello + self.rest.max(KEEP_ALIVE)
     }
 
     /// A welcome takes two hellos if the first is challenged.
@@ -102,7 +113,7 @@ impl Calls {
         if let Some(call) = self.by_node.get_mut(&node) {
             call.heard = Some((now, from));
             if call.path.is_some() && call.unwelcomed == 0 {
-                call.due = call.last_hello + KEEP_ALIVE;
+                call.due = call.renewal();
             }
         }
     }
@@ -177,10 +188,20 @@ impl Calls {
             self.given_up += call.held.extract_if(.., |(until, _)| *until <= now).count() as u64;
         }
         self.by_node.retain(|_, call| now < call.wanted_until);
-        let unheard = self.by_node.values().filter(|call| call.is_unheard()).count() as u32;
+        let unheard = self.by_node.values().filter(|call| call.is_unheard()).count();
+        let mut prompt = self.by_node.values().filter(|call| call.is_prompt).count();
+        let others = (self.by_node.len() - unheard).saturating_sub(PROMPT);
         let due = self.by_node.iter_mut().filter(|(_, call)| call.due <= now).map(|(&node, call)| {
-            let rest = if call.is_unheard() { RETRY.max(PER_UNHEARD * unheard) } else { RETRY };
-            (call.last_hello, call.due, call.unwelcomed) = (now, now + rest, call.unwelcomed + 1);
+            if !call.is_unheard() && !call.is_prompt && prompt < PROMPT {
+                (call.is_prompt, prompt) = (true, prompt + 1);
+            }
+            call.rest = RETRY.max(match () {
+                () if call.is_prompt => Duration::ZERO,
+                () if call.is_unheard() => PER_CALL * unheard as u32,
+                // A path lasts twice as long.
+                () => (PER_CALL * others as u32).min(AFTER_SENDING),
+            });
+            (call.last_hello, call.due, call.unwelcomed) = (now, now + call.rest, call.unwelcomed + 1);
             node
         });
         let due = due.collect();
@@ -217,7 +238,7 @@ impl Calls {
     /// Whether the node holds a path that it did not hold before. `None` if we are not calling it.
     pub(crate) fn welcomed(&mut self, node: NodeId, path: u64) -> Option<bool> {
         let call = self.by_node.get_mut(&node)?;
-        (call.due, call.hurried, call.unwelcomed) = (call.last_hello + KEEP_ALIVE, false, 0);
+        (call.due, call.hurried, call.unwelcomed) = (call.renewal(), false, 0);
         Some(call.path.replace(path) != Some(path))
     }
 }
@@ -259,6 +280,37 @@ mod tests {
         (0..2500).for_each(|node| calls.sent_to(Duration::ZERO, NodeId(node)));
         let hellos: usize = (0..4000).map(|millis| calls.take_due(Duration::from_millis(millis)).len()).sum();
         assert_eq!(hellos, 2500);
+    }
+
+    /// A guest follows 64 nodes, and then sends one payload to each of 2,500, which answer for so many milliseconds.
+    /// Returns how many hellos each is sent in a slot's length from then on.
+    fn hellos_of_a_roll_call(answer_for: u64) -> Vec<usize> {
+        let (mut calls, mut hellos) = (Calls::default(), vec![0; 2500]);
+        (0..64).for_each(|node| calls.keep_open(Duration::ZERO, NodeId(2499 - node), Duration::MAX));
+        for millis in 0..4500 {
+            let now = Duration::from_millis(millis);
+            (0..2500).take_while(|_| millis == 500).for_each(|node| calls.sent_to(now, NodeId(node)));
+            for node in calls.take_due(now) {
+                hellos[node.index()] += usize::from(millis >= 500);
+                calls.release(node);
+                match calls.has_introduced(node) {
+                    _ if millis >= 500 + answer_for => {}
+                    true => assert!(calls.welcomed(node, 1).is_some()),
+                    false => calls.take_cookie(now, node, [1; 16]),
+                }
+            }
+        }
+        hellos
+    }
+
+    #[test]
+    fn a_whole_roster_that_has_answered_is_called_about_once_more_and_earlier_paths_as_often_as_ever() {
+        for (answer_for, to_suppliers) in [(4000, 4), (100, 15)] {
+            let hellos = hellos_of_a_roll_call(answer_for);
+            let all: usize = hellos.iter().sum();
+            assert!(all < 4 * 2500, "{all} hellos");
+            assert_eq!(hellos[2500 - 64..], [to_suppliers; 64]);
+        }
     }
 
     #[test]
