@@ -34,7 +34,8 @@ struct Network {
     loss: f64,
     rng: StdRng,
     now: Duration,
-    questions: usize,
+    /// When each was sent.
+    questions: Vec<Duration>,
     to_the_silent: usize,
     answers: usize,
 }
@@ -55,7 +56,7 @@ impl Network {
             loss: 0.0,
             rng: StdRng::seed_from_u64(seed),
             now: spec().slot_start(SLOT + 1),
-            questions: 0,
+            questions: Vec::new(),
             to_the_silent: 0,
             answers: 0,
         }
@@ -93,7 +94,7 @@ impl Network {
     fn exchange(&mut self, to: Peer, question: Question) {
         let Peer::Node(id) = to else { panic!("there are no guests") };
         let (node, question) = (&self.nodes[id.index()], Question::decode(&question.encode()).unwrap());
-        self.questions += 1;
+        self.questions.push(self.now);
         self.to_the_silent += usize::from(!node.is_reachable);
         self.share.spend(1, self.now);
         if node.is_reachable && !self.rng.random_bool(self.loss) {
@@ -163,7 +164,7 @@ fn a_whole_roster_is_asked_once_in_ten_seconds_however_many_clients_ask_and_with
         net.now += Duration::from_millis(100);
         net.ask();
     }
-    assert_eq!(net.questions, 10 * 2500);
+    assert_eq!(net.questions.len(), 10 * 2500);
 }
 
 #[test]
@@ -184,7 +185,12 @@ fn a_silent_roster_is_asked_within_half_of_the_ceiling() {
     let began = net.now;
     assert!(clear(&net.ask(), 7, 0).is_err());
     let slots = (net.now - began).div_duration_f64(spec().slot_duration()).ceil() as usize;
-    assert!(net.questions <= slots * 12_288 / 2, "{} questions in {slots} slots", net.questions);
+    let sent = &net.questions;
+    assert!((2500..=slots * 12_288 / 2).contains(&sent.len()), "{} questions in {slots} slots", sent.len());
+    let in_a_slot_from =
+        |nth: usize| sent[nth..].partition_point(|at| *at < sent[nth] + spec().slot_duration());
+    let most = (0..sent.len()).map(in_a_slot_from).max().unwrap();
+    assert!(most <= (12_288 + 2500) / 2, "{most} questions in one slot's length");
 }
 
 #[test]
@@ -240,7 +246,7 @@ fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
         assert!(net.answers <= 99, "only a question that was lost is repeated");
     }
     assert_eq!(net.to_the_silent - before, 10);
-    assert!(net.questions < 101 * 112, "{} questions", net.questions);
+    assert!(net.questions.len() < 101 * 112, "{} questions", net.questions.len());
 }
 
 #[test]

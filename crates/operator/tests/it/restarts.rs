@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bls::{Message, SecretKey};
 use node::{Clock, Hooks};
@@ -45,6 +45,16 @@ fn restart(net: &mut Testnet, node: usize) {
 /// Node 0's folder of recent votes and slots.
 fn recent(net: &Testnet) -> PathBuf {
     net.configs[0].data_dir.join("recent").read_dir().unwrap().next().unwrap().unwrap().path()
+}
+
+/// Reads node 0 until it serves its first votes of slot 0. They must be saved by then, unless its reader waited in vain.
+fn wait_until_served(net: &Testnet, votes: u32) {
+    const READERS_PATIENCE: Duration = Duration::from_millis(100);
+    let began = Instant::now();
+    wait_for("the votes", || held(net, 0, 0).filter(|held| *held == votes));
+    if began.elapsed() >= READERS_PATIENCE {
+        wait_for("a slow disk", || fs::metadata(recent(net).join("served-0")).ok().filter(|it| it.len() > 0));
+    }
 }
 
 /// As if the votes had come from a peer that is gone too.
@@ -177,7 +187,7 @@ fn what_an_earlier_life_has_served_counts_in_the_slots_summary_and_in_its_peers_
     net.wait_for_slot(0);
     confirm_alone(&mut net);
     confirm(&net, 1, 0, &[0, 1, 2, 3]);
-    wait_for("its batch", || held(&net, 0, 0).filter(|votes| *votes == 2));
+    wait_until_served(&net, 2);
     restart_without_the_votes(&mut net);
     net.wait_for_slot(1);
     let [restarted, steady] =
@@ -194,7 +204,7 @@ fn a_batch_that_only_one_merger_got_from_a_node_that_is_gone_spreads_after_that_
     [0, 2].into_iter().for_each(|node| net.start(node));
     net.wait_for_slot(0);
     confirm(&net, 2, 0, &[4, 5]);
-    wait_for("the batch", || held(&net, 0, 0).filter(|votes| *votes == 2));
+    wait_until_served(&net, 2);
     net.stop(2, Signal::KILL);
     restart(&mut net, 0);
     net.start(1);
