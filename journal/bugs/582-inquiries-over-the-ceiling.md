@@ -8,6 +8,6 @@
 
 **Fix.** Questions, answers and the core's frames are counted together, and the core's own limits count the inquiries too. From half of the ceiling on, a node asks nothing and answers each peer twice a slot. An index beyond the registry starts no inquiry.
 
-**Test.** `questions_about_who_has_voted_keep_a_node_under_its_ceiling_of_datagrams`, on a real node, which sends 30,876 with the share switched off. The first test, `a_silent_roster_is_asked_within_half_of_the_ceiling`, passes even then.
+**Test.** `questions_about_who_has_voted_keep_a_node_under_its_ceiling_of_datagrams`, on a real node, which sends 30,876 with the share switched off. Also `a_silent_roster_is_asked_within_half_of_the_ceiling`, which [fails if the asker ignores the share](811-checks-that-could-not-fail.md), but does not cover the driver's counting.
 
 **Cost.** With much of a large roster silent, a round takes several slots, and `liveness` is a 503 meanwhile.

@@ -77,6 +77,8 @@ pub enum Clause {
     TracesBack,
     /// A best aggregate never loses a vote.
     NeverShrinks,
+    /// A node that restarts on its own disk still serves every vote that it had served.
+    OutlivesRestart,
     /// The aggregates served are exactly the votes that the trace says were accepted.
     ServedIsAccepted,
 

@@ -94,7 +94,7 @@ impl Done {
                 FaultKind::Partition { others, one_way: self.one_way }
             }
         };
-        Ok(Fault { kind, nodes: nodes_on(&self.hosts, run)?, from, until })
+        Ok(Fault { kind, nodes: nodes_on(&self.hosts, run)?, from, until, from_outside: true })
     }
 }
 

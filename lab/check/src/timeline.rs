@@ -184,7 +184,7 @@ impl Troubles {
     }
 
     /// The same for its clock alone.
-    fn has_wrong_clock(&self, span: Span) -> bool {
+    pub(crate) fn has_wrong_clock(&self, span: Span) -> bool {
         self.changes(span).any(|at| self.skew_ms(at).unsigned_abs() > WORST_CLOCK_MS)
     }
 

@@ -279,6 +279,7 @@ impl Supervisor {
                 nodes: vec![self.node.id],
                 from,
                 until: clock::now(),
+                from_outside: true,
             });
         }
     }

@@ -57,6 +57,7 @@ pub fn describe_run(plan: &Plan, spec: &Spec, homes: &Homes, strategy: Strategy,
             nodes: fault.nodes.clone(),
             from: micros(spec, fault.from),
             until: micros(spec, fault.to),
+            from_outside: false,
         })
     });
     let attacks = plan.attacks.iter().map(|attack| record::Attack {

@@ -3,7 +3,9 @@
 use super::bench::Bench;
 use super::intake::{Intake, LAG};
 use crate::clause::Clause;
-use crate::record::{Aggregate, Form, Members, Micros, Reading, Runs, Signature, Source, Submission};
+use crate::record::{
+    Aggregate, Fault, FaultKind, Form, Members, Micros, Mode, Reading, Runs, Signature, Source, Submission,
+};
 use crate::summary::Sample;
 use crate::timeline::{MS, RESTART_GRACE, Span};
 
@@ -11,6 +13,8 @@ use crate::timeline::{MS, RESTART_GRACE, Span};
 const SAMPLE_EVERY: u64 = 8;
 /// Long enough for a client to read a node twice.
 const TIME_TO_READ: Micros = 250 * MS;
+/// A node gives a reader what is not saved yet only once it has waited this long for its disk.
+const DISK_PATIENCE: Micros = 100 * MS;
 
 /// A reading, as seats and a signature for each committee and value.
 struct Served {
@@ -25,6 +29,10 @@ struct Served {
 }
 
 impl Served {
+    fn is_empty(&self) -> bool {
+        self.sums.iter().flatten().all(|(seats, _)| seats.is_empty())
+    }
+
     fn beside(&self, committee: u32, value: usize) -> impl Iterator<Item = &Runs> {
         self.overlapping.iter().filter(move |it| (it.0, it.1) == (committee, value)).map(|it| &it.2)
     }
@@ -106,17 +114,18 @@ pub(super) fn judge_readings(
     intakes: &mut [Intake<'_>],
     readings: &[(Micros, Box<Reading>)],
 ) {
-    let mut earlier: Option<Served> = None;
+    let mut all: Vec<Served> = Vec::new();
     for (sent, reading) in readings {
-        let served = decode(bench, *sent, reading, earlier.as_ref());
+        let served = decode(bench, *sent, reading, all.last());
         hold_against_trace(bench, intakes, &served);
-        if let Some(earlier) = earlier.filter(|earlier| earlier.life.is_some() && earlier.life == served.life)
-        {
-            compare(bench, &earlier, &served);
+        if let Some(earlier) = all.last().filter(|it| it.life.is_some() && it.life == served.life) {
+            compare(bench, earlier, &served);
         }
-        earlier = Some(served);
+        all.iter().for_each(|earlier| compare_lives(bench, earlier, &served));
+        all.push(served);
     }
-    bench.summary.sample = earlier.and_then(|last| sample(bench, &last));
+    bench.summary.sample = all.last().and_then(|last| sample(bench, last));
+    all.last().into_iter().for_each(|last| require_reading_after_restart(bench, last));
     require_all_readings(bench, readings);
 }
 
@@ -239,6 +248,60 @@ fn compare(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
                 bench.require(Clause::OverFrozen, before == after && same_beside, detail);
             }
         }
+    }
+}
+
+/// Whether what a reading showed must still be on the node's disk by then. Simulated nodes have none for aggregates.
+fn is_saved(bench: &Bench<'_>, served: &Served, until: Micros) -> bool {
+    let may_lose_it = |fault: &Fault| {
+        let fails_disk = matches!(fault.kind, FaultKind::FullDisk | FaultKind::SlowDisk { .. });
+        (fails_disk || fault.kind.loses_disk() || (fault.from_outside && fault.kind.kills()))
+            && fault.span().overlaps(Span::new(bench.duties.moments.start, until))
+            && fault.nodes.contains(&bench.summary.node)
+    };
+    bench.run.mode == Mode::Processes
+        && served.replied < served.sent + DISK_PATIENCE
+        && !bench.run.faults.iter().any(may_lose_it)
+}
+
+fn compare_lives(bench: &mut Bench<'_>, earlier: &Served, later: &Served) {
+    let is_restarted = earlier.life.zip(later.life).is_some_and(|(earlier, later)| earlier < later);
+    if !is_restarted || !is_saved(bench, earlier, later.replied) {
+        return;
+    }
+    // One that is starting, or whose clock is out, may say that it does not know the slot.
+    let may_not_know = !is_serving(bench, Span::new(later.sent, later.replied))
+        || bench.troubles.has_wrong_clock(Span::new(earlier.sent, later.replied));
+    if may_not_know && later.is_empty() {
+        return;
+    }
+    for (committee, sums) in (0..).zip(&earlier.sums) {
+        bench.turn_to(later.sent, Some(committee));
+        for value in (0..sums.len()).filter(|value| !sums[*value].0.is_empty()) {
+            let lost = earlier.listed(committee, value).minus(&later.listed(committee, value));
+            bench.require(Clause::OutlivesRestart, lost.is_empty(), || {
+                format!("value {value} lost seats {lost:?}, which an earlier life had served")
+            });
+        }
+    }
+}
+
+/// A node that has forgotten the whole slot gives an error, and so no reading. It is asked in the next slot's last quarter.
+/// One that had served only the running slot may be right to refuse, since it must not give a part as the result.
+fn require_reading_after_restart(bench: &mut Bench<'_>, last: &Served) {
+    let (end, length) = (bench.duties.moments.end, bench.run.slot_length());
+    let asked = Span::new(end + length * 3 / 4, end + length);
+    let is_skew = |(_, kind): (Span, &FaultKind)| matches!(kind, FaultKind::ClockSkew { .. });
+    let is_due = last.over
+        && last.life.is_some_and(|life| life < bench.lives.life_at(asked.from))
+        && bench.summary.slot < bench.run.last_slot()
+        && is_serving(bench, asked)
+        && !bench.troubles.during(Span::new(last.sent, asked.until)).any(is_skew);
+    if is_due && is_saved(bench, last, asked.until) {
+        bench.turn_to(asked.from, None);
+        bench.require(Clause::OutlivesRestart, last.is_empty(), || {
+            "gave no aggregates of an ended slot that an earlier life had served".to_owned()
+        });
     }
 }
 

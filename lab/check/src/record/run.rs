@@ -186,6 +186,9 @@ pub struct Fault {
     pub from: Micros,
     /// When it ends.
     pub until: Micros,
+    /// Whether a script did it, which may also have replaced their disks.
+    #[serde(default)]
+    pub from_outside: bool,
 }
 
 /// What a fault does.

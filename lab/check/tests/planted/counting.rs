@@ -231,6 +231,36 @@ fn a_restarted_node_may_serve_what_its_last_life_accepted_and_nothing_else() {
     }
 }
 
+/// Node 2 has served seats 0 to 22 when this fault strikes it, and serves only 0 to 21 after the slot.
+fn forgetful_after(kind: FaultKind) -> Story {
+    let mut story = Story::healthy();
+    story.fault(kind, &[2], 2_200..2_300);
+    for ms in [3_300, 3_600] {
+        story.serves(2, ms, story.aggregate(0, (0..22).into()));
+    }
+    story
+}
+
+#[test]
+fn a_served_vote_that_a_restart_loses_is_caught() {
+    forgetful_after(FaultKind::Crash).breaks(&[OutlivesRestart]);
+    forgetful_after(FaultKind::PowerLoss).breaks(&[OutlivesRestart]);
+    let mut anothers_disk = forgetful_after(FaultKind::Crash);
+    anothers_disk.fault(FaultKind::FullDisk, &[3], 1_900..2_100);
+    anothers_disk.breaks(&[OutlivesRestart]);
+}
+
+#[test]
+fn a_served_vote_may_be_lost_with_its_disk() {
+    forgetful_after(FaultKind::WipeDisk).passes();
+    let mut full = forgetful_after(FaultKind::Crash);
+    full.fault(FaultKind::FullDisk, &[2], 1_900..2_100);
+    full.passes();
+    let mut by_a_script = forgetful_after(FaultKind::Crash);
+    by_a_script.run.faults[0].from_outside = true;
+    by_a_script.passes();
+}
+
 /// Node 2 has had seats 0 to 22, is restarted, and accepts a sum of 22 and 23. It lists these in its last two readings.
 fn restarted_and_listing(readings: [&[Range<u32>]; 2]) -> Story {
     let mut story = Story::healthy();
@@ -257,9 +287,10 @@ fn a_sum_that_overlaps_an_earlier_lifes_must_be_listed_beside_it() {
 
 #[test]
 fn a_sum_that_is_listed_apart_without_cause_is_caught() {
-    for listed in [[0..22, 22..24], [0..24, 22..24], [22..23, 22..24]] {
+    for listed in [[0..22, 22..24], [0..24, 22..24]] {
         restarted_and_listing([&listed; 2]).breaks(&[ServedIsAccepted]);
     }
+    restarted_and_listing([&[22..23, 22..24]; 2]).breaks(&[OutlivesRestart, ServedIsAccepted]);
     let mut never_restarted = Story::healthy();
     for ms in [3_300, 3_600] {
         never_restarted.lists(2, ms, &[0..22, 21..23].map(|it| never_restarted.aggregate(0, it.into())));

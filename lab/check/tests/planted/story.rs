@@ -292,7 +292,13 @@ impl Story {
             self.add(node, ms.start, Entry::Process(changes[0]));
             self.add(node, ms.end, Entry::Process(changes[1]));
         }
-        self.run.faults.push(Fault { kind, nodes: nodes.to_vec(), from: at(ms.start), until: at(ms.end) });
+        self.run.faults.push(Fault {
+            kind,
+            nodes: nodes.to_vec(),
+            from: at(ms.start),
+            until: at(ms.end),
+            from_outside: false,
+        });
     }
 
     pub(crate) fn attacker(&mut self, node: NodeId) {
