@@ -2104,9 +2104,8 @@ def test_562_a_proposer_gets_its_block_though_only_the_network_file_still_has_th
     assert node.get("/eth/v3/validator/blocks/4").ok
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until a block comes, the beacon node may only have missed an upgrade")
 @story
-def test_known_issue_562_empty_slots_have_votes_though_only_the_network_file_still_has_the_fork(rig):
+def test_562_empty_slots_have_votes_though_only_the_network_file_still_has_the_fork(rig):
     [only] = rig.beacon_nodes("main")
     only.forks, only.empty = fulu_at(1), {4, 5}
     rig.network(only)
@@ -2431,7 +2430,11 @@ def test_578_two_nodes_may_be_each_others_fallback(rig):
 
 def assert_valid_votes(rig, beacon_node, slots, version):
     rig.assert_all_voted(beacon_node, slots)
-    for vote in (it for slot in slots for it in beacon_node.votes(slot)):
+    assert_valid([it for slot in slots for it in beacon_node.votes(slot)], version)
+
+
+def assert_valid(votes, version):
+    for vote in list(votes):
         assert bls.Verify(public_key(int(vote["attester_index"])), vote_root(vote["data"], version), bytes.fromhex(vote["signature"][2:]))
 
 
@@ -2621,11 +2624,85 @@ def test_675_a_fallback_that_hands_none_of_its_own_votes_over_passes_on_those_of
     assert other.singles
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="blocks decide between two dates only once the first is 16 slots behind")
 @story
-def test_known_issue_676_votes_go_on_beside_a_first_beacon_node_that_missed_a_postponement(rig):
+def test_676_votes_go_on_beside_a_first_beacon_node_that_missed_a_postponement(rig):
     first, spare = rig.beacon_nodes("main", "main")
     first.forks, first.empty, spare.forks = fulu_at(1), set(range(4, 99)), fulu_at(100)
     rig.network(spare)
     rig.node(first, spare)
     rig.assert_all_voted(spare, range(5, 7))
+
+
+@story
+def test_676_they_are_valid_from_the_old_date_on_and_across_the_new(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.forks, first.empty, spare.forks = fulu_at(2), set(range(8, 99)), fulu_at(3)
+    rig.signer(node := rig.node(first, spare, keys="0-3,8-11"), keys="4-7,12-31")
+    assert_valid_votes(rig, spare, range(8, 10), "0x05000009")
+    assert_valid_votes(rig, spare, range(12, 14), "0x06000009")
+    assert usable(node) == [False, True]
+
+
+@story
+def test_676_one_block_under_the_old_date_costs_only_two_slots(rig):
+    first, spare = rig.beacon_nodes("old date", "main")
+    first.forks, first.empty, spare.forks = fulu_at(2), set(range(9, 99)), fulu_at(100)
+    spare.empty = {8}
+    rig.node(first, spare)
+    assert_valid_votes(rig, spare, range(10, 12), "0x05000009")
+
+
+def only_the_file_has_the_fork(rig, empty):
+    """It begins in slot 8."""
+    [only] = rig.beacon_nodes("main")
+    only.forks, only.empty = fulu_at(2), set(empty)
+    rig.network(only, "ab")
+    only.forks = {}
+    return only
+
+
+@story
+def test_562_so_they_have_at_a_remote_signer_and_clients_are_sent_to_another_node(rig):
+    only = only_the_file_has_the_fork(rig, {8, 9})
+    rig.node(only, name="b", keys=None)
+    rig.signer(node := rig.node(only, keys=None))
+    rig.until(8.5)
+    assert node.get("/eth/v1/node/health").status_code == 503
+    for slot in 8, 9, 10:
+        wait_for("the votes", lambda slot=slot: len({it["attester_index"] for it in only.votes(slot)}) == 8)
+    assert_valid(only.votes(8) + only.votes(9) + only.votes(10), "0x05000009")
+
+
+@story
+def test_562_if_the_upgrade_was_missed_a_signer_votes_through_its_node_that_has_it(rig):
+    first, [spare] = only_the_file_has_the_fork(rig, range(8, 99)), rig.beacon_nodes("main")
+    spare.forks = fulu_at(2)
+    rig.signer(rig.node(first, keys=None), rig.node(spare, name="b", keys=None))
+    assert_valid_votes(rig, spare, range(8, 13), "0x06000009")
+
+
+def assert_a_client_with_the_fork_is_served(rig, start):
+    only, [its_own], api = only_the_file_has_the_fork(rig, range(8, 99)), rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    rig.node(only, name="b", keys=None)
+    start(only, ["--signing-api", f"127.0.0.1:{port}"])
+    fork = {"genesis_validators_root": root(), "fork": {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x06000009"}}
+    votes = []
+    for slot in range(8, 13):
+        rig.until(slot + 1 / 3)
+        voter, value = its_own.members(slot)[0], its_own.value(slot)
+        subjects = {"attestation": value, "sync_committee_message": value, "aggregation_slot": {"slot": str(slot + 4)}}
+        replies = [have_signed(api, voter, kind, fork_info=fork, **subjects) for kind in ("ATTESTATION", "SYNC_COMMITTEE_MESSAGE", "AGGREGATION_SLOT")]
+        assert all(replies[1:]), [it.text for it in replies]
+        votes += [{"attester_index": voter, "data": value, "signature": replies[0].text}] * replies[0].ok
+    assert len(votes) >= 3, "a vote has a tenth of a slot, which a busy machine may miss, but not so often"
+    assert_valid(votes, "0x06000009")
+
+
+@story
+def test_562_and_a_client_with_a_good_beacon_node_of_its_own_gets_its_signatures(rig):
+    assert_a_client_with_the_fork_is_served(rig, lambda only, flags: rig.node(only, more=flags))
+
+
+@story
+def test_562_from_a_remote_signer_too(rig):
+    assert_a_client_with_the_fork_is_served(rig, lambda only, flags: rig.signer(rig.node(only, keys=None), flags=flags))

@@ -15,3 +15,5 @@
 **Not chosen.** Turning at the first block that only the spare has: a proposer who missed the upgrade leaves the true chain's slot empty, so that would favour the wrong side.
 
 **Attacked** by a model that did not write the fix, on real processes. At first a node came back only when four slots ahead. A good one that had stalled never was, beside a fork with every third block. Blocks are now counted.
+
+**Since replaced** by the rule of [bug 676](676-missed-postponement.md), which loses two slots.

@@ -12,6 +12,12 @@
 
 **Cost.** If the first node is rolled back to a release without the fork, the spare's schedule is taken only a slot after the fork has begun.
 
-**What is left.** A node that starts after the withdrawal, with the fork in its network file, cannot tell that from a missed upgrade. It casts no vote from the old date until a block comes, and its health is 503 so that clients try another node. `test_known_issue_562_` shows it. Remove the fork from the network file.
+**A node that starts after the withdrawal,** with the fork in its network file, cannot tell that from a missed upgrade. It cast no vote from the old date until a block came.
 
-**Tried, and undone.** For 16 slots the node voted by its beacon node's schedule, while its health stayed 503. That passed the test. But where the upgrade was really missed, its signer then refused all votes and sync messages of a client with a good beacon node of its own, as a model that attacked the fix showed. That case is the likelier. A fix needs a signer that can vote under two forks at once.
+**Tried, and undone.** The node simply voted by its beacon node's schedule. Where the upgrade was really missed, its signer then refused all votes and sync messages of a client with a good beacon node of its own.
+
+**Second fix.** In the fork's first epoch, that beacon node's value is a last resort, which is cast at 0.6 of the slot, after a client's turn. And a signer signs under a client's fork if it has had that fork before. The record compares values and not domains, so a key still votes once.
+Two `test_562_` stories fail without this, and three more guard the missed upgrade.
+
+**Its cost.** After a missed upgrade, a client that asks later than 0.6 of the slot is refused in that epoch, as in [bug 365](365-a-last-resort-as-the-chain-justifies.md). One that ignores `node/health` is given the old head, as its beacon node would give it.
+A whole epoch with no block is taken for a missed upgrade, and votes then wait for a block.

@@ -40,7 +40,7 @@ const LAST_LOOK_DIVISOR: u32 = 32;
 const LAST_ANSWER: f64 = 0.375;
 /// The share of a slot until which it waits for an answer that no beacon node has given since the votes were due.
 const WAIT_UNTIL: f64 = 0.9;
-/// The share of the time from votes to aggregates for which a last resort waits if its source may be old. By then a signer
+/// The share of the time from votes to aggregates for which a last resort waits if its source or fork may be old. By then a signer
 /// has had time to sign a client's own value.
 const AFTER_CLIENTS: f64 = 0.8;
 
@@ -86,6 +86,8 @@ struct State {
     /// The beacon nodes that are being asked.
     open_questions: BTreeSet<usize>,
     knows_forks: bool,
+    /// Whether the chain may have taken a fork that all of them lack.
+    doubts_fork: bool,
     /// The blocks from before its first values, and the slot in which they were read.
     recalled: (Slot, Vec<(Slot, Hash256)>),
 }
@@ -153,7 +155,7 @@ impl BeaconFeed {
         let due =
             if self.is_in_step { self.last_answer_due(state, slot) } else { deadline(&self.spec, slot) };
         let after_clients = before_aggregates(&self.spec, slot, AFTER_CLIENTS);
-        if self.may_have_old_source(state, slot) { due.max(after_clients) } else { due }
+        if state.doubts_fork || self.may_have_old_source(state, slot) { due.max(after_clients) } else { due }
     }
 
     /// Whether there is only a last resort, whose source no usable beacon node has given in this epoch. The chain may have
@@ -199,8 +201,9 @@ impl BeaconFeed {
         self.state.read().knows_forks
     }
 
-    pub(crate) fn hear_of_forks(&self) {
-        self.state.write().knows_forks = true;
+    pub(crate) fn hear_of_forks(&self, is_any_doubted: bool) {
+        let mut state = self.state.write();
+        (state.knows_forks, state.doubts_fork) = (true, is_any_doubted);
     }
 
     pub(crate) fn now(&self) -> Duration {

@@ -32,19 +32,23 @@ impl<S: Scheme> Signer<S> {
         released.ok_or(Refusal::UnknownValidator)
     }
 
-    /// One key's vote for `data`. If the signer has had no value for this slot or the last, its beacon nodes may be down
+    /// One key's vote for `data`, which has this signing root under the client's fork.
+    ///
+    /// If the signer has had no value for this slot or the last, its beacon nodes may be down
     /// and the client's not. What it knows of duties and sources is then out of date, and the client is believed.
     pub(crate) fn sign_vote(
         &mut self,
         key: &PublicKeyBytes,
         data: &AttestationData,
+        root: Hash256,
     ) -> Result<S::Signature, Refusal> {
         let key = self.held(key)?;
         let validator = self.keyring.validator(key).ok_or(Refusal::NoDuty)?;
         let is_unaided = self.spec.feed == FeedKind::Beacon
             && Some(data.slot.saturating_add(1)) >= self.horizon.current()
             && !self.has_cast(data.slot);
-        self.vote_on(if is_unaided { Basis::Client } else { Basis::OwnFeed }, &[validator], data).remove(0)
+        self.vote_on(if is_unaided { Basis::Client } else { Basis::OwnFeed }, &[validator], data, root)
+            .remove(0)
     }
 
     /// The same, but only if the record has that very vote. No horizon has a say in that, so it needs no word on the time.
@@ -52,10 +56,11 @@ impl<S: Scheme> Signer<S> {
         &mut self,
         key: &PublicKeyBytes,
         data: &AttestationData,
+        root: Hash256,
     ) -> Option<Result<S::Signature, Refusal>> {
         let (id, value) = (self.held(key).ok()?, data.as_ssz_bytes());
         let is_held = self.record.votes(data.slot).any(|(held, keys)| held == value && keys.contains(id));
-        is_held.then(|| self.sign_vote(key, data))
+        is_held.then(|| self.sign_vote(key, data, root))
     }
 
     /// Runs `job`, which may sign nothing new unless the feed `has_answered` a question on the time.

@@ -13,16 +13,17 @@ impl<S: Scheme> Signer<S> {
         validators: &[ValidatorIndex],
         data: &AttestationData,
     ) -> Vec<Result<S::Signature, Refusal>> {
-        self.vote_on(Basis::OwnFeed, validators, data)
+        self.vote_on(Basis::OwnFeed, validators, data, self.spec.vote_root(data))
     }
 
+    /// The caller must have made `root` itself, from `data`.
     pub(crate) fn vote_on(
         &mut self,
         basis: Basis,
         validators: &[ValidatorIndex],
         data: &AttestationData,
+        root: Hash256,
     ) -> Vec<Result<S::Signature, Refusal>> {
-        let root = self.spec.vote_root(data);
         let claim = |signer: &mut Self, keys: &KeySet| signer.claim_vote(data, keys, basis);
         self.sign_each(validators, Statement::Vote(data), root, Row::Votes(data.slot), claim)
     }

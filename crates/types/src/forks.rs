@@ -1,5 +1,6 @@
 //! The forks that follow a chain's genesis. Each changes the version that signatures are made under.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use alloy_primitives::FixedBytes;
@@ -34,7 +35,11 @@ pub struct Fork {
 /// [learns](Self::replace) of one, the signer and the verifier must both follow.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<Fork>", into = "Vec<Fork>")]
-pub struct Forks(Arc<RwLock<Vec<Fork>>>);
+pub struct Forks {
+    list: Arc<RwLock<Vec<Fork>>>,
+    /// Those of all lists that it has replaced.
+    earlier: Arc<RwLock<BTreeMap<(Epoch, ForkVersion), Fork>>>,
+}
 
 impl Forks {
     /// The last fork that has begun by `epoch`.
@@ -60,11 +65,19 @@ impl Forks {
     /// Takes the chain's latest schedule, here and in every clone. Forks of one epoch keep their order.
     pub fn replace(&self, mut forks: Vec<Fork>) {
         forks.sort_by_key(|fork| fork.epoch);
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = forks;
+        let mut earlier = self.earlier.write().unwrap_or_else(PoisonError::into_inner);
+        let before =
+            std::mem::replace(&mut *self.list.write().unwrap_or_else(PoisonError::into_inner), forks);
+        earlier.extend(before.into_iter().map(|fork| ((fork.epoch, fork.version), fork)));
+    }
+
+    /// The fork of this date and version, if an earlier schedule had it.
+    pub fn earlier(&self, epoch: Epoch, version: ForkVersion) -> Option<Fork> {
+        self.earlier.read().unwrap_or_else(PoisonError::into_inner).get(&(epoch, version)).cloned()
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Vec<Fork>> {
-        self.0.read().unwrap_or_else(PoisonError::into_inner)
+        self.list.read().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

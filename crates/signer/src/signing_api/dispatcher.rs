@@ -13,7 +13,7 @@ use bls::Signature;
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
-use types::{AttestationData, PublicKeyBytes, Slot, Spec};
+use types::{AttestationData, Hash256, PublicKeyBytes, Slot, Spec};
 
 use super::request::{Kind, Request, Subject};
 use crate::service::{Busy, Mailbox};
@@ -87,14 +87,13 @@ impl Dispatcher {
             Kind::AggregateAndProofV2 => &self.aggregates,
             _ => &self.others,
         };
-        let arrived = Instant::now();
+        let (arrived, root) = (Instant::now(), request.signing_root);
         if let Subject::Vote(data) = &request.subject
-            && let Some(answer) = self.repeat(key, data.clone()).await?
+            && let Some(answer) = self.repeat(key, data.clone(), root).await?
         {
             return Ok(self.after_own_votes(data.slot, answer).await);
         }
         let _place = lane.acquire().await;
-        let root = request.signing_root;
         match request.subject {
             Subject::Unslashable => self.signer.ask(move |signer| signer.sign_unslashable(&key, root)).await,
             Subject::PayloadVote(slot) => {
@@ -127,12 +126,12 @@ impl Dispatcher {
                 let slot = data.slot;
                 let value = data.clone();
                 let anew = self.in_turn(slot, arrived, move |signer, may_wait| {
-                    (!(may_wait && signer.is_yet_to_vote(slot))).then(|| signer.sign_vote(&key, &data))
+                    (!(may_wait && signer.is_yet_to_vote(slot))).then(|| signer.sign_vote(&key, &data, root))
                 });
                 // The signer may cast this very vote while the request waits for a node.
                 let once_cast = async {
                     loop {
-                        match self.repeat(key, value.clone()).await.transpose() {
+                        match self.repeat(key, value.clone(), root).await.transpose() {
                             Some(answer) => return answer,
                             None => sleep(10 * LOOK_EVERY).await,
                         }
@@ -155,12 +154,17 @@ impl Dispatcher {
     }
 
     /// A vote that the record has does not wait for nodes to tell the time, since they may hang.
-    async fn repeat(&self, key: PublicKeyBytes, data: AttestationData) -> Result<Option<Answer>, Busy> {
+    async fn repeat(
+        &self,
+        key: PublicKeyBytes,
+        data: AttestationData,
+        root: Hash256,
+    ) -> Result<Option<Answer>, Busy> {
         if self.ask_time.is_none() {
             return Ok(None);
         }
         let _place = self.repeats.acquire().await;
-        self.signer.ask(move |signer| signer.repeat_vote(&key, &data)).await
+        self.signer.ask(move |signer| signer.repeat_vote(&key, &data, root)).await
     }
 
     /// Repeats `attempt` until it answers, which it must once it is told that it may not wait.

@@ -94,13 +94,12 @@ impl Request {
 
     fn of(kind: Kind, spec: &Spec, body: &Part<'_>) -> Result<Self, String> {
         let in_epoch = |root, domain, epoch| {
-            check_fork(spec, body, epoch).map(|()| spec.signing_root(root, domain, epoch))
+            clients_spec(spec, body, epoch, false).map(|spec| spec.signing_root(root, domain, epoch))
         };
         let in_slot_of =
             |part: &Part<'_>, root, domain| in_epoch(root, domain, spec.epoch_of(Slot(part.number("slot")?)));
         let as_proposer = |root, domain, epoch| {
-            let spec = for_proposer(spec, body, epoch)?;
-            check_fork(&spec, body, epoch).map(|()| spec.signing_root(root, domain, epoch))
+            clients_spec(spec, body, epoch, true).map(|spec| spec.signing_root(root, domain, epoch))
         };
         let mut subject = Subject::Unslashable;
         let signing_root = match kind {
@@ -128,8 +127,8 @@ impl Request {
                 let outer = body.at("aggregate_and_proof");
                 let part = if outer.at("aggregate").is_given() { outer } else { outer.at("data") };
                 let message: AggregateAndProof = part.read()?;
-                check_fork(spec, body, spec.epoch_of(message.aggregate.data.slot))?;
-                let root = message.signing_root(spec);
+                let epoch = spec.epoch_of(message.aggregate.data.slot);
+                let root = message.signing_root(&clients_spec(spec, body, epoch, false)?);
                 subject = Subject::Aggregate(Arc::new(message.aggregate));
                 root
             }
@@ -204,32 +203,31 @@ fn check_chain(spec: &Spec, body: &Part<'_>) -> Result<(), String> {
     Err(format!("`{}` is not {ours}; give client and signer the settings of one chain", theirs.path))
 }
 
-/// With the client's fork, if that is unknown to us and follows ours in this very epoch. Our first beacon node may have missed
-/// the upgrade, and only a block on the fork can show that. The record allows one block in a slot, under whichever fork.
-fn for_proposer(spec: &Spec, body: &Part<'_>, epoch: Epoch) -> Result<Spec, String> {
-    check_chain(spec, body)?;
-    let (theirs, mut forks) = (body.at("fork_info").at("fork"), spec.forks.to_vec());
-    if spec.feed == FeedKind::Beacon
-        && let Some(last) = forks.last().filter(|last| last.epoch < epoch)
-        && theirs.number("epoch")? == epoch
-        && theirs.at("previous_version").read::<ForkVersion>()? == last.version
-    {
-        let version = theirs.at("current_version").read()?;
-        if forks.iter().all(|it| it.version != version) {
-            forks.push(Fork { epoch, version, ..last.clone() });
-        }
-    }
-    Ok(Spec { forks: forks.into(), ..spec.clone() })
-}
-
-/// A signature under another fork than the client's would be of no use to it.
-fn check_fork(spec: &Spec, body: &Part<'_>, epoch: Epoch) -> Result<(), String> {
+/// The constants under which a client's message of `epoch` is signed. Under another fork than the client's it would be of no use.
+///
+/// The client may have one fork more than we do, since our beacon nodes may have missed the upgrade. That is one which we have
+/// had before, or for a proposer any that begins in this very epoch: only a block on it can show that the chain has it.
+/// The record allows one block in a slot and one vote in an epoch, under whichever fork.
+fn clients_spec(spec: &Spec, body: &Part<'_>, epoch: Epoch, is_proposer: bool) -> Result<Spec, String> {
     check_chain(spec, body)?;
     let fork = body.at("fork_info").at("fork");
-    let name = if epoch < fork.number("epoch")? { "previous_version" } else { "current_version" };
+    let begins = fork.number("epoch")?;
+    let name = if epoch < begins { "previous_version" } else { "current_version" };
     let (theirs, ours) = (fork.at(name).read::<ForkVersion>()?, spec.version_at(epoch));
     if theirs == ours {
-        return Ok(());
+        return Ok(spec.clone());
+    }
+    let mut forks = spec.forks.to_vec();
+    let new = |last: &Fork| Fork { epoch, version: theirs, ..last.clone() };
+    if spec.feed == FeedKind::Beacon
+        && let Some(last) = forks.last().filter(|last| last.epoch < begins)
+        && fork.at("previous_version").read::<ForkVersion>()? == last.version
+        && forks.iter().all(|it| it.version != theirs)
+        && let Some(next) =
+            spec.forks.earlier(begins, theirs).or((is_proposer && begins == epoch).then(|| new(last)))
+    {
+        forks.push(next);
+        return Ok(Spec { forks: forks.into(), ..spec.clone() });
     }
     Err(format!(
         "`fork_info` has version {theirs} in epoch {epoch}, and the signer has {ours}; \

@@ -212,12 +212,12 @@ fn whichever_of_client_and_signer_votes_first_the_other_repeats_it_or_is_refused
     assert!(signer.is_yet_to_vote(Slot(5)));
     let ballots = rig.cast(&mut signer, Slot(5), &[]);
     assert!(!signer.is_yet_to_vote(Slot(5)));
-    assert_eq!(signer.sign_vote(&key(7), &rig.value(Slot(5), 0)).as_ref(), Ok(ballots[2].signature()));
-    assert_eq!(signer.sign_vote(&key(1), &rig.value(Slot(5), 1)), Err(Refusal::DoubleVote));
+    assert_eq!(signer.clients_vote(&key(7), &rig.value(Slot(5), 0)).as_ref(), Ok(ballots[2].signature()));
+    assert_eq!(signer.clients_vote(&key(1), &rig.value(Slot(5), 1)), Err(Refusal::DoubleVote));
 
     signer.preseal(Slot(6)).unwrap();
     rig.enter(&mut signer, Slot(6));
-    signer.sign_vote(&key(5), &rig.value(Slot(6), 1)).unwrap();
+    signer.clients_vote(&key(5), &rig.value(Slot(6), 1)).unwrap();
     assert_eq!(shape(&rig.cast(&mut signer, Slot(6), &[])), [vec![0, 1, 2, 3], vec![4, 6], vec![7]]);
 }
 
@@ -233,19 +233,19 @@ fn beside_a_beacon_chain_a_clients_vote_is_signed_while_the_signer_has_no_value_
     };
     let rig = Rig::on(FeedKind::Beacon, 4);
     let (mut signer, mut data) = (in_an_outage(&rig), rig.value(Slot(17), 0));
-    signer.sign_vote(&key(0), &data).unwrap();
-    signer.sign_vote(&key(1), &rig.value(Slot(16), 0)).unwrap();
-    assert_eq!(signer.sign_vote(&key(1), &data), Err(Refusal::DoubleVote));
-    assert_eq!(signer.sign_vote(&key(2), &rig.value(Slot(18), 0)), Err(Refusal::NotYet));
-    assert!(signer.sign_vote(&key(2), &rig.value(Slot(15), 0)).is_err(), "no client is that late");
+    signer.clients_vote(&key(0), &data).unwrap();
+    signer.clients_vote(&key(1), &rig.value(Slot(16), 0)).unwrap();
+    assert_eq!(signer.clients_vote(&key(1), &data), Err(Refusal::DoubleVote));
+    assert_eq!(signer.clients_vote(&key(2), &rig.value(Slot(18), 0)), Err(Refusal::NotYet));
+    assert!(signer.clients_vote(&key(2), &rig.value(Slot(15), 0)).is_err(), "no client is that late");
     data.source.epoch = data.target.epoch;
-    assert!(matches!(signer.sign_vote(&key(2), &data), Err(Refusal::BadValue(_))));
+    assert!(matches!(signer.clients_vote(&key(2), &data), Err(Refusal::BadValue(_))));
     assert!(rig.refused(&mut signer, Slot(17), &ALL[3..4]).is_empty());
-    assert_eq!(signer.sign_vote(&key(2), &rig.value(Slot(17), 0)), Err(Refusal::NoDuty), "it knows again");
+    assert_eq!(signer.clients_vote(&key(2), &rig.value(Slot(17), 0)), Err(Refusal::NoDuty), "it knows again");
 
     for feed in [FeedKind::Development, FeedKind::External] {
         let rig = Rig::on(feed, 4);
-        assert!(in_an_outage(&rig).sign_vote(&key(0), &rig.value(Slot(17), 0)).is_err(), "{feed:?}");
+        assert!(in_an_outage(&rig).clients_vote(&key(0), &rig.value(Slot(17), 0)).is_err(), "{feed:?}");
     }
 }
 
@@ -265,7 +265,7 @@ fn no_vote_on_a_clients_word_conflicts_with_one_of_an_earlier_life() {
             signer.follow(Progress { slot, unsure_by: 0, source: None });
             match random.random_range(..12u32) {
                 0..9 => {
-                    if signer.sign_vote(&key(random.random_range(..3)), &data).is_ok() {
+                    if signer.clients_vote(&key(random.random_range(..3)), &data).is_ok() {
                         signed += 1;
                         lives::tempt_a_next_life(&rig, &disks[random.random_range(..disks.len())]);
                     }
@@ -291,5 +291,12 @@ fn no_vote_on_a_clients_word_conflicts_with_one_of_an_earlier_life() {
             disks.drain(..disks.len().saturating_sub(12));
         }
         assert!(signed >= 10, "seed {seed}: it is safe only by silence");
+    }
+}
+
+impl Signer {
+    /// Under the signer's own fork.
+    fn clients_vote(&mut self, key: &PublicKeyBytes, data: &AttestationData) -> Result<Signature, Refusal> {
+        self.sign_vote(key, data, self.spec.vote_root(data))
     }
 }
