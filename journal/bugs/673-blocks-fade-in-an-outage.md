@@ -12,4 +12,6 @@
 
 **Cost.** Up to 32 questions in 100 s during an outage. A slot can open early by the real drift, but only if our clock, the peers and that other clock are all ahead by as much.
 
+**Second fix.** Beside the optimistic beacon node, blocks still waited 0.29 s from the twentieth minute on (measured). One answer that counts as usable, whose `Date` is cut to the second, made the allowance so far part of the bound that is carried forward. It is now first given back, as far as that same beacon node's other answers prove. `one_good_answer_in_a_long_outage_...` fails without this.
+
 **What is left.** A node that hears no clock at all still falls behind, as it must: it cannot tell that its own has not drifted.

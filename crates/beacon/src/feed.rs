@@ -260,7 +260,8 @@ impl BeaconFeed {
     pub(crate) fn bound_time(&self, rank: usize, range: Range<Duration>, asked_at: Monotonic) {
         self.bound_latest(rank, range.clone(), asked_at);
         let reading = self.reading(range, asked_at);
-        self.state.write().bounds.note(rank, reading, 2 * self.spec.slot_duration());
+        let State { bounds, any_bounds, .. } = &mut *self.state.write();
+        bounds.note(rank, bounds.without_allowance(rank, reading, any_bounds), 2 * self.spec.slot_duration());
     }
 
     /// The same from a beacon node that may be unusable. It can bar a slot, and otherwise only [confirm](Self::confirm_time).

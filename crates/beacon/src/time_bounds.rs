@@ -40,6 +40,15 @@ impl TimeBounds {
         self.readings.insert(rank, reading);
     }
 
+    /// Gives a new reading back the allowance since the last, as far as that same node's answers in `all` prove it. Else it
+    /// would become part of what is carried forward, and no clock could give it back later.
+    pub(crate) fn without_allowance(&self, rank: usize, mut reading: Reading, all: &Self) -> Reading {
+        let furthest = self.readings.get(&rank).map(|last| last.start_without_drift(reading.at));
+        let proven = all.of(rank, reading.at).map(|range| range.start).min(furthest);
+        reading.range.start = proven.filter(|it| reading.range.contains(it)).unwrap_or(reading.range.start);
+        reading
+    }
+
     pub(crate) fn of(&self, rank: usize, monotonic: Monotonic) -> Option<Range<Duration>> {
         Some(self.readings.get(&rank)?.range_at(monotonic))
     }

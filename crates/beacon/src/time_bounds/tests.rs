@@ -432,3 +432,14 @@ fn blocks_go_on_in_a_long_outage_while_another_clock_shows_that_ours_has_not_dri
     let old_word = |world: &World, feed: &BeaconFeed| feed.confirm_time(MS(world.now()), MS(1199 * 12_000));
     assert_eq!(signs_after_an_outage(old_word), [false; 2]);
 }
+
+/// Its `Date` is cut to the second, so by itself that answer shows less than was known.
+#[test]
+fn one_good_answer_in_a_long_outage_does_not_make_the_allowance_for_drift_last() {
+    let comes_and_goes = |world: &World, feed: &BeaconFeed| {
+        feed.bound_latest(0, world.range(RIGHT, world.now()), Monotonic(MS(world.now())));
+        world.go_to(1199 * 12_000 + 850);
+        world.answer(feed, 0, RIGHT, 0, 0);
+    };
+    assert_eq!(signs_after_an_outage(comes_and_goes), [true, false]);
+}
