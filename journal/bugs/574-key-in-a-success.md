@@ -10,4 +10,8 @@
 
 **Test.** `test_574_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** A secret that looks like a name or a number still passes where it is a whole JSON string. So does one beyond a reply's first 32 MB, in an event's data, or in a comment that arrives in two pieces.
+**Second fix.** A secret that looked like a name, a number or hex still passed as a whole string. So did any beyond a reply's first 32 MB, in an event's data, or in a comment that came in two pieces. Now only the Beacon API's own members count as data, and streams are cut only where a line or string ends. The second `test_574_` fails without this.
+
+**Cost.** A reply that has a word of the address is parsed once more.
+
+**What cannot be mended.** Within `data`, the password `1234` is the same bytes as validator 1234. Blanking it would spoil that validator's duties, and would tell the client the password.

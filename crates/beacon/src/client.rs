@@ -460,23 +460,31 @@ impl BeaconNode {
             && status.is_success()
             && kind.as_ref().is_none_or(|it| it.starts_with(b"text/event-stream"))
         {
-            let secrets = self.secrets.clone();
-            let chunks = response.bytes_stream().map_ok(move |chunk| blank_comments(chunk, &secrets));
-            return Ok(Reply { status, headers, body: chunks.map_err(unnamed).boxed() });
+            let body = self.secrets.blank_events(response.bytes_stream().map_err(unnamed).boxed());
+            return Ok(Reply { status, headers, body });
         }
         let mut start = in_time(read_beyond(&mut response, READ_AHEAD_BYTES)).await?;
+        let is_text =
+            !status.is_success() || kind.is_none_or(|it| !it.starts_with(b"application/octet-stream"));
+        let is_whole = start.len() <= READ_AHEAD_BYTES;
         if !status.is_success() {
             start = self.secrets.blank(&String::from_utf8_lossy(&start)).into();
-        } else if kind.is_none_or(|it| !it.starts_with(b"application/octet-stream"))
+        } else if is_text
+            && is_whole
             && let Some(text) = str::from_utf8(&start).ok().filter(|it| self.secrets.are_in(it))
         {
-            start = self.secrets.blank_beside_data(text).into();
+            start = self.secrets.blank_success(text).into();
         }
         let rest = futures::stream::try_unfold(response, |mut response| async {
             let chunk = in_time(async { response.chunk().await.map_err(unnamed) }).await?;
             Ok(chunk.map(|chunk| (chunk, response)))
         });
-        Ok(Reply { status, headers, body: futures::stream::iter([Ok(start.into())]).chain(rest).boxed() })
+        let body = futures::stream::iter([Ok(start.into())]).chain(rest).boxed();
+        Ok(Reply {
+            status,
+            headers,
+            body: if is_text && !is_whole { self.secrets.blank_long(body) } else { body },
+        })
     }
 
     fn at(&self, path: &str) -> Url {
@@ -532,15 +540,6 @@ impl BeaconNode {
         ensure!(status.is_success(), Refused::read(status, &body, &self.secrets));
         Ok(body)
     }
-}
-
-/// A stream's comments are free text.
-fn blank_comments(chunk: Bytes, secrets: &Secrets) -> Bytes {
-    let Some(text) = str::from_utf8(&chunk).ok().filter(|it| secrets.are_in(it)) else { return chunk };
-    // A chunk may also begin within an event's data.
-    let blank =
-        |line: &str| if line.starts_with(':') { secrets.blank_beside_data(line) } else { line.into() };
-    String::from_iter(text.split_inclusive('\n').map(blank)).into()
 }
 
 /// The body, or its start if it is longer than `limit`.

@@ -1,12 +1,22 @@
 //! Keeps the secrets in a beacon node's address out of what is shown of its replies. Many errors repeat the request.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anyhow::Result;
+use bytes::{Bytes, BytesMut};
+use futures::stream::{BoxStream, try_unfold};
+use futures::{StreamExt, TryStreamExt};
 use reqwest::Url;
+use serde_json::value::RawValue;
 
 /// A shorter word is no secret, and would be found all over a text.
 const SHORTEST: usize = 4;
+/// Of a line or string that has not ended yet. A blob's takes 256 kB.
+const MAX_HELD_BYTES: usize = 4 << 20;
+
+type Body = BoxStream<'static, Result<Bytes>>;
 
 /// All of an address but its origin and the names in its query, the longest first.
 #[derive(Clone, Default)]
@@ -42,9 +52,66 @@ impl Secrets {
         self.0.iter().fold(text.to_owned(), |text, secret| text.replace(secret, "***"))
     }
 
-    /// The same for a success, whose names and values must reach the client whole, though the address may have `mainnet` in
+    /// The same for a whole success. In a member that the Beacon API does not have, even a name or a number is no data.
+    pub(crate) fn blank_success(&self, text: &str) -> String {
+        let Ok(members) = serde_json::from_str::<BTreeMap<String, &RawValue>>(text) else {
+            return if text.trim_start().starts_with('[') {
+                self.blank_beside_data(text)
+            } else {
+                self.blank(text)
+            };
+        };
+        let member = |(name, value): (String, &RawValue)| {
+            let secrets = self.0.iter().filter(|_| !is_standard(&name));
+            let blank = |text: String, secret| text.replace(&format!("\"{secret}\""), "\"***\"");
+            format!("{}:{}", serde_json::json!(name), secrets.fold(value.get().to_owned(), blank))
+        };
+        self.blank_beside_data(&format!("{{{}}}", Vec::from_iter(members.into_iter().map(member)).join(",")))
+    }
+
+    /// The same for one that is too long to be held.
+    pub(crate) fn blank_long(&self, body: Body) -> Body {
+        self.blank_pieces(body, b'"', Self::blank_beside_data)
+    }
+
+    /// The same for a stream of events, whose comments are free text.
+    pub(crate) fn blank_events(&self, body: Body) -> Body {
+        self.blank_pieces(body, b'\n', |secrets, lines| {
+            let blank = |line: &str| match line.split_once(':') {
+                Some(("data", data)) => format!("data:{}", secrets.blank_beside_data(data)),
+                Some(("event" | "retry", _)) => line.to_owned(),
+                _ => secrets.blank(line),
+            };
+            lines.split_inclusive('\n').map(blank).collect()
+        })
+    }
+
+    /// Cuts `body` only after an `end`, so that `blank` sees each secret whole.
+    fn blank_pieces(&self, body: Body, end: u8, blank: fn(&Self, &str) -> String) -> Body {
+        if self.0.is_empty() {
+            return body;
+        }
+        let pieces = try_unfold((body.fuse(), BytesMut::new()), move |(mut body, mut held)| async move {
+            while let Some(chunk) = body.try_next().await? {
+                held.extend_from_slice(&chunk);
+                let unended = chunk.iter().rev().position(|it| *it == end);
+                if let Some(unended) = unended.or((held.len() > MAX_HELD_BYTES).then_some(0)) {
+                    return Ok(Some((held.split_to(held.len() - unended).freeze(), (body, held))));
+                }
+            }
+            anyhow::Ok((!held.is_empty()).then(|| (held.split().freeze(), (body, held))))
+        });
+        let secrets = self.clone();
+        let blanked = move |piece: Bytes| match str::from_utf8(&piece) {
+            Ok(text) if secrets.are_in(text) => blank(&secrets, text).into(),
+            _ => piece,
+        };
+        pieces.map_ok(blanked).boxed()
+    }
+
+    /// The same for JSON whose names and values must reach the client whole, though the address may have `mainnet` in
     /// its path or `1234` as its password. Only what no chain's data could be is blanked.
-    pub(crate) fn blank_beside_data(&self, text: &str) -> String {
+    fn blank_beside_data(&self, text: &str) -> String {
         let blank = |piece: &str| match piece {
             _ if piece.starts_with("0x") && is_word(piece) || is_between_strings(piece) => piece.to_owned(),
             _ if is_word(piece) && self.0.iter().all(|it| is_name(it) || !piece.contains(it)) => {
@@ -60,6 +127,13 @@ impl Secrets {
         let text = format!("{error:#}");
         if self.are_in(&text) { anyhow::anyhow!(self.blank(&text)) } else { error }
     }
+}
+
+/// Whether a reply of the Beacon API may have a member of this name.
+fn is_standard(name: &str) -> bool {
+    ["data", "version", "finalized", "dependent_root"].contains(&name)
+        || name.starts_with("execution_")
+        || name.starts_with("consensus_")
 }
 
 /// Every string in the Beacon API's data is one.
