@@ -4,7 +4,6 @@ Each story has a chain of its own, from faulty_beacon_nodes.py. They mostly wait
 Votes are judged from slot 4 on, since a signer that starts after genesis sits out that epoch.
 """
 
-import os
 import select
 import shutil
 import signal
@@ -26,8 +25,6 @@ from network import SEALCAST, Node, doctor, events, free_ports, sealcast, wait_f
 from oracle import from_json, public_key, secret_key, spec
 
 AT_ONCE, STORIES = 12, {}
-# Each vote waits for a sync, which other programs' writing can hold up past its deadline. No story here is about the disk.
-IN_MEMORY = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
 REGISTRATIONS = "/eth/v1/validator/register_validator"
 COMMITTEES = "/eth/v1/beacon/states/head/committees"
@@ -45,7 +42,7 @@ def story(tell):
 @pytest.fixture(scope="module")
 def outcomes(request):
     def tell(name):
-        with TemporaryDirectory(dir=IN_MEMORY) as folder, Rig(Path(folder), ports) as rig:
+        with TemporaryDirectory() as folder, Rig(Path(folder), ports) as rig:
             try:
                 STORIES[name](rig)
             except Exception as error:
@@ -2706,3 +2703,46 @@ def test_562_and_a_client_with_a_good_beacon_node_of_its_own_gets_its_signatures
 @story
 def test_562_from_a_remote_signer_too(rig):
     assert_a_client_with_the_fork_is_served(rig, lambda only, flags: rig.signer(rig.node(only, keys=None), flags=flags))
+
+
+def assert_a_stop_offers_old_votes(rig, status):
+    """Slot 4's are refused until the signal comes, over three slots later."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path == SINGLES and refuse(status)
+    rig.node(only, keys="0-7")
+    rig.until(7.5)
+    only.fault = lambda *_: None
+    rig.started["a"].terminate()
+    assert rig.started["a"].wait(30) == 0 and len({it["attester_index"] for it in only.votes(4)}) == 8
+
+
+@story
+def test_750_a_stop_offers_the_votes_that_a_beacon_node_has_missed_for_over_two_slots(rig):
+    assert_a_stop_offers_old_votes(rig, 503)
+
+
+@story
+def test_750_and_those_that_it_has_refused(rig):
+    assert_a_stop_offers_old_votes(rig, 400)
+
+
+@story
+def test_574_nor_with_a_key_that_looks_like_data_or_comes_late_or_in_pieces(rig):
+    [only], keys = rig.beacon_nodes("main"), {"name": "hunter", "number": "8675309", "hex": "0xc0ffee", "token": "s3cr3t"}
+    only.url += "/?" + "&".join(map("=".join, keys.items()))
+    data = {"slot": "8675309", "root": "0xc0ffee"}
+    replies = {"1": {"data": data, "query": keys}, "2": {"data": ["0" * 1000] * 34_000, "query": "token=s3cr3t"}}
+    only.fault = lambda path, *_: replies.get(path.removeprefix("/eth/v2/beacon/blocks/"))
+    node, answer = rig.node(only, keys=None), only.answer
+    assert wait_for("the relay", lambda: node.get("/eth/v2/beacon/blocks/1")).json() == {"data": data, "query": dict.fromkeys(keys, "***")}
+    assert wait_for("the relay", lambda: node.get("/eth/v2/beacon/blocks/2")).content.endswith(b'"token=***"}')
+
+    def in_pieces(request):
+        request.reply(200, {"Content-Type": tap.EVENT_STREAM})
+        for byte in f": hunter\n\nevent: block\ndata: {json.dumps(data | {'for': 's3cr3t'})}\n\n".encode():
+            request.wfile.write(bytes([byte]))
+            time.sleep(0.002)
+
+    only.answer = lambda it: in_pieces(it) if "=block" in it.path else answer(it)
+    text = wait_for("the relay", lambda: node.get(f"{EVENTS}?topics=block")).text
+    assert text == f": ***\n\nevent: block\ndata: {json.dumps(data | {'for': '***'})}\n\n"

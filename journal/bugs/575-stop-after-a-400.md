@@ -10,4 +10,4 @@
 
 **Test.** `test_575_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** An invalid vote is posted five more times, and a stop within two slots of it takes up to its five seconds. Older votes are not waited for; a Sealcast signer sends those again after the restart.
+**Cost.** An invalid vote is posted five more times, and a stop within two slots of it takes up to its five seconds. Older votes are [bug 750](750-stop-drops-the-backlog.md).

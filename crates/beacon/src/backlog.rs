@@ -111,6 +111,12 @@ impl Backlog {
         });
     }
 
+    /// The votes and aggregates that are left to it, and that no node has taken, the newest first.
+    pub(crate) fn untaken_votes(&self) -> Vec<Post> {
+        let left = self.entries.values().rev().filter(|entry| entry.state != State::Offered);
+        left.map(|entry| &entry.post).filter(|it| it.has_votes() && !*it.is_taken.borrow()).cloned().collect()
+    }
+
     /// The node is out of use, and may come back without what it was told.
     pub(crate) fn note_outage(&mut self) {
         let is_lost =

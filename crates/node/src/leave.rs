@@ -29,12 +29,13 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
     tokio::join!(to_peers(node, longest_wait), to_beacon_nodes(node, longest_wait));
 }
 
-/// Waits for the votes and aggregates that no beacon node has taken yet, and that are being tried again.
+/// Waits for the votes and aggregates that no beacon node has taken yet.
 async fn to_beacon_nodes(node: &Handle, longest_wait: Duration) {
     let Some(chain) = node.beacon_chain() else { return };
     let handed_over = async {
         // The signer's last votes may be with a task that has not begun.
         sleep(LOOK_EVERY).await;
+        chain.pool.offer_backlogs().await;
         while chain.pool.is_handing_over() {
             sleep(LOOK_EVERY).await;
         }

@@ -4,6 +4,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use chain::ranking::Standing::{Slow, Unusable, Usable};
 use chain::ranking::is_asked;
+use futures::StreamExt;
 use reqwest::StatusCode;
 use reqwest::header::{CONTENT_TYPE, HeaderMap, HeaderName, HeaderValue};
 use serde::Serialize;
@@ -18,6 +19,8 @@ use crate::sending::{NotTaken, OnEnd, Recipient, Sending};
 const REST_DIVISOR: u32 = 8;
 /// The part of a slot in which all nodes must have taken a list in SSZ.
 const SSZ_DIVISOR: u32 = 8;
+/// A signer's votes and aggregates of an epoch. Clients may have made thousands of posts.
+const LAST_OFFERS_AT_ONCE: usize = 64;
 
 impl Pool {
     /// Gives singles to the chain's own gossip.
@@ -32,6 +35,26 @@ impl Pool {
     /// Whether votes or aggregates are on their way that no node has taken, within their first two slots.
     pub fn is_handing_over(&self) -> bool {
         self.handing_over.lock().iter().any(Sending::is_being_offered)
+    }
+
+    /// For a stop, which ends the backlogs: offers the votes and aggregates that only they have, until each is taken or
+    /// refused, or has failed for a slot.
+    pub async fn offer_backlogs(&self) {
+        let mut posts = Vec::<Post>::new();
+        for post in self.backlogs.iter().flat_map(|backlog| backlog.lock().untaken_votes()) {
+            if !posts.iter().any(|it| it.is_taken.same_channel(&post.is_taken)) {
+                posts.push(post);
+            }
+        }
+        let offer = |post: Post| async move {
+            let ranks = post.via.clone().during_call(|| Vec::from_iter(self.onward()));
+            let recipients = ranks.into_iter().map(|rank| (self.recipient(rank), Box::new(drop) as OnEnd));
+            let sending = Sending::start(recipients.collect(), &post, self.slot);
+            if sending.clone().answer().await.is_err_and(|it| !it.is_verdict()) {
+                _ = sending.outcome().await;
+            }
+        };
+        futures::stream::iter(posts).for_each_concurrent(LAST_OFFERS_AT_ONCE, offer).await;
     }
 
     /// Gives a slot's aggregates to the chain, as [`Self::broadcast`] does.
