@@ -23,8 +23,8 @@ SINGLES = "/eth/v2/beacon/pool/attestations"
 class QuietChain(Chain):
     """One beacon node, and no faults."""
 
-    def __init__(self, programs):
-        self.programs, self.genesis, self.committees, self.proposers = programs, int(time.time()) + 40, {}, {}
+    def __init__(self, programs, seconds_to_start=40):
+        self.programs, self.genesis, self.committees, self.proposers = programs, int(time.time()) + seconds_to_start, {}, {}
         api, p2p = free_ports(2)
         self.nodes, self.taps = [Node(api)], [programs.tap("beacon", api, self.genesis, SLOT_SECONDS)]
         self.params = ["--params.SLOT_DURATION_MS", SLOT_SECONDS * 1000, "--params.SECONDS_PER_SLOT", SLOT_SECONDS]
