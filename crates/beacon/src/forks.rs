@@ -4,7 +4,8 @@
 //! withdraws one. But a node that has never listed an expected fork may only have missed an upgrade, so that fork stays.
 //!
 //! The expected schedule holds unless blocks speak against it. Two schedules *part* in the first slot that they give different
-//! forks, and from there a rival holds while it has lately got half as many blocks again. One block is enough against none.
+//! forks, and from there each slot with a block counts for one of them: for the expected one if that has a block, and else for
+//! its rival. The rival holds while most of the recent slots that count are its own.
 //!
 //! A fork that no synced node has can show no blocks. Its first epoch is *in doubt* until a rival has one. The rival's schedule
 //! holds meanwhile, since votes under it beat none, and a client that has a better beacon node goes first.
@@ -16,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tracing::{info, warn};
 use types::{Fork, ForkVersion, KNOWN_FORKS, Slot, Spec};
 
-/// The slots whose blocks count. In so many, a side with a third of the proposers wins one time in 1,500.
-const LATELY: u64 = 32;
+/// The slots whose blocks count. So a side whose blocks have ended loses within 16.
+const LATELY: u64 = 30;
 
 /// What a beacon node that is synced says.
 pub(crate) struct Schedule {
@@ -50,8 +51,8 @@ impl Word {
         let counts = |slot: &&Slot| **slot >= start && is_recent(**slot, now) && !(is_open && **slot == now);
         // It may have got blocks while it was away, but none after its head.
         let is_fair = |slot: &&Slot| other.watched.contains(slot) || **slot > other.schedule.head_slot;
-        let own = self.blocks.iter().filter(counts).filter(is_fair).count();
-        own > 0 && 2 * own >= 3 * other.blocks.iter().filter(counts).count()
+        let own = self.blocks.difference(&other.blocks).filter(counts).filter(is_fair).count();
+        own > other.blocks.iter().filter(counts).count()
     }
 
     fn lists(&self, fork: &Fork) -> bool {

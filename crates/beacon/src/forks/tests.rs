@@ -141,13 +141,13 @@ fn blocks_decide_from_the_slot_in_which_any_two_schedules_part() {
 
 #[test]
 fn a_first_node_whose_chain_goes_on_is_not_left_for_an_empty_slot_or_an_outage() {
-    assert_holders("bbbbsbbb", "ffffffff");
-    assert_holders("bbBBBBBBbb", "fffsssssff");
+    assert_holders("bsbbssbb", "ffffffff");
+    assert_holders("bbBBBBBBbb", "ffffssssff");
 }
 
 #[test]
 fn one_whose_chain_has_ended_is_left_within_16_slots() {
-    assert_holders(&["b".repeat(40), "s".repeat(12)].concat(), &["f".repeat(50), "s".repeat(2)].concat());
+    assert_holders(&["b".repeat(40), "s".repeat(16)].concat(), &["f".repeat(55), "s".into()].concat());
 }
 
 #[test]
