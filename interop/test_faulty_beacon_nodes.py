@@ -4,6 +4,7 @@ Each story has a chain of its own, from faulty_beacon_nodes.py. They mostly wait
 Votes are judged from slot 4 on, since a signer that starts after genesis sits out that epoch.
 """
 
+import json
 import select
 import shutil
 import signal
@@ -2746,3 +2747,13 @@ def test_574_nor_with_a_key_that_looks_like_data_or_comes_late_or_in_pieces(rig)
     only.answer = lambda it: in_pieces(it) if "=block" in it.path else answer(it)
     text = wait_for("the relay", lambda: node.get(f"{EVENTS}?topics=block")).text
     assert text == f": ***\n\nevent: block\ndata: {json.dumps(data | {'for': '***'})}\n\n"
+
+
+@story
+def test_751_a_client_can_look_for_its_validators_in_the_heads_state(rig):
+    [only], state = rig.beacon_nodes("main"), {"data": {"validators": [{"pubkey": it} for it in KEYS]}}
+    only.fault = lambda path, *_: "/debug/" in path and state
+    node = rig.node(only, keys=None)
+    wait_for("the beacon node", lambda: all(usable(node)))
+    assert node.get("/eth/v2/debug/beacon/states/head").json() == state
+    assert node.get("/eth/v2/debug/beacon/states/0").status_code == 404

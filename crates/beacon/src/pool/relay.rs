@@ -68,6 +68,8 @@ enum Kind {
     Reading,
     /// A block that is to be held back if its proposer has signed another, which a spare may not have seen.
     GuardedBlock,
+    /// A whole state, which is slow to come from any node, and too costly to ask of two.
+    State,
     /// Some nodes send not even their headers before the first event.
     Events,
 }
@@ -77,6 +79,7 @@ impl Kind {
         let (route, query) = path.split_once('?').unwrap_or((path, ""));
         match Vec::from_iter(route.split('/').skip(3))[..] {
             ["events"] => Self::Events,
+            ["debug", ..] => Self::State,
             _ if query.contains("consensus_and_equivocation") => Self::GuardedBlock,
             ["beacon", "states" | "rewards", ..] => Self::Reading,
             ["beacon", ..] | ["validator", "contribution_and_proofs"] if method == Method::POST => {
@@ -93,7 +96,7 @@ impl Kind {
         match self {
             Self::Publication => votes_due.mul_f64(PUBLISHING_PATIENCE),
             Self::Duty | Self::Reading => votes_due.mul_f64(QUESTION_PATIENCE),
-            Self::GuardedBlock => SLOW,
+            Self::GuardedBlock | Self::State => SLOW,
             Self::Events => Duration::MAX,
         }
     }

@@ -43,6 +43,8 @@ const OWN: [&str; 6] = [
 
 /// Clients rank a node by it, and it is the beacon node's peers that their votes and blocks go to.
 const PEER_COUNT: &str = "/eth/v1/node/peer_count";
+/// Some clients find their validators in it, if they have many.
+const HEAD_STATE: &str = "/eth/v2/debug/beacon/states/head";
 /// Holds the largest payload with over a hundred blobs, as JSON.
 const BODY_LIMIT: usize = 64 << 20;
 
@@ -115,7 +117,7 @@ fn is_relayed(path: &str) -> bool {
     // Dots could lead out of the group, to the beacon node's other APIs.
     let is_plain = path.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/_-".contains(&byte));
     let is_of_group = is_plain && group.is_some_and(|group| RELAYED_GROUPS.contains(&group));
-    is_of_group && !OWN.contains(&path) || path == PEER_COUNT
+    is_of_group && !OWN.contains(&path) || [PEER_COUNT, HEAD_STATE].contains(&path)
 }
 
 async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) -> ApiResult {
