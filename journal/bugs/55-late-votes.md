@@ -41,4 +41,4 @@ Since then, two of six fresh seeds of `box-128-thin` break the clause, 2 and 12 
 
 **With ordinary faults.** Of 300 drawn networks of 128 nodes in 15 rows, with crashes, pauses and cuts, none missed the deadline, and 12 lost late votes, 266 in all (simulated). One-way cuts caused 256.
 In the two that we traced, a merger beyond the cut still sent a follower its totals, and those crossed what a near merger had given it. Only mergers have sums cut, so the votes stayed on that follower's shelf.
-Left to try: that follower could ask its supplier for the part that the two sums share. The test is `known_issue_55_late_votes_that_only_followers_were_sent_spread_beyond_a_one_way_cut`.
+That is [bug 724](724-a-lost-peers-sum-did-not-fit.md). Faults after the deadline are [bug 722](722-no-watch-after-the-deadline.md).

@@ -1,6 +1,6 @@
 # 627. Votes for a head that few nodes know missed the others that know it
 
-**Fixed, but for a stranger's votes.** Found by a model that checked a record of clients' requests.
+**Fixed.** Found by a model that checked a record of clients' requests.
 
 **How it showed.** With no fault, the chain told four roster nodes of 48, and three builders, of a second head. Six singles for it got a 200. At the deadline 24 of 42 readings lacked some, and 13 still did at the slot's end (measured).
 It was wider than that: with half of 96 nodes knowing the head, a sixth of their deadlines missed (simulated).
@@ -27,7 +27,8 @@ The one miss was not traced. Where all nodes know every head, the rule sends not
 **What failed.** At first a follower followed every merger that it was referred to, and one hostile merger made a node send 118 kB in place of 8. Now only its own supplier can move it, four times at most, and that is 28 kB.
 A merger that waited a round for the block made a builder's late votes miss.
 
-**What is left.** Anyone could make up a stranger's votes, and each referral goes to every node, so there is none for them. They reach only those of 16 gatherers that know the head: `known_issue_627_a_strangers_votes_on_a_small_fork_arrive_in_time`.
+**Strangers.** Anyone could make up a stranger's votes, and each referral goes to every node, so there is none for them. The guest looks for a node that knows the head instead, and that node carries its votes.
+The test is `a_strangers_votes_on_a_small_fork_arrive_in_time`, which was an expected failure. It tries 256 nodes at most, so it finds a head that one node in 100 knows 92 times in 100 (calculated).
 Guests cannot exchange votes for a head that no roster node knows.
 
 **Attacked** by a model that had not written it, on 47 real nodes with 1% loss, of which 15% knew the other heads. Of 846 readings at the deadline, 107 lacked a vote before the fix, and 1 and 4 in two runs with it (measured).

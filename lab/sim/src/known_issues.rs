@@ -189,8 +189,7 @@ fn known_issue_55_a_late_vote_is_at_every_node_by_the_end() {
 }
 
 #[test]
-#[should_panic(expected = "`late_delivered` is broken")]
-fn known_issue_55_late_votes_that_only_followers_were_sent_spread_beyond_a_one_way_cut() {
+fn late_votes_that_only_followers_were_sent_spread_beyond_a_one_way_cut() {
     assert_keeps(LateDelivered, [case!("55-one-way")]);
 }
 

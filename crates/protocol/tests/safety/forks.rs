@@ -147,10 +147,9 @@ fn a_builders_votes_on_a_small_fork_arrive_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "nobody is referred to a stranger")]
-fn known_issue_627_a_strangers_votes_on_a_small_fork_arrive_in_time() {
-    for seed in 0..SEEDS {
-        assert_eq!(misses_on_a_small_fork(seed, false, &[4], 600), [], "nobody is referred to a stranger");
+fn a_strangers_votes_on_a_small_fork_arrive_in_time() {
+    for (seed, millis) in (0..SEEDS).flat_map(|seed| [600, 1333].map(|it| (seed, it))) {
+        assert_eq!(misses_on_a_small_fork(seed, false, &[4], millis), [], "seed {seed}, at {millis} ms");
     }
 }
 

@@ -1,7 +1,7 @@
 //! A vote that has reached one honest node needs its source no more.
 
 use sealcast_protocol::wire::Delivery;
-use sealcast_protocol::{Peer, Shape};
+use sealcast_protocol::{Form, Message, Peer, Shape};
 use types::{NodeId, Seats};
 
 use crate::world::{MS, Plan, World, votes};
@@ -84,4 +84,89 @@ fn a_vote_that_is_given_once_as_an_answer_arrives_everywhere() {
 #[test]
 fn a_vote_that_is_given_once_as_a_wave_arrives_everywhere() {
     assert_arrives(Peer::Node(NodeId(0)), Delivery::Wave);
+}
+
+/// One vote of the source's batch is spread early as a single, so that the batch fits only at its home's mergers. It is
+/// then given to another node, by a peer or else by a client. Returns how many nodes lack it at the deadline.
+fn misses_of_a_batch_that_is_partly_counted(plan: &Plan, from: Option<Peer>, to: usize) -> usize {
+    let mut world = World::new(plan.clone());
+    world.run_until(world.at(1, 300));
+    let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let seats = world.own_seats(SOURCE, &view, 0).remove(0);
+    world.submit(2, world.keys.original(&view, 0, &value, Seats::one(seats.first().unwrap())), false);
+    (1..plan.nodes as usize).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 1330));
+    let batch = world.keys.original(&view, 0, &value, seats.clone());
+    world.nodes[to].is_split_ignored = true;
+    match from {
+        Some(peer) => world.send(peer, to, slot, vec![votes(&batch, Delivery::Urgent)]),
+        None => drop(world.submit(to, batch, false)),
+    }
+    world.run_until(world.at(1, 2666));
+    (0..world.nodes.len()).filter(|at| !seats.is_subset(&world.held(*at, slot, 0))).count()
+}
+
+fn assert_a_batch_that_is_partly_counted_arrives(from: Option<Peer>) {
+    for plan in plans() {
+        let misses = [1, 6, 8, plan.nodes as usize]
+            .map(|to| misses_of_a_batch_that_is_partly_counted(&plan, from, to));
+        assert_eq!(misses, [0; 4], "the batch of {from:?} was not cut free among {} nodes", plan.nodes);
+    }
+}
+
+#[test]
+fn a_batch_that_is_given_once_arrives_though_one_of_its_votes_is_counted() {
+    for from in [Some(Peer::Node(NodeId(0))), Some(Peer::Guest(7)), None] {
+        assert_a_batch_that_is_partly_counted_arrives(from);
+    }
+}
+
+#[test]
+#[should_panic(expected = "was not cut free")]
+fn known_issue_61_a_strangers_batch_arrives_though_one_of_its_votes_is_counted() {
+    assert_a_batch_that_is_partly_counted_arrives(Some(Peer::Guest(Peer::NAMED_GUESTS)));
+}
+
+/// A row's mergers send one follower a sum that nobody else has, and are gone. Returns how many nodes lack it when it is due.
+fn misses_of_a_lone_sum(plan: &Plan, millis: u64) -> usize {
+    let (mut world, follower) = (World::new(plan.clone()), plan.nodes as usize - 1);
+    world.run_until(world.at(1, 300));
+    (1..plan.nodes as usize).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, millis));
+    let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let seats = world.own_seats(SOURCE, &view, 0).remove(0);
+    let sum = Message { form: Form::Merge, ..world.keys.original(&view, 0, &value, seats.clone()) };
+    let row = view.topology().row_of(NodeId(follower as u32)).unwrap();
+    for merger in view.topology().mergers(row, 0) {
+        world.send(Peer::Node(merger), follower, slot, vec![votes(&sum, Delivery::Answer)]);
+        world.nodes[merger.index()].is_mute = true;
+    }
+    world.run_until(world.at(1, if millis <= 1333 { 2666 } else { 3999 }));
+    let running = (0..world.nodes.len()).filter(|at| !world.nodes[*at].is_mute);
+    running.filter(|at| !seats.is_subset(&world.held(*at, slot, 0))).count()
+}
+
+/// Three rows that are too long for a pulse to find two dead nodes.
+fn long_rows(delay: u64) -> Plan {
+    let [.., large] = plans();
+    Plan {
+        nodes: 192,
+        shape: Shape { row_size: 64, mergers: 2 },
+        validators: 3840,
+        delay: delay * MS,
+        ..large
+    }
+}
+
+#[test]
+fn a_sum_that_only_one_follower_was_sent_arrives_everywhere() {
+    for plan in plans().into_iter().chain([long_rows(40)]) {
+        assert_eq!([1330, 2990].map(|it| misses_of_a_lone_sum(&plan, it)), [0; 2], "{} nodes", plan.nodes);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the slot ended first")]
+fn known_issue_55_a_late_sum_that_only_one_follower_was_sent_crosses_a_wide_network() {
+    assert_eq!(misses_of_a_lone_sum(&long_rows(60), 2990), 0, "the slot ended first");
 }

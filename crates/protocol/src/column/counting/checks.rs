@@ -8,7 +8,8 @@ use types::Seats;
 use super::evidence::Witness;
 use crate::column::duty::Duty;
 use crate::column::outbox::Turn;
-use crate::wire::{Item, Subject};
+use crate::column::repair::requests::Ask;
+use crate::wire::{Item, Subject, WantKind};
 
 use super::pool::Fit;
 use super::queue::{Entry, Haste, Lane, Route, SEAL_COST, Taken, Waiting};
@@ -208,6 +209,12 @@ impl<P: Point> SlotState<P> {
         if duty.i_merge && fit != Fit::Nothing && message.membership().is_some() {
             duty.cells.contest(&message.seats);
         }
+        // What we asked for in order to complete a sum may hold parts of several pieces.
+        let is_part = waiting.route == Route::Answer
+            && message.form == Form::Merge
+            && duty.walk.is_supplier(from)
+            && duty.cuts.seeks(&message.seats);
+        let fit = if fit == Fit::Nothing && is_part { Fit::Cuts } else { fit };
         let may_join = fit != Fit::Nothing || duty.shelf.has_proof_of(&message);
         let shelved = (matches!(from, Source::Peer(_)) && may_join).then(|| waiting.clone());
         match (fit, from, waiting.route) {
@@ -387,6 +394,17 @@ impl<P: Point> SlotState<P> {
             duty.rivals.compare(from, &membership, scene, io);
         }
         duty.splits.split_along(&message.seats, io);
+        // Rule 7: we may be the last who has these votes, and a request shows our supplier that.
+        if let Some(supplier) =
+            duty.walk.supplier.filter(|_| io.has_lost(from) && message.form == Form::Merge)
+        {
+            duty.requests.plan(
+                Ask::Rest(WantKind::Follow),
+                Peer::Node(supplier),
+                &Seats::new(),
+                io.now + SLACK + TICK,
+            );
+        }
         let is_from_column = matches!((from, waiting.route), (Source::Peer(peer), Route::Column | Route::Answer)
             if scene.place.merger_for(peer, message.committee).is_some());
         let is_carried = waiting.route == Route::Answer && duty.links.would_carry(from, message);

@@ -88,8 +88,10 @@ impl<P: Point> SlotState<P> {
                 let duty = self.duties.get_mut(usize::from(committee)).ok_or(Refusal::Malformed)?;
                 self.fellows.acknowledged(peer, committee, seat);
                 if let Peer::Node(by) = peer
-                    && let Some(seats) = duty.carrier.acknowledged(by, seat)
+                    && let Some(original) = duty.carrier.acknowledged(by, seat)
                 {
+                    self.searches.acknowledged(by, original.value.name());
+                    let seats = original.seats.clone();
                     io.repeats.acknowledged(by);
                     let (slot, kind) = (self.scene.slot(), ReceiptKind::Acknowledged);
                     io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind }));
@@ -422,11 +424,12 @@ impl<P: Point> SlotState<P> {
             {
                 duty.ask_givers(&want.wanted, duty.is_bridged(scene), scene, io);
                 duty.requests.call_off(Ask::Cut, peer);
+                if self.server.followers(committee).any(|it| it == peer) {
+                    self.server.need(committee, &duty.across(&want.wanted));
+                }
             }
             duty.wake(io.now);
-        } else if matches!(peer, Peer::Node(_))
-            && (io.peers.is_troubled() || (duty.i_merge && io.now >= scene.times.first_round))
-        {
+        } else if matches!(peer, Peer::Node(_)) && (io.peers.is_troubled() || duty.i_merge) {
             // The asker may be the only one left who holds something, and we may not know of the loss.
             let due = io.now.max(scene.times.first_total) + scene.times.round();
             let held = members.all().difference(&want.wanted);

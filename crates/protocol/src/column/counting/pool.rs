@@ -236,6 +236,13 @@ impl<P: Point> Pool<P> {
         self.tally(&message.value).into_iter().flat_map(|tally| tally.straddling(&message.seats))
     }
 
+    /// The seats of those pieces that it does not hold.
+    pub(crate) fn left_out_by(&self, message: &Message) -> Seats {
+        self.in_the_way(message)
+            .fold(Seats::new(), |all, piece| all.union(&piece.seats))
+            .difference(&message.seats)
+    }
+
     /// Whether all of a message's votes are counted under its own value.
     pub(crate) fn holds(&self, message: &Message) -> bool {
         self.tally(&message.value).is_some_and(|tally| message.seats.is_subset(&tally.total.seats))

@@ -57,6 +57,11 @@ impl Shelf {
         self.crossing.iter()
     }
 
+    /// Those of them that still hold an unseen vote.
+    pub(crate) fn with_unseen<P: Point>(&self, pool: &Pool<P>) -> impl Iterator<Item = &Waiting> {
+        self.crossing().filter(|it| !it.message.seats.is_subset(pool.seen()))
+    }
+
     /// Keeps a merge that would cut a piece.
     pub(crate) fn put_part(&mut self, waiting: Waiting) {
         if self.parts.len() >= CROSSING_PER_SENDER {
@@ -74,8 +79,7 @@ impl Shelf {
         members: &Committee,
     ) -> Option<Waiting> {
         let (message, tally) = (&new.message, pool.tally(&new.message.value)?);
-        let pieces = pool.in_the_way(message).fold(Seats::new(), |all, piece| all.union(&piece.seats));
-        let missing = pieces.difference(&message.seats);
+        let missing = pool.left_out_by(message);
         let fits = |other: &&Waiting| {
             let both = || other.message.seats.union(&message.seats);
             missing.is_subset(&other.message.seats)

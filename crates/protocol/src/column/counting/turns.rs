@@ -91,6 +91,9 @@ impl<P: Point> SlotState<P> {
         }
 
         let is_home = duty.i_merge && home == place.row;
+        // Rule 12: a guest can have had an owed vote for this long only if it had to look for a node that knows its value.
+        let is_on_a_fork =
+            || !message.seats.is_disjoint(&duty.referred.seats) || duty.pool.tally(&message.value).is_none();
         let earliest = match waiting.route {
             Route::Column
                 if io.memory.shuns_peer(peer) && message.form == Form::Merge && !io.peers.is_troubled() =>
@@ -112,7 +115,7 @@ impl<P: Point> SlotState<P> {
                 if !is_home
                     && came_at > scene.times.owed_until
                     && !duty.requests.covers_rest(peer, &message.seats)
-                    && (place.row_of(peer).is_some() || message.seats.is_disjoint(&duty.referred.seats))
+                    && (place.row_of(peer).is_some() || !is_on_a_fork())
                     && !is_witness(message.committee, home, scene, io) =>
             {
                 return scene.times.deadline;

@@ -17,7 +17,7 @@ use crate::column::place::{ENOUGH_MERGERS, WITNESSES};
 use crate::column::scene::Scene;
 use crate::column::times::{NEVER, SLACK, TICK};
 use crate::wire::Delivery;
-use crate::{Message, Peer, Row, Time};
+use crate::{Message, Peer, Row, Time, ValueName};
 
 /// How often an original is sent to a gatherer that does not acknowledge it.
 const TRIES: u8 = 3;
@@ -41,11 +41,20 @@ struct Gatherer {
     was_silent: bool,
     has_acked: bool,
     was_sent: bool,
+    was_repeated: bool,
 }
 
 impl Gatherer {
     fn new(node: NodeId, tries: u8, due: Time) -> Self {
-        Gatherer { node, tries, due, was_silent: false, has_acked: false, was_sent: false }
+        Gatherer {
+            node,
+            tries,
+            due,
+            was_silent: false,
+            has_acked: false,
+            was_sent: false,
+            was_repeated: false,
+        }
     }
 }
 
@@ -184,13 +193,13 @@ impl Carrier {
         &self.held_back
     }
 
-    /// A gatherer has the original that begins at this seat. Returns its seats.
-    pub(crate) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
+    /// A gatherer has the original that begins at this seat. Returns that original.
+    pub(crate) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<&Message> {
         let parcel = &mut self.parcels[*self.places.get(&first)?];
         let gatherer = parcel.gatherers.iter_mut().find(|it| it.node == by)?;
         self.has_acks = true;
         (gatherer.due, gatherer.was_silent, gatherer.has_acked) = (NEVER, false, true);
-        Some(parcel.message.seats.clone())
+        Some(&parcel.message)
     }
 
     /// A peer has sent a sum of these seats.
@@ -246,6 +255,22 @@ impl Carrier {
             && self.parcels.iter().any(|it| it.is_adrift);
         self.is_stale |= is_needed;
         is_needed
+    }
+
+    /// Rule 12: those of our own that live gatherers have left unacknowledged, while none of them `knows` the value.
+    pub(crate) fn ignored(
+        &self,
+        knows: impl Fn(NodeId, &ValueName) -> bool,
+        peers: &Peers,
+    ) -> Vec<(Arc<Message>, Delivery)> {
+        let is_ignored = |parcel: &&Parcel| {
+            let mut heard = parcel.gatherers.iter().filter(|it| !peers.is_silent(it.node));
+            parcel.is_own
+                && !heard.clone().any(|it| it.has_acked || knows(it.node, &parcel.message.value.name()))
+                && heard.any(|it| it.was_repeated && peers.is_live(it.node))
+                && !parcel.message.seats.is_disjoint(&self.unshown)
+        };
+        self.parcels.iter().filter(is_ignored).map(|it| (it.message.clone(), it.delivery())).collect()
     }
 
     /// Rule 12: this node can check those of these votes that no sum has shown.
@@ -369,12 +394,7 @@ impl Carrier {
                 }
                 // On a full uplink, every original leaves once before any leaves twice.
                 let turn = if rank == 0 && is_new { Turn::Wave } else { Turn::Repair };
-                let delivery = match (is_late, parcel.is_straggler) {
-                    (true, true) => Delivery::Last,
-                    (true, false) => Delivery::Late,
-                    (false, _) => Delivery::Urgent,
-                };
-                if forwards.push(&parcel.message, &[node], (delivery, turn), io) {
+                if forwards.push(&parcel.message, &[node], (parcel.delivery(), turn), io) {
                     io.probe(node, scene.slot(), turn);
                     // The ceiling keeps room for our own to reach both twins, of whom the first may be dead.
                     if is_new && parcel.is_own && rank < scene.place.topology.mergers_per_row() {
@@ -388,6 +408,14 @@ impl Carrier {
 }
 
 impl Parcel {
+    fn delivery(&self) -> Delivery {
+        match (self.is_late, self.is_straggler) {
+            (true, true) => Delivery::Last,
+            (true, false) => Delivery::Late,
+            (false, _) => Delivery::Urgent,
+        }
+    }
+
     fn more_copies(&self) -> usize {
         (2 * self.copies).max(WITNESSES / 2)
     }
@@ -519,6 +547,7 @@ impl Parcel {
             let again = it.tries < tries && !scene.place.is_me(it.node);
             let answered_by = sent + scene.patience(Peer::Node(it.node), &io.peers);
             it.due = if again { answered_by } else { NEVER };
+            it.was_repeated = it.was_sent;
             (it.was_sent, it.was_silent) = (true, !again && io.peers.is_silent(it.node));
             // A silent gatherer must not keep the others waiting.
             if !io.peers.is_silent(it.node) {

@@ -2,15 +2,20 @@
 
 use types::NodeId;
 
-use crate::CommitteeIndex;
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
 use crate::column::scene::Scene;
+use crate::{CommitteeIndex, Peer, Source};
 
 /// So many of the near peers that are probed at once should answer.
 const LIKELY_NEAR: f64 = 1.5;
 
 impl<P> Io<P> {
+    /// Whether a message is from a roster node that we can no longer reach.
+    pub(crate) fn has_lost(&self, from: Source) -> bool {
+        matches!(from, Source::Peer(Peer::Node(node)) if self.peers.is_lost(node))
+    }
+
     /// The first `count` of a ranking that are not silent. In trouble it counts only on those that are live. It probes a
     /// few near ones at a time, and so may find none until their acks come. A far probe would take as long as the errand,
     /// so of those it takes so many that `likely` of them should answer.

@@ -14,7 +14,7 @@ use types::NodeId;
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
 use crate::column::scene::Scene;
-use crate::column::times::{NEVER, TICK};
+use crate::column::times::NEVER;
 use crate::wire::Item;
 use crate::{CommitteeIndex, Peer, Time};
 
@@ -100,15 +100,18 @@ impl RollCall {
         }
         let (times, far) = (&scene.times, scene.effort.far_probes);
         if self.is_supplied && self.was_all_well {
-            self.pulse_at = NEVER;
+            self.pulse_at = self.pulse_at.max(times.first_round);
         }
-        if (self.pulse_at.max(times.third + TICK)..times.first_round).contains(&io.now) {
-            self.pulse_at = times.next_pulse(io.now);
+        let pulses = times.pulses(io.now);
+        if self.pulse_at <= io.now && pulses.contains(&io.now) {
+            self.pulse_at = times.next_pulse(io.now).min(pulses.end);
             let due = io.now + io.peers.least_patience(scene.place.region(scene.place.row));
             self.pulse.get_or_insert((io.now..due, call_row(PULSE - far, scene, io)));
             sample(far, scene, io);
         }
-        let next = if io.now < times.first_round { self.pulse_at.max(times.third + TICK) } else { NEVER };
+        let from = self.pulse_at.max(io.now);
+        let pulses = times.pulses(from);
+        let next = if from < pulses.end { from.max(pulses.start) } else { NEVER };
         self.pulse.as_ref().map_or(next, |(time, _)| next.min(time.end))
     }
 }

@@ -4,6 +4,7 @@
 //! gathered a subtree's originals have its pieces at first, so it is they who are asked.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use types::Seats;
 
@@ -34,6 +35,8 @@ pub(crate) struct Cuts {
     overdue: Seats,
     /// Those that have been asked of whoever gave us their piece. The witnesses may still be asked for them.
     of_givers: Seats,
+    /// The earliest for another request for what would complete a lost peer's sum.
+    complete_at: Time,
 }
 
 impl Cuts {
@@ -44,6 +47,15 @@ impl Cuts {
 
     pub(crate) fn seek_of_giver(&mut self, seats: &Seats) {
         self.of_givers.add(seats);
+    }
+
+    /// Whether such a request may leave now. If so, the next must wait for this `rest`.
+    pub(crate) fn may_complete(&mut self, now: Time, rest: Duration) -> bool {
+        let is_due = self.complete_at <= now;
+        if is_due {
+            self.complete_at = now + rest;
+        }
+        is_due
     }
 
     pub(crate) fn seek(&mut self, seats: &Seats) {

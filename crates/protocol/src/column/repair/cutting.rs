@@ -105,19 +105,16 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// After a fault, a shelved message may hold owed votes that nobody can send in another form: an original, or the
-    /// sum of a peer that is lost. So what is in its way is cut.
-    fn make_room(&mut self, cuts_sums: bool, scene: &Scene, io: &mut Io<P>) {
+    /// A shelved original may hold votes that nobody will send again, so the part that we have counted is cut out.
+    fn make_room_for_originals(&mut self, scene: &Scene, io: &Io<P>) {
         let (place, members) = (&scene.place, scene.committee(self.committee));
-        let is_lost = |from| matches!(from, Source::Peer(Peer::Node(node)) if io.peers.is_lost(node));
-        let (mut shared, mut wants) = (Seats::new(), Vec::<(NodeId, Seats)>::new());
-        for Waiting { from, message, .. } in
-            self.shelf.crossing().filter(|it| !it.message.seats.is_subset(self.pool.seen()))
-        {
+        // It has not been checked, and anyone can be a stranger.
+        let is_known = |from| !matches!(from, Source::Peer(peer) if peer.is_stranger() && !peer.is_member());
+        let mut wants = Vec::new();
+        for Waiting { from, message, .. } in self.shelf.with_unseen(&self.pool) {
             let part = message.seats.intersection(self.pool.seen());
             if message.form != Form::Merge
-                && matches!(from, Source::Peer(Peer::Node(_)))
-                && (scene.times.first_round..scene.times.deadline).contains(&io.now)
+                && is_known(*from)
                 && let (Some(home), Some(first)) = (members.common_home(&part), part.first())
             {
                 // As a rule only the home's mergers have the piece, and a far one that is busy may seem silent.
@@ -127,10 +124,18 @@ impl<P: Point> Duty<P> {
                     heard.take(WITNESSES / 2).chain(place.mergers(home, self.committee)).chain(operator);
                 wants.extend(nodes.map(|node| (node, part.clone())));
             }
-            for piece in self.pool.in_the_way(message).take_while(|_| cuts_sums && is_lost(*from)) {
+        }
+        self.ask_for_cuts(wants, scene, io);
+    }
+
+    /// After a fault, a lost peer's sum may hold votes that nobody can send in another form. So what is in its way is cut.
+    fn make_room_for_sums(&mut self, scene: &Scene, io: &mut Io<P>) {
+        let (place, mut shared, mut wants) = (&scene.place, Seats::new(), Vec::new());
+        for Waiting { message, .. } in self.shelf.with_unseen(&self.pool).filter(|it| io.has_lost(it.from)) {
+            for piece in self.pool.in_the_way(message) {
                 shared.add(&piece.seats.intersection(&message.seats));
                 // If its giver is lost too, only a source has a part of it, and a key's second signer may be in any row.
-                if self.i_merge && is_lost(piece.from) && piece.seats.len() <= SMALL_PIECE {
+                if self.i_merge && io.has_lost(piece.from) && piece.seats.len() <= SMALL_PIECE {
                     let row = place.topology.members(place.row).iter().copied();
                     let heard = row.chain(place.anyone(0)).filter(|it| !io.peers.is_silent(*it));
                     let part = piece.seats.intersection(&message.seats);
@@ -144,12 +149,29 @@ impl<P: Point> Duty<P> {
                 }
             }
         }
-        for (node, seats) in wants.into_iter().filter(|(node, _)| !place.is_me(*node)) {
+        self.ask_for_cuts(wants, scene, io);
+        self.ask_givers(&shared, true, scene, io);
+        self.splits.split_out(&shared, io);
+    }
+
+    fn ask_for_cuts(&mut self, wants: Vec<(NodeId, Seats)>, scene: &Scene, io: &Io<P>) {
+        for (node, seats) in wants.into_iter().filter(|(node, _)| !scene.place.is_me(*node)) {
             self.cuts.seek_of_giver(&seats);
             self.requests.plan(Ask::Cut, Peer::Node(node), &seats, io.now);
         }
-        self.ask_givers(&shared, true, scene, io);
-        self.splits.split_out(&shared, io);
+    }
+
+    /// A lost peer's sum may have come to us alone. It fits once it is joined with what it leaves out of the pieces in its
+    /// way, and our supplier, whose pieces are finer, can give that as one sum.
+    fn complete_lost_sum(&mut self, scene: &Scene, io: &Io<P>) {
+        let lost = self.shelf.with_unseen(&self.pool).filter(|it| io.has_lost(it.from));
+        let fullest = lost.map(|it| &it.message).max_by_key(|it| it.seats.len());
+        let (Some(sum), Some(supplier)) = (fullest, self.walk.supplier) else { return };
+        let left_out = self.pool.left_out_by(sum);
+        if !left_out.is_empty() && self.cuts.may_complete(io.now, scene.times.round()) {
+            self.cuts.seek_of_giver(&left_out);
+            self.requests.plan(Ask::CutAgain, Peer::Node(supplier), &left_out, io.now);
+        }
     }
 
     /// Seeks the cuts that are needed. Answers are `stuck` on some votes, and peers have asked for the `pieces` of others.
@@ -170,7 +192,13 @@ impl<P: Point> Duty<P> {
             if is_owing && io.peers.has_been_troubled() {
                 self.splits.split_out(&stuck, io);
             }
-            self.make_room(is_owing, scene, io);
+            if is_owing {
+                self.make_room_for_sums(scene, io);
+            }
+            self.complete_lost_sum(scene, io);
+        }
+        if !is_idle && io.now >= scene.times.first_round {
+            self.make_room_for_originals(scene, io);
         }
         let stuck = if is_owing { stuck } else { Seats::new() };
         self.shelf.review_repeats(&self.pool, members.size());

@@ -22,6 +22,8 @@ pub(crate) struct Doubt {
     pub(crate) is_raised: bool,
     /// Whether a peer held just what we did in the last round.
     pub(crate) is_shared: bool,
+    /// Whether all that replied in the last round held only what we did before.
+    pub(crate) is_ahead: bool,
     /// How many more have lately differed than agreed.
     dissent: isize,
     /// How many have shown a smaller set than ours, which we never held. One is as a rule from a node that is behind.
@@ -40,12 +42,13 @@ impl Doubt {
         holding: &Holding,
         size: usize,
     ) -> Finding {
-        let (mut dissenters, mut differs) = (Vec::new(), false);
+        let (mut dissenters, mut differs, mut is_any_behind) = (Vec::new(), false, false);
         (self.is_shared, self.dissent) = (agreed > 0, self.dissent.signum() - agreed as isize);
         for (from, salt, mark) in replies.filter(|(.., mark)| usize::from(mark.count) <= size) {
             let (history, count) = (holding.history_for(salt), usize::from(mark.count));
             if let Some(held) = history.find(mark, salt) {
                 self.is_shared |= held == history.now();
+                is_any_behind |= held != history.now();
                 self.dissent -= isize::from(count > 0);
                 continue;
             }
@@ -54,6 +57,7 @@ impl Doubt {
             differs |= !is_lesser || self.lesser >= 2;
             dissenters.push((from, count.saturating_sub(history.now().len())));
         }
+        self.is_ahead = is_any_behind && !self.is_shared && dissenters.is_empty();
         self.deficit = dissenters.iter().map(|it| it.1).filter(|more| *more > 0).min().unwrap_or(0);
         if dissenters.is_empty() {
             return Finding::Nothing;

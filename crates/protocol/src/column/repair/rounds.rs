@@ -98,10 +98,11 @@ impl<P: Point> SlotState<P> {
             {
                 duty.follow_more(2, scene, io);
             }
-            // The sender of a shelved sum may have been lost since.
-            if io.peers.has_been_troubled() && duty.shelf.crossing().next().is_some() {
+            // Room may have to be made for a shelved message, whose sender may have been lost since.
+            if duty.shelf.crossing().next().is_some() {
                 duty.wake(io.now);
             }
+            duty.check_on_supplier(scene, io);
             if io.now >= times.deadline {
                 duty.offer_unconfirmed(scene, io);
             }
@@ -209,8 +210,10 @@ impl<P: Point> SlotState<P> {
         };
         let is_calm =
             self.timers.calm_rounds >= CALM && !self.digests.has_replies() && self.rivals.is_empty();
-        let next =
-            (last + times.round() * if is_calm { 2 } else { 1 }).min(self.timers.hurried.unwrap_or(NEVER));
+
+        // No missing total shows that late votes are amiss, so after the deadline no round is left out.
+        let next = (last + times.round() * if is_calm && last < times.deadline { 2 } else { 1 })
+            .min(self.timers.hurried.unwrap_or(NEVER));
         match () {
             () if last < times.third => times.first_round,
             () if (is_calm || self.scene.is_alarmed) && next >= times.deadline => {

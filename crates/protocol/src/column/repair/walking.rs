@@ -78,6 +78,15 @@ impl<P: Point> Duty<P> {
         is_sure || self.walk.has_total() || !scene.is_far(node, &io.peers)
     }
 
+    /// If others lack what our supplier has sent us, it may have died after that. The next one is then told what we hold.
+    pub(crate) fn check_on_supplier(&self, scene: &Scene, io: &mut Io<P>) {
+        if let Some(node) = self.walk.supplier.filter(|it| self.doubt.is_ahead && !io.peers.is_probed(*it))
+            && !scene.is_congested(io)
+        {
+            io.probe(node, scene.slot(), Turn::Request);
+        }
+    }
+
     /// Also follows so many mergers that have not been asked.
     pub(crate) fn follow_more(&mut self, count: usize, scene: &Scene, io: &mut Io<P>) {
         for node in self.next_mergers(count, scene, io) {
@@ -198,7 +207,7 @@ impl<P: Point> Duty<P> {
 
     /// Takes the step that had to wait for a probe.
     pub(crate) fn resume(&mut self, scene: &Scene, io: &mut Io<P>) {
-        if self.walk.is_stalled && self.is_in_doubt() && io.now < scene.times.deadline {
+        if self.walk.is_stalled && self.is_in_doubt() {
             self.ask_next_merger(scene, io);
         }
     }

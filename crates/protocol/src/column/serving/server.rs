@@ -452,6 +452,15 @@ impl Requests {
             true => answer::pieces(&fresh, pool, scene.committee(committee), stock.owed, is_ours),
             false => pool.touching(&fresh).filter(|(_, piece)| is_ours(piece)).filter_map(as_is).collect(),
         };
+        // Rule 8: a follower that asks for votes which it has needs their sum, to complete one that does not fit.
+        if self.rest.as_ref().is_some_and(|it| it.kind == WantKind::Follow)
+            && is_in_trouble
+            && place.me.is_some()
+        {
+            let sums = pool.tallies().iter().filter_map(|tally| tally.merge(tally.sum_inside(&fresh)));
+            let sum = sums.filter(|it| it.seats == fresh).find(|it| !messages.contains(it));
+            messages.extend(sum.filter(|it| it.seats.is_disjoint(held_back)));
+        }
         let older = self.pieces.difference(&fresh);
         let is_news = |(_, piece): &(_, &Piece<P>)| is_ours(piece) && !piece.seats.is_disjoint(&older);
         messages.extend(
