@@ -1,7 +1,7 @@
 //! The one way in which a node or a signer serves HTTP: with bounded connections, and strangers kept apart.
 //!
 //! Each request is judged by its own headers, since a proxy sends everybody's over one connection.
-//! All work for strangers comes out of [one share](crate::share): handshakes, headers, bodies, handlers and replies.
+//! Strangers' handshakes come out of one [share](crate::share), and their headers, bodies, handlers and replies of another.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -29,7 +29,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::connections::{Connection, Connections, Place};
 use crate::door::Door;
-use crate::share::{Account, Share};
+use crate::share::{Account, Order, Share};
 use crate::steps::step_by_step;
 
 /// A connection that sends no whole request for this long is closed. Longer than most clients keep idle ones, and no
@@ -96,13 +96,14 @@ impl Server {
             http,
             tls: self.tls,
             handshakes: Mutex::new(()),
+            strangers_handshakes: Share::new(Order::Newest),
             is_trusted,
             for_trusted,
             for_strangers,
         });
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let mut connections = Connections::new((files / FILES_DIVISOR).clamp(1, self.places as u64) as usize);
-        let (mut door, share) = (Door::new(self.listener), Share::new());
+        let (mut door, share) = (Door::new(self.listener), Share::new(Order::Oldest));
         loop {
             // Else newcomers could turn out a connection while it waits in that line.
             drop(site.handshakes.lock().await);
@@ -124,6 +125,7 @@ struct Site<T> {
     tls: Option<TlsAcceptor>,
     /// Those of addresses that trusted requests have come from. They wait for no stranger's.
     handshakes: Mutex<()>,
+    strangers_handshakes: Arc<Share>,
     is_trusted: T,
     for_trusted: TowerToHyperService<Router>,
     for_strangers: TowerToHyperService<Router>,
@@ -132,10 +134,11 @@ struct Site<T> {
 impl<T: Fn(&HeaderMap) -> bool> Site<T> {
     async fn serve(self: Arc<Self>, socket: TcpStream, place: Place, account: Account) {
         let Some(tls) = &self.tls else { return self.answer(socket, &place, &account).await };
+        let payer = self.strangers_handshakes.of(place.connection.address());
         // Any step of it may sign, which takes milliseconds with an RSA key.
         let handshake = match place.is_known() {
             true => step_by_step(&self.handshakes, tls.accept(socket)).left_future(),
-            false => account.meter(tls.accept(socket), || true).right_future(),
+            false => payer.meter(tls.accept(socket), || true).right_future(),
         };
         if let Ok(Ok(secured)) = timeout(HANDSHAKE_TIMEOUT, handshake).await {
             self.answer(secured, &place, &account).await;

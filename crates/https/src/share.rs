@@ -23,6 +23,8 @@ use crate::steps::Steps;
 const WORK: Rate = Rate { per_second: 50_000, burst: 1_000_000 };
 /// An address must leave as much of the burst as it has lately used, up to this. It covers the dearest answer twice.
 const RESERVE: u64 = 800_000;
+/// A few handshakes with the dearest key.
+const LITTLE: u64 = 200_000;
 /// About what a step takes beside its own time, in wakeups and in this line.
 const STEP: Duration = Duration::from_micros(5);
 /// In this time, what an address has used fades to 37%.
@@ -34,7 +36,16 @@ tokio::task_local! {
     static PAYER: Account;
 }
 
+/// Who goes first among those whose addresses have used about as much.
+#[derive(Clone, Copy)]
+pub(crate) enum Order {
+    Oldest,
+    /// For work that is given up after a while. In a long line, the oldest would all be paid for and none finished.
+    Newest,
+}
+
 pub(crate) struct Share {
+    order: Order,
     origin: Instant,
     ledger: Mutex<Ledger>,
     /// Strangers get one blocking thread.
@@ -52,8 +63,8 @@ struct Ledger {
 }
 
 impl Share {
-    pub(crate) fn new() -> Arc<Self> {
-        Arc::new(Self { origin: Instant::now(), ledger: Mutex::default(), aside: Arc::default() })
+    pub(crate) fn new(order: Order) -> Arc<Self> {
+        Arc::new(Self { order, origin: Instant::now(), ledger: Mutex::default(), aside: Arc::default() })
     }
 
     pub(crate) fn of(self: &Arc<Self>, address: IpAddr) -> Account {
@@ -135,8 +146,13 @@ impl Account {
         let ticket = {
             let mut ledger = self.share.ledger.lock();
             ledger.arrivals += 1;
-            // The bits of positive numbers are in their order.
-            let place = (self.level(&ledger).to_bits(), ledger.arrivals);
+            let place = match self.share.order {
+                // The bits of positive numbers are in their order.
+                Order::Oldest => (self.level(&ledger).to_bits(), ledger.arrivals),
+                Order::Newest => {
+                    ((1 + self.used_by(&ledger) as u64 / LITTLE).ilog2().into(), !ledger.arrivals)
+                }
+            };
             ledger.line.insert(place, called.clone());
             Ticket(&self.share, place)
         };
@@ -207,8 +223,26 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn in_a_long_line_of_handshakes_a_new_one_is_finished_before_many_are_begun() {
+        let share = Share::new(Order::Newest);
+        let payer = share.of([192, 0, 2, 1].into());
+        share.ledger.lock().quota.charge(WORK, WORK.burst + WORK.per_second, Duration::ZERO);
+        let mut begun = JoinSet::new();
+        for _ in 0..100 {
+            let (earlier, share) = (payer.clone(), share.clone());
+            let dear = move || share.ledger.lock().quota.charge(WORK, 10_000, share.origin.elapsed());
+            begun.spawn(async move { earlier.meter(async { dear() }, || true).await });
+        }
+        while share.ledger.lock().arrivals < 100 {
+            yield_now().await;
+        }
+        payer.meter(yield_now(), || true).await;
+        assert!(share.ledger.lock().line.len() > 50);
+    }
+
+    #[tokio::test]
     async fn a_modest_address_waits_neither_for_a_greedy_one_s_steps_nor_for_its_debt() {
-        let share = Share::new();
+        let share = Share::new(Order::Oldest);
         let [greedy, modest] = [1, 2].map(|host| share.of([192, 0, 2, host].into()));
         while greedy.wait(&share.ledger.lock()) < Duration::from_secs(10) {
             greedy.pay_for(|| ());

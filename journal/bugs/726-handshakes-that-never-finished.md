@@ -1,0 +1,13 @@
+# 726. Readers a little over their share got no answer, and kept a signer out
+
+**Found by** a model that tested the API. Our fix of [bug 642](642-strangers-kept-the-api-busy.md) caused it.
+
+**How it showed.** With an RSA-4096 key, 100 clients with no token each opened a new connection every 4 s. After 24 s none was answered. A remote signer at their address never connected, and lost every vote (measured).
+
+**Cause.** Each step of a handshake went to the back of one line. Once that was long, every handshake paid for its signature, and was given up before its last step.
+
+**Fix.** Handshakes have a share of their own, in which the newest goes first among addresses that have used about as much. So what is paid for is finished, and a signer's every try has a fair chance.
+
+**Test.** `in_a_long_line_of_handshakes_a_new_one_is_finished_before_many_are_begun`.
+
+**Cost.** Strangers can take a tenth of a core, where they had a twentieth. Under a flood from its own address, a signer's first connection may still take several tries.
