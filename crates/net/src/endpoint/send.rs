@@ -194,7 +194,7 @@ impl Endpoint {
             stamp = stamp.wrapping_add(1);
             header.encode()
         };
-        let way_to = |peer| self.peers.get(peer).and_then(|entry| entry.route().zip(entry.keys(own)));
+
         let ways_to = |peer| {
             let entry = self.peers.get(peer).filter(|entry| entry.route().is_some())?;
             Some((entry.routes(now.steady), entry.keys(own)?))
@@ -220,17 +220,17 @@ impl Endpoint {
                 }
             }
             Outgoing::Hello { to, credential } => {
-                let (address, keys) = way_to(Peer::Node(to))?;
+                let (addresses, keys) = ways_to(Peer::Node(to))?;
                 let credential = credential.map(|it| it.as_ssz_bytes()).unwrap_or_default();
                 self.calls.say_hello(to, |cookie| {
-                    hello(&header(Kind::Hello), own, keys, cookie, &credential, address, datagrams)
+                    hello(&header(Kind::Hello), own, keys, cookie, &credential, addresses, datagrams)
                 });
             }
             Outgoing::HelloToFellow { to } => {
                 // Behind a NAT, it may have proved another address to us than to the node.
                 let proved = self.peers.find(&to.0).and_then(|peer| self.peers.get(peer)?.route());
                 self.fellows.say_hello(&to, own, |keys, cookie| {
-                    hello(&header(Kind::Hello), own, keys, cookie, &[], proved.unwrap_or(to.1), datagrams)
+                    hello(&header(Kind::Hello), own, keys, cookie, &[], [proved.unwrap_or(to.1)], datagrams)
                 })?;
             }
             Outgoing::Challenge { to, cookie, echo } => {
@@ -266,11 +266,11 @@ fn hello(
     keys: &PairKeys,
     cookie: &Cookie,
     credential: &[u8],
-    to: SocketAddr,
+    to: impl IntoIterator<Item = SocketAddr>,
     datagrams: &mut Batch<SocketAddr>,
 ) -> Tag {
     let mut hello = Vec::with_capacity(HELLO_BYTES);
     let tag = keys.seal(&[header, &own.public().0, cookie].concat(), &[credential], &mut hello);
-    datagrams.push(to, &hello);
+    to.into_iter().for_each(|address| datagrams.push(address, &hello));
     tag
 }

@@ -210,6 +210,18 @@ fn a_caller_whose_roster_address_changes_is_reached_at_once_whether_it_has_moved
 }
 
 #[test]
+fn a_node_that_has_left_greets_a_former_caller_at_its_new_address() {
+    let mut network = with_a_caller();
+    network.roster = vec![Listed { address: Some(address(60)), ..listed(1) }];
+    network.hosts[1].address = address(60);
+    network.start(1, config(1));
+    network.set_roster(0, &network.roster.clone());
+    network.call(0, 1);
+    network.run(SECOND);
+    assert!(network.carries(0, node(1), 1).is_some());
+}
+
+#[test]
 fn a_caller_that_keeps_its_path_is_sent_nothing_at_its_roster_address() {
     let mut network = with_a_caller();
     for _ in 0..300 {
