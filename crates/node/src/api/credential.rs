@@ -10,12 +10,12 @@ use super::format::{Body, Query, data};
 use super::state::{Api, blocking};
 
 pub(super) async fn need(State(api): State<Api>, query: Query) -> ApiResult {
-    Ok(data(api.node.need_of_credential(query.optional("held")?.map(ValidatorIndex))))
+    Ok(data(api.node.need_of_credential(query.only(&["held"])?.optional("held")?.map(ValidatorIndex))))
 }
 
 pub(super) async fn take(State(api): State<Api>, query: Query, body: Body) -> ApiResult {
     let credential = blocking(move || body.json(r#"{"validator_index", "issued_ms", "signature"}"#)).await?;
-    let idle = match query.optional("idle_issued_ms")? {
+    let idle = match query.only(&["idle_issued_ms", "idle_signature"])?.optional("idle_issued_ms")? {
         Some(issued_ms) => {
             Some(Credential { issued_ms, signature: query.required("idle_signature")?, ..credential })
         }
