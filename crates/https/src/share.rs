@@ -60,6 +60,7 @@ struct Ledger {
     /// By level, and then in order of arrival.
     line: BTreeMap<(u64, u64), Arc<Notify>>,
     arrivals: u64,
+    steps: u64,
 }
 
 impl Share {
@@ -163,8 +164,10 @@ impl Account {
         loop {
             match wait() {
                 Duration::ZERO => {
+                    // Whoever went ahead meanwhile has had this round's step.
+                    let steps = self.share.ledger.lock().steps;
                     yield_now().await;
-                    if wait().is_zero() {
+                    if wait().is_zero() && self.share.ledger.lock().steps == steps {
                         return;
                     }
                 }
@@ -190,6 +193,7 @@ impl Account {
             ledger.levels.retain(|_, level| *level > median);
         }
         ledger.levels.insert(self.address, level);
+        ledger.steps += 1;
         output
     }
 
