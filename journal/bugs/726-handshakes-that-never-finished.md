@@ -11,3 +11,5 @@
 **Test.** `in_a_long_line_of_handshakes_a_new_one_is_finished_before_many_are_begun`.
 
 **Cost.** Strangers can take a tenth of a core, where they had a twentieth. Under a flood from its own address, a signer's first connection may still take several tries.
+
+**What is left.** The signer's case now loses no vote. The readers get about 45 answers in 12 s, which is their share on a busy machine, and their other 70 tries time out (measured). The tester's case wants most answered, and still fails.
