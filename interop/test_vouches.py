@@ -82,6 +82,8 @@ def test_506_a_vouch_for_a_restored_record_is_refused_whatever_a_client_has_sign
     assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr
     story.chain.fault = lambda path, *_: "liveness" in path and time.sleep(8)
     assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr, "a beacon node that hangs has hidden the vote"
+    story.rig.until(lost + 2 * EPOCH + 1)
+    assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr, "the node still serves that vote"
 
 
 def test_512_a_clients_aggregate_explains_a_beacon_nodes_word_after_a_restart_but_only_in_its_epoch(story):

@@ -20,12 +20,12 @@ use signer::manager::{Blind, LOOK_FOR, Lookout, Seen, Sign};
 use tokio::time::{Instant, timeout_at};
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
-use crate::Handle;
 use crate::beacon_chain::BeaconChain;
 use crate::history::Coverage;
 use crate::inclusion::BLOCKS_TO_WAIT;
 use crate::ledger::Place;
 use crate::testimony::Testimony;
+use crate::{Handle, KEPT_SLOTS};
 
 type Validators = FxHashMap<ValidatorIndex, PublicKeyBytes>;
 
@@ -79,17 +79,16 @@ impl Lookout for Handle {
     async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<Seen> {
         let (node, keys) = (self.clone(), keys.to_vec());
         let prepared = tokio::task::spawn_blocking(move || {
-            node.current_slot().filter(|now| epoch <= node.chain().spec().epoch_of(*now))?;
-            Some((
-                identify(&node.chain().feed().epoch(epoch)?.registry, keys),
-                node.chain().committees(epoch),
-            ))
+            // A beacon chain's feed drops an epoch long before the node drops its aggregates. Validators keep their numbers.
+            let onward = epoch..=node.chain().spec().epoch_of(node.current_slot()?);
+            let info = onward.take(KEPT_SLOTS + 1).find_map(|it| node.chain().feed().epoch(it))?;
+            Some((identify(&info.registry, keys), node.chain().committees(epoch)))
         });
         let Ok(Some((validators, committees))) = prepared.await else { return Vec::new() };
         let (asked, committees) = (Vec::from_iter(validators.keys().copied()), committees.as_ref());
         let until = Instant::now() + LOOK_FOR;
         let (counted, blocks, live) = tokio::join!(
-            async { Some(counted(self, epoch, committees?, &asked, until).await) },
+            counted(self, epoch, committees, &asked, until),
             async {
                 timeout_at(until, in_blocks(self.beacon_chain()?, epoch, committees?, &asked))
                     .await
@@ -101,8 +100,7 @@ impl Lookout for Handle {
         let is_plain =
             |it: &ValidatorIndex| blocks.as_ref().is_some_and(|read| !read.carried_over.contains(it));
         let (live, unclear) = live.into_iter().flat_map(|it| it.seen).partition(is_plain);
-        let voted =
-            counted.into_iter().flatten().chain(blocks.into_iter().flat_map(|it| it.voters)).collect();
+        let voted = counted.into_iter().chain(blocks.into_iter().flat_map(|it| it.voters)).collect();
         let named = |(sign, seen): (Sign, BTreeSet<ValidatorIndex>)| {
             let keys = Vec::from_iter(seen.iter().filter_map(|it| validators.get(it)).copied());
             (!keys.is_empty()).then_some(Seen { sign, keys })
@@ -123,7 +121,7 @@ fn identify(registry: &Registry, keys: Vec<PublicKeyBytes>) -> Validators {
 async fn counted(
     node: &Handle,
     epoch: Epoch,
-    chains: &Arc<Committees>,
+    chains: Option<&Arc<Committees>>,
     asked: &[ValidatorIndex],
     until: Instant,
 ) -> Vec<ValidatorIndex> {
@@ -133,7 +131,8 @@ async fn counted(
             Ok(Ok(held)) => [held, node.restored(slot)],
             _ => [node.0.history.lock().get(slot), None],
         };
-        let committees = node.committees_in(slot, chains);
+        let prepared = node.beacon_chain().and_then(|chain| chain.prepared_with(slot));
+        let Some(committees) = prepared.as_ref().or(chains) else { continue };
         let is_in = |duty: Assignment| {
             duty.slot == slot && held.iter().flatten().any(|it| Place::from(duty).is_in(&it.aggregates))
         };

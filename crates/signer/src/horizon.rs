@@ -53,6 +53,9 @@ const GRAIN: Duration = Duration::from_secs(1);
 /// enough for a feed that is replaying old slots to pass the clock, and far less than a wrong time zone.
 const SLOTS_OF_DOUBT: u64 = 8;
 
+/// How far past the present, and those slots, the history of a key that leaves may reach.
+const HISTORY_AHEAD: Duration = Duration::from_secs(60);
+
 /// How far the chain feed has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
@@ -294,6 +297,17 @@ impl Horizon {
     /// The most that an earlier life can have signed, as of the last reading of the clock. None if it is nothing.
     pub(crate) fn earlier_lives(&self) -> Option<Ceiling> {
         Some(Ceiling::at(&self.spec, self.first_slot.checked_sub(1)?))
+    }
+
+    /// Whether that is far in the future by the peers' time, or with no word of theirs, by a beacon chain's.
+    pub(crate) fn is_far_ahead(&self) -> bool {
+        let at = (self.monotonic)();
+        let peers = self.peers.iter().flat_map(|it| it.earliest.into_iter().chain([it.latest]));
+        let bounds = self.bounds.iter().filter(|_| self.spec.feed == FeedKind::Beacon);
+        let present =
+            peers.map(|it| it.at(at)).max().or(bounds.map(|it| at.unix_time(it.time, it.asked_at)).max());
+        let reach = self.spec.slot_start(self.first_slot.saturating_sub(SLOTS_OF_DOUBT + 1));
+        present.is_some_and(|present| reach > present.saturating_add(HISTORY_AHEAD))
     }
 
     /// Whether the feed has spoken, and the peers have been asked. Until then the floors may be too low.

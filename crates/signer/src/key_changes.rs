@@ -16,6 +16,12 @@ pub enum RemovalError {
          check its node and the chain's feed, and ask again"
     )]
     NotCaughtUp,
+    /// A history binds for good wherever it is imported, and either time may be the wrong one.
+    #[error(
+        "this machine's clock or a beacon node has shown a time far ahead of the others', and these keys' history \
+         would keep them silent until then; set that clock, restart this signer if that does not help, and ask again"
+    )]
+    FarAhead,
     /// The record cannot be read.
     #[error(transparent)]
     Record(#[from] RecordError),
@@ -89,6 +95,9 @@ impl<S: Scheme> Signer<S> {
             horizon.read_clock();
             if !horizon.has_caught_up() && !lot.is_disjoint(&leaving) {
                 return Err(RemovalError::NotCaughtUp);
+            }
+            if horizon.is_far_ahead() && !lot.is_disjoint(&leaving) {
+                return Err(RemovalError::FarAhead);
             }
             unrecorded.extend(horizon.earlier_lives().map(|ceiling| (ceiling, lot.clone())));
         }

@@ -32,6 +32,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// The nodes are asked about so many epochs up to the signer's start, and as many up to now.
 const EPOCHS_CHECKED: u64 = 8;
+/// They keep the aggregates of so many slots, which may be more epochs than that.
+const SLOTS_KEPT: u64 = 64;
+/// In those, so many keys stand for all, since a restore takes all back alike. More would not be looked up in time.
+const SAMPLE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 struct Answer {
@@ -67,18 +71,22 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// Recent epochs, each with the keys that cannot have voted in it if the record is current.
-    fn silent_by_the_record(
+    pub(crate) fn silent_by_the_record(
         &mut self,
         watched: &[PublicKeyBytes],
     ) -> Result<Vec<(Epoch, Vec<PublicKeyBytes>)>, RecordError> {
         self.load()?;
         let keys = (self.keyring.ids() | self.ids_of(watched)) & self.record.vouchable();
-        let now = self.spec.slot_at(self.horizon.time().latest).map(|slot| self.spec.epoch_of(slot));
-        let ends = self.horizon.earlier_lives().map(|it| it.target).into_iter().chain(now);
-        let epochs =
+        let now = self.spec.slot_at(self.horizon.time().latest).unwrap_or_default();
+        let kept = self.spec.epoch_of(now.saturating_sub(SLOTS_KEPT))..=self.spec.epoch_of(now);
+        let ends = self.horizon.earlier_lives().map(|it| it.target).into_iter().chain([*kept.end()]);
+        let in_full =
             BTreeSet::from_iter(ends.flat_map(|last| last.saturating_sub(EPOCHS_CHECKED - 1)..=last));
-        let silent =
-            epochs.into_iter().map(|epoch| (epoch, self.names_of(&(&keys - self.record.voted_since(epoch)))));
+        let silent = (&in_full | &kept.collect()).into_iter().map(|epoch| {
+            let all = self.names_of(&(&keys - self.record.voted_since(epoch)));
+            let step = if in_full.contains(&epoch) { 1 } else { 1 + all.len() / SAMPLE };
+            (epoch, Vec::from_iter(all.into_iter().step_by(step)))
+        });
         Ok(silent.filter(|(_, keys)| !keys.is_empty()).collect())
     }
 

@@ -226,3 +226,16 @@ fn a_key_that_came_long_ago_loses_nothing_when_many_more_come() {
         }
     }
 }
+
+#[test]
+fn no_key_leaves_with_a_history_that_a_fast_clock_has_put_a_day_ahead() {
+    let (rig, key) = (Rig::new(), names(&ALL[..1]));
+    rig.clock_error_ms.store(86_400_000, Relaxed);
+    let mut signer = rig.start_in(Slot(10), 0);
+    signer.hear_peers(Some(&[rig.true_peers()]));
+    assert!(matches!(signer.remove_keys(&key), Err(RemovalError::FarAhead)));
+    assert_eq!(signer.public_keys().count(), ALL.len());
+    rig.clock_error_ms.store(0, Relaxed);
+    let target = signer.remove_keys(&key).unwrap().floors(None).of(&key[0]).target();
+    assert!((Some(10)..Some(20)).contains(&target), "{target:?}");
+}

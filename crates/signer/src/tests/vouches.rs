@@ -247,3 +247,12 @@ fn a_block_or_an_aggregate_explains_only_a_beacon_nodes_word_in_its_own_epoch_an
 async fn known_issue_506_a_vouch_for_an_old_record_is_refused_though_no_node_has_seen_a_later_vote() {
     assert!(!vouch_during_a_watch(SawIn(10)).await.1, "the vouch is taken");
 }
+
+#[test]
+fn a_vouch_is_checked_against_every_epoch_whose_aggregates_a_node_keeps() {
+    let rig = Rig::on(FeedKind::External, 1);
+    assert_eq!(rig.refused(&mut rig.start_in(Slot(7), 0), Slot(10), &ALL), []);
+    let asked = rig.start_in(Slot(100), 0).silent_by_the_record(&[]).unwrap();
+    let asked = asked.iter().map(|(epoch, keys)| (*epoch, keys.len()));
+    assert_eq!(Vec::from_iter(asked), Vec::from_iter((36..=100).map(|epoch| (epoch, ALL.len()))));
+}
