@@ -16,3 +16,15 @@
 So it only narrows the bug. Those nodes had a fifth of the CPU that the promises ask for, and the largest signers could not finish their singles either.
 
 **What is left.** Where the whole network collapses, as in the scorecard's `day-2s/short`, the checker takes half of what the node gets. The signer goes ahead of it only if it may raise its priority, as under the systemd units. The simulator gives it none.
+`known_issue_510_a_signer_that_is_short_of_cpu_votes_when_asked` shows it.
+
+**What was tried since.** That test's network ran for six slots with a tenth of a core for each node, on two seeds (simulated). With the promised fifth, it broke no clause.
+
+| signer | asked, and not all voted | votes at a node when the slot ends |
+| --- | --- | --- |
+| as it is | 19, 20 | 12%, 14% |
+| leaves out the announcement after one-third slot | 9, 12 | 9%, 10% |
+| has the priority of the systemd units | 0, 0 | 7%, 7% |
+| goes before all other threads | 0, 0 | 10%, 11% |
+
+Each change casts more votes into a network that cannot check those it has, which then delivers fewer. So none was taken.

@@ -301,3 +301,13 @@ fn known_issue_61_an_attackers_honest_validators_are_delivered() {
 fn known_issue_61_they_are_delivered_to_128_nodes_under_siege() {
     assert_keeps(DeliveredFromAttackers, [case!("../../../scenarios/box-128-siege")]);
 }
+
+/// Delivery collapses too, so only the signers are judged.
+#[test]
+#[should_panic(expected = "`votes_when_asked` is broken")]
+fn known_issue_510_a_signer_that_is_short_of_cpu_votes_when_asked() {
+    let (machines, costs) =
+        (Some(Machines { count: 1, cores: 2.0 }), super::Costs::named("crowded").unwrap());
+    let trial = Trial::run(case!("510-starved-signers"), &Options { machines, costs, ..Options::default() });
+    assert!(!trial.broken().contains(&Clause::VotesWhenAsked), "`votes_when_asked` is broken");
+}
