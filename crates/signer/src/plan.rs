@@ -74,6 +74,15 @@ impl<S: Scheme> Plan<S> {
         Plan { on_duty, is_cast: false, is_aggregated: false, groups }
     }
 
+    /// Takes the duties of keys that have none here, in groups of their own, so that no sealed batch changes.
+    pub(crate) fn extend(&mut self, mut duties: Vec<Duty>, keyring: &Keyring<S>) {
+        duties.retain(|duty| keyring.id(duty.validator).is_some_and(|key| !self.on_duty.contains(key)));
+        let more = Plan::new(&duties, keyring);
+        self.on_duty |= more.on_duty;
+        self.groups.extend(more.groups);
+        self.groups.sort_by_key(|group| group.committee);
+    }
+
     /// In the order of their validators.
     pub(crate) fn duties(&self) -> Vec<Duty> {
         let mut duties = Vec::from_iter(self.groups.iter().flat_map(|group| &group.voters).map(|it| it.duty));

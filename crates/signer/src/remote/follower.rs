@@ -194,8 +194,13 @@ impl Follower {
                 self.sleep_towards(self.spec.slot_start(Slot(0))).await;
                 continue;
             };
+            let keys_changed = self.knowledge.keys_changed.notified();
             if self.knowledge.has_head(slot) {
-                self.sleep_towards(self.spec.slot_start(slot + 1) + self.patience).await;
+                tokio::select! {
+                    () = self.sleep_towards(self.spec.slot_start(slot + 1) + self.patience) => {}
+                    // A new key is barred from the slot of its first report.
+                    () = keys_changed => {}
+                }
                 continue;
             }
             // The development chain's slot is only the node's clock. To believe one that has leapt would bar us until then.

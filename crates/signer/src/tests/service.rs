@@ -417,3 +417,22 @@ fn the_host_can_verify_large_batches_memberships_before_their_votes_are_due() {
     while worker.step().is_none() {}
     assert_eq!(Vec::from_iter(heard.try_iter()), [true, true]);
 }
+
+#[test]
+fn a_key_that_comes_after_the_next_slot_was_sealed_votes_in_it_and_breaks_no_batch() {
+    let (rig, (told, _heard)) = (Rig::new(), channel());
+    let (mut signer, key) = (rig.start_in(Slot(18), 0), Key::from(SecretKey::interop(1)));
+    signer.remove_keys(&[key.name()]).unwrap();
+    let host = Starved(rig.spec.clone(), rig.now_ms.clone(), told);
+    let mut worker = Worker::new(signer, Routine { batches: true, script: None }, host);
+    rig.set_clock(Slot(20), 3000);
+    while worker.step().is_none() {}
+    worker.signer().add_keys(vec![key]).unwrap();
+    identify(worker.signer());
+    rig.set_clock(Slot(21), 0);
+    while worker.step().is_none() {}
+    assert_eq!(worker.signer().voters(Slot(21)).len(), ALL.len());
+    let ledger = rig.ledger.lock().unwrap();
+    let batched = ledger.memberships.iter().filter(|((_, slot, _), _)| *slot == Slot(21));
+    assert_eq!(batched.map(|(_, members)| members.len()).sum::<usize>(), ALL.len() - 1);
+}
