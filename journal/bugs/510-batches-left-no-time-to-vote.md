@@ -18,7 +18,7 @@ So it only narrows the bug. Those nodes had a fifth of the CPU that the promises
 **What is left.** Where the whole network collapses, as in the scorecard's `day-2s/short`, the checker takes half of what the node gets. The signer goes ahead of it only if it may raise its priority, as under the systemd units. The simulator gives it none.
 `known_issue_510_a_signer_that_is_short_of_cpu_votes_when_asked` shows it.
 
-**What was tried since.** That test's network ran for six slots with a tenth of a core for each node, on two seeds (simulated). With the promised fifth, it broke no clause.
+**What was tried since.** That test's network ran for six slots with a tenth of a core for each node, on two seeds (simulated). With the promised fifth, the first seed broke no clause.
 
 | signer | asked, and not all voted | votes at a node when the slot ends |
 | --- | --- | --- |
