@@ -18,7 +18,7 @@ info:
 
     **Beside a beacon chain** the node itself answers only `genesis`, `committees`, `fork_schedule`, `attestation_data`,
     `pool/attestations`, `aggregate_attestation` and all under `/eth/v1/node` but `peer_count`. Every other path under `beacon`, `builder`,
-    `config`, `events` and `validator` goes to its beacon node, and needs the right to write. If that is slow or fails on `duties/attester`,
+    `config`, `events` and `validator` goes to its beacon node, as does `/eth/v2/debug/beacon/states/head`, and needs the right to write. If that is slow or fails on `duties/attester`,
     the node answers from its own committees, and to `liveness` it adds the votes that it has counted, also before a restart.
     If it has votes of that epoch whose committees it no longer has, or a stop cut that validator's slot short, an answer that would hold a `false` is a 503.
 

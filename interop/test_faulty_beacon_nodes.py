@@ -2757,3 +2757,62 @@ def test_751_a_client_can_look_for_its_validators_in_the_heads_state(rig):
     wait_for("the beacon node", lambda: all(usable(node)))
     assert node.get("/eth/v2/debug/beacon/states/head").json() == state
     assert node.get("/eth/v2/debug/beacon/states/0").status_code == 404
+
+
+def signed_vote(voter, value):
+    signature = "0x" + bytes(bls.Sign(secret_key(voter), vote_root(value, "0x05000009"))).hex()
+    return {"committee_index": "0", "attester_index": str(voter), "data": value, "signature": signature}
+
+
+def assert_a_stuck_validator_is_heard(rig, node, block):
+    """It votes for that block, from that block's source."""
+    [stuck] = rig.beacon_nodes("main")
+    stuck.empty = set(range(block + 1, 99))
+    vote = lambda slot: signed_vote(stuck.members(slot)[0], stuck.value(slot) | {"source": stuck.value(block)["source"]})
+    wait_for("a 200", lambda: node.post(SINGLES, [vote(int(rig.now()))]), seconds=15)
+
+
+@story
+def test_752_a_vote_is_counted_for_a_block_that_came_together_with_later_ones(rig):
+    [only] = rig.beacon_nodes("main")
+    only.empty = set(range(2, 99))
+    node = rig.node(only, keys=None)
+    rig.until(5.5)
+    only.empty = set()
+    assert_a_stuck_validator_is_heard(rig, node, 3)
+
+
+@story
+def test_752_and_from_the_old_source_of_a_block_from_before_the_start(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.genesis -= 24 * SECONDS
+    assert_a_stuck_validator_is_heard(rig, rig.node(only, keys=None), 14)
+
+
+@story
+def test_753_a_confirmed_vote_outlives_a_restart_though_its_head_has_become_an_orphan(rig):
+    """The restart must end within the slot, which a busy machine may miss, so one slot of three will do."""
+    [only] = rig.beacon_nodes("main")
+    only.empty = {3, 6, 9}
+    node = rig.node(only, keys=None, more=["--no-hand-over"])
+
+    def outlives(slot):
+        rig.until(slot + 0.05)
+        is_confirmed = node.post(SINGLES, [signed_vote(only.members(slot)[0], value := only.value(slot))]).ok
+        rig.started["a"].kill()
+        rig.started["a"].wait()
+        only.empty ^= {slot - 1, slot}
+        rig.start("a", *rig.started["a"].args)
+        rig.until(slot + 1.1)
+        served = wait_for("the node", lambda: node.get(f"/sealcast/v1/aggregates/{slot}").json())
+        return is_confirmed and [it["data"] for it in served.get("data", [])] == [value]
+
+    assert any(map(outlives, (3, 6, 9)))
+
+
+@story
+def test_754_a_spares_block_is_voted_for_though_it_has_justified_more_than_the_stuck_first(rig):
+    stuck, spare = rivals_as_the_chain_justifies(rig)
+    stuck.empty, spare.fault = set(range(7, 99)), lambda *_: None
+    rig.node(stuck, spare)
+    rig.assert_all_voted(spare, range(8, 9))

@@ -89,5 +89,5 @@ Nothing was changed to keep the Lodestars from splitting, so `real_chain.py` can
 
 ## Still open
 
-- `real_restarts.py` has not passed whole in its present form.
+- `real_restarts.py` has [passed whole](bugs/755-real-restarts-overloaded-its-client.md) only with longer slots.
 - No real client or beacon node has been run under Gloas. Prysm, Teku and Nimbus have only been read.

@@ -20,7 +20,9 @@ use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
 use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
+use crate::ancestry::{Ancestry, LONGEST_LAG};
 use crate::chain_time::{ChainTime, Reading, drift_in, reached};
+use crate::client::Header;
 use crate::lineage::Lineage;
 use crate::reports::{Followed, Report, Reports};
 use crate::time_bounds::TimeBounds;
@@ -29,8 +31,6 @@ use crate::time_bounds::TimeBounds;
 const EPOCHS_KEPT: usize = 3;
 /// As long as a node keeps a slot's aggregates.
 const SLOTS_KEPT: usize = 64;
-/// A beacon node calls itself synced, and has its validators vote, while its head is up to this many slots old.
-pub(crate) const LONGEST_LAG: u64 = 32;
 /// For the signer and its disk, so that a vote is in the node by the time that it is due.
 const TIME_TO_SIGN: Duration = Duration::from_millis(250);
 
@@ -88,8 +88,9 @@ struct State {
     knows_forks: bool,
     /// Whether the chain may have taken a fork that all of them lack.
     doubts_fork: bool,
-    /// The blocks from before its first values, and the slot in which they were read.
-    recalled: (Slot, Vec<(Slot, Hash256)>),
+    ancestry: Ancestry,
+    /// The values that the node's earlier lives have counted votes for.
+    inherited: Vec<AttestationData>,
 }
 
 /// Lives while a beacon node is being asked.
@@ -376,8 +377,22 @@ impl BeaconFeed {
         self.state.read().last_told
     }
 
-    pub(crate) fn recall(&self, now: Slot, blocks: Vec<(Slot, Hash256)>) {
-        self.state.write().recalled = (now, blocks);
+    pub(crate) fn lacked_ancestor(&self, now: Slot, head: Hash256) -> Option<Hash256> {
+        self.state.read().ancestry.lacked(&self.spec, now, head)
+    }
+
+    pub(crate) fn recall(&self, header: Header) {
+        self.state.write().ancestry.note(header);
+    }
+
+    /// Expects the values that an earlier life has counted votes for. No beacon node tells of a block that is an orphan by now.
+    pub fn inherit<'a>(&self, values: impl IntoIterator<Item = &'a AttestationData>) {
+        let inherited = &mut self.state.write().inherited;
+        for value in values {
+            if !inherited.contains(value) {
+                inherited.push(value.clone());
+            }
+        }
     }
 
     pub(crate) fn knows_parent(&self, block: Hash256) -> bool {
@@ -578,10 +593,12 @@ impl Feed for BeaconFeed {
         let mut all = by_parent.unwrap_or_default();
         let (oldest, known) = (slot.saturating_sub(LONGEST_LAG), own.map_or(&[][..], |own| &own.values));
         let earlier = state.slots.range(oldest..slot).rev().map(|(_, earlier)| earlier);
-        let carried_over = earlier.flat_map(|earlier| earlier.carried_over(&self.spec, slot, known));
-        let (read_in, blocks) = &state.recalled;
-        let recalled = own.filter(|_| *read_in > oldest).map(|own| own.with_blocks(&self.spec, blocks));
-        for value in carried_over.chain(recalled.into_iter().flatten()) {
+        let carried_over = earlier.clone().flat_map(|earlier| earlier.carried_over(&self.spec, slot, known));
+        let given = BTreeSet::from_iter(earlier.flat_map(|it| &it.values).map(|it| it.beacon_block_root));
+        let recalled =
+            known.first().map(|ours| state.ancestry.values(&self.spec, ours, |it| given.contains(&it)));
+        let inherited = state.inherited.iter().filter(|it| it.slot == slot).cloned();
+        for value in carried_over.chain(recalled.into_iter().flatten()).chain(inherited) {
             if !all.contains(&value) {
                 all.push(value);
             }

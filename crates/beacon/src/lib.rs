@@ -10,6 +10,7 @@
 //! - [`Balances`] reads what votes weigh.
 //! - [`Blocks`] reads which votes the chain has taken.
 
+mod ancestry;
 mod asked;
 mod backlog;
 mod balances;

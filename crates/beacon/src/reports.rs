@@ -75,13 +75,16 @@ impl Reports {
     }
 
     /// What to vote for once the wait for the block is over. A spare counts only where it is on the followed node's
-    /// fork, with the same source, and then only for a block or an answer that the followed node lacks.
+    /// fork, with the same source or a later epoch's, and then only for a block or an answer that the followed node lacks.
     pub(crate) fn best(&self, followed: Option<Followed>, lineage: &Lineage) -> Option<&Report> {
         let own = self.own(followed);
         let head = own.map(|own| own.value.beacon_block_root).or(followed.and_then(|(_, head)| head));
         let agrees = |other: &&Report| {
             head.is_none_or(|head| lineage.builds_on(other.value.beacon_block_root, head))
-                && own.is_none_or(|own| own.value.source == other.value.source)
+                && own.is_none_or(|own| {
+                    let (ours, theirs) = (own.value.source, other.value.source);
+                    ours == theirs || ours.epoch < theirs.epoch
+                })
         };
         let all = own.into_iter().chain(self.latest.values().filter(agrees)).chain(&self.last_resort);
         all.min_by_key(|report| !report.has_block)
@@ -96,19 +99,6 @@ impl Reports {
             let target = Checkpoint { root, ..value.target };
             for index in 0..=u64::from(spec.has_gloas(value.slot)) {
                 all.push(AttestationData { index, beacon_block_root: parent, target, ..value.clone() });
-            }
-        }
-        all
-    }
-
-    /// What those vote for whose head is one of these earlier blocks, each with its slot, and who have our source.
-    pub(crate) fn with_blocks(&self, spec: &Spec, blocks: &[(Slot, Hash256)]) -> Vec<AttestationData> {
-        let (Some(ours), mut all) = (self.values.first(), Vec::new()) else { return Vec::new() };
-        for &(slot, block) in blocks.iter().filter(|(slot, _)| *slot < ours.slot) {
-            let root = if slot <= spec.first_slot(ours.target.epoch) { block } else { ours.target.root };
-            let target = Checkpoint { root, ..ours.target };
-            for index in 0..=u64::from(spec.has_gloas(ours.slot)) {
-                all.push(AttestationData { index, beacon_block_root: block, target, ..ours.clone() });
             }
         }
         all

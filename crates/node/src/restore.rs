@@ -47,6 +47,11 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         }
     };
     let Left { mut votes, slots, served, quorums, names } = left.unwrap_or_default();
+    if let Some(chain) = node.beacon_chain() {
+        let of_served = served.iter().flat_map(|(_, ended)| ended.aggregates.iter().map(|it| &it.value.data));
+        chain.feed.inherit(votes.iter().map(KeptVote::data).chain(of_served));
+        _ = node.feed_changed();
+    }
     let written =
         slots.iter().chain(&served).map(|(slot, _)| *slot).chain(votes.iter().map(|it| it.data().slot));
     node.0.witness.lock().on_disk = written.collect();
