@@ -2816,3 +2816,13 @@ def test_754_a_spares_block_is_voted_for_though_it_has_justified_more_than_the_s
     stuck.empty, spare.fault = set(range(7, 99)), lambda *_: None
     rig.node(stuck, spare)
     rig.assert_all_voted(spare, range(8, 9))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a whole epoch with no block is taken for a missed upgrade")
+@story
+def test_known_issue_562_votes_go_on_after_a_whole_empty_epoch_from_a_date_that_was_called_off(rig):
+    only = only_the_file_has_the_fork(rig, range(8, 99))
+    rig.node(only, name="b", keys=None)
+    rig.node(only)
+    rig.until(14)
+    assert only.votes(13)

@@ -20,4 +20,4 @@
 Two `test_562_` stories fail without this, and three more guard the missed upgrade.
 
 **Its cost.** After a missed upgrade, a client that asks later than 0.6 of the slot is refused in that epoch, as in [bug 365](365-a-last-resort-as-the-chain-justifies.md). One that ignores `node/health` is given the old head, as its beacon node would give it.
-A whole epoch with no block is taken for a missed upgrade, and votes then wait for a block.
+A whole epoch with no block is taken for a missed upgrade, and votes then wait for a block, as `test_known_issue_562_` shows.
