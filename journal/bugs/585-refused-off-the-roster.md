@@ -12,4 +12,6 @@
 
 **Cost.** Such a key is in doubt until a vote of it is counted, or for 64 slots at least. A client's false signature spoils the proof that it is in.
 
-**Left.** A vote that comes over a slot late is not proved, since anyone can repeat an old one.
+**Later votes.** At first a vote that came over a slot late was not proved, since anyone can repeat an old one. But a repeat does no harm if it raises only the doubt that it would have raised in time.
+So a node now takes proofs for all the epochs that it keeps, leaves out the votes that were counted, and dates the doubt from the vote's slot (`a_vote_that_comes_to_a_node_off_the_roster_several_slots_late_is_not_denied`).
+That can cost a shuffle of an old epoch, within the proofs' 2% of a core. A key that has stopped after a later, counted vote can be put back in doubt until that time has run out.

@@ -28,7 +28,7 @@ impl Doubts {
         let end = slot.saturating_add(self.span);
         for validator in validators {
             let doubt = self.slots.entry(validator).or_insert(slot..end);
-            *doubt = doubt.start.min(slot)..end;
+            *doubt = doubt.start.min(slot)..doubt.end.max(end);
         }
     }
 

@@ -42,6 +42,8 @@ pub(super) type Counted = (Arc<SlotView>, Vec<Aggregate<Signature>>);
 pub(super) struct Outcome {
     /// None if the proof is false.
     pub(super) proven: Option<Vec<ValidatorIndex>>,
+    /// False if the node lacks their slot, where they may have been counted.
+    pub(super) are_uncounted: bool,
     pub(super) work: Duration,
 }
 
@@ -186,12 +188,12 @@ impl Proof {
     /// Those who are new and not counted, if all have signed. With none, it costs no signature check.
     pub(super) fn check(
         self,
-        (view, counted): &Counted,
+        counted: Option<&Counted>,
         spec: &Spec,
         registry: &Registry,
     ) -> Option<Vec<ValidatorIndex>> {
         let mut new = FxHashSet::from_iter(self.new);
-        if !new.is_empty() {
+        if let Some((view, counted)) = counted.filter(|_| !new.is_empty()) {
             voters(view, counted).for_each(|validator| _ = new.remove(&validator));
         }
         if new.is_empty() {
@@ -286,7 +288,7 @@ mod tests {
             let Message { value, seats, .. } = (*original(0, 0..counted, a)).clone();
             let counted = (view.clone(), vec![Aggregate { committee: 0, value, seats, point: a }]);
             let proof = Proof::decode(&encode(&view, originals)[0]).unwrap();
-            proof.check(&counted, &spec, &registry).map(|proven| proven.len())
+            proof.check(Some(&counted), &spec, &registry).map(|proven| proven.len())
         };
         let honest = [original(0, 0..1, a), original(0, 1..3, b.plus(&c))];
         assert_eq!([0, 1].map(|counted| check(&honest, counted)), [Some(3), Some(2)]);

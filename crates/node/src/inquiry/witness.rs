@@ -92,11 +92,16 @@ impl Witness {
     /// that epoch, and the keys are running now, so the running epoch names them too.
     pub(crate) fn note_untimely(&mut self, slot: Slot, now: Slot, validators: &[ValidatorIndex]) {
         self.note(now, validators.iter().copied());
-        let epoch = self.spec.epoch_of(slot);
-        // Any other would push out an epoch that was run, and pass for one that is kept whole.
-        if epoch == self.spec.epoch_of(now) + 1 || self.epochs.iter().any(|(kept, _)| *kept == epoch) {
+        if self.may_note(slot, now) {
             self.note(slot, validators.iter().copied());
         }
+    }
+
+    /// Whether the slot's epoch is kept, running or next. Any other would push out one that was run, and pass for one
+    /// that is kept whole.
+    pub(crate) fn may_note(&self, slot: Slot, now: Slot) -> bool {
+        let [epoch, running] = [slot, now].map(|it| self.spec.epoch_of(it));
+        [running, running + 1].contains(&epoch) || self.epochs.iter().any(|(kept, _)| *kept == epoch)
     }
 
     /// A record of the epoch itself may be from a life that began on an empty or old disk. Nothing precedes slot 0.
