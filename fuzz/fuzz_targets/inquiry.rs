@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (mut witness, mut asker, mut closing) =
         (Witness::new(&spec, 4), Asker::new(&spec, 4), Closing::default());
     witness.note(SLOT, [1, 2, 9].map(ValidatorIndex));
-    closing.ended(&view, &Voters::from([(1, (Seat(3)..Seat(9)).into())]));
+    closing.ended(&view, &Voters::from([(1, (Seat(3)..Seat(9)).into())]), &[]);
     closing.compare(&view, None, NODES.into());
     let (behind_nat, departed, stopped) = Default::default();
     let subject =

@@ -634,7 +634,9 @@ impl Publisher {
         let returned = reach.returned.clone();
         let ending = Ending { view: view.clone(), aggregates, lacking, coverage, reach, end, mark, summary };
         self.ending.insert(view.slot, ending);
-        closing.ended(view, &union(served, &running.unchecked));
+        let voted_for = self.handle.chain().feed().first_head(view.slot).map(|it| Value::new(it).root);
+        let roots = Vec::from_iter(voted_for.into_iter().chain(running.values.keys().copied()));
+        closing.ended(view, &union(served, &running.unchecked), &roots);
         if is_witnessed && expects_receipts {
             closing.compare(view, self.handle.node_id(), asked);
             closing.compare_also(returned);

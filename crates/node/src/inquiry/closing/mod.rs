@@ -3,7 +3,8 @@
 //! What a node hears during a slot says nothing of the slot's last part: a cut may begin then, and the last votes go only
 //! to their column. So it asks afterwards, when no peer can count another vote. Each answer shows that its sender is
 //! still in reach, and whose votes it has that this node lacks. The sample has a merger of each committee, and some nodes
-//! of every row. Times are by a steady clock.
+//! of every row. A peer that did not know our head could count no vote for it, so if most did not, nothing is borne out.
+//! Times are by a steady clock.
 
 #[cfg(test)]
 mod tests;
@@ -16,9 +17,9 @@ use std::time::Duration;
 
 use protocol::{CommitteeIndex, SlotView};
 use rand::seq::SliceRandom;
-use types::{NodeId, Seats, Slot};
+use types::{Hash256, NodeId, Seats, Slot};
 
-use self::wire::Mark;
+use self::wire::{Mark, ValueTag};
 pub(crate) use self::wire::{Voters, compared_slot};
 
 /// How many are asked beside the mergers.
@@ -42,7 +43,7 @@ pub(crate) fn union(mut voters: Voters, others: &Voters) -> Voters {
 /// What the sample has said.
 #[derive(Debug, PartialEq)]
 pub(crate) struct Compared {
-    /// The share of those in reach during the slot who still were afterwards.
+    /// The share of those in reach during the slot who still were afterwards. It is 0 if most of these did not know our head.
     pub(crate) still_in_reach: f64,
     /// Whether one of them has a vote that this node lacks.
     pub(crate) has_more: bool,
@@ -62,6 +63,8 @@ struct Tally {
     slot: Slot,
     seats: Vec<Seats>,
     marks: Vec<Mark>,
+    /// Those that the node knew, its head first.
+    values: Vec<ValueTag>,
 }
 
 struct Comparison {
@@ -71,6 +74,8 @@ struct Comparison {
     sample: BTreeMap<NodeId, bool>,
     /// Those of them that are asked only for their votes, and do not count as in reach.
     returned: Vec<NodeId>,
+    /// How many have answered that they did not know our head.
+    without_head: usize,
     tries_left: u32,
     due: Duration,
     found: Compared,
@@ -109,13 +114,14 @@ pub(crate) struct Closing {
 }
 
 impl Closing {
-    /// A slot has ended, and this node knows of these votes.
-    pub(crate) fn ended(&mut self, view: &SlotView, voters: &Voters) {
+    /// A slot has ended, and this node knows of these votes. It knew the values with these `roots`, its head first.
+    pub(crate) fn ended(&mut self, view: &SlotView, voters: &Voters, roots: &[Hash256]) {
         let committees = 0..view.committees.len() as CommitteeIndex;
         let seats = Vec::from_iter(committees.map(|index| voters.get(&index).cloned().unwrap_or_default()));
         let marks = seats.iter().map(|seats| Mark::of(view.slot, seats)).collect();
+        let values = roots.iter().map(|root| [root[0], root[1], root[2]]).collect();
         self.tallies.truncate(KEPT - 1);
-        self.tallies.push_front(Arc::new(Tally { slot: view.slot, seats, marks }));
+        self.tallies.push_front(Arc::new(Tally { slot: view.slot, seats, marks, values }));
     }
 
     /// Compares the slot that has just [ended](Self::ended) with some of the peers that were `in_reach` in it.
@@ -127,6 +133,7 @@ impl Closing {
             ours,
             sample: asked.chain(us.map(|node| (node, true))).collect(),
             returned: Vec::new(),
+            without_head: 0,
             tries_left: TRIES,
             due: Duration::ZERO,
             found: Compared::default(),
@@ -146,7 +153,8 @@ impl Closing {
     /// Gives `send` the questions that are due.
     pub(crate) fn ask(&mut self, now: Duration, mut send: impl FnMut(NodeId, &[u8])) {
         for open in self.open.iter_mut().filter(|it| it.tries_left > 0 && it.due <= now) {
-            let question = wire::encode_question(open.ours.slot, &open.ours.marks);
+            let question =
+                wire::encode_question(open.ours.slot, &open.ours.marks, open.ours.values.first().copied());
             open.silent().for_each(|node| send(node, &question));
             open.tries_left -= 1;
             open.due = now + (open.view.length / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
@@ -155,7 +163,8 @@ impl Closing {
 
     /// To a question about a `slot` that is over here. If this life did not run it, an earlier one may have had any vote.
     pub(crate) fn answer(&self, slot: Slot, question: &[u8]) -> Vec<u8> {
-        let Some(Tally { seats, marks, .. }) = self.tallies.iter().map(|it| &**it).find(|it| it.slot == slot)
+        let Some(Tally { seats, marks, values, .. }) =
+            self.tallies.iter().map(|it| &**it).find(|it| it.slot == slot)
         else {
             return wire::encode_answer(slot, true, std::iter::empty());
         };
@@ -167,7 +176,10 @@ impl Closing {
         }
         differing.sort_by_key(|(excess, _)| Reverse(*excess));
         let has_more = differing.first().is_some_and(|(excess, _)| *excess >= 0);
-        wire::encode_answer(slot, has_more, differing.into_iter().map(|(_, committee)| committee))
+        let mut answer =
+            wire::encode_answer(slot, has_more, differing.into_iter().map(|(_, committee)| committee));
+        answer.extend(wire::head_in(question).filter(|it| !values.contains(it)).map(|_| wire::HEAD_UNKNOWN));
+        answer
     }
 
     /// Takes a peer's first answer.
@@ -175,6 +187,7 @@ impl Closing {
         let awaits_it = |it: &&mut Comparison| it.view.slot == slot && it.sample.get(&from) == Some(&false);
         let Some(open) = self.open.iter_mut().find(awaits_it) else { return };
         open.sample.insert(from, true);
+        open.without_head += usize::from(wire::says_head_unknown(slot, answer));
         let sizes = Vec::from_iter(open.view.committees.iter().map(|it| it.size()));
         let (has_more, theirs) = wire::decode_answer(slot, answer, &sizes);
         for (index, seats) in theirs {
@@ -195,7 +208,9 @@ impl Closing {
     /// Ends the oldest comparison with the answers so far.
     pub(crate) fn give_up(&mut self) -> Option<(Slot, Compared)> {
         let over = self.open.pop_front()?;
-        Some((over.view.slot, Compared { still_in_reach: over.share_answering(), ..over.found }))
+        let is_head_rare = 2 * over.without_head > over.sample.len() - over.silent().count();
+        let still_in_reach = if is_head_rare { 0.0 } else { over.share_answering() };
+        Some((over.view.slot, Compared { still_in_reach, ..over.found }))
     }
 
     pub(crate) fn is_comparing(&self, slot: Slot) -> bool {

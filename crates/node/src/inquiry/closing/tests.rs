@@ -24,7 +24,7 @@ fn voters(committee: CommitteeIndex, seats: impl IntoIterator<Item = u16>) -> Vo
 
 fn holding(view: &SlotView, voters: &Voters) -> Closing {
     let mut closing = Closing::default();
-    closing.ended(view, voters);
+    closing.ended(view, voters, &[Hash256::ZERO]);
     closing
 }
 
@@ -83,6 +83,21 @@ fn votes_that_a_peer_lacks_hide_none_of_its_own_and_a_long_list_is_cut_to_one_da
 fn a_peer_that_has_restarted_since_the_slot_does_not_agree() {
     let answer = |_, question: &[u8]| Some(Closing::default().answer(Slot(0), question));
     assert!(compare(&view(2), &voters(0, 0..8), answer).0.has_more);
+}
+
+#[test]
+fn peers_bear_out_nothing_if_most_did_not_know_our_head() {
+    let (view, [head, other]) = (view(4), [0, 1].map(Hash256::repeat_byte));
+    for (theirs, such_peers, in_reach) in
+        [(&[][..], 3, 0.0), (&[other], 3, 0.0), (&[other], 2, 1.0), (&[other, head], 3, 1.0)]
+    {
+        let (mut such, like_us) = (Closing::default(), holding(&view, &Voters::new()));
+        such.ended(&view, &Voters::new(), theirs);
+        let (found, _) = compare(&view, &Voters::new(), |node, question| {
+            Some(if node.0 <= such_peers { &such } else { &like_us }.answer(Slot(0), question))
+        });
+        assert_eq!(found.still_in_reach, in_reach, "{such_peers} know {theirs:?}");
+    }
 }
 
 #[test]

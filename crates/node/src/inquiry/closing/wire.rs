@@ -38,13 +38,32 @@ pub(crate) fn compared_slot(bytes: &[u8]) -> Option<Slot> {
     Question::decode(bytes).filter(|it| it.from == NO_VALIDATOR).map(|it| it.slot)
 }
 
-pub(super) fn encode_question(slot: Slot, marks: &[Mark]) -> Vec<u8> {
+/// The start of a value's root. It is shorter than a mark, so a node that does not know it passes over it.
+pub(super) type ValueTag = [u8; 3];
+
+pub(super) fn encode_question(slot: Slot, marks: &[Mark], head: Option<ValueTag>) -> Vec<u8> {
     let marks = marks
         .iter()
         .take(MARKS_PER_QUESTION)
         .flat_map(|mark| [mark.count.to_be_bytes(), mark.hash])
         .flatten();
-    Question { slot, from: NO_VALIDATOR }.encode().into_iter().chain(marks).collect()
+    Question { slot, from: NO_VALIDATOR }
+        .encode()
+        .into_iter()
+        .chain(marks)
+        .chain(head.into_iter().flatten())
+        .collect()
+}
+
+pub(super) fn head_in(question: &[u8]) -> Option<ValueTag> {
+    Question::split(question)?.1.as_chunks::<4>().1.try_into().ok()
+}
+
+/// Ends an answer whose sender did not know the asker's head.
+pub(super) const HEAD_UNKNOWN: u8 = 1;
+
+pub(super) fn says_head_unknown(slot: Slot, answer: &[u8]) -> bool {
+    answer.get(empty_answer(slot).len() + 1..).is_some_and(|runs| runs.as_chunks::<6>().1 == [HEAD_UNKNOWN])
 }
 
 pub(super) fn marks_in(question: &[u8]) -> impl Iterator<Item = Mark> {

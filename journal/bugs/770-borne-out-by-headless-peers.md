@@ -1,0 +1,17 @@
+# 770. Peers with no head bore out that a slot was empty
+
+**Found by** a model that tested the open network, on real processes.
+
+**How it showed.** The roster's chain clients were down, and a member's and a builder's were well. The member voted. The builder served each ended slot as empty and `witnessed`.
+
+**Cause.** A node that does not know a value counts no vote for it, and takes no member's or stranger's word that there is one. When it was asked to compare the slot, it agreed that there were none.
+
+**Fix.** The question names the asker's head, and the answer says if its sender did not know that. If most did not, the slot is not witnessed, and nor is the next while it runs. Older nodes pass over both additions.
+
+**Test.** `peers_bear_out_nothing_if_most_did_not_know_our_head`.
+
+**Cost.** Three bytes a question. A node on a head that few know says of no key that it did not vote.
+
+**Not chosen.** To count each such peer as out of reach: one headless node of three would then stop `liveness` at the others. To take a member's word for votes that nobody can check: one key could then put all others in doubt.
+
+**Left.** The first such slot is still called witnessed until it ends.
