@@ -269,6 +269,12 @@ impl Attendance {
         self.has_heard_within(LONELY_SLOTS * self.slot_length)
     }
 
+    /// Whether the running slot's votes are due, and no roster peer has been heard for a moment.
+    pub(super) fn is_quiet(&self) -> bool {
+        !self.has_heard_within(patience(self.slot_length))
+            && self.running().is_some_and(|it| it.third() <= self.now.time)
+    }
+
     pub(super) fn has_heard_within(&self, length: Duration) -> bool {
         self.heard.is_some_and(|at| self.now.steady - at < length)
     }

@@ -114,6 +114,12 @@ impl Looks {
     }
 }
 
+/// As [`Looks::are_few_silent`], by the core's word at this moment.
+pub(super) fn are_few_silent_now(peers: &[PeerHealth]) -> bool {
+    let answered = answers(peers);
+    3 * answered.values().filter(|has| !**has).count() <= answered.len()
+}
+
 /// Roster nodes that run, and that this node cannot hear since their network file, release or committees are others.
 /// Unlike those that are merely silent, they are known not to be down, and any key may be voting there.
 #[derive(Default)]

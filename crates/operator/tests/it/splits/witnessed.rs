@@ -192,3 +192,18 @@ fn a_vote_that_comes_to_a_node_off_the_roster_several_slots_late_is_not_denied()
         (is_doubted(net.slot()) && is_doubted(slot)).then_some(())
     });
 }
+
+#[test]
+fn a_running_slot_is_not_witnessed_a_fifth_of_a_slot_into_a_cut() {
+    let net = idle(3, 4000);
+    wait_for("a cut that is noticed in time", || {
+        let slot = net.slot() + 1;
+        wait_until(&net, slot, 0.48);
+        is_witnessed(&net, slot).then_some(())?;
+        [0, 2].into_iter().for_each(|node| net.signal(node, Signal::STOP));
+        wait_until(&net, slot, 0.67);
+        let is_noticed = !is_witnessed(&net, slot) && wait_until(&net, slot, 0.69);
+        [0, 2].into_iter().for_each(|node| net.signal(node, Signal::CONT));
+        is_noticed.then_some(())
+    });
+}
