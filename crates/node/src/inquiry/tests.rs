@@ -214,6 +214,19 @@ fn an_operator_that_is_back_on_an_empty_or_old_disk_bears_out_no_denial() {
     }
 }
 
+/// Its files are as a crash at the snapshot's moment would have left them, dates and all.
+#[test]
+#[should_panic(expected = "a vote is denied")]
+fn known_issue_592_an_operator_whose_disk_is_rolled_back_to_a_fresh_snapshot_bears_out_no_denial() {
+    let (mut net, voter) = (Network::new(7, 0), ValidatorIndex(7));
+    net.nodes[0].witness.note(Slot(10), [voter]);
+    (net.nodes[0].started, net.nodes[0].witness) = (net.now, Witness::new(&spec(), 64));
+    net.nodes[0].witness.on_disk = [Slot(9)].into();
+    let replies = net.ask();
+    let answered = replies.suffice_for(voter, Demand::WithRecords, Some(NodeId(0)), []);
+    assert!(replies.have_no_sign_of(voter).and(answered).is_err(), "a vote is denied");
+}
+
 #[test]
 fn a_second_restart_does_not_make_an_empty_or_old_disk_pass_for_current() {
     let spec = Spec { slots_per_epoch: 8, ..spec() };

@@ -29,7 +29,7 @@ pub(crate) struct Witness {
     unwritten: BTreeMap<Epoch, RoaringBitmap>,
     /// Whom earlier lives wrote down. These say nothing of which epochs are kept whole.
     earlier: BTreeMap<Epoch, RoaringBitmap>,
-    /// The slots of which they have left anything.
+    /// The slots of which they have left anything. None, if it is a copy.
     pub(crate) on_disk: BTreeSet<Slot>,
 }
 

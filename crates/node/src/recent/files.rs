@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -66,6 +67,12 @@ impl Files {
     /// The file that was last written for this slot.
     pub(super) fn path_of(&self, slot: Slot) -> Option<PathBuf> {
         self.place_of(slot).map(|at| self.path(self.files[at].0))
+    }
+
+    /// The oldest file's slot, and the Unix time at which it was last written or put here. No copy can keep that time.
+    pub(super) fn oldest(&self) -> Option<(Slot, Duration)> {
+        let (number, slot) = self.files.iter().find_map(|(number, slot)| Some((*number, (*slot)?)))?;
+        Some((slot, Duration::from_secs(self.path(number).metadata().ok()?.ctime().try_into().ok()?)))
     }
 
     pub(super) fn make_folder(&self) -> io::Result<()> {

@@ -524,3 +524,19 @@ fn a_folder_that_release_0_1_0_wrote_opens_whole() {
         [(5, sum.to_bytes())]
     );
 }
+
+#[test]
+fn files_that_were_put_here_long_after_their_slots_are_a_copy_though_they_kept_their_dates() {
+    let (folder, node) = Handle::idle();
+    life(folder.path(), node.network(), &[], &[0, 1]);
+    let (now, minute) = (SystemTime::now(), Duration::from_secs(60));
+    for file in folder.path().join("recent/builder").read_dir().unwrap() {
+        File::open(file.unwrap().path()).unwrap().set_modified(now - minute).unwrap();
+    }
+    let left = life(folder.path(), node.network(), &[], &[]);
+    let is_a_copy = [now, now - minute].map(|genesis| {
+        let genesis_time = genesis.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
+        left.is_a_copy(&types::Spec { genesis_time, ..node.chain().spec().clone() })
+    });
+    assert_eq!(is_a_copy, [false, true]);
+}
