@@ -111,4 +111,4 @@ At three tenths, with rows of 64, 14 rows and so no draw, seed 4601 and 30 nodes
 All but one miss are in the paused column's two committees, and all but one came later. The votes that we looked at were members', sent before or during the pause. We did not trace why they are slow to reach the next column.
 
 Scaling down by short rows misleads. With rows of 8 a member has four suppliers, too few to learn in one slot that its clock has jumped 70 ms. It then holds an owed vote for the late wave, which sets every node's settle time to 950 ms.
-A guest's clock samples from first frames are also low by half a round trip. That is not mended.
+A guest's clock samples from first frames were also low by half a round trip ([bug 772](bugs/772-a-cookie-taken-for-a-slow-clock.md)).

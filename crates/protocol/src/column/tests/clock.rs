@@ -77,3 +77,17 @@ fn three_peers_move_it_once_each_has_answered_twice() {
     }
     assert_eq!(clock.lead(), 70_000);
 }
+
+#[test]
+fn a_guest_does_not_take_the_wait_for_a_cookie_for_a_difference_of_clocks() {
+    for behind in [0, 100] {
+        let mut guest = Node::new(Large, 999);
+        let third = guest.times().third;
+        (guest.called, guest.peers_are_behind) = (Some([].into()), Some(behind));
+        for millis in (1200..2600).step_by(100) {
+            guest.run_until(millis);
+            let lead = (guest.times().third.0 as i64 - third.0 as i64) / 1000;
+            assert_eq!(lead, i64::from(behind), "at {millis} ms");
+        }
+    }
+}

@@ -74,6 +74,8 @@ pub(super) struct Node {
     pub(super) peers_hold: Option<u16>,
     /// By how many milliseconds, if their acks tell the time.
     pub(super) peers_are_behind: Option<u16>,
+    /// If set, all peers are far, and its first frame to one that is not among these waits for a cookie.
+    pub(super) called: Option<BTreeSet<u32>>,
     pub(super) check_takes: Duration,
     /// What it has sent and traced since the last run began.
     pub(super) sent: Vec<(Time, u32, Item)>,
@@ -123,6 +125,7 @@ impl Node {
         Node {
             core,
             size,
+            called: None,
             now,
             agenda,
             made,
@@ -293,7 +296,10 @@ impl Node {
                         self.reply(to, Frame::decode(&frame).unwrap())
                     }
                     Output::Event(event) => self.events.push(event),
-                    Output::Dial(node) => self.dialled.push(node.0),
+                    Output::Dial(node) => {
+                        self.called.iter_mut().for_each(|it| _ = it.insert(node.0));
+                        self.dialled.push(node.0)
+                    }
                     _ => {}
                 }
             }
@@ -318,15 +324,19 @@ impl Node {
             }
             _ => None,
         };
-        let (mut replies, trip) =
-            (Vec::from_iter(items.iter().filter_map(reply)), if to < NEAR { TRIP } else { FAR_TRIP });
+        let (mut replies, trip) = (
+            Vec::from_iter(items.iter().filter_map(reply)),
+            if to < NEAR && self.called.is_none() { TRIP } else { FAR_TRIP },
+        );
+        let left =
+            if self.called.as_mut().is_some_and(|it| it.insert(to)) { self.now + trip } else { self.now };
         let behind = self.peers_are_behind.filter(|_| !replies.is_empty());
-        replies.extend(behind.map(|it| Item::Clock(stamp(self.now + trip / 2).wrapping_sub(it))));
+        replies.extend(behind.map(|it| Item::Clock(stamp(left + trip / 2).wrapping_sub(it))));
         self.sent.extend(items.into_iter().map(|item| (self.now, to, item)));
         if !replies.is_empty() && !self.lost.contains(&to) {
             let frame = Frame { slot, items: replies }.encode();
             let from = if self.fellows.contains(&to) { Peer::Guest(to) } else { peer(to) };
-            self.put(self.now + trip, Input::Frame(from, frame));
+            self.put(left + trip, Input::Frame(from, frame));
         }
     }
 
