@@ -13,4 +13,9 @@ And each change of names began all lookups again in the roster's order, so a new
 
 **Cost.** If one change gives a node a name and moves it to another node's machine and port, under the port number that it had, that other node may free the port a slot later.
 
-**Left.** At a start nothing is known of any name, and no address outlives a restart: `known_issue_640_at_a_start_no_number_of_silent_names_holds_up_a_good_one`.
+**At a start** nothing was known of any name, so 512 silent ones held up the rest, and a node that restarted while its own name server was down reached nobody.
+Now the file `addresses` in the data folder keeps what names have resolved to. Those addresses are used at once, and looked up first. Among the others, domains take turns.
+Tests: `a_name_has_its_address_from_before_a_restart_until_it_resolves` and `at_a_start_a_good_name_waits_neither_for_silent_domains_nor_if_it_is_recalled_for_any_names`. A peer that moved meanwhile is sent to its old address until its lookup ends.
+
+**Left.** At a node's first start, over 512 silent domains still hold up a good name: `known_issue_640_at_a_first_start_no_number_of_silent_domains_holds_up_a_good_name`.
+Nothing tells such names apart before they are tried, so any bound on lookups leaves some such number. A resolver that needs no thread for each lookup would raise it, but would not go by the system's settings for names. That was not built.

@@ -211,6 +211,17 @@ fn a_node_whose_address_becomes_a_name_keeps_it_until_that_resolves_unless_its_p
 }
 
 #[test]
+fn a_name_has_its_address_from_before_a_restart_until_it_resolves() {
+    let mut sockets = [0, 1].map(|node| bind(ANY, config(node)));
+    let [own, other] = sockets.each_ref().map(Socket::local_address);
+    let name = format!("localhost:{}", other.port());
+    sockets[0].recall_names([(name.clone(), other)]);
+    sockets[0].set_roster(&roster(&[own.to_string(), name.clone()])).unwrap();
+    assert_eq!(sockets[0].endpoint().address_of(ONE), Some(other));
+    assert!(sockets[0].resolved_names().eq([(name.as_str(), other)]));
+}
+
+#[test]
 fn one_socket_serves_ipv6_and_ipv4() {
     if UdpSocket::bind("[::1]:0").is_err() {
         return eprintln!("SKIPPED: this machine has no IPv6");

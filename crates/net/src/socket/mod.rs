@@ -112,6 +112,8 @@ pub struct Socket {
     resolved: FxHashMap<PublicKey, SocketAddr>,
     /// The addresses that the roster gives as such.
     written: FxHashMap<PublicKey, SocketAddr>,
+    /// What names had resolved to before a restart, until there is a roster.
+    recalled: FxHashMap<String, SocketAddr>,
     resolver: Resolver,
     datagrams: Batch<SocketAddr>,
     last_read: Duration,
@@ -138,6 +140,7 @@ impl Socket {
             names: Vec::new(),
             resolved: FxHashMap::default(),
             written: FxHashMap::default(),
+            recalled: FxHashMap::default(),
             datagrams: Batch::default(),
             last_read: Duration::ZERO,
             read_from: None,
@@ -168,7 +171,7 @@ impl Socket {
                     // With another port it has moved, and is not merely called by a name now.
                     let has_stayed = |it: &&SocketAddr| text.ends_with(&format!(":{}", it.port()));
                     let last = self.resolved.get(&key).or(self.written.get(&key).filter(has_stayed));
-                    last.copied().inspect(|&last| _ = resolved.insert(key, last))
+                    last.or(self.recalled.get(text)).copied().inspect(|&last| _ = resolved.insert(key, last))
                 })
             });
             Listed { node, key, address }
@@ -179,8 +182,19 @@ impl Socket {
             self.resolver = Resolver::start(&in_order, self.udp.local())?;
         }
         (self.names, self.resolved, self.written) = (names, resolved, written);
+        self.recalled.clear();
         self.endpoint.set_roster(self.now(), &roster);
         Ok(())
+    }
+
+    /// The roster's names that have an address, in the roster's order.
+    pub fn resolved_names(&self) -> impl Iterator<Item = (&str, SocketAddr)> {
+        self.names.iter().filter_map(|(key, name)| Some((name.as_str(), *self.resolved.get(key)?)))
+    }
+
+    /// Takes an earlier process's, for the first roster. Each is used until its name resolves, and is looked up first.
+    pub fn recall_names(&mut self, names: impl IntoIterator<Item = (String, SocketAddr)>) {
+        self.recalled.extend(names);
     }
 
     /// Queues a payload until the next [`flush`](Self::flush) or [`wait`](Self::wait). See [`Endpoint::send`].

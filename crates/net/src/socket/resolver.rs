@@ -4,7 +4,7 @@
 //! The system's resolver blocks, for 10 s or more if a name's server is silent. So each lookup has a thread of its
 //! own, one that is overdue no longer counts against the others, and names that were slow last time have their own line.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
@@ -144,15 +144,26 @@ impl Schedule {
     }
 }
 
-/// The order of lookups after a change of roster: new names, then those with an address, and last those that never had one.
+/// The order of lookups: new names before the others, and of each those with an address first. Names fall silent by the
+/// domain, so among equals the domains take turns.
 pub(super) fn in_order(
     names: &[(PublicKey, String)],
     before: &[(PublicKey, String)],
     has_address: impl Fn(&PublicKey) -> bool,
 ) -> Vec<(PublicKey, String)> {
     let (mut names, before) = (names.to_vec(), HashSet::<_>::from_iter(before));
-    names.sort_by_cached_key(|it| before.contains(it).then(|| !has_address(&it.0)));
+    let mut turns = HashMap::<_, usize>::new();
+    names.sort_by_cached_key(|it| {
+        let rank = (before.contains(it), !has_address(&it.0));
+        (rank, *turns.entry((rank, domain_of(&it.1))).and_modify(|turn| *turn += 1).or_default())
+    });
     names
+}
+
+/// The last two labels of a `host:port`.
+fn domain_of(name: &str) -> Vec<String> {
+    let host = name.rsplit_once(':').map_or(name, |(host, _)| host);
+    host.rsplit_terminator('.').take(2).map(str::to_ascii_lowercase).collect()
 }
 
 /// Only `[::]` serves both families.
@@ -201,10 +212,26 @@ mod tests {
         assert_eq!([as_new, as_good].map(|it| found_of(&it, 1, Duration::from_secs(20))), [1, 1]);
     }
 
+    /// The crowd in the order of a start, with its silent names in so many domains.
+    fn at_a_start(domains: usize, is_good_one_recalled: bool) -> Vec<(PublicKey, String)> {
+        let mut names = crowd();
+        for (nth, (_, name)) in names[..=MAX_THREADS].iter_mut().enumerate() {
+            *name = format!("node-{nth}.silent-{}.invalid:9000", nth % domains);
+        }
+        in_order(&names, &[], |key| is_good_one_recalled && key.0 == [1; 32])
+    }
+
+    #[test]
+    fn at_a_start_a_good_name_waits_neither_for_silent_domains_nor_if_it_is_recalled_for_any_names() {
+        let orders = [at_a_start(10, false), at_a_start(usize::MAX, true)];
+        assert_eq!(orders.map(|it| found_of(&it, 1, Duration::from_secs(20))), [1, 1]);
+    }
+
     #[test]
     #[should_panic(expected = "a good name waits for the silent")]
-    fn known_issue_640_at_a_start_no_number_of_silent_names_holds_up_a_good_one() {
-        assert_eq!(found_of(&crowd(), 1, Duration::from_secs(3)), 1, "a good name waits for the silent");
+    fn known_issue_640_at_a_first_start_no_number_of_silent_domains_holds_up_a_good_name() {
+        let names = at_a_start(usize::MAX, false);
+        assert_eq!(found_of(&names, 1, Duration::from_secs(3)), 1, "a good name waits for the silent");
     }
 
     #[test]

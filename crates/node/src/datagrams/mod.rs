@@ -6,6 +6,7 @@
 //!   or heard, and comes up again if it had forgotten our return path. One that opens its own is no news, so that a
 //!   core cannot take it for a fresh start.
 
+mod addresses;
 mod constants;
 mod credentials;
 mod heard;
@@ -33,6 +34,7 @@ use rustc_hash::FxHashMap;
 use tracing::warn;
 use types::{NodeId, Slot};
 
+use self::addresses::Addresses;
 use self::constants::Follower;
 use self::credentials::Credentials;
 use self::heard::Heard;
@@ -66,6 +68,7 @@ pub struct Datagrams {
     own_port: Option<OwnPort>,
     timekeeper: Option<Timekeeper>,
     credentials: Option<Credentials>,
+    addresses: Option<Addresses>,
     dial_lasts: Duration,
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
@@ -83,7 +86,9 @@ impl Datagrams {
         let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
         let (follower, own_port) = (setup.follower.take(), setup.own_port.take());
         let (timekeeper, credentials) = (setup.timekeeper.take(), setup.credentials.take());
-        let socket = setup.bind()?;
+        let addresses = setup.addresses.take();
+        let mut socket = setup.bind()?;
+        socket.recall_names(addresses.iter().flat_map(Addresses::all));
         Ok(Self {
             reader: Reader::new(),
             socket,
@@ -92,6 +97,7 @@ impl Datagrams {
             own_port,
             timekeeper,
             credentials,
+            addresses,
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
@@ -242,6 +248,9 @@ impl Transport for Datagrams {
         }
         if let Some(credentials) = &mut self.credentials {
             credentials.slot_prepared(slot, &mut self.socket);
+        }
+        if let Some(addresses) = &mut self.addresses {
+            addresses.keep(self.socket.resolved_names());
         }
         match self.follower.as_mut().map_or(Ok(None), |follower| follower.change_at(slot)) {
             Ok(Some((from, constants))) => self.socket.change_constants(from.as_micros() as u64, constants),
