@@ -6,7 +6,11 @@
 
 **Cause.** A boot hash is the hash of the log's bytes, and a boot node must serve them for any hash that the chain has published. A node also keeps a digest of each change, to tell a repeat from a conflict.
 
-**Why it is not fixed.** No fix was built. To shorten the log would void published hashes, so it needs a new kind of boot hash. A snapshot beside it would save the applying, which is 0.5 s of that time, and the parsing.
-But a start would still read the log, to know that it can serve it, and load every digest. So it would be quicker and still unbounded.
+**The disk has no fix,** while [old boot hashes stay valid](../../docs/boot.md#the-boot-hash). A node is not told which hashes the chain has published, so it must be able to serve the bytes of any.
+Each change holds a seed of 32 bytes that the chain chose freely. Two histories that differ in one seed have other bytes to serve, so no store can hold n changes in under 32n bytes, whatever later ones undo.
+A new kind of hash, over a snapshot, changes nothing as long as each old one must still be served. Only letting hashes expire would, and a client that ships one would then stop booting.
+
+**Memory and the start could be bounded, and that was not built.** A node keeps 120 bytes for each change, so 60 MB in the case above (calculated). That needs an index on the disk, by epoch and by boot hash, which readers of the feed must never wait for.
+The start needs a snapshot of registry and roster beside it, which is void whenever the network file is edited.
 
 **Test.** `known_issue_597_changes_that_later_ones_undo_take_no_room`.
