@@ -6,7 +6,13 @@ What a few addresses could do is mended: [642](642-strangers-kept-the-api-busy.m
 | how it shows | cause | test |
 | --- | --- | --- |
 | The first false credentials from over 1,000 subnets delay a new member, by a second for each 100 more | Until its first check, a forger looks like a member | `known_issue_641_false_credentials_from_many_subnets_do_not_hold_up_a_member` |
-| A flood of datagrams or connections from many addresses, or from forged ones, is read or accepted on the threads that take votes | The kernel's filter takes 128 sources, and only those that each send much | `known_issue_641_a_flood_from_many_addresses_is_not_read` |
+| A flood of datagrams or connections from many subnets, or from forged addresses, is read or accepted on the threads that take votes | The kernel's filter takes 128 sources, and only those that each send much | `known_issue_641_a_flood_from_many_addresses_is_not_read` |
+
+**False credentials have no fix.** Before its check, a forged credential from a new subnet differs from a true one only in whether a pairing holds. A joint check says nothing of a set in which most are false.
+So among n forgers a member is found after n/2 checks on average, whatever the order, and the promises fix what strangers may cost. Any rate of checks is too low for some n. Members that were checked before are not held up.
+
+**Floods were narrowed.** One machine with a /48 counted as 65,536 hosts, each of which stayed small. The filter now shuts out subnets too (`a_subnet_is_shut_out_whose_hosts_each_stay_small`), and with them a newcomer that shares one with eight flooders.
+Wider blocks would stop the test's flood, but let a forger shut out whole countries. Against forged addresses no filter can work: only the tag tells such a datagram from a peer's, and that takes reading it.
 
 **Why not let only known addresses in during a flood?** A flood of 10 Mbit/s, which a node bears, would then keep out every new member, and every signer after the node's restart. That was reasoned, and not built.
 

@@ -25,7 +25,12 @@ impl Door {
     pub(crate) async fn accept(&mut self, known: impl Fn() -> Vec<IpAddr>) -> (TcpStream, IpAddr) {
         loop {
             let now = self.origin.elapsed();
-            let spared = || known().into_iter().map(|address| SocketAddr::new(address, 0));
+            let spared = || {
+                known()
+                    .into_iter()
+                    .chain([std::net::Ipv4Addr::LOCALHOST.into()])
+                    .map(|address| SocketAddr::new(address, 0))
+            };
             self.sieve.review(now, &self.listener, &[], spared);
             let patience = self.sieve.next_due().map_or(Duration::MAX, |due| due.saturating_sub(now));
             if let Ok((socket, from)) =

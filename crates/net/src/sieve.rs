@@ -1,8 +1,8 @@
 //! Has the kernel drop a flood, so that it takes neither a thread's time nor the room in a socket's queue.
 //!
-//! While a socket wastes more than its allowance, each *source* that is over its own is shut out: a host, or one port of
-//! a host. No source is shut out that includes an address which the socket's owner spares. A sample still passes, and
-//! shows when the flood has ended. Sources that each stay small, as forged ones can, are not stopped.
+//! While a socket wastes more than its allowance, each *source* that is over its own is shut out: a subnet, a host, or
+//! one port of a host. No source is shut out that includes an address which the socket's owner spares. A sample still
+//! passes, and shows when the flood has ended. Sources that each stay small, as forged ones can, are not stopped.
 
 use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
@@ -11,18 +11,20 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use nix::libc::{
-    BPF_ABS, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MEM, BPF_RET, BPF_ST,
-    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
+    BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MEM, BPF_RET,
+    BPF_RSH, BPF_ST, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
 
-use crate::failures::{Block, host_of};
+use crate::failures::{Block, host_of, subnet_of};
 use crate::{PublicKey, Quota, Rate};
 
 /// In datagrams that are read for nothing, each about two microseconds.
 const OF_ALL: Rate = Rate { per_second: 10_000, burst: 1024 };
 /// As many as are taken from all strangers. Whoever forges a newcomer's address must keep this up to shut it out.
 const OF_SOURCE: Rate = Rate::per_second(1024);
+/// Its hosts that are shut out one by one do not count, so it takes many to shut out their neighbours.
+const OF_SUBNET: Rate = Rate::per_second(8 * OF_SOURCE.per_second);
 /// One in so many passes.
 const SAMPLE: u32 = 256;
 /// So a flood cannot rest and come back for each slot's votes.
@@ -59,12 +61,15 @@ impl Sieve {
         if !is_sample && self.all.spend(OF_ALL, cost, now) {
             return;
         }
-        for source in sources_of(from) {
+        let [_, host, _] = sources_of(from);
+        let is_over = self.sources.get(&host).is_some_and(|it| !it.wait(OF_SOURCE, 0, now).is_zero());
+        let stands_alone = self.flooding.contains(&host) || (is_over && self.flooding.len() < MOST_SHUT);
+        for source in sources_of(from).into_iter().skip(stands_alone.into()) {
             if self.sources.len() < MOST_COUNTED || self.sources.contains_key(&source) {
                 let cost = if is_sample { cost * u64::from(SAMPLE) } else { cost };
                 let quota = self.sources.entry(source).or_default();
-                quota.charge(OF_SOURCE, cost, now);
-                quota.forgive(OF_SOURCE, LONGEST_DEBT, now);
+                quota.charge(allowance(&source), cost, now);
+                quota.forgive(allowance(&source), LONGEST_DEBT, now);
             }
             // Its ports need no entries of their own.
             if self.shut.contains(&source) {
@@ -90,9 +95,11 @@ impl Sieve {
             return;
         }
         self.next_review = now + REVIEW_EVERY;
-        self.sources.retain(|_, quota| !quota.wait(OF_SOURCE, OF_SOURCE.burst - 1, now).is_zero());
-        let debts =
-            self.sources.iter().map(|(source, quota)| (Reverse(quota.wait(OF_SOURCE, 0, now)), *source));
+        self.sources.retain(|it, quota| !quota.wait(allowance(it), allowance(it).burst - 1, now).is_zero());
+        let debts = self
+            .sources
+            .iter()
+            .map(|(source, quota)| (Reverse(quota.wait(allowance(source), 0, now)), *source));
         let mut debts =
             Vec::from_iter(debts.filter(|(debt, it)| !debt.0.is_zero() || self.flooding.contains(it)));
         debts.sort_unstable();
@@ -119,11 +126,20 @@ impl Sieve {
     }
 }
 
-fn sources_of(address: SocketAddr) -> [Source; 2] {
-    [None, Some(address.port())].map(|port| (host_of(address), port))
+fn sources_of(address: SocketAddr) -> [Source; 3] {
+    [(subnet_of(address), None), (host_of(address), None), (host_of(address), Some(address.port()))]
 }
 
-/// Classic BPF, which needs no privilege. It notes a packet's host in the cells 0 and 1, and its port in cell 2.
+fn is_subnet(((length, _), _): &Source) -> bool {
+    !length.is_multiple_of(32)
+}
+
+fn allowance(source: &Source) -> Rate {
+    if is_subnet(source) { OF_SUBNET } else { OF_SOURCE }
+}
+
+/// Classic BPF, which needs no privilege. It notes a packet's host in the cells 0 and 1, its port in cell 2,
+/// and in cell 3 what its subnet has of cell 0.
 fn program(shut: &HashSet<Source>, guests: &[PublicKey]) -> Vec<SockFilter> {
     /// The upper half of an IPv4 host. No packet comes from such an IPv6 one.
     const IPV4: u32 = u32::MAX;
@@ -142,19 +158,24 @@ fn program(shut: &HashSet<Source>, guests: &[PublicKey]) -> Vec<SockFilter> {
             pass(),
         ]);
     }
-    let of_ipv6 =
-        [word(SKF_NET_OFF + 12), plain(BPF_ST, 0), word(SKF_NET_OFF + 8), plain(BPF_JMP | BPF_JA, 3)];
-    let of_ipv4 = [word(SKF_NET_OFF + 12), plain(BPF_ST, 0), plain(BPF_LD | BPF_IMM, IPV4)];
+    let lower_half = |bits_of_host| {
+        [word(SKF_NET_OFF + 12), plain(BPF_ST, 0), plain(BPF_ALU | BPF_RSH, bits_of_host), plain(BPF_ST, 3)]
+            .into_iter()
+    };
+    let of_ipv4 = Vec::from_iter(lower_half(8).chain([plain(BPF_LD | BPF_IMM, IPV4)]));
+    let past_those = plain(BPF_JMP | BPF_JA, of_ipv4.len() as u32);
+    let of_ipv6 = Vec::from_iter(lower_half(16).chain([word(SKF_NET_OFF + 8), past_those]));
     program.extend([load(BPF_B, SKF_NET_OFF), branch(BPF_JMP | BPF_JSET, 0x20, 0, of_ipv6.len() as u8)]);
     program.extend(of_ipv6.into_iter().chain(of_ipv4));
     program.extend([plain(BPF_ST, 1), load(BPF_H, 0), plain(BPF_ST, 2)]);
-    for &((length, bits), port) in shut {
-        let host = [bits as u32, if length == 32 { IPV4 } else { (bits >> 32) as u32 }];
-        let cells = Vec::from_iter(host.into_iter().chain(port.map(u32::from)));
-        for (cell, value) in cells.iter().enumerate() {
-            let rest = 2 * (cells.len() - cell) as u8 - 1;
-            program
-                .extend([plain(BPF_LD | BPF_MEM, cell as u32), branch(BPF_JMP | BPF_JEQ, *value, 0, rest)]);
+    for source @ &((length, bits), port) in shut {
+        let lower_bits = (length - 1) % 32 + 1;
+        let lower = (if is_subnet(source) { 3 } else { 0 }, (bits % (1 << lower_bits)) as u32);
+        let upper = (1, if length <= 32 { IPV4 } else { (bits >> lower_bits) as u32 });
+        let cells = Vec::from_iter([lower, upper].into_iter().chain(port.map(|it| (2, it.into()))));
+        for (nth, &(cell, value)) in cells.iter().enumerate() {
+            let rest = 2 * (cells.len() - nth) as u8 - 1;
+            program.extend([plain(BPF_LD | BPF_MEM, cell), branch(BPF_JMP | BPF_JEQ, value, 0, rest)]);
         }
         program.push(drop());
     }
@@ -198,6 +219,16 @@ mod tests {
         assert!(passes(&flooder, GUEST.0[0], &socket, &friend));
         sieve.review(now + LONGEST_DEBT, &socket, &[GUEST], || friend.local_addr());
         assert_eq!((all.map(|from| passes(from, 0, &socket, &friend)), sieve.next_due()), ([true; 5], None));
+    }
+
+    #[test]
+    fn a_subnet_is_shut_out_whose_hosts_each_stay_small() {
+        let [socket, friend, flooder, bystander] = ["0.0.0.0", "127.0.0.1", "127.0.1.7", "127.0.2.7"]
+            .map(|host| UdpSocket::bind((host, 0)).unwrap());
+        let mut sieve = Sieve::default();
+        (0..50_000).for_each(|nth| sieve.note(Duration::ZERO, ([127, 0, 1, nth as u8], 9).into(), 1));
+        sieve.review(Duration::ZERO, &socket, &[], || friend.local_addr());
+        assert_eq!([&flooder, &bystander].map(|from| passes(from, 0, &socket, &friend)), [false, true]);
     }
 
     #[test]
