@@ -254,11 +254,13 @@ impl Ledger {
         }
     }
 
-    /// A reorg may have orphaned them.
+    /// A reorg may have orphaned them. Their votes are not missing until the blocks in their place have been read.
     pub(crate) fn forget_blocks_after(&self, common: Slot) {
         for record in self.slots.lock().values_mut() {
             if record.votes.values().any(|vote| vote.block > Some(common)) {
-                Arc::make_mut(record).votes.retain(|_, vote| {
+                let record = Arc::make_mut(record);
+                record.blocks = LaterBlocks::TooFew;
+                record.votes.retain(|_, vote| {
                     vote.block.take_if(|block| *block > common);
                     true
                 });

@@ -179,3 +179,18 @@ fn a_vote_that_arrives_late_is_called_so_and_the_longest_wait_is_named() {
         assert_eq!((fate.reason(), fate.has_arrived(), fate.is_failure()), (reason, true, false));
     }
 }
+
+#[test]
+fn a_vote_whose_block_is_orphaned_is_missing_only_once_the_new_blocks_are_read() {
+    let (ledger, slot, voter) = (Ledger::default(), Slot(4), ValidatorIndex(0));
+    ledger.open(slot);
+    ledger.update(slot, [(voter, Place::default())], |vote| *vote = counted(0, &[ReceiptKind::Shown]));
+    ledger.close(slot, HEALTHY, Arc::default());
+    ledger.included(slot, &[voter], slot + 1);
+    ledger.blocks_read(|_| true);
+    ledger.forget_blocks_after(slot);
+    for are_read in [false, true] {
+        ledger.blocks_read(|_| are_read);
+        assert_eq!(ledger.slot(slot).unwrap().fates().any(|it| it.is_missing_from_blocks()), are_read);
+    }
+}
