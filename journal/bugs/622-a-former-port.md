@@ -13,6 +13,8 @@ A busy port stops a start only if the node is sure that it is its own in this sl
 **Tests.** Both in `crates/operator/tests/it/ports.rs` failed with "Address already in use" without the fix.
 
 **Attacked.** Another model found two faults in the first fix. The leaver gave up its port at 0.68 of its last slot, which lost members' later votes. And with no heir in sight it read the old port for 8 s more, which kept out one that came two slots later.
-Both are mended, and `a_node_that_leaves_keeps_its_port_to_its_last_slots_end_and_then_frees_it` covers them. Still open: if a roster's only node moves and a joiner takes its port, members' votes after 0.68 of that slot can be lost.
+Both are mended, and `a_node_that_leaves_keeps_its_port_to_its_last_slots_end_and_then_frees_it` covers them.
+It was also said that if a roster's only node moves and a joiner takes its port, members' votes after 0.68 of that slot can be lost. That did not repeat on real nodes that all had the change.
+Eight votes from 0.62 to 0.79 of the slot reached all three nodes, through a stranger on a roster of names, and through a member and the joiner on one of addresses (measured, one run each).
 
 **Cost.** An heir logs one error while it waits for the port. A node that has yet to join learns that its port is busy only when it joins, from an error in each slot. It votes as a member until then.
