@@ -14,4 +14,5 @@
 
 **Later votes.** At first a vote that came over a slot late was not proved, since anyone can repeat an old one. But a repeat does no harm if it raises only the doubt that it would have raised in time.
 So a node now takes proofs for all the epochs that it keeps, leaves out the votes that were counted, and dates the doubt from the vote's slot (`a_vote_that_comes_to_a_node_off_the_roster_several_slots_late_is_not_denied`).
-That can cost a shuffle of an old epoch, within the proofs' 2% of a core. A key that has stopped after a later, counted vote can be put back in doubt until that time has run out.
+Our first form let any stranger raise that doubt, which `a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch` forbids. A stranger's late proof looks just like such a repeat, so it counts only for its own epoch.
+All this can cost a shuffle of an old epoch, within the proofs' 2% of a core. A key that has stopped after a later, counted vote can be put back in doubt until that time has run out.

@@ -42,8 +42,8 @@ pub(super) type Counted = (Arc<SlotView>, Vec<Aggregate<Signature>>);
 pub(super) struct Outcome {
     /// None if the proof is false.
     pub(super) proven: Option<Vec<ValidatorIndex>>,
-    /// False if the node lacks their slot, where they may have been counted.
-    pub(super) are_uncounted: bool,
+    /// Whether it puts them in doubt beyond its own epoch.
+    pub(super) is_lasting: bool,
     pub(super) work: Duration,
 }
 

@@ -180,16 +180,20 @@ fn a_vote_that_a_node_off_the_roster_refuses_as_late_is_not_denied() {
 
 #[test]
 fn a_vote_that_comes_to_a_node_off_the_roster_several_slots_late_is_not_denied() {
-    let mut net = without_keys(Shape { nodes: 2, builders: 1, validators: 8, committees: 1, slot_ms: 1000 });
-    (0..3).for_each(|node| net.start(node));
-    net.wait_until_ready(2);
+    let mut net = without_keys(Shape { nodes: 2, builders: 2, validators: 8, committees: 1, slot_ms: 1000 });
+    let (stranger, member) = (2, 3);
+    net.configs[member].signer.interop_keys = "7".parse().unwrap();
+    (0..4).for_each(|node| net.start(node));
+    [stranger, member].into_iter().for_each(|node| net.wait_until_ready(node));
     let is_denied = |slot, validator| has_voted(&net, slot, validator) == [Some(false); 3];
-    let slot = wait_for("a slot without that vote", || Some(net.slot()).filter(|slot| is_denied(*slot, 0)));
+    let is_doubted = |slot, validator| has_voted(&net, slot, validator) == [None; 3];
+    let slot = wait_for("a slot without those votes", || Some(net.slot()).filter(|slot| is_denied(*slot, 0)));
     net.wait_for_slot(slot + 3);
-    wait_for("a doubt of that key alone, then and since", || {
-        assert_eq!(post_vote(&net, 2, 0, slot)?.0, 400);
-        let is_doubted = |slot| has_voted(&net, slot, 0) == [None; 3] && is_denied(slot, 1);
-        (is_doubted(net.slot()) && is_doubted(slot)).then_some(())
+    wait_for("a doubt of those keys alone, and of the member's since", || {
+        assert_eq!([post_vote(&net, stranger, 0, slot)?.0, post_vote(&net, member, 1, slot)?.0], [400; 2]);
+        let since = net.slot();
+        let is_right_since = is_denied(since, 0) && is_doubted(since, 1);
+        (is_right_since && is_doubted(slot, 0) && is_doubted(slot, 1) && is_denied(slot, 2)).then_some(())
     });
 }
 
