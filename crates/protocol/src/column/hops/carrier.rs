@@ -42,6 +42,10 @@ struct Gatherer {
     has_acked: bool,
     was_sent: bool,
     was_repeated: bool,
+    /// When the last copy should have been acknowledged.
+    answered_by: Time,
+    /// Whether its tries have begun anew because they were all lost.
+    is_renewed: bool,
 }
 
 impl Gatherer {
@@ -54,7 +58,14 @@ impl Gatherer {
             has_acked: false,
             was_sent: false,
             was_repeated: false,
+            answered_by: NEVER,
+            is_renewed: false,
         }
+    }
+
+    /// Whether it has acknowledged no copy, and has since answered something else. We must not count on it as it is.
+    fn has_lost_its_tries(&self, peers: &Peers) -> bool {
+        self.due == NEVER && !self.has_acked && peers.has_answered_since(self.node, self.answered_by)
     }
 }
 
@@ -384,7 +395,7 @@ impl Carrier {
                 || (is_overdue && !is_shown)
                 || (is_stale && (!is_shown || now < scene.times.deadline || parcel.is_late))
             {
-                parcel.choose(self.helper.filter(|_| !is_shown), scene, io);
+                parcel.choose(is_shown, self.helper.filter(|_| !is_shown), scene, io);
             }
             let is_late = parcel.is_late;
             for (rank, node) in parcel.take_due(is_shown, scene, io).into_iter().enumerate() {
@@ -462,7 +473,7 @@ impl Parcel {
         }
     }
 
-    fn choose<P>(&mut self, helper: Option<NodeId>, scene: &Scene, io: &mut Io<P>) {
+    fn choose<P>(&mut self, is_shown: bool, helper: Option<NodeId>, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, self.message.committee);
         // One live gatherer will do. After a heal, more would only make the two sides' cells cut across each other.
         let has_it = |it: &Gatherer| it.has_acked && io.peers.is_live(it.node);
@@ -512,6 +523,10 @@ impl Parcel {
             let fresh = Gatherer::new(node, tries, io.now);
             match self.gatherers.iter_mut().find(|it| it.node == node) {
                 Some(old) if old.was_silent && !io.peers.is_silent(node) => *old = fresh,
+                // Digests leave out what no sum has shown, so nobody would ask for it.
+                Some(old) if !is_shown && !old.is_renewed && old.has_lost_its_tries(&io.peers) => {
+                    (old.tries, old.due, old.is_renewed) = (0, io.now, true)
+                }
                 Some(_) => {}
                 None => {
                     // One who stands in for a silent gatherer needs as long.
@@ -547,7 +562,7 @@ impl Parcel {
             let again = it.tries < tries && !scene.place.is_me(it.node);
             let answered_by = sent + scene.patience(Peer::Node(it.node), &io.peers);
             it.due = if again { answered_by } else { NEVER };
-            it.was_repeated = it.was_sent;
+            (it.was_repeated, it.answered_by) = (it.was_sent, answered_by);
             (it.was_sent, it.was_silent) = (true, !again && io.peers.is_silent(it.node));
             // A silent gatherer must not keep the others waiting.
             if !io.peers.is_silent(it.node) {

@@ -40,6 +40,7 @@ pub(crate) struct RollCall {
     pub(crate) was_all_well: bool,
     was_uneasy: bool,
     has_sampled: bool,
+    is_rearmed: bool,
     /// The change of the network after which everyone was last called. An answer from before one says nothing.
     called_for: Option<Time>,
     retry_at: Time,
@@ -60,6 +61,10 @@ impl RollCall {
 
     /// Returns when it is next due.
     pub(crate) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+        // Trouble that has passed, as after a stall, must not have used up the calls that a true fault needs.
+        if self.has_sampled && !self.is_rearmed && !io.peers.is_troubled() && !io.peers.is_uneasy() {
+            (self.was_uneasy, self.has_sampled, self.is_rearmed) = (false, false, true);
+        }
         // A node that deals with few peers would else not notice that many are gone.
         if io.peers.is_uneasy() && !std::mem::replace(&mut self.was_uneasy, true) {
             call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, scene, io);

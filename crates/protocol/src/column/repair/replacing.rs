@@ -32,7 +32,9 @@ impl<P: Point> SlotState<P> {
         let is_time = !place.has_spares_in_reach() && io.now >= scene.times.third && !io.peers.is_scarce();
         // Only one committee's lack is its column's fault. If all lack votes, the votes or the network are slow.
         let size = |duty: &Duty<P>| scene.committee(duty.committee).size() as f64;
-        let shares = self.duties.iter().map(|duty| duty.held() as f64 / size(duty));
+        // Our own votes that wait for a late wave are no sign that any column has had votes to bring.
+        let brought = |duty: &Duty<P>| duty.held().saturating_sub(duty.carrier.held_back().len());
+        let shares = self.duties.iter().map(|duty| brought(duty) as f64 / size(duty));
         let mut shares = Vec::from_iter(shares.take_while(|_| is_time).filter(|it| it.is_finite()));
         shares.sort_by(f64::total_cmp);
         // A lone committee has none to be compared with. It must have votes, and no sum at all, for two rounds longer
