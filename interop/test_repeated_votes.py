@@ -43,3 +43,13 @@ def test_a_spare_that_is_ahead_by_less_than_the_signers_have_run_costs_no_vote(r
     rig.until(10.5)
     spare.clock_ahead = 7
     rig.assert_all_voted(first, range(12, 14))
+
+
+def test_773_an_old_slot_is_not_offered_for_a_block_after_a_reorg_that_may_reach_it(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    status = lambda slot: node.get(f"/sealcast/v1/attestations/{slot}").status_code
+    rig.until(17)
+    slot = next(slot for slot in range(4, 8) if status(slot) == 200)
+    only.shuffling = lambda epoch: int(epoch >= 1)
+    wait_for("the slot to be withdrawn", lambda: status(slot) == 404)

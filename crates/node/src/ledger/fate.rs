@@ -311,7 +311,8 @@ impl SlotRecord {
         if vote.handed_over == Some(false) && vote.block.is_none() && fate.has_arrived() {
             return Fate::NotHandedOver;
         }
-        let is_overdue = self.blocks == LaterBlocks::Enough && vote.block.is_none();
+        // Any other may have been entered after its block was read.
+        let is_overdue = self.blocks == LaterBlocks::Enough && vote.block.is_none() && vote.is_ours();
         let lateness = || Lateness::of(vote, self.end.as_ref()?, self.sync_ms);
         match fate {
             _ if is_overdue && fate.has_arrived() => Fate::NotInBlock,

@@ -194,3 +194,15 @@ fn a_vote_whose_block_is_orphaned_is_missing_only_once_the_new_blocks_are_read()
         assert_eq!(ledger.slot(slot).unwrap().fates().any(|it| it.is_missing_from_blocks()), are_read);
     }
 }
+
+#[test]
+fn a_copy_that_comes_after_its_block_was_read_is_not_called_missing() {
+    let (ledger, slot, voter) = (Ledger::default(), Slot(4), ValidatorIndex(0));
+    ledger.open(slot);
+    let (value, bits) = (protocol::Value::new(Default::default()), types::Bitlist::from_positions(1, [0]));
+    ledger.close(slot, HEALTHY, [Best { committee: 0, value, bits, signature: [0; 96] }].into());
+    ledger.included(slot, &[voter], slot + 1);
+    ledger.update(slot, [(voter, Place::default())], |vote| vote.stage = Stage::Refused(Refusal::SlotOver));
+    ledger.blocks_read(|_| true);
+    assert!(ledger.slot(slot).unwrap().fates().map(|it| it.reason()).eq(["from_elsewhere"]));
+}
