@@ -33,4 +33,4 @@ Simulated on the fresh seed 366845249, before and after bugs [510](bugs/510-batc
 | `day-attacks/short` | 4,684 → 3,376 |
 | `bridges/ample` | 163 → 126 |
 
-On three other seeds the old core has 577 to 4,468 misses in `half-split/short`, and 181 to 374 in `heal/short`, so those two are within what seeds differ by. The other rows were not repeated. `day-2s/stalled` now also breaks `late_accepted`, and is the first to check.
+On three other seeds the old core has 577 to 4,468 misses in `half-split/short`, and 181 to 374 in `heal/short`, so those two are within what seeds differ by. So is `day-2s/stalled`: on seeds 21 to 23, `a812170d` has 681, 640 and 782 misses, and `3ebc91fe` has 1,437, 302 and 339.

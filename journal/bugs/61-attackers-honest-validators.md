@@ -18,6 +18,11 @@ Joining two sums that fit together ([bug 52](52-overlaps-cut-by-the-wrong-node.m
 
 Under a censor, the audit of [bug 60](60-censoring-fifth.md) has since cut such misses from 880 to 46, at 250 nodes. It does not help against overlapping batches.
 
+**The plain part is mended** by bugs [628](628-an-original-given-to-one-node.md), [723](723-a-sum-that-one-follower-had.md) and [725](725-a-batch-with-a-counted-vote.md). Of the 6,812 such misses that are left on one seed of `box-128-day-attacks`, 6,458 are in its two slots of hostile overlaps, 318 under `harvest` and 36 under `forge`.
+
+**They did not triple after `1eafe69`** (K76). A miss is filed here only if the node lacks no honest operator's vote, and on real processes that release lacked some in 54% to 71% of all samples. That hid as many of these.
+In one simulated slot of overlaps, where next to no other vote misses, `1eafe69` has 4,384 to 4,958, and `a812170d` 4,375 to 4,934 (two seeds, each with a quarter of a core and with two cores).
+
 **No fix is complete.** The checker owes a vote if any combination of all the sums that connected nodes were sent holds it once, and holds no counted vote. An attacker can make that an exact cover problem, which is NP-hard: the counted piece is the set to be covered,
 and each batch is a subset with one vote of its own. Bringing the batches together would also have honest mergers check an attacker's seals at length, while owed votes wait.
 

@@ -14,7 +14,7 @@ and is replaced while there is time. With many committees this is a sample, whic
 
 **Cost.** Up to 16 more originals and their acknowledgements a node and slot, where votes are early: about 0.6 kB of 15 in small random networks (simulated).
 
-**What is left.** If the gatherers die after that moment, or outside the sample, and the source dies before it has noticed, the vote is lost with them. Only more copies of every vote would prevent that.
+**What is left.** If the gatherers die after that moment, or outside the sample, and the source dies before it has noticed, the vote is lost with them. No number of copies prevents that (K80), and the promise owes nothing then, since no holder stays connected. A prototype that sent owed votes to their witnesses at once doubled the bytes, and made a healthy day miss twice (simulated).
 
 **Attacked.** A second reader read the rule for ways to abuse it. It runs once a slot, on the node's own clock, for eight originals at most, so no peer can make it send more. The 1,500 networks of [bug 46](46-follower-is-last-holder.md)'s second reading
 lost no vote that a survivor held at one-third slot. The simulated case was not run again.
