@@ -33,3 +33,4 @@ Guests cannot exchange votes for a head that no roster node knows.
 
 **Attacked** by a model that had not written it, on 47 real nodes with 1% loss, of which 15% knew the other heads. Of 846 readings at the deadline, 107 lacked a vote before the fix, and 1 and 4 in two runs with it (measured).
 In two slots whose block came at half the slot, all nodes lacked late votes at the end, and `liveness` denied a vote that a member had taken at 0.8 slot. The older core shows both too, and the run's proxy may have been overloaded. [With a faster one, neither repeats](813-takeovers-in-a-late-slot.md).
+A model that attacked this found that the guest dropped the acknowledgement of the node that it had found, so only one vote came in time. That is mended: `a_stranger_gives_all_its_singles_to_the_node_that_it_has_found`.

@@ -87,11 +87,12 @@ impl<P: Point> SlotState<P> {
             Item::Got(committee, seat) => {
                 let duty = self.duties.get_mut(usize::from(committee)).ok_or(Refusal::Malformed)?;
                 self.fellows.acknowledged(peer, committee, seat);
-                if let Peer::Node(by) = peer
-                    && let Some(original) = duty.carrier.acknowledged(by, seat)
-                {
-                    self.searches.acknowledged(by, original.value.name());
-                    let seats = original.seats.clone();
+                let (Peer::Node(by), Some(value)) = (peer, duty.carrier.value_at(seat)) else {
+                    return Ok(());
+                };
+                let seats = duty.carrier.acknowledged(by, seat);
+                self.searches.acknowledged(by, value, seats.is_some());
+                if let Some(seats) = seats {
                     io.repeats.acknowledged(by);
                     let (slot, kind) = (self.scene.slot(), ReceiptKind::Acknowledged);
                     io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind }));

@@ -204,13 +204,18 @@ impl Carrier {
         &self.held_back
     }
 
-    /// A gatherer has the original that begins at this seat. Returns that original.
-    pub(crate) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<&Message> {
+    /// A gatherer has the original that begins at this seat. Returns its seats.
+    pub(crate) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
         let parcel = &mut self.parcels[*self.places.get(&first)?];
         let gatherer = parcel.gatherers.iter_mut().find(|it| it.node == by)?;
         self.has_acks = true;
         (gatherer.due, gatherer.was_silent, gatherer.has_acked) = (NEVER, false, true);
-        Some(&parcel.message)
+        Some(parcel.message.seats.clone())
+    }
+
+    /// The value of the original that begins at this seat.
+    pub(crate) fn value_at(&self, first: Seat) -> Option<ValueName> {
+        Some(self.parcels[*self.places.get(&first)?].message.value.name())
     }
 
     /// A peer has sent a sum of these seats.

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use rand::Rng;
+use rand::seq::IteratorRandom;
 use types::NodeId;
 
 use crate::column::duty::Duty;
@@ -23,8 +23,7 @@ const STEPS: [usize; 3] = [8, 32, 216];
 struct Search {
     /// Who has acknowledged a vote for it.
     knowers: Vec<NodeId>,
-    /// What picks the order in which nodes are tried.
-    luck: Option<usize>,
+    tried: Vec<NodeId>,
     steps: usize,
     step_at: Time,
 }
@@ -37,9 +36,10 @@ pub(crate) struct Searches {
 }
 
 impl Searches {
-    pub(crate) fn acknowledged(&mut self, by: NodeId, value: ValueName) {
+    /// A node's word counts only if it was sent such a vote: as a gatherer, or in the search.
+    pub(crate) fn acknowledged(&mut self, by: NodeId, value: ValueName, is_gatherer: bool) {
         let search = self.by_value.entry(value).or_default();
-        if !search.knowers.contains(&by) {
+        if (is_gatherer || search.tried.contains(&by)) && !search.knowers.contains(&by) {
             search.knowers.push(by);
             self.due = if search.steps > 0 { Time(0) } else { self.due };
         }
@@ -66,11 +66,9 @@ impl Searches {
                     duty.carry_at = io.now;
                 }
                 if search.knowers.is_empty() && search.step_at <= io.now && search.steps < STEPS.len() {
-                    let nodes = scene
-                        .place
-                        .anyone(*search.luck.get_or_insert_with(|| io.rng.random::<u32>() as usize))
-                        .skip(STEPS[..search.steps].iter().sum());
-                    let nodes = Vec::from_iter(nodes.take(STEPS[search.steps]));
+                    let fresh = scene.place.anyone(0).filter(|it| !search.tried.contains(it));
+                    let nodes = fresh.choose_multiple(&mut io.rng, STEPS[search.steps]);
+                    search.tried.extend(&nodes);
                     duty.forwards.push(&original, &nodes, (delivery, Turn::Repair), io);
                     (search.steps, search.step_at) = (search.steps + 1, io.now + scene.times.round());
                 }

@@ -101,10 +101,7 @@ fn only_a_gatherer_can_acknowledge_and_a_vote_is_confirmed_once() {
     let mut source = Sender::new(None, true);
     source.step(at(500), false);
     let carrier = &mut source.carrier;
-    assert_eq!(
-        [3, 50].map(|by| carrier.acknowledged(NodeId(by), Seat(52)).map(|it| it.seats.clone())),
-        [Some(seats(52..53)), None]
-    );
+    assert_eq!([3, 50].map(|by| carrier.acknowledged(NodeId(by), Seat(52))), [Some(seats(52..53)), None]);
     assert_eq!(
         [0..9, 0..99, 0..99].map(|run| carrier.confirmed(&seats(run))),
         [None, Some(seats(52..53)), None]
