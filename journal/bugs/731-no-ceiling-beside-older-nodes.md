@@ -6,10 +6,12 @@
 
 **Cause.** Such a node tells one time, which over half of its peers have reached. The signer took that for its floor alone, since as a ceiling it can be one slow peer's.
 
-**Fix.** While no node gives a limit, keystores keep to the latest of those times. Where a refusal and a risk of slashing conflict, we refuse.
+**Fix.** While no node gives a limit, keystores keep to the earliest of those times. Where a refusal and a risk of slashing conflict, we refuse.
 
-**Test.** `nodes_that_give_no_limit_hold_keystores_to_the_latest_of_their_times_until_another_gives_one`.
+**Test.** `nodes_that_give_no_limit_hold_keystores_to_the_earliest_of_their_times_until_another_gives_one`.
 
 **Cost.** If half of such a node's answering peers were slow when it started, its remote signer is as late, or silent with the reason `ahead_of_peers`. That node does not ask again, so this lasts until it is restarted or upgraded.
+
+**What failed.** We first took the latest. A model that attacked that got a double vote: a right fallback's only peer was the fast machine itself.
 
 **What was not taken.** That node also says how far ahead its clock seems by its packets' stamps. But it gives 0 both for a tie and for the first slots after a start or a leap, in which the signer would vote.

@@ -19,11 +19,15 @@ use crate::record_dir;
 
 /// Beside the signing record, with one stamp on each line.
 const STAMPS_FILE: &str = "stamps";
+/// Beside it too, with the path by which the last signer knew the folder. In a container, that is not the commands'.
+const PATH_FILE: &str = "last-path";
 
 /// A signer's data folder, as exports and imports of history know it.
 pub struct DataFolder {
     /// The same for each way to spell it.
     path: String,
+    /// By which its last signer knew it.
+    signers_path: Option<String>,
     stamps_file: PathBuf,
     stamps: Vec<String>,
     /// The one that this process has added.
@@ -40,6 +44,7 @@ impl DataFolder {
         };
         Ok(DataFolder {
             path: data_dir.canonicalize().as_deref().unwrap_or(data_dir).to_string_lossy().into(),
+            signers_path: text::read(&stamps_file.with_file_name(PATH_FILE)).ok(),
             stamps_file,
             stamps: String::from_utf8_lossy(&text).split_whitespace().map(Into::into).collect(),
             new_stamp: None,
@@ -61,6 +66,18 @@ impl DataFolder {
             .map_err(blame(&self.stamps_file))
     }
 
+    /// That of its last export or import.
+    pub fn last_stamp(&self) -> Option<&String> {
+        self.stamps.last()
+    }
+
+    /// For a signer that starts on it, even if its disk is full.
+    pub(super) fn note_signers_path(&mut self) {
+        if self.signers_path.replace(self.path.clone()).as_ref() != Some(&self.path) {
+            let _ = std::fs::write(self.stamps_file.with_file_name(PATH_FILE), &self.path);
+        }
+    }
+
     fn visit(&self) -> Option<Visit> {
         Some(Visit { path: self.path.clone(), stamp: self.new_stamp.clone()?, signers_path: None })
     }
@@ -75,7 +92,7 @@ impl DataFolder {
 struct Visit {
     path: String,
     stamp: String,
-    /// Unused, but under the checksum of some files.
+    /// Another by which the signer that the key left knew the folder.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signers_path: Option<String>,
 }
@@ -137,7 +154,8 @@ impl Retirement {
         }
         details.export =
             if could_sign_here { Some(digest) } else { details.export.filter(|it| *it != digest) };
-        details.departures.extend(folder.visit());
+        let signers_path = folder.signers_path.clone().filter(|it| *it != folder.path);
+        details.departures.extend(folder.visit().map(|it| Visit { signers_path, ..it }));
         details.arrivals.clear();
         details.left_earlier &= !could_sign_here;
         this.from.insert(folder.path.clone());
@@ -210,13 +228,27 @@ impl Retirement {
         later
     }
 
-    /// Notes the path to which a folder that has the key was moved. Says whether that is news.
+    /// Notes the paths of a folder that has the key. Says whether that is news.
     pub(super) fn follow(&mut self, folder: &DataFolder) -> bool {
-        let Some(Details { arrivals, .. }) = &mut self.details else { return false };
-        let is_new = arrivals.iter().all(|it| it.path != folder.path);
-        let Some(moved) = arrivals.iter().find(|it| is_new && folder.has_had(it)) else { return false };
-        arrivals.push(Visit { path: folder.path.clone(), ..moved.clone() });
-        true
+        let Some(Details { arrivals, departures, .. }) = &mut self.details else { return false };
+        let Some(came) = arrivals.iter().find(|it| folder.has_had(it)).cloned() else { return false };
+        // A copy of a folder that the key has left names that one's signer.
+        let was_left = |path: &String| {
+            self.from.contains(path) || departures.iter().any(|it| it.signers_path.as_ref() == Some(path))
+        };
+        let known = arrivals.len();
+        for path in folder.signers_path.iter().filter(|it| !was_left(it)).chain([&folder.path]) {
+            if arrivals.iter().all(|it| it.path != *path) {
+                arrivals.push(Visit { path: path.clone(), ..came.clone() });
+            }
+        }
+        arrivals.len() > known
+    }
+
+    /// Whether nothing has followed the export that left this stamp.
+    pub(super) fn ends_with(&self, stamp: &str) -> bool {
+        let last = self.details.as_ref().and_then(|it| it.departures.last());
+        !self.has_moved && last.is_some_and(|it| it.stamp == stamp)
     }
 
     /// The stamp that gave the key to another folder, if `folder` has none that does.

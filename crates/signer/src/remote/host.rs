@@ -220,9 +220,7 @@ impl Knowledge {
         // Nodes of the previous release give no limit. Their one time is too low if half of their peers are slow, so it
         // stands in only where nothing else would stop a clock that is ahead.
         if self.has_keystores && words.iter().all(|it| it.earliest.is_none()) {
-            let now = known.peers_time.values().map(|it| it.at).max().unwrap_or_default();
-            let limit = known.peers_time.values().filter_map(|it| it.reached).max_by_key(|it| it.at(now));
-            words.iter_mut().for_each(|it| it.earliest = limit);
+            words.iter_mut().zip(known.peers_time.values()).for_each(|(word, it)| word.earliest = it.reached);
         }
         known.is_time_told.then_some(words)
     }
@@ -540,7 +538,7 @@ mod tests {
     }
 
     #[test]
-    fn nodes_that_give_no_limit_hold_keystores_to_the_latest_of_their_times_until_another_gives_one() {
+    fn nodes_that_give_no_limit_hold_keystores_to_the_earliest_of_their_times_until_another_gives_one() {
         let knowledge = Knowledge::new(&[]).with_keystores(true);
         let older = |time| PeersClocks { earliest: Duration::MAX, ..clocks(time, Backing::Weak, None) };
         let answers =
@@ -550,7 +548,7 @@ mod tests {
             let limits = knowledge.peers_time().unwrap().into_iter().filter_map(|it| it.earliest);
             limits.map(|it| it.at(at(10)).as_secs()).min()
         });
-        assert_eq!(limits, [100, 100, 105, 110].map(Some));
+        assert_eq!(limits, [100, 90, 100, 110].map(Some));
     }
 
     #[test]

@@ -239,3 +239,13 @@ fn no_key_leaves_with_a_history_that_a_fast_clock_has_put_a_day_ahead() {
     let target = signer.remove_keys(&key).unwrap().floors(None).of(&key[0]).target();
     assert!((Some(10)..Some(20)).contains(&target), "{target:?}");
 }
+
+#[test]
+fn on_a_beacon_chain_a_removal_waits_for_batched_votes_to_be_published() {
+    let rig = Rig::on(FeedKind::Beacon, 1);
+    let mut signer = rig.sealed_for(Slot(5));
+    rig.cast(&mut signer, Slot(5), &[]);
+    assert!(signer.removal_is_costly(&names(&ALL[..1])));
+    signer.note_aggregated(Slot(5));
+    assert!(!signer.removal_is_costly(&names(&ALL[..1])));
+}

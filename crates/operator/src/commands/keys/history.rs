@@ -10,9 +10,9 @@ use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
 use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in};
 use signer::{RECORD_FILE, Record, record_dir};
-use types::{Epoch, PublicKeyBytes, Spec};
+use types::{PublicKeyBytes, Spec};
 
-use super::unfinished::{self, UnderWay};
+use super::unfinished::{self, Export, UnderWay};
 use crate::commands::files::draft;
 
 const A_HISTORY: &str = "an EIP-3076 interchange file, which each client's own command exports from its slashing-protection database";
@@ -120,7 +120,7 @@ impl History {
             )
         })?;
         let held = stated_keys(keystores)?;
-        unfinished::clear(keystores, |history| self.undo_export(&history, &spec, keystores, &held))?;
+        unfinished::clear(keystores, |killed| self.undo_export(killed, &spec, keystores))?;
         let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
         let known = record.export().data.len();
@@ -143,11 +143,14 @@ impl History {
         sealed.note_stopped(&floors, |key| stored.contains(key) && !retired.contains(key));
         let ((drafted, publish), (_, publish_seals)) =
             (draft(&self.file, &history)?, draft(&seals, &sealed)?);
-        let _under_way = UnderWay::note(keystores, &drafted);
         let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
         let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
         // Keys must be able to leave a full disk. The folder is then known by its path.
-        let _ = data_folder.stamp();
+        let stamp = data_folder.stamp().ok().and_then(|()| data_folder.last_stamp().cloned());
+        let gone = &retired | &beside_record.retired(network, &data_folder).into_iter().collect();
+        let (draft, stopped) =
+            (std::path::absolute(drafted)?, all.iter().copied().filter(|it| !gone.contains(it)).collect());
+        let _under_way = stamp.map(|stamp| UnderWay::note(keystores, &Export { draft, stamp, stopped }));
         kept.set_apart(if held.is_empty() { &all } else { &held }, &data_folder);
         beside_record.set_apart(&others, &data_folder);
         let time = kept.next_time().max(beside_record.next_time());
@@ -200,26 +203,16 @@ impl History {
         Ok(())
     }
 
-    /// Takes back the keys that left with a `history` which nobody has got, as its import would.
-    fn undo_export(
-        &self,
-        history: &Interchange,
-        spec: &Spec,
-        keystores: &Path,
-        held: &[PublicKeyBytes],
-    ) -> Result<()> {
-        let (kept, mut data_folder) = (KeptHistory::read(keystores)?, DataFolder::at(self.data_dir())?);
-        let (once_stored, now) = (kept.once_stored(), self.epoch(spec));
+    /// Takes back the keys that a `killed` export has stopped, unless another has been made from the data folder since.
+    fn undo_export(&self, killed: &Export, spec: &Spec, keystores: &Path) -> Result<()> {
+        let mut data_folder = DataFolder::at(self.data_dir())?;
+        ensure!(data_folder.last_stamp() == Some(&killed.stamp), "it was not the folder's last");
         data_folder.stamp()?;
-        for mut kept in [kept, self.beside_record()?] {
-            kept.take_back((history, None), (spec, now), &data_folder, (held, &once_stored));
+        for mut kept in [KeptHistory::read(keystores)?, self.beside_record()?] {
+            kept.undo(spec.genesis_validators_root, &killed.stopped, &killed.stamp, &data_folder);
             kept.save()?;
         }
         Ok(())
-    }
-
-    fn epoch(&self, spec: &Spec) -> Epoch {
-        spec.epoch_of(spec.slot_at(latest_time(self.data_dir())).unwrap_or_default())
     }
 
     pub(super) fn import(&self, keystores: Option<&Path>) -> Result<()> {
@@ -251,7 +244,7 @@ impl History {
         let (floors, mut beside_record) = (history.floors(seals.as_ref()), self.beside_record()?);
         let mut data_folder = DataFolder::at(self.data_dir())?;
         data_folder.stamp()?;
-        let now = self.epoch(&spec);
+        let now = spec.epoch_of(spec.slot_at(latest_time(self.data_dir())).unwrap_or_default());
         let stored = keystores.map_or(Ok(Vec::new()), stated_keys);
         // A keystore that is broken, or states no key, may be of any.
         let stored = stored.unwrap_or_else(|_| history.data.iter().map(|it| it.pubkey).collect());
@@ -266,9 +259,9 @@ impl History {
         let mut returns = Returns::default();
         if let Some((kept, dir, _)) = &mut folder {
             kept.reconcile(&mut beside_record, &stored, &data_folder);
-            kept.note_path(&data_folder);
             kept.raise(network, &floors);
             returns = take_back(kept);
+            kept.note_path(&data_folder);
             kept.save().context(
                 "cannot keep the history with the keys; make their folder writable, and try again",
             )?;

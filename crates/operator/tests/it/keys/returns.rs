@@ -302,14 +302,49 @@ fn a_backup_brings_back_the_keys_of_an_export_that_was_killed_unless_its_file_ha
         fs::remove_file(pipe).unwrap();
         assert!(!path("killed.json").exists() && !desk.signs_on("data"));
         if had_appeared {
-            let draft = fs::read_to_string(path("keystores/.sealcast-export")).unwrap();
-            desk.rename(&draft, "taken-away.json");
+            desk.rename(
+                desk.json("keystores/.sealcast-export")["draft"].as_str().unwrap(),
+                "taken-away.json",
+            );
         }
         desk.age();
         desk.run("keys export-history again.json");
         let is_imported = desk.command("keys import-history again.json").status().unwrap().success();
         assert_eq!((is_imported, desk.signing(STORED)), (!had_appeared, u32::from(!had_appeared)));
     }
+}
+
+/// Before genesis, all exports are alike.
+#[test]
+fn a_killed_export_brings_back_no_key_that_a_whole_one_has_taken() {
+    let (desk, _) = Desk::used();
+    let path = |name: &str| desk.dir.path().join(name);
+    let mut network = chain::Network::load(&path("network.toml")).unwrap();
+    network.spec.genesis_time += 86_400;
+    network.save(&path("network.toml")).unwrap();
+    desk.run("keys export-history out.json");
+    let pipe = path("keystores/sealcast-history.draft");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut export = desk.command("keys export-history killed.json").spawn().unwrap();
+    wait_for("its note", || path("keystores/.sealcast-export").exists().then_some(()));
+    export.kill().and_then(|()| export.wait()).unwrap();
+    fs::remove_file(pipe).unwrap();
+    desk.run("keys export-history again.json");
+    desk.command("keys import-history again.json").status().unwrap();
+    assert!(!desk.signs_on("data"));
+}
+
+#[test]
+fn an_import_tells_read_only_keystores_where_a_container_sees_their_folder() {
+    let (desk, _) = Desk::used();
+    let signs = || desk.while_read_only("keystores", || desk.signs_on("in-container"));
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    desk.rename("new", "in-container");
+    assert!(signs());
+    desk.rename("in-container", "new");
+    desk.run("keys import-history out.json --data-dir new");
+    assert!(signs(), "an empty disk in its place needs no operator");
 }
 
 #[test]

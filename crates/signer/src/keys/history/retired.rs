@@ -31,6 +31,17 @@ impl KeptHistory {
         }
     }
 
+    /// Gives back to `folder` those of the `keys` whose last word is the export that left this `stamp` there.
+    pub fn undo(&mut self, network: Hash256, keys: &[PublicKeyBytes], stamp: &str, folder: &DataFolder) {
+        for key in keys {
+            if let Some(Entry { exported, .. }) = self.entries.get_mut(&(network.0, key.0))
+                && let Some(retirement) = exported.take_if(|it| it.ends_with(stamp))
+            {
+                (*exported, self.is_changed) = (retirement.arrive(folder), true);
+            }
+        }
+    }
+
     /// The keys that a signer on `folder` must not sign with.
     pub fn retired(&self, network: Hash256, folder: &DataFolder) -> Vec<PublicKeyBytes> {
         let is_barred = |entry: &&Entry| entry.exported.as_ref().is_some_and(|it| it.bars(folder));
@@ -214,7 +225,7 @@ impl KeptHistory {
         }
     }
 
-    /// Notes the path of a `folder` that was moved after keys had come to it.
+    /// Notes where a `folder` that keys have come to is now, and where its signer sees it.
     pub fn note_path(&mut self, folder: &DataFolder) {
         for retirement in self.entries.values_mut().filter_map(|it| it.exported.as_mut()) {
             self.is_changed |= retirement.follow(folder);
@@ -223,6 +234,7 @@ impl KeptHistory {
 
     /// The same for a signer that starts on it. If it has taken the place of a lost one, it gets that one's keys.
     pub(crate) fn follow(&mut self, folder: &mut DataFolder) {
+        folder.note_signers_path();
         self.note_path(folder);
         let (mut stamps, mut barred) = (BTreeSet::new(), BTreeSet::new());
         for it in self.entries.values().filter_map(|it| it.exported.as_ref()) {
