@@ -91,14 +91,35 @@ def test_506_a_vouch_for_a_restored_record_is_refused_whatever_a_client_has_sign
         assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr, "the node still serves that vote"
 
 
+@pytest.mark.parametrize("story", ["signer"], indirect=True)
+def test_730_a_node_that_crashed_in_the_lost_votes_slot_still_shows_it(story):
+    assert story.vouch().returncode == 0
+    lost, node = story.next_vote(story.last), story.rig.started["a"]
+    wait_for("its aggregate", lambda: story.node.get(f"/sealcast/v1/aggregates/{lost}").json().get("data"))
+    node.kill()
+    node.wait()
+
+    def meanwhile():
+        story.restore()
+        story.rig.until(lost + EPOCH)
+        story.rig.start("a", *node.args)
+
+    story.restart(meanwhile)
+    assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr
+
+
 class Taken(Exception):
     pass
 
 
 @pytest.mark.xfail(strict=True, raises=Taken)
 @pytest.mark.parametrize("story", ["a"], indirect=True)
-def test_known_issue_730_a_node_that_has_restarted_finds_a_lost_vote_two_epochs_later(story):
-    story.rig.until(story.lose_a_vote() + 2 * EPOCH + 2)
+def test_known_issue_730_a_lost_vote_that_only_a_block_holds_is_found_two_epochs_later(story):
+    lost = story.lose_a_vote()
+    vote = {"aggregation_bits": "0x0101", "data": story.chain.value(lost), "signature": SIGNATURE, "committee_bits": "0x01" + "00" * 7}
+    story.chain.held_by = lambda slot: [vote] * (slot == lost + 1)
+    story.restart(lambda: shutil.rmtree(story.record.parent / "recent"))
+    story.rig.until(lost + 2 * EPOCH + 2)
     if story.vouch().returncode == 0:
         raise Taken
 

@@ -16,6 +16,8 @@ The record has a new row for those epochs, which earlier releases pass over. `/s
 **Cost.** One sync for a client's aggregate or payload attestation, if the key has not voted in that epoch. A vouch no longer asks the roster.
 Beside a beacon chain, a node of the previous release cannot tell the two signs apart, so there a block or an aggregate still hides a vote of its own epoch.
 
-**What is left.** A beacon chain's blocks are read for this epoch and the last alone, since older committees would have to be fetched. For older votes the node must have run since, as `test_known_issue_730_` shows.
+**Attacked.** A model got a false vouch taken after the node had crashed in the lost vote's slot. The votes that it had confirmed or served there now count too.
+
+**What is left.** A beacon chain's blocks are read for this epoch and the last alone, since older committees would have to be fetched. Older votes are as a rule found only if the node has run since, as `test_known_issue_730_` shows. A node of the previous release shows none from before its restart.
 
 **What was not taken.** To note the uses alone would leave that gap at every node. To refuse a waiting key's aggregates would leave it for blocks.

@@ -117,7 +117,7 @@ fn identify(registry: &Registry, keys: Vec<PublicKeyBytes>) -> Validators {
         .collect()
 }
 
-/// Those of the `asked` that are in any aggregate which a reader would get, of the running slot or an earlier life too.
+/// Those of the `asked` whose votes it has counted, in the running slot or an earlier life too.
 async fn counted(
     node: &Handle,
     epoch: Epoch,
@@ -127,14 +127,24 @@ async fn counted(
 ) -> Vec<ValidatorIndex> {
     let mut voters = Vec::new();
     for slot in slots(node.chain().spec(), epoch).filter(|slot| Some(*slot) <= node.current_slot()) {
-        let held = match timeout_at(until, node.held(slot)).await {
-            Ok(Ok(held)) => [held, node.restored(slot)],
-            _ => [node.0.history.lock().get(slot), None],
+        let (held, earlier) = match timeout_at(until, node.held(slot)).await {
+            // That has verified what earlier lives have left.
+            Ok(Ok(held)) => (held, node.0.history.lock().earlier(slot)),
+            _ => (node.0.history.lock().get(slot), None),
         };
+        let now = node.current_slot().unwrap_or_default();
+        let earlier = earlier.filter(|it| {
+            node.beacon_chain().is_none_or(|chain| chain.lists_no_others(slot, it.committees, now))
+        });
+        let lists = [held.map(|it| it.aggregates), earlier.map(|it| it.aggregates)];
+        {
+            let history = node.0.history.lock();
+            voters.extend(asked.iter().filter(|it| history.taken_before.contains(&(slot, **it))));
+        }
         let prepared = node.beacon_chain().and_then(|chain| chain.prepared_with(slot));
         let Some(committees) = prepared.as_ref().or(chains) else { continue };
         let is_in = |duty: Assignment| {
-            duty.slot == slot && held.iter().flatten().any(|it| Place::from(duty).is_in(&it.aggregates))
+            duty.slot == slot && lists.iter().flatten().any(|it| Place::from(duty).is_in(it))
         };
         voters.extend(asked.iter().filter(|it| committees.assignment(**it).is_some_and(is_in)));
     }
