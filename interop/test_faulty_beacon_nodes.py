@@ -2826,3 +2826,52 @@ def test_known_issue_562_votes_go_on_after_a_whole_empty_epoch_from_a_date_that_
     rig.node(only)
     rig.until(14)
     assert only.votes(13)
+
+
+@story
+def test_750_and_those_whose_two_slots_end_while_it_waits(rig):
+    """Nothing shows when the node gives up, so a busy machine can only make this pass."""
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path == SINGLES and rig.now() < 6.3 and refuse(503)
+    rig.node(only, keys="0-7")
+    rig.until(5.9)
+    rig.started["a"].terminate()
+    assert rig.started["a"].wait(30) == 0 and len({it["attester_index"] for it in only.votes(4)}) == 8
+
+
+@story
+def test_756_a_turn_of_the_schedule_within_a_slot_sums_no_votes_of_two_forks(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    first.forks, first.empty, spare.forks, spare.empty = fulu_at(2), set(range(8, 99)), fulu_at(100), {8}
+    node = rig.node(first, spare, keys="0-2")
+    rig.until(8)
+    value = wait_for("the votes", lambda: first.votes(8))[0]["data"]
+    spare.empty = set()
+    wait_for("the turn", lambda: usable(node)[1])
+    node.post(SINGLES, [signed_vote(7, value)])
+    wait_for("its hand-over", lambda: any(it["attester_index"] == "7" for it in spare.votes(8)))
+    rig.until(9.1)
+    assert not node.get("/sealcast/v1/attestations/8").ok
+    assert "0x8701" not in bits_taken(spare, 8) and "0x8701" not in node.get("/sealcast/v1/aggregates/8").text
+
+
+@story
+def test_756_nor_makes_a_node_ban_the_peers_that_have_kept_to_the_fork(rig):
+    first, [upgraded] = only_the_file_has_the_fork(rig, range(8, 99)), rig.beacon_nodes("main")
+    upgraded.forks, upgraded.empty = fulu_at(2), {8}
+    node = rig.node(first, keys=None)
+    rig.node(upgraded, name="b")
+    rig.assert_all_voted(upgraded, range(8, 10))
+    assert "sealcast_bans_total 0" in node.get("/metrics").text
+
+
+@story
+def test_562_while_gloas_is_in_doubt_a_clients_vote_may_have_the_payloads_status(rig):
+    [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())
+    only.forks, only.empty = {"GLOAS_FORK_EPOCH": 2, "GLOAS_FORK_VERSION": "0x07000009"}, set(range(8, 99))
+    rig.network(only)
+    only.forks = {}
+    rig.node(only, more=["--signing-api", f"127.0.0.1:{port}"])
+    fork = {"genesis_validators_root": root(), "fork": {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x07000009"}}
+    ask = lambda slot: have_signed(api, only.members(slot)[0], "ATTESTATION", fork_info=fork, attestation=only.value(slot) | {"index": "1"})
+    assert any(rig.until(slot + 1 / 3) or ask(slot).ok for slot in (9, 10, 11))

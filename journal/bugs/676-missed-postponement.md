@@ -15,3 +15,5 @@
 **Tried first.** The other won with half as many blocks again. Where both chains got every block, one late block in the second slot then changed the fork for a moment, as `test_beacon_node.py` showed.
 
 **Changed test.** One expectation demanded that a spare's fork be kept for good, though the first node got three times its blocks. It now demands the first node's, as it did for the two other pairs of schedules.
+
+**Attacked** by a model that did not write the fix, on real processes. A later fork that both listed hid the parting, so only forks that have begun are now compared. It also found [bug 756](756-a-turn-within-a-slot.md).

@@ -11,3 +11,5 @@
 **Test.** `test_750_` in `interop/test_faulty_beacon_nodes.py`.
 
 **Cost.** For an epoch after all beacon nodes have gone, a stop can take those five seconds. If they are still away then, only a Sealcast signer sends its votes again. A stock client was told `not_handed_over`, and would have lost them without Sealcast too.
+
+**Attacked** by a model that did not write the fix, on real processes. Votes whose two slots ended during the stop were still dropped. The backlogs are now offered after that wait too.

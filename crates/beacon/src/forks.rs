@@ -69,10 +69,11 @@ pub(crate) fn is_same(a: &Fork, b: &Fork) -> bool {
     (a.epoch, a.version) == (b.epoch, b.version)
 }
 
-/// The slot in which two schedules part. Not every node lists the oldest forks alike, so that is after the last that they share.
-fn parting(spec: &Spec, a: &[Fork], b: &[Fork]) -> Option<Slot> {
+/// The slot in which two schedules have parted by `now`. Not every node lists the oldest forks alike, so that is after the last that they share.
+fn parting(spec: &Spec, now: Slot, a: &[Fork], b: &[Fork]) -> Option<Slot> {
     let first_own = |own: &[Fork], other: &[Fork]| {
-        let later = own.iter().rev().take_while(|fork| !other.iter().any(|it| is_same(it, fork)));
+        let begun = own.iter().rev().filter(|fork| fork.epoch <= spec.epoch_of(now));
+        let later = begun.take_while(|fork| !other.iter().any(|it| is_same(it, fork)));
         later.last().map(|fork| spec.first_slot(fork.epoch))
     };
     first_own(a, b).into_iter().chain(first_own(b, a)).min()
@@ -161,8 +162,7 @@ impl Schedules {
 
     /// The schedule that holds, and the fork that is in doubt.
     fn choose<'a>(&'a self, spec: &Spec, now: Slot, expected: &'a [Fork]) -> (&'a [Fork], Option<&'a Fork>) {
-        let parted =
-            |word: &Word| parting(spec, expected, &word.schedule.forks).filter(|start| *start <= now);
+        let parted = |word: &Word| parting(spec, now, expected, &word.schedule.forks);
         let mut rivals = self.synced.values().filter_map(|word| Some((word, parted(word)?)));
         let backers = Vec::from_iter(self.synced.values().filter(|word| parted(word).is_none()));
         let wins = |(rival, start): &(&Word, Slot)| {

@@ -2,7 +2,7 @@
 //!
 //! A reorg may give a slot other committees after the node has prepared it. It is then prepared again, unless it has
 //! counted a vote, since an aggregate's bits mean nothing without them. Such a slot stays *reshuffled*: its aggregates fit
-//! no block, and votes under the new committees go only to the beacon nodes.
+//! no block, and votes under the new committees go only to the beacon nodes. The same holds once its [fork](crate::slot_forks) has turned.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,14 +16,12 @@ use sha2::{Digest, Sha256};
 use tracing::warn;
 use types::{FeedKind, Hash256, SingleAttestation, Slot};
 
+use crate::slot_forks::{PREPARED_SLOTS, SlotForks};
 use crate::submitted::Submitted;
-use crate::{Clock, Config, KEPT_SLOTS};
+use crate::{Clock, Config};
 
 /// The part of a slot that a beacon node has for an answer. One that hangs is then left before the votes are due.
 const TIMEOUT_DIVISOR: u32 = 4;
-
-/// Those whose aggregates are kept, the running one and the next.
-const PREPARED_SLOTS: usize = KEPT_SLOTS + 2;
 
 /// A slot, and the committees that it was prepared with.
 #[derive(Clone)]
@@ -39,6 +37,7 @@ struct Prepared {
 pub(crate) struct BeaconChain {
     pub(crate) pool: Arc<Pool>,
     pub(crate) feed: Arc<BeaconFeed>,
+    pub(crate) forks: Arc<SlotForks>,
     pub(crate) balances: Arc<Balances>,
     pub(crate) submitted: Arc<Submitted>,
     registry: Arc<Registry>,
@@ -71,6 +70,7 @@ impl BeaconChain {
         let feed = BeaconFeed::new(&network.spec, Arc::new(move || feeds_clock.unix_time()));
         Ok(Some(Self {
             pool: Arc::new(Pool::new(nodes.collect::<Result<_>>()?, &network.spec)),
+            forks: Arc::new(SlotForks::new(feed.spec())),
             feed: Arc::new(feed.in_step_with_clients(config.hand_over_votes)),
             balances: Arc::default(),
             submitted: Arc::default(),
@@ -132,8 +132,12 @@ impl BeaconChain {
         })
     }
 
-    /// Whether the chain's committees for the slot are no longer those that it was prepared with.
+    /// Whether the chain's committees and fork for the slot are no longer those that it was prepared with.
     pub(crate) fn is_reshuffled(&self, slot: Slot) -> bool {
+        self.has_other_committees(slot) || !self.forks.agrees_with(self.feed.spec(), slot)
+    }
+
+    pub(crate) fn has_other_committees(&self, slot: Slot) -> bool {
         self.prepared(slot).is_some_and(|held| self.differs(&held))
     }
 

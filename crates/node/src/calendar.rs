@@ -117,7 +117,7 @@ impl Calendar {
     fn redraw(&mut self, current: Slot) {
         for slot in [current, current + 1] {
             // Its keys are summed as they are needed, since votes are waiting.
-            if self.handle.beacon_chain().is_some_and(|chain| chain.is_reshuffled(slot))
+            if self.handle.beacon_chain().is_some_and(|chain| chain.has_other_committees(slot))
                 && let Some((prepared, committees)) = self.draw(slot)
             {
                 let view = prepared.view.clone();
@@ -173,6 +173,7 @@ impl Calendar {
         let homes = self.with_mergers(&info, &committees);
         let view = SlotView::new(slot, start, length, homes, committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
+        self.handle.beacon_chain().inspect(|chain| chain.forks.fix(slot));
         self.verifier.use_registry(&view, info.registry);
         Some((Prepared { view, roster: info.roster, told }, committees))
     }

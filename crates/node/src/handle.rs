@@ -299,6 +299,11 @@ impl Handle {
         self.0.basics.beacon_chain.as_ref()
     }
 
+    /// The constants that `slot` is [run under](crate::slot_forks).
+    pub(crate) fn spec_in(&self, slot: Slot) -> types::Spec {
+        self.beacon_chain().map_or_else(|| self.chain().spec().clone(), |chain| chain.forks.of(slot))
+    }
+
     /// The committees that a slot's aggregates are of, given the chain's for its epoch. A reorg may have parted the two.
     pub(crate) fn committees_in(&self, slot: Slot, chains: &Arc<Committees>) -> Arc<Committees> {
         self.beacon_chain().and_then(|chain| chain.prepared_with(slot)).unwrap_or_else(|| chains.clone())

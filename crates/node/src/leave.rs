@@ -39,6 +39,8 @@ async fn to_beacon_nodes(node: &Handle, longest_wait: Duration) {
         while chain.pool.is_handing_over() {
             sleep(LOOK_EVERY).await;
         }
+        // Those may have been left to the backlogs meanwhile.
+        chain.pool.offer_backlogs().await;
     };
     if timeout(longest_wait, handed_over).await.is_err() {
         warn!("stopping with votes that no beacon node has taken");

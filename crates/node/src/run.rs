@@ -99,7 +99,8 @@ async fn serve(
         None => open_chain(config, &network, &hooks.clock, beacon_chain.as_ref())?,
     };
     boot::warn_of_other_files(config, &network, external_feed.as_deref());
-    let verifier = Arc::new(Verifier::new(chain.clone()).with_tap(hooks.verified.take()));
+    let forks = beacon_chain.as_ref().map(|chain| chain.forks.clone());
+    let verifier = Arc::new(Verifier::new(chain.clone()).with_forks(forks).with_tap(hooks.verified.take()));
     let lasting_identity = config.identity.as_ref().map(|_| identity::peer_id(&identity));
     let (recent, writer) = Recent::new(&config.data_dir, &network, lasting_identity);
     let (handle, requests) = Handle::new(Basics {

@@ -315,7 +315,9 @@ impl<S: Scheme> Signer<S> {
 
     /// Claims a vote for those of `keys` that may cast it. Every new vote passes through here.
     pub(crate) fn claim_vote(&mut self, data: &AttestationData, keys: &KeySet, basis: Basis) -> Verdict {
-        let barred = if self.spec.check_index(data).is_err() {
+        // A client may have Gloas, which our beacon nodes have missed.
+        let is_clients_status = basis == Basis::Client && data.index == 1;
+        let barred = if self.spec.check_index(data).is_err() && !is_clients_status {
             Some(Refusal::BadValue("its index is not one that its fork allows"))
         } else if data.target.epoch != self.spec.epoch_of(data.slot) {
             Some(Refusal::BadValue("its target is not its slot's epoch"))

@@ -103,9 +103,14 @@ fn a_spare_decides_once_the_first_has_been_silent_for_an_epoch() {
     assert_eq!([32, 33].map(|slots| learnt_over(slots, &[0], &nodes)), [[0, 30], [0, 5]]);
 }
 
-/// Pairs of schedules that part in slot 160: a missed upgrade, withdrawal, postponement, and earlier date.
-const RIVALS: [(&[Epoch], &[Epoch]); 4] =
-    [(&[0], &[0, 5]), (&[0, 5], &[0]), (&[0, 5], &[0, 99]), (&[0, 99], &[0, 5])];
+/// Pairs of schedules that part in slot 160: a missed upgrade, withdrawal, postponement, and earlier date. The last share a later fork.
+const RIVALS: [(&[Epoch], &[Epoch]); 5] = [
+    (&[0], &[0, 5]),
+    (&[0, 5], &[0]),
+    (&[0, 5], &[0, 99]),
+    (&[0, 99], &[0, 5]),
+    (&[0, 5, 500], &[0, 99, 500]),
+];
 
 /// Whose schedule holds when the votes are due, in each slot from 160 on. In `blocks`, the `f`irst has one, the `s`pare, `b`oth
 /// or neither. In a slot with a capital the first does not answer.

@@ -67,7 +67,7 @@ impl Follower {
 
     /// The constants in this slot and its start, unless the last that were given hold in it.
     pub(super) fn change_at(&mut self, slot: Slot) -> anyhow::Result<Option<(Duration, Constants)>> {
-        let (network, spec) = (self.node.schedule().network(), self.node.chain().spec());
+        let (network, spec) = (self.node.schedule().network(), &self.node.spec_in(slot));
         let epoch = spec.epoch_of(slot);
         let wire = upgrade::spoken_in(&self.node, epoch);
         let from =

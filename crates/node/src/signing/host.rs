@@ -12,12 +12,13 @@ use signer::{Ballot, Duty, Latest, PeersWord, Progress, Refusal, Signer};
 use tokio::sync::broadcast::Receiver;
 use tokio::sync::oneshot;
 use tracing::{debug, error, info, warn};
-use types::{AttestationData, Epoch, FeedKind, Hash256, Slot, ValidatorIndex, WireAttestation};
+use types::{AttestationData, Epoch, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation};
 
 use super::ballots::{duty_in, membership_by_seat, message_of};
 use super::checking::Checker;
 use crate::handle::Submission;
 use crate::ledger::Fate;
+use crate::slot_forks::frozen;
 use crate::{Busy, Clock, Handle, hand_over, report};
 
 /// Sees each ballot as it goes to the core.
@@ -116,10 +117,10 @@ impl NodeHost {
     }
 
     /// Drops the ballots that do not verify, and asks once for their votes again, as singles.
-    fn drop_spoilt(&mut self, data: &AttestationData, ballots: &mut Vec<Ballot>) {
+    fn drop_spoilt(&mut self, spec: &Spec, data: &AttestationData, ballots: &mut Vec<Ballot>) {
         // Without one the node has no committees, and only a beacon node gets the votes.
         let Some(registry) = self.registry_of(data.slot) else { return };
-        let checker = Checker { spec: self.node.chain().spec(), keys: registry.keys() };
+        let checker = Checker { spec, keys: registry.keys() };
         let verified = self.verified();
         let mut spoilt = checker.spoilt_votes(data, ballots);
         spoilt.extend(checker.spoilt_memberships(ballots, |ballot| match ballot {
@@ -219,7 +220,7 @@ impl Host for NodeHost {
         self.verified.retain(|it| it.slot == slot);
         let verified = self.verified();
         memberships.retain(|it| !verified.contains(&Arc::as_ptr(it)));
-        let checker = Checker { spec: self.node.chain().spec(), keys: registry.keys() };
+        let checker = Checker { spec: &self.node.spec_in(slot), keys: registry.keys() };
         checker.spoilt_memberships(&mut memberships, |membership| Some(membership));
         self.verified.extend(memberships);
     }
@@ -236,8 +237,12 @@ impl Host for NodeHost {
     }
 
     fn submit(&mut self, data: &AttestationData, mut ballots: Vec<Ballot>, asked_at: Duration) {
-        self.drop_spoilt(data, &mut ballots);
+        let spec = frozen(self.node.chain().spec());
+        self.drop_spoilt(&spec, data, &mut ballots);
         self.hand_over(data, &ballots);
+        if self.node.beacon_chain().is_some_and(|chain| !chain.forks.agrees_with(&spec, data.slot)) {
+            return;
+        }
         let Some(view) = self.node.view(data.slot) else { return };
         let (value, asked_at) = (Value::new(data.clone()), Time(0) + asked_at);
         let submission = |ballot: &Ballot| {

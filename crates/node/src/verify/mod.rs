@@ -19,6 +19,7 @@ use types::{Bitlist, Hash256};
 
 use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
 pub use self::recipe::{Layout, Recipe};
+use crate::slot_forks::SlotForks;
 
 /// Only values that the chain knows are checked: a few for each of the two or three slots in play.
 const HASHED_VALUES: usize = 64;
@@ -29,6 +30,7 @@ pub type Tap = Box<dyn Fn(&[Claim<Signature>]) + Send + Sync>;
 /// Checks claims against the registry's keys.
 pub struct Verifier {
     chain: Arc<Chain>,
+    forks: Arc<SlotForks>,
     /// Dropped once nobody holds the view, or the slot after the next is prepared.
     slots: Mutex<Slots>,
     /// By the value's root, oldest first.
@@ -69,7 +71,13 @@ type Parts<'a> = Result<(Vec<Part<'a>>, Signature), Refused>;
 impl Verifier {
     /// A verifier for this chain's validators.
     pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, slots: Mutex::default(), values: Mutex::default(), tap: None }
+        let forks = Arc::new(SlotForks::new(chain.spec()));
+        Self { chain, forks, slots: Mutex::default(), values: Mutex::default(), tap: None }
+    }
+
+    /// The same, on a chain whose schedule of forks can turn.
+    pub(crate) fn with_forks(self, forks: Option<Arc<SlotForks>>) -> Self {
+        Self { forks: forks.unwrap_or(self.forks), ..self }
     }
 
     /// The same, showing its work to `tap`.
@@ -172,7 +180,7 @@ impl Verifier {
             return Err(Refused::Invalid);
         }
         let (seals, word) = (next(decoded)?, next(decoded)?);
-        let (spec, slot, index) = (self.chain.spec(), claim.view.slot, claim.committee.into());
+        let (spec, slot, index) = (self.forks.of(claim.view.slot), claim.view.slot, claim.committee.into());
         let committee = keys.members();
         let bits =
             Bitlist::from_positions(committee.size(), seal.seats.iter().map(|seat| committee.position(seat)));
@@ -206,7 +214,7 @@ impl Verifier {
         if let Some((_, message)) = values.iter().rfind(|(root, _)| *root == value.root) {
             return *message;
         }
-        let message = Message::hash(self.chain.spec().vote_root(&value.data));
+        let message = Message::hash(self.forks.of(value.data.slot).vote_root(&value.data));
         if values.len() == HASHED_VALUES {
             values.pop_front();
         }

@@ -1,0 +1,13 @@
+# 756. A turn of the schedule of forks within a slot made a false aggregate, and banned honest peers
+
+**Fixed.** Found by a model that attacked the fixes of bugs 562 and 676, on real processes. Those had made such turns more common.
+
+**How it showed.** The signer voted under one fork, and a spare's block then brought the other. The node added a client's votes to the first, and served and published a sum that verified under neither. In other runs it banned its peers for true votes, or was banned for a batch with seals of the other fork (measured).
+
+**Cause.** A slot's links had the fork from when it was prepared. The checks read the schedule as it was at each moment.
+
+**Fix.** A slot keeps the fork that it was first prepared under, for links, checks and own votes. While the chain's differs, it is treated as one whose committees a reorg has changed: its aggregates are offered for no block, and votes go to the beacon nodes as singles.
+
+**Test.** `test_756_` in `interop/test_faulty_beacon_nodes.py`.
+
+**Cost.** Sealcast does not spread votes under the new fork in that slot, nor in the next if that is prepared already. A client is told that they do not verify, though they are handed over.
