@@ -24,12 +24,8 @@ any stranger can learn it, unless the builder sets `meet_others = false` ([since
 A tester cut 2 to 4 builders off from 1 to 24 real nodes, and no vote was missed in 48 lightly loaded slots. False addresses, junk, merges and forgeries caused no crash or false count. Heavier loads and overlaps gave bugs [76](76-pushes-to-fellows-flood.md) and [77](77-two-cut-off-builders.md) (all measured).
 
 **What is left.**
-- Where two batches overlap, a merger holds the rest of one only as a merge, which a builder may not pass on. `known_issue_54_batches_that_overlap_cross_a_builder`. Votes that exist only inside a merge have [no fix](no-fix.md).
-- With long round trips, or hundreds of originals, the way through a builder can take past the deadline. In a large network it is not tried: a builder would have to check every seal of both sides.
+- Merges, overlapping batches, large networks and a builder behind another are now [bug 800](800-no-merge-crossed-a-builder.md), and the default and restarts [bug 801](801-builders-never-met.md).
 - Builders that no node has made known to each other: [no fix](no-fix.md) if one has never reached the roster. `known_issue_54_a_builder_that_never_reached_the_roster_meets_another`.
-  The same befalls one that restarts behind the cut, one that every node names beside one that none does, and any whose places 17 strangers took first.
-- Only originals that a builder was given pass, and only while it is cut off itself. One that reaches nobody but a builder which still reaches the roster gets nothing from it (8 of 8 slots, measured).
-  The other holds merges, which it may not pass on. Left to try: have it fetch originals, as it does for the roster. That was not built, since any stranger could then have a builder check every original of a healthy network, which makes it late ([bug 347](347-a-builder-drowns-as-a-false-go-between.md)). `known_issue_54_a_builder_behind_another_gets_the_votes` shows it.
 - Unnamed builders share only what the strangers' share holds: four share 1,000 singles in time, but eight lose over a third of 2,000 (measured).
 
 **Attacked.** A tester ran 32 split slots on 4 and 6 real nodes, with 1 or 6 builders as the only link, and none missed. But only four strangers were heard as go-betweens, and those that had been one a slot before took the places: with 8 builders,

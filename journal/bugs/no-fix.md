@@ -9,15 +9,12 @@ them misses, and each has a test that is expected to fail. We argue that no chan
 at one end just before one-third slot needs eight hops of 190 ms, which is 1,520 ms, and the promise allows 1,333. Today's core now and then fails on much shorter
 lines too, and that is bug 49. The test is `known_issue_49_votes_cross_a_line_of_nine`.
 
-**A merge behind a builder.** Two sides meet only through a builder. One holds some owed votes only inside a merge, because the nodes that had the singles and batches
-died just after one-third slot. A sum cannot be taken apart without its pieces, and the counting promise lets a node take a merge only from a roster peer. So nothing
-that the builder may send holds those votes. We keep counting, and lose delivery. A roster node could sign its merge for a builder to relay, but that would be a merge taken from
-off the roster, and so a weaker first promise. Where the singles and batches still exist, a builder carries them, within the limits of bug 54.
-The test is `known_issue_54_a_merge_crosses_a_builder`.
+**A merge behind a builder** was listed here, since the counting promise lets no merge come from a builder. That argument was wrong: it took the link for the sender.
+A builder can pass on a packet that a roster node has sealed for another, and [now does](800-no-merge-crossed-a-builder.md).
 
 **A builder that has never reached the roster.** It starts behind a cut, with the network file and nothing else, and another builder is on its side. The file has no builder's address, and
 nobody who knows of either builder has heard of the other. Each gets the same packets as if the other were at any other address, or were not there, so only a search of all addresses could find it.
-An address in its settings would do, but that is the operator's knowledge and not the protocol's. A builder that restarts behind the cut is in the same state today, though a file of its fellows could mend that.
+An address in its settings would do, but that is the operator's knowledge and not the protocol's. A builder that restarts behind the cut [remembers its fellows](801-builders-never-met.md).
 The test is `known_issue_54_a_builder_that_never_reached_the_roster_meets_another`.
 
 **A censoring fifth.** A censor answers as an honest node does, and only leaves votes out. A node cannot tell whom to ask, and has time and bandwidth for only some of 2,500 peers,

@@ -30,7 +30,12 @@ impl<L: Copy> Batch<L> {
 
     /// The items, oldest first.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (L, &[u8])> {
-        self.items.iter().map(|(label, range)| (*label, &self.bytes[range.clone()]))
+        self.iter_from(0)
+    }
+
+    /// The same, without so many of the oldest.
+    pub(crate) fn iter_from(&self, first: usize) -> impl ExactSizeIterator<Item = (L, &[u8])> {
+        self.items.iter().skip(first).map(|(label, range)| (*label, &self.bytes[range.clone()]))
     }
 
     /// Removes the items for which `keep` is false.

@@ -108,6 +108,14 @@ impl Calls {
         }
     }
 
+    /// If we are calling this node, asks it for another cookie at once. A guest's payloads wait for that.
+    pub(crate) fn begin_anew(&mut self, now: Duration, node: NodeId) {
+        if let Some(call) = self.by_node.get_mut(&node) {
+            let Call { wanted_until, path, held, .. } = std::mem::take(call);
+            (*call, self.next_due) = (Call { wanted_until, path, held, ..Call::default() }, Some(now));
+        }
+    }
+
     /// A packet of this node's has come.
     pub(crate) fn heard(&mut self, now: Duration, node: NodeId, from: SocketAddr) {
         if let Some(call) = self.by_node.get_mut(&node) {

@@ -1,5 +1,8 @@
 //! What an endpoint is made from.
 
+use std::net::SocketAddr;
+use std::time::Duration;
+
 use crate::{Constants, Identity, PublicKey, Uplink};
 
 /// An endpoint's settings.
@@ -11,6 +14,8 @@ pub struct Config {
     pub constants: Constants,
     /// The rate that sending is paced to.
     pub uplink: Uplink,
+    /// The time for which what a guest passes on is bounded.
+    pub slot: Duration,
     /// Whether packets sent to our roster address reach us. If not, or if we are not on the roster, we open a return
     /// path from each node that we send to.
     pub inbound_port: bool,
@@ -18,6 +23,10 @@ pub struct Config {
     pub named_guests: Vec<PublicKey>,
     /// Whether, while off the roster, we have nodes give our address to other guests, and call those whose we get.
     pub meets_fellows: bool,
+    /// Whether we do that at least where we are a named guest, and so meet only others that the same node names.
+    pub meets_known_fellows: bool,
+    /// The [fellows](crate::Endpoint::fellows) of an earlier life, who are called from the start.
+    pub fellows: Vec<(PublicKey, SocketAddr)>,
     /// Bounds on what peers can cost.
     pub limits: Limits,
 }
@@ -30,11 +39,18 @@ impl Config {
             identity,
             constants,
             uplink,
+            slot: Duration::from_secs(4),
             inbound_port: true,
             named_guests: Vec::new(),
             meets_fellows: false,
+            meets_known_fellows: false,
+            fellows: Vec::new(),
             limits,
         }
+    }
+
+    pub(crate) fn meets_any(&self) -> bool {
+        self.meets_fellows || self.meets_known_fellows
     }
 }
 

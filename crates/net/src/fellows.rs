@@ -130,14 +130,26 @@ struct Call {
 /// A guest's side: what each node has told it, and whom it calls.
 #[derive(Default)]
 pub(crate) struct Fellows {
-    informants: BTreeMap<NodeId, Informant>,
+    /// `None` is an earlier life of our own.
+    informants: BTreeMap<Option<NodeId>, Informant>,
     calls: BTreeMap<Introduction, Call>,
 }
 
 impl Fellows {
+    pub(crate) fn remembering(now: Duration, fellows: &[Introduction]) -> Self {
+        let earlier = Informant { told_at: now, told: fellows.to_vec(), ..Informant::default() };
+        let mut fellows = Self { informants: [(None, earlier)].into(), calls: BTreeMap::new() };
+        fellows.choose();
+        fellows
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = Introduction> {
+        self.calls.keys().copied()
+    }
+
     /// Whether to ask a node that has just welcomed us.
     pub(crate) fn should_ask(&mut self, now: Duration, node: NodeId) -> bool {
-        let informant = self.informants.entry(node).or_default();
+        let informant = self.informants.entry(Some(node)).or_default();
         let is_due = informant.next_ask <= now;
         if is_due {
             (informant.next_ask, informant.is_asked) = (now + ASK_EVERY, true);
@@ -147,7 +159,9 @@ impl Fellows {
 
     /// Takes a node's reply, if it was asked. What nodes have said is forgotten only here, so never during a cut.
     pub(crate) fn take(&mut self, now: Duration, node: NodeId, told: Vec<Introduction>) -> bool {
-        let Some(informant) = self.informants.get_mut(&node).filter(|it| it.is_asked) else { return false };
+        let Some(informant) = self.informants.get_mut(&Some(node)).filter(|it| it.is_asked) else {
+            return false;
+        };
         let mut has_changed = informant.told != told;
         (informant.is_asked, informant.told_at, informant.told) = (false, now, told);
         for old in self.informants.values_mut().filter(|it| it.told_at + REMEMBER_FOR <= now) {

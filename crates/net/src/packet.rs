@@ -70,6 +70,10 @@ pub(crate) enum Kind {
     Relay = 0x1d,
     /// "Your payload did not come from your roster address. Call me, with this cookie."
     Moved = 0x1e,
+    /// One part of a packet that a guest is to pass on, or is passing on.
+    Detour = 0x1f,
+    /// "Make me known to other guests, if you name me." Older nodes must not take it for `Fellows`.
+    KnownFellows = 0x20,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,7 +131,8 @@ impl<'a> Packet<'a> {
             Kind::Payload | Kind::Part | Kind::Constants | Kind::Fellows | Kind::Proof => {
                 (OVERHEAD..=MAX_DATAGRAM, HEADER)
             }
-            Kind::Question | Kind::Answer | Kind::Relay => (OVERHEAD..=MAX_DATAGRAM, HEADER),
+            Kind::Question | Kind::Answer | Kind::Relay | Kind::Detour => (OVERHEAD..=MAX_DATAGRAM, HEADER),
+            Kind::KnownFellows => (OVERHEAD..=OVERHEAD, HEADER),
             Kind::Welcome => (WELCOME_BYTES..=MAX_DATAGRAM, HEADER),
             Kind::Moved => (CHALLENGE_BYTES..=CHALLENGE_BYTES, HEADER),
             Kind::Hello if datagram.len() == HELLO_BYTES => (HELLO_BYTES..=HELLO_BYTES, rest.len()),
@@ -185,7 +190,9 @@ mod tests {
                 (32, 1232),
                 (33, 33),
                 (32, 1232),
-                (48, 48)
+                (48, 48),
+                (32, 1232),
+                (32, 32)
             ]
         );
     }

@@ -22,7 +22,7 @@ const UNFINISHED_PER_PEER: usize = 4;
 const MAX_HELD_PARTS: usize = 16 * 1024;
 
 /// What a payload comes to when it is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Size {
     /// How many datagrams.
     pub datagrams: usize,

@@ -14,7 +14,7 @@ const STRANGERS_UPLINK_DIVISOR: u64 = 8;
 /// So many strangers have a part of their own.
 pub(crate) const STRANGERS_PARTS: usize = 32;
 const MEMBERS_UPLINK_DIVISOR: u64 = 2;
-const RELAYED_UPLINK_DIVISOR: u64 = 4;
+pub(crate) const RELAYED_UPLINK_DIVISOR: u64 = 4;
 /// What is taken from all members in a second: 20,000 singles, or a sixth of a core.
 const MEMBER_BYTES_PER_SECOND: u64 = 2 << 20;
 /// Members' parts are worked out now and then, for those that are calling and so many more.
@@ -106,6 +106,11 @@ impl Share {
             self.charge_part(part, cost, now);
             return true;
         }
+        self.spend_from_pool(cost, now)
+    }
+
+    #[must_use]
+    pub(crate) fn spend_from_pool(&mut self, cost: u64, now: Duration) -> bool {
         self.pool.spend(self.pool_rate, cost, now)
     }
 

@@ -72,12 +72,17 @@ pub struct Guests {
     pub guest_bytes_per_second: u32,
     /// What is read from all strangers together in a second. The work that they cause counts as bytes too.
     pub stranger_bytes_per_second: u32,
-    /// Whether this node, while it is a builder, lets roster nodes give its address to other builders.
-    // Off by default. With it, builders that are cut off together still exchange their clients' votes: the audit's run
+    /// Whether this node, while it is a builder, lets roster nodes give its address to any other, and not only to those
+    /// that the same node names.
+    // Off by default. With it, unnamed builders that are cut off together still exchange their clients' votes: the audit's run
     // `builders` had 7 misses without, and none with it (measured). It is off because anyone can pose as a builder, and
     // so learn the address. Turn it on if clients vote through this builder and its address is no secret. See
     // `journal/api-answers.md`.
     pub meet_others: bool,
+    /// Whether no other guest is told this node's address, whatever `meet_others` says.
+    // Off by default, since named guests that are cut off together then exchange no votes. Turn it on if only the roster may
+    // know the address. See `journal/bugs/801-builders-never-met.md`.
+    pub hide_address: bool,
 }
 
 impl Default for Guests {
@@ -88,6 +93,7 @@ impl Default for Guests {
             guest_bytes_per_second: 512 * 1024,
             stranger_bytes_per_second: 256 * 1024,
             meet_others: false,
+            hide_address: false,
         }
     }
 }

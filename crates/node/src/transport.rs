@@ -82,6 +82,9 @@ pub trait Transport: Send {
     /// Says that a single or a batch from a stranger has been counted, so that more are taken from it.
     fn reward(&mut self, _stranger: Peer) {}
 
+    /// Also sends this node's frames through this guest, or through none any more.
+    fn set_detour(&mut self, _node: NodeId, _through: Option<Peer>) {}
+
     /// Reads frames that arrive densely no more often than this.
     fn set_pause(&mut self, _pause: Duration) {}
 

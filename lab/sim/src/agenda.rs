@@ -2,8 +2,8 @@
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -16,15 +16,27 @@ use super::{Address, Micros, StandIn};
 pub(super) enum Letter {
     /// A frame, all of whose datagrams have come.
     Datagrams(Bytes),
+    /// The same, for a frame that is sent both directly and through a guest.
+    Twin(Box<Twin>),
     /// A vote posted to the API.
     Vote(Arc<Message>),
+}
+
+/// One of a frame's two copies.
+#[derive(Clone, Debug)]
+pub(super) struct Twin {
+    pub(super) from: Address,
+    pub(super) to: Address,
+    pub(super) frame: Bytes,
+    /// Whether either has arrived, so that the other is a replay. Only the receiver touches it.
+    pub(super) is_taken: Arc<AtomicBool>,
 }
 
 #[derive(Debug)]
 pub(super) enum Happening {
     Letter(Letter),
-    /// A frame has passed the downlink.
-    Received(Address, Bytes),
+    /// A frame has passed the downlink, and perhaps this guest before.
+    Received(Address, Bytes, Option<Address>),
     /// A fault begins or ends.
     FaultEdge,
     /// The disks are copied, to come back at this time.

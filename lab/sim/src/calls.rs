@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 use super::world::{World, from_plan};
 use super::{Address, Micros};
 
-const HELLO_EVERY: Micros = 1_000_000;
+pub(super) const HELLO_EVERY: Micros = 1_000_000;
 const RETRY: Micros = 250_000;
-const AFTER_SENDING: Micros = 4_000_000;
+pub(super) const AFTER_SENDING: Micros = 4_000_000;
 const SLOTS_PER_DIAL: Micros = 2;
 /// A NAT remembers for longer.
 const LEASE: Micros = 8_000_000;

@@ -123,6 +123,12 @@ impl Cpu {
         }
     }
 
+    /// How long a thread will take for the work that it has, if nothing else changes.
+    pub(super) fn backlog(&self, thread: Thread) -> Micros {
+        let left: f64 = self.jobs.iter().filter(|job| job.thread == thread).map(|job| job.left).sum();
+        (left / self.rate_if_busy(thread)) as Micros
+    }
+
     /// The share of one core that a thread of full weight has, or would have if it were busy and nothing else changed.
     pub(super) fn rate_if_busy(&self, thread: Thread) -> f64 {
         let others = self.jobs.iter().filter(|job| job.thread != thread).map(|job| job.thread.weight());

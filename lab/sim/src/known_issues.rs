@@ -156,25 +156,36 @@ fn votes_cross_a_builder() {
 }
 
 #[test]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_54_batches_that_overlap_cross_a_builder() {
+fn batches_that_overlap_cross_a_builder() {
     assert_keeps(Delivered, [case!("54-overlap-behind-a-builder")]);
 }
 
 #[test]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_54_a_builder_behind_another_gets_the_votes() {
+fn a_builder_behind_another_gets_the_votes() {
     assert_keeps(Delivered, [case!("54-builder-behind-a-builder")]);
 }
 
-/// No protocol can pass this and keep promise 1.
 #[test]
-#[should_panic(expected = "the votes of the dead did not cross")]
-fn known_issue_54_a_merge_crosses_a_builder() {
-    let report = Trial::run(case!("54-merge-behind-a-builder"), &Options::default()).result.unwrap();
-    assert!(report.passed_but_for(&[Delivered, LateDelivered]), "this is not the known issue: {report}");
-    let misses = report.to_json()["by_slot"][1]["misses"]["source_not_connected"].as_u64().unwrap();
-    assert_eq!(misses, 0, "the votes of the dead did not cross\n{report}");
+fn votes_cross_a_builder_between_the_sides_of_sixteen_rows() {
+    assert_keeps(Delivered, (1..=3).map(|seed| Scenario { seed, ..case!("800-sixteen-rows") }));
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_800_a_lone_node_finds_a_builder_that_has_not_called_it() {
+    let case = case!("800-lone-node-that-no-builder-calls");
+    assert_keeps(Delivered, (10..=20).map(|seed| Scenario { seed, ..case.clone() }));
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_801_members_and_unnamed_builders_that_are_cut_off_share_their_votes() {
+    assert_keeps(Delivered, [case!("801-members-cut-off")]);
+}
+
+#[test]
+fn a_merge_crosses_a_builder() {
+    assert_keeps(Delivered, [case!("54-merge-behind-a-builder")]);
 }
 
 /// It has no crash and no attack, and its clocks are skewed for half of it. A miss there would fail this test.

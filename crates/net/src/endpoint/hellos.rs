@@ -137,7 +137,7 @@ impl Endpoint {
         if let Peer::Node(node) = peer {
             self.send_copies(now, node, address);
         }
-        if self.config.meets_fellows && !self.is_on_roster() && matches!(peer, Peer::Guest(_)) {
+        if self.config.meets_any() && !self.is_on_roster() && matches!(peer, Peer::Guest(_)) {
             self.fellows.call_back(now.steady, (key, address), !peer.is_stranger());
         }
         if arrived {

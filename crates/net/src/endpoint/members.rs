@@ -57,7 +57,7 @@ impl Endpoint {
         };
         // One with other constants is not welcomed, but its proofs are taken.
         let _ = self.let_in(now, heard_as, &caller);
-        waiting.datagrams.iter().for_each(|it| self.receive(now, caller.address, it, payloads));
+        waiting.datagrams.iter().for_each(|it| self.take_datagram(now, caller.address, it, payloads));
     }
 
     /// Makes strangers of the members whose validators are no longer active.

@@ -4,6 +4,7 @@
 //! [`Endpoint::transmit`] and send what it gives; then take the [events](Endpoint::poll_event).
 
 mod clocks;
+mod detours;
 mod hellos;
 mod members;
 mod moves;

@@ -28,15 +28,24 @@ impl Outgoing {
     /// The roster node that it is for, if a relay may carry it.
     pub(super) fn sealed_for(&self) -> Option<NodeId> {
         match self {
-            Self::Sealed { to: Peer::Node(node), kind, .. } if *kind != Kind::Relay => Some(*node),
+            Self::Sealed { to: Peer::Node(node), kind, .. }
+                if !matches!(kind, Kind::Relay | Kind::Detour) =>
+            {
+                Some(*node)
+            }
             _ => None,
         }
+    }
+
+    /// The same for a detour, on which a return path can be opened too.
+    pub(super) fn bound_for(&self) -> Option<NodeId> {
+        if let Self::Hello { to, .. } = self { Some(*to) } else { self.sealed_for() }
     }
 
     pub(super) fn size(&self) -> Size {
         match self {
             Self::Sealed {
-                kind: Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer | Kind::Relay,
+                kind: Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer | Kind::Relay | Kind::Detour,
                 body,
                 ..
             } => Size::in_parts(body.len()),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::outgoing::Outgoing;
 use super::state::{Endpoint, Event, Inquiry, Origin};
+use crate::detour::way_of;
 use crate::packet::{Header, Kind, Packet};
 use crate::peers::Entry;
 use crate::quota::{Quota, Rate};
@@ -29,6 +30,20 @@ impl Endpoint {
         self.counters.datagrams_received += 1;
         self.counters.bytes_received += datagram.len() as u64;
         self.sweep(now);
+        match way_of(from) {
+            Some(_) => self.counters.count(Dropped::Malformed, 1),
+            None => self.take_datagram(now, from, datagram, payloads),
+        }
+    }
+
+    /// The same for one that may have come through a guest, or have been kept.
+    pub(super) fn take_datagram(
+        &mut self,
+        now: Now,
+        from: SocketAddr,
+        datagram: &[u8],
+        payloads: &mut Batch<Origin>,
+    ) {
         let taken =
             Packet::parse(datagram).ok_or(Dropped::Malformed).and_then(|packet| match packet.header.kind {
                 Kind::Hello => self.on_hello(now, from, &packet),
@@ -65,24 +80,25 @@ impl Endpoint {
         if let Peer::Node(node) = peer {
             self.calls.heard(now.steady, node, from);
         }
+        let origin = Origin { peer, stamp, through: way_of(from).map(|(guest, _)| guest) };
         let differs = network != self.network.fingerprint(stamp);
         if differs {
             self.tell_constants(now, peer);
-        } else if let (Peer::Node(node), Kind::Payload | Kind::Part | Kind::Question) = (peer, kind) {
+        } else if let (Peer::Node(node), Kind::Payload | Kind::Part | Kind::Question, None) =
+            (peer, kind, origin.through)
+        {
             self.mind_source(now, node, from);
         }
         let reassembly = &mut self.reassembly[usize::from(peer.is_stranger())];
         match (kind, differs) {
-            (Kind::Payload, false) => payloads.push(Origin { peer, stamp }, &self.plain),
+            (Kind::Payload, false) => payloads.push(origin, &self.plain),
             (Kind::Welcome, false) => self.on_welcome(now, peer, &key)?,
             (Kind::Moved, false) => self.on_moved(now, peer)?,
-            (Kind::Fellows, false) => self.on_fellows(now, peer, key)?,
+            (Kind::Fellows | Kind::KnownFellows, false) => self.on_fellows(now, peer, key, kind)?,
             (Kind::Part, false) | (Kind::Constants, true) => {
                 match reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
-                    Some(constants) if differs => {
-                        self.on_constants(now, Origin { peer, stamp }, &constants)?
-                    }
-                    Some(payload) => payloads.push(Origin { peer, stamp }, &payload),
+                    Some(constants) if differs => self.on_constants(now, origin, &constants)?,
+                    Some(payload) => payloads.push(origin, &payload),
                     None => {}
                 }
             }
@@ -102,6 +118,11 @@ impl Endpoint {
             (Kind::Relay, false) => {
                 if let Some(body) = reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
                     self.on_relay(now, peer, &body)?;
+                }
+            }
+            (Kind::Detour, false) => {
+                if let Some(body) = reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                    self.on_detour(now, peer, body, payloads)?;
                 }
             }
             (_, true) => return Err(Dropped::OtherNetwork),
@@ -168,10 +189,11 @@ impl Endpoint {
         {
             return Err(Dropped::OverQuota);
         }
-        if share.is_some_and(|share| !share.spend(&mut entry.taken, has_part, cost, now.steady)) {
-            return Err(Dropped::OverShare);
-        }
-        Ok(())
+        let is_paid = share.is_none_or(|share| match packet.header.kind {
+            Kind::Detour => share.spend_from_pool(cost, now.steady),
+            _ => share.spend(&mut entry.taken, has_part, cost, now.steady),
+        });
+        if is_paid { Ok(()) } else { Err(Dropped::OverShare) }
     }
 
     /// A caller's first payloads wait with it for the check of its credential.
@@ -215,14 +237,15 @@ impl Endpoint {
         if self.calls.welcomed(node, u64::from_be_bytes(path)).ok_or(Dropped::Unasked)? {
             self.report(Event::Welcomed(node));
         }
-        if self.config.meets_fellows && !self.is_on_roster() && self.fellows.should_ask(now.steady, node) {
-            let ask = Outgoing::Sealed { to: peer, kind: Kind::Fellows, body: Vec::new() };
+        if self.config.meets_any() && !self.is_on_roster() && self.fellows.should_ask(now.steady, node) {
+            let kind = if self.config.meets_fellows { Kind::Fellows } else { Kind::KnownFellows };
+            let ask = Outgoing::Sealed { to: peer, kind, body: Vec::new() };
             self.queue_own(now, ask, Priority::Low);
         }
         Ok(())
     }
 
-    fn on_fellows(&mut self, now: Now, peer: Peer, key: PublicKey) -> Result<(), Dropped> {
+    fn on_fellows(&mut self, now: Now, peer: Peer, key: PublicKey, kind: Kind) -> Result<(), Dropped> {
         if let Peer::Node(node) = peer {
             let mut told = fellows::decode(&self.plain).ok_or(Dropped::Malformed)?;
             let informant = self.address_of(peer).ok_or(Dropped::Unasked)?;
@@ -230,7 +253,11 @@ impl Endpoint {
             return self.fellows.take(now.steady, node, told).then_some(()).ok_or(Dropped::Unasked);
         }
         // A guest has no address but the one that it has proved.
-        let address = self.address_of(peer).filter(|_| self.is_on_roster()).ok_or(Dropped::Unasked)?;
+        let address = self.address_of(peer).filter(|it| self.is_on_roster() && way_of(*it).is_none());
+        let address = address.ok_or(Dropped::Unasked)?;
+        if kind == Kind::KnownFellows && peer.is_stranger() {
+            return Ok(());
+        }
         if let Some(body) = self.askers[usize::from(peer.is_stranger())].ask(now.steady, (key, address)) {
             self.queue_own(now, Outgoing::Sealed { to: peer, kind: Kind::Fellows, body }, Priority::Low);
         }

@@ -9,9 +9,10 @@ use types::NodeId;
 use super::outgoing::Outgoing;
 use super::state::{Endpoint, Inquiry};
 use crate::calls::{Held, RETRY};
+use crate::detour::way_of;
 use crate::keys::PairKeys;
 use crate::packet::{CONFIRMED, Cookie, HELLO_BYTES, Header, Kind, Tag, UNCONFIRMED};
-use crate::{Batch, Dropped, Identity, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, parts};
+use crate::{Batch, Dropped, Identity, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, Size, parts};
 
 impl Endpoint {
     /// Queues a payload, which is dropped if it has not left within `lifetime`. One over
@@ -61,7 +62,7 @@ impl Endpoint {
         self.send_or_hold(now, to, Held { kind, body, priority: Priority::Low, lifetime })
     }
 
-    fn send_or_hold(&mut self, now: Now, to: Peer, held: Held) -> Result<(), Dropped> {
+    pub(super) fn send_or_hold(&mut self, now: Now, to: Peer, held: Held) -> Result<(), Dropped> {
         if held.body.len() > MAX_SPLIT_PAYLOAD {
             return self.refuse(Dropped::TooLarge);
         }
@@ -113,9 +114,12 @@ impl Endpoint {
         }
         let before = datagrams.len();
         while let Some(outgoing) = self.pacer.pop(now.steady) {
-            let (first, node) = (datagrams.len(), outgoing.sealed_for());
+            let (first, node, bound_for) = (datagrams.len(), outgoing.sealed_for(), outgoing.bound_for());
             if self.write(now, outgoing, datagrams).is_none() {
                 self.counters.count(Dropped::NoRoute, 1);
+            }
+            for (to, datagram) in datagrams.iter_from(first) {
+                self.send_round(now, bound_for, to, datagram);
             }
             if let Some(node) = node {
                 for (_, datagram) in datagrams.iter().skip(first) {
@@ -127,10 +131,12 @@ impl Endpoint {
             }
         }
         self.counters.count(Dropped::Expired, self.pacer.take_dropped() + self.calls.take_given_up());
-        for (_, datagram) in datagrams.iter().skip(before) {
-            self.counters.datagrams_sent += 1;
-            self.counters.bytes_sent += datagram.len() as u64;
-        }
+        datagrams.retain(|to, _| way_of(to).is_none());
+        let bytes = datagrams.iter_from(before).map(|(_, datagram)| datagram.len()).sum();
+        let sent = Size { datagrams: datagrams.len() - before, bytes };
+        self.counters.datagrams_sent += sent.datagrams as u64;
+        self.counters.bytes_sent += sent.bytes as u64;
+        self.detour_share.charge(sent, now.steady);
     }
 
     /// Queues one of the transport's own packets. If it is lost or late, what caused it will come again.
@@ -146,10 +152,10 @@ impl Endpoint {
         lifetime: Duration,
     ) -> Result<(), Dropped> {
         let (bytes, expires) = (outgoing.size().on_the_wire(), now.steady.saturating_add(lifetime));
-        if let Outgoing::Sealed { to, .. } = outgoing
+        if let Outgoing::Sealed { to, kind, .. } = outgoing
             && to.is_stranger()
         {
-            self.spend_on_stranger(now, to, bytes as u64)?;
+            self.spend_on_stranger(now, to, kind, bytes as u64)?;
             priority = Priority::Low;
         }
         self.pacer
@@ -159,10 +165,14 @@ impl Endpoint {
 
     /// What is refused counts against what is taken from that stranger. The caller has spent its own turn on the
     /// uplink for it, so the requests that cause more answers than may leave must be stopped too.
-    fn spend_on_stranger(&mut self, now: Now, stranger: Peer, bytes: u64) -> Result<(), Dropped> {
+    fn spend_on_stranger(&mut self, now: Now, stranger: Peer, kind: Kind, bytes: u64) -> Result<(), Dropped> {
         let has_part = self.peers.has_part(stranger);
         let Some(entry) = self.peers.get_mut(stranger) else { return self.refuse(Dropped::NoRoute) };
         let shares = if stranger.is_member() { &mut self.members } else { &mut self.strangers };
+        if kind == Kind::Detour {
+            let has_room = shares.sent.spend_from_pool(bytes, now.steady);
+            return if has_room { Ok(()) } else { self.refuse(Dropped::OverShare) };
+        }
         if shares.sent.spend(&mut entry.sent, has_part, bytes, now.steady) {
             return Ok(());
         }
@@ -202,7 +212,9 @@ impl Endpoint {
         match outgoing {
             Outgoing::Sealed {
                 to,
-                kind: kind @ (Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer | Kind::Relay),
+                kind:
+                    kind
+                    @ (Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer | Kind::Relay | Kind::Detour),
                 body,
             } => {
                 let (addresses, keys) = ways_to(to)?;

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use types::{Credential, NodeId};
 
 use super::outgoing::Outgoing;
@@ -21,7 +22,8 @@ use crate::share::{Share, Shares};
 use crate::strays::Strays;
 use crate::time::micros;
 use crate::{
-    Config, Constants, Counters, Difference, Dropped, Listed, Now, Pacer, Peer, Priority, PublicKey, Refusal,
+    Config, Constants, Counters, DetourShare, Difference, Dropped, Listed, Now, Pacer, Peer, Priority,
+    PublicKey, Refusal, Size,
 };
 
 const SWEEP_EVERY: Duration = Duration::from_millis(500);
@@ -37,6 +39,8 @@ pub struct Origin {
     pub peer: Peer,
     /// When, in Unix microseconds by that peer's clock.
     pub stamp: u64,
+    /// The guest that passed it on, if it did not come directly.
+    pub through: Option<Peer>,
 }
 
 /// The asking of whose votes have entered the network through a node. The transport does not read these bytes.
@@ -127,6 +131,10 @@ pub struct Endpoint {
     pub(super) quotas: SharedQuotas,
     pub(super) from_roster: Share,
     pub(super) relayed: Share,
+    /// The guest through which each node's packets also go.
+    pub(super) detours: FxHashMap<NodeId, Peer>,
+    pub(super) detour_share: DetourShare,
+    pub(super) passed_on: Size,
     pub(super) strangers: Shares,
     pub(super) members: Shares,
     pub(super) admission: Admission,
@@ -149,7 +157,7 @@ impl Endpoint {
             peers: Peers::new(config.named_guests.clone()),
             calls: Calls::default(),
             strays: Strays::default(),
-            fellows: Fellows::default(),
+            fellows: Fellows::remembering(now.steady, if config.meets_any() { &config.fellows } else { &[] }),
             askers: Default::default(),
             questions: VecDeque::new(),
             confirmed_clock: None,
@@ -160,6 +168,9 @@ impl Endpoint {
             quotas: SharedQuotas::default(),
             from_roster: Share::from_roster(&config.limits, 0),
             relayed: Share::relayed(config.uplink, 0),
+            detours: FxHashMap::default(),
+            detour_share: DetourShare::new(config.uplink, config.slot),
+            passed_on: Size::default(),
             strangers: Shares::of_strangers(&config.limits, config.uplink),
             members: Shares::of_members(config.uplink, 0),
             admission: Admission::new(cookie_secret, config.uplink),
@@ -288,6 +299,11 @@ impl Endpoint {
     /// Where packets for a peer go now.
     pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         self.peers.get(peer)?.route()
+    }
+
+    /// The other guests that we call, and where.
+    pub fn fellows(&self) -> impl Iterator<Item = (PublicKey, SocketAddr)> {
+        self.fellows.all()
     }
 
     /// What has been sent, received and dropped.

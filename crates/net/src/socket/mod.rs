@@ -329,6 +329,16 @@ impl Socket {
         self.endpoint.keep_open(self.now(), node, span);
     }
 
+    /// See [`Endpoint::set_detour`].
+    pub fn set_detour(&mut self, to: NodeId, through: Option<Peer>) {
+        self.endpoint.set_detour(self.now(), to, through);
+    }
+
+    /// See [`Endpoint::take_passed_on`].
+    pub fn take_passed_on(&mut self) -> crate::Size {
+        self.endpoint.take_passed_on()
+    }
+
     /// See [`Endpoint::set_credential`].
     pub fn set_credential(&mut self, credential: Option<Credential>) {
         self.endpoint.set_credential(credential);

@@ -9,6 +9,7 @@
 mod addresses;
 mod constants;
 mod credentials;
+mod fellows;
 mod heard;
 mod metrics;
 mod port;
@@ -37,6 +38,7 @@ use types::{NodeId, Slot};
 use self::addresses::Addresses;
 use self::constants::Follower;
 use self::credentials::Credentials;
+use self::fellows::FellowsFile;
 use self::heard::Heard;
 use self::metrics::DatagramMetrics;
 use self::port::OwnPort;
@@ -69,6 +71,7 @@ pub struct Datagrams {
     timekeeper: Option<Timekeeper>,
     credentials: Option<Credentials>,
     addresses: Option<Addresses>,
+    fellows: Option<FellowsFile>,
     dial_lasts: Duration,
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
@@ -86,6 +89,7 @@ impl Datagrams {
         let (clock, slot, metrics) = (setup.clock.clone(), setup.slot, setup.metrics.clone());
         let (follower, own_port) = (setup.follower.take(), setup.own_port.take());
         let (timekeeper, credentials) = (setup.timekeeper.take(), setup.credentials.take());
+        let fellows = setup.fellows.take();
         let addresses = setup.addresses.take();
         let mut socket = setup.bind()?;
         socket.recall_names(addresses.iter().flat_map(Addresses::all));
@@ -98,6 +102,7 @@ impl Datagrams {
             timekeeper,
             credentials,
             addresses,
+            fellows,
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
@@ -145,9 +150,15 @@ impl Datagrams {
                 self.heard.payload(node, now, Time(origin.stamp));
             }
             self.meet(peer);
+            if let (Peer::Node(node), Some(guest)) = (peer, origin.through) {
+                self.inputs.push_back(Input::Detoured(node, from_net(guest)));
+            }
             let is_placeless = peer.is_stranger() && !self.up.contains_key(&peer);
             let frame = if is_placeless { only_votes(frame) } else { Some(Bytes::copy_from_slice(frame)) };
             self.inputs.extend(frame.map(|frame| Input::Frame(peer, frame)));
+        }
+        if let net::Size { datagrams: datagrams @ 1.., bytes } = self.socket.take_passed_on() {
+            self.inputs.push_back(Input::SentBeside { datagrams, bytes });
         }
         self.metrics.traffic.frames_received.inc_by(payloads.len() as u64);
         self.metrics.traffic.peers.set(self.heard.count() as i64);
@@ -252,6 +263,9 @@ impl Transport for Datagrams {
         if let Some(addresses) = &mut self.addresses {
             addresses.keep(self.socket.resolved_names());
         }
+        if let Some(fellows) = &mut self.fellows {
+            fellows.save(&self.socket);
+        }
         match self.follower.as_mut().map_or(Ok(None), |follower| follower.change_at(slot)) {
             Ok(Some((from, constants))) => self.socket.change_constants(from.as_micros() as u64, constants),
             Ok(None) => {}
@@ -306,6 +320,10 @@ impl Transport for Datagrams {
 
     fn reward(&mut self, stranger: Peer) {
         self.socket.reward(to_net(stranger));
+    }
+
+    fn set_detour(&mut self, node: NodeId, through: Option<Peer>) {
+        self.socket.set_detour(node, through.map(to_net));
     }
 
     fn set_pause(&mut self, pause: Duration) {

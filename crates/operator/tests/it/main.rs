@@ -11,6 +11,7 @@ mod clock_leap;
 #[allow(dead_code, reason = "shared with a benchmark, which uses more of it")]
 mod crowd;
 mod datagrams;
+mod detours;
 mod doctor;
 mod drawn;
 mod embedding;

@@ -28,19 +28,23 @@ fn network(nodes: u32) -> Testnet {
     net
 }
 
-/// Starts the two sides of a split. Each has addresses for the other at which nobody listens.
+/// Gives `ours` a network file of this name, with addresses for `theirs` at which nobody listens.
+pub(crate) fn misdirect(net: &mut Testnet, name: &str, ours: &[usize], theirs: &[usize]) {
+    let (mut network, file) = (net.network.clone(), net.path(name));
+    for &node in theirs {
+        let mut entry = network.roster.nodes()[node].clone();
+        entry.address = format!("/ip4/127.0.0.1/udp/{}", 1 + node).parse().unwrap();
+        network.roster.upsert(entry);
+    }
+    network.save(&file).unwrap();
+    ours.iter().for_each(|node| net.configs[*node].network = file.clone());
+}
+
+/// Starts the two sides of a split.
 fn start_apart(net: &mut Testnet, cut: &[usize]) {
     let rest = Vec::from_iter((0..net.configs.len()).filter(|node| !cut.contains(node)));
-    for (name, ours, theirs) in [("cut.toml", cut, &rest[..]), ("rest.toml", &rest[..], cut)] {
-        let (mut network, file) = (net.network.clone(), net.path(name));
-        for &node in theirs {
-            let mut entry = network.roster.nodes()[node].clone();
-            entry.address = format!("/ip4/127.0.0.1/udp/{}", 1 + node).parse().unwrap();
-            network.roster.upsert(entry);
-        }
-        network.save(&file).unwrap();
-        ours.iter().for_each(|node| net.configs[*node].network = file.clone());
-    }
+    misdirect(net, "cut.toml", cut, &rest);
+    misdirect(net, "rest.toml", &rest, cut);
     (0..net.configs.len()).for_each(|node| net.start(node));
     wait_for("a vote", || held(net, 0, net.slot().saturating_sub(1)).filter(|votes| *votes == 1));
 }

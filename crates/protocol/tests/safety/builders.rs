@@ -74,8 +74,7 @@ fn a_builder_carries_the_singles_for_which_a_merger_had_no_answers_left() {
 }
 
 #[test]
-#[should_panic(expected = "the other merger ran out of answers")]
-fn known_issue_348_a_merger_of_the_only_row_gets_every_single_through_a_builder() {
+fn a_merger_of_the_only_row_gets_every_single_through_a_builder() {
     assert_eq!(misses(plan(64, 4), &[1], &[]), 0, "the other merger ran out of answers");
 }
 
@@ -90,5 +89,40 @@ fn votes_cross_a_builder_that_has_a_whole_column_behind_it() {
 fn go_betweens_of_another_cut_do_not_make_votes_cross_a_builder_late() {
     for (beyond, broken) in [([5, 11], (6, 9)), ([0, 7], (2, 4))] {
         assert_eq!(misses(Plan { delay: 100 * MS, ..plan(64, 2) }, &beyond, &[broken]), 0, "{beyond:?}");
+    }
+}
+
+#[test]
+fn detours_end_after_a_heal() {
+    let mut world = World::new(plan(4, 2));
+    let has_detours = |world: &World| world.nodes.iter().any(|node| !node.detours.is_empty());
+    for nth in 0..8 {
+        world.run_until(world.at(nth, 200));
+        match nth {
+            2 => world.part(&[0, 1, 2, 3], &Vec::from_iter(4..NODES)),
+            4 => world.cut.clear(),
+            _ => {}
+        }
+        (0..NODES).for_each(|at| world.vote(at));
+        world.run_until(world.at(nth, 2666));
+        assert!((4..7).contains(&nth) || has_detours(&world) == (2..4).contains(&nth), "in slot {nth}");
+    }
+}
+
+/// The first builder offers to pass frames on, and loses them. With so many rows, none carries originals.
+#[test]
+fn a_builder_that_passes_nothing_on_does_not_keep_votes_from_one_that_does() {
+    let mut world = World::new(Plan { builders: 2, shape: Shape { row_size: 1, mergers: 1 }, ..plan(1, 2) });
+    world.nodes[NODES].passes_nothing_on = true;
+    for nth in 0..5 {
+        world.run_until(world.at(nth, 200));
+        (0..NODES).for_each(|at| world.vote(at));
+        world.run_until(world.at(nth, 2666));
+        for at in (0..NODES).filter(|_| nth > 2) {
+            assert_eq!(world.count(at, world.slot(nth)), 4 * NODES, "node {at} in slot {nth}");
+        }
+        if nth == 1 {
+            world.part(&[0, 1, 2, 3], &Vec::from_iter(4..NODES));
+        }
     }
 }

@@ -127,7 +127,11 @@ impl<P: Point> Strategy<P> for Flat<P> {
                 self.pool.peers.follow_roster(&view, |roster| vec![(roster.to_vec(), DIALS)]);
                 self.pool.calendar.add_slot(view);
             }
-            Input::AggregatorsWait | Input::Leaving | Input::SentBeside { .. } | Input::Worked(_) => {}
+            Input::AggregatorsWait
+            | Input::Detoured(..)
+            | Input::Leaving
+            | Input::SentBeside { .. }
+            | Input::Worked(_) => {}
             Input::Joined(node) => self.pool.peers.me = Some(node),
             Input::Value(value) => self.pool.calendar.add_value(value),
             Input::LinkUp(peer) => {

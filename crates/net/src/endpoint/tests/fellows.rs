@@ -124,3 +124,30 @@ fn a_node_tells_a_private_address_only_to_a_guest_that_has_one() {
     };
     assert_eq!([told(1, "10.0.0.1:9"), told(2, "198.51.100.1:9"), told(3, "192.168.0.1:9")], [0, 0, 2]);
 }
+
+#[test]
+fn those_who_meet_only_known_guests_meet_if_they_are_named_and_are_never_shown_to_a_stranger() {
+    let mut network = Network::new(1);
+    network.start(0, Config { named_guests: vec![identity(1).public(), identity(2).public()], ..config(0) });
+    for host in 1..=4 {
+        network.start(host, Config { meets_known_fellows: true, ..config(host) });
+        network.call(host, 0);
+    }
+    let curious = start_fellow(&mut network);
+    network.run(10 * SECOND);
+    assert_fellows(&mut network, 1, 2);
+    let count = |host: usize| network.hosts[host].endpoint.fellows().count();
+    assert_eq!([1, 2, 3, 4, curious].map(count), [1, 1, 0, 0, 0]);
+}
+
+#[test]
+fn a_guest_that_restarts_elsewhere_behind_a_cut_meets_the_fellows_that_it_remembers() {
+    let mut network = Network::new(1);
+    let [one, other] = [(); 2].map(|()| start_fellow(&mut network));
+    network.run(6 * SECOND);
+    (network.hosts[0].address, network.hosts[one].address) = (address(99), address(98));
+    let fellows = network.hosts[one].endpoint.fellows().collect();
+    network.start(one, Config { meets_fellows: true, fellows, ..config(one) });
+    network.run(SECOND / 2);
+    assert_fellows(&mut network, one, other);
+}

@@ -346,3 +346,18 @@ fn a_caller_that_joins_the_roster_during_its_check_stays_a_roster_node_and_its_v
         network.assert_joined(0, host);
     }
 }
+
+#[test]
+fn by_default_a_members_address_is_told_to_nobody() {
+    let mut network = with_places(2);
+    for host in [1, 2] {
+        network.start(host, Config { meets_known_fellows: true, ..config(host) });
+        let credential = network.credential(host, host as u32);
+        network.hosts[host].endpoint.set_credential(Some(credential));
+    }
+    network.start(3, Config { meets_fellows: true, ..config(3) });
+    (1..=3).for_each(|host| network.call(host, 0));
+    network.run_checking(10 * SECOND);
+    let called = |host: usize| Vec::from_iter(network.hosts[host].endpoint.fellows().map(|it| it.1));
+    assert_eq!([1, 2, 3].map(called), [[]; 3].map(Vec::<SocketAddr>::from));
+}

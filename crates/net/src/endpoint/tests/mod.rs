@@ -1,6 +1,7 @@
 //! Endpoints on a virtual network and clock, where a test sees every datagram and may send any from anywhere.
 
 mod clocks;
+mod detours;
 mod fellows;
 mod guests;
 mod hostile;
@@ -68,13 +69,22 @@ struct Network {
     /// All that was sent, whether it arrived or not.
     log: Vec<Datagram>,
     cut: bool,
+    /// Pairs of hosts between which nothing passes.
+    parted: Vec<[usize; 2]>,
 }
 
 impl Network {
     /// Its first hosts are the roster.
     fn new(nodes: usize) -> Self {
         let roster = (0..nodes).map(listed).collect();
-        let mut network = Self { steady: SECOND, hosts: Vec::new(), roster, log: Vec::new(), cut: false };
+        let mut network = Self {
+            steady: SECOND,
+            hosts: Vec::new(),
+            roster,
+            log: Vec::new(),
+            cut: false,
+            parted: Vec::new(),
+        };
         (0..nodes).for_each(|host| network.start(host, config(host)));
         network
     }
@@ -133,6 +143,10 @@ impl Network {
     }
 
     fn deliver(&mut self, datagram: &Datagram) {
+        let ends = [datagram.from, datagram.to];
+        if self.parted.iter().any(|pair| pair.iter().all(|host| ends.contains(&self.hosts[*host].address))) {
+            return;
+        }
         if let Some(host) = self.hosts.iter().position(|host| host.address == datagram.to) {
             let (now, host) = (self.now(host), &mut self.hosts[host]);
             host.endpoint.receive(now, datagram.from, &datagram.bytes, &mut host.payloads);

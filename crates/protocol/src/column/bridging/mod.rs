@@ -2,6 +2,7 @@
 //! Builders that are cut off together are each other's `fellows`.
 
 pub(super) mod bridge;
+pub(super) mod detours;
 pub(super) mod fellows;
 pub(super) mod linking;
 pub(super) mod links;

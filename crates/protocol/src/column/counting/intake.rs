@@ -99,6 +99,10 @@ impl<P: Point> SlotState<P> {
                 }
                 Ok(())
             }
+            Item::Detour(nodes) => {
+                self.detours.take(peer, &nodes, &self.scene, io);
+                Ok(())
+            }
             Item::Unreached(ref nodes) | Item::Between(ref nodes) => {
                 let is_member = self.scene.place.row_of(peer).is_some();
                 match (&item, peer) {

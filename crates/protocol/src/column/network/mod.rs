@@ -7,3 +7,4 @@ pub(super) mod memory;
 pub(super) mod peers;
 pub(super) mod picking;
 pub(super) mod roll_call;
+pub(super) mod ways;

@@ -45,6 +45,8 @@ struct Contact {
     silent_since: Time,
     /// How long it has taken in this slot to answer after it was given up. It is busy, and is given longer.
     slowest: Duration,
+    /// Whether its frames also go through a guest, which makes two round trips of one.
+    has_detour: bool,
 }
 
 /// The last round trips to one region, and their median. A few who lie cannot move that.
@@ -140,10 +142,26 @@ impl Peers {
         let patience = self.patience(region) + cookie;
         let contact = self.contacts.entry(node).or_default();
         contact.region = region;
+        let far = || self.regions.values().map(|it| it.usual).max().unwrap_or(LONGEST_TRIP);
+        let patience = patience + if contact.has_detour { 2 * far() } else { Duration::ZERO };
         let patience = patience.max(contact.slowest * 3 / 2);
         if contact.probed_at.is_none() {
             (contact.probed_at, contact.is_excused) = (Some(now), false);
             self.timeouts.insert((now + patience, node, now));
+        }
+    }
+
+    pub(crate) fn set_detour(&mut self, node: NodeId, has_detour: bool) {
+        self.contacts.entry(node).or_default().has_detour = has_detour;
+    }
+
+    /// There is a new way to it, so its silence says nothing, and its answer will show no heal.
+    pub(crate) fn give_another_chance(&mut self, node: NodeId) {
+        if let Some(contact) = self.contacts.get_mut(&node).filter(|it| it.is_silent) {
+            (contact.probed_at, contact.is_silent, contact.unanswered) = (None, false, 0);
+            // An answer from before its silence must not make it live.
+            contact.heard_at = None;
+            (self.silent, self.has_news) = (self.silent - 1, true);
         }
     }
 

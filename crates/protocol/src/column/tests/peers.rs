@@ -104,3 +104,12 @@ fn a_guest_allows_its_first_frame_to_a_peer_a_round_trip_for_the_cookie() {
     call(&mut peers, 0..3, 100, |_| false);
     assert_eq!([0, 1, 2].map(|node| peers.is_silent(NodeId(node))), [true, true, false]);
 }
+
+#[test]
+fn one_that_is_given_another_chance_is_not_live_by_an_older_answer() {
+    let mut peers = scene(79).1.peers;
+    call(&mut peers, 0..1, 0, |_| true);
+    call(&mut peers, 0..1, 1000, |_| false);
+    peers.give_another_chance(NodeId(0));
+    assert!(peers.is_unknown(NodeId(0)));
+}

@@ -1,0 +1,150 @@
+//! Rule 11: finding a guest that reaches the nodes which we have lost. Its transport then passes sealed frames on.
+//!
+//! It can neither read nor change them, so a merge that comes this way is still a roster peer's. A guest could not carry
+//! all that two large sides send each other. So it makes its offer to a few nodes, and those become go-betweens.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use types::NodeId;
+
+use crate::column::io::Io;
+use crate::column::outbox::Turn;
+use crate::column::quotas::spend;
+use crate::column::scene::Scene;
+use crate::column::times::NEVER;
+use crate::wire::Item;
+use crate::{Peer, Time};
+
+/// How often in a slot guests are asked, how many each time, and how many lost nodes each is told of.
+const ASKS_PER_SLOT: u32 = 16;
+const ASKED_AT_ONCE: usize = 4;
+const NAMED: usize = 8;
+/// A guest serves as many roster nodes as have so many peers between them, but no fewer than two.
+const PAIRS: usize = 256;
+/// As many other guests as the transport introduces.
+const GUEST_CLIENTS: usize = 16;
+/// The requests that a guest tests in one slot, beyond each peer's first while it has tested fewer peers than this.
+const TESTS_PER_SLOT: usize = 32;
+
+/// One slot's requests for a detour.
+#[derive(Debug, Default)]
+pub(crate) struct Detours {
+    ask_at: Time,
+    /// How often we have asked each guest.
+    asked: FxHashMap<Peer, usize>,
+    /// As a guest: whom each peer has last named, and when. None are left once it has had its offer.
+    requests: BTreeMap<Peer, (Vec<NodeId>, Time)>,
+    tests: usize,
+}
+
+impl Detours {
+    /// A peer cannot reach these nodes, and probes show whether we can. If it names none, it makes an offer.
+    pub(crate) fn take<P>(&mut self, peer: Peer, nodes: &[NodeId], scene: &Scene, io: &mut Io<P>) {
+        if nodes.is_empty() {
+            if self.asked.contains_key(&peer) {
+                io.ways.offers.insert(peer, scene.slot());
+                io.peers.expect_news();
+            }
+            return;
+        }
+        let is_first = !self.requests.contains_key(&peer) && self.requests.len() < TESTS_PER_SLOT;
+        if scene.place.me.is_some()
+            || !has_place_for(peer, scene, io)
+            || !(is_first || spend(&mut self.tests, TESTS_PER_SLOT))
+        {
+            return;
+        }
+        let is_listed = |node: &NodeId| scene.place.topology.row_of(*node).is_some();
+        let named = Vec::from_iter(nodes.iter().copied().take(NAMED).filter(is_listed));
+        for node in named.iter().copied().chain(node_of(peer).filter(is_listed)) {
+            io.probe(node, scene.slot(), Turn::Request);
+        }
+        self.requests.insert(peer, (named, io.now));
+    }
+
+    /// Returns when it is next due.
+    pub(crate) fn tend<P>(&mut self, peers_changed: bool, scene: &Scene, io: &mut Io<P>) -> Time {
+        if io.now < scene.view.start {
+            return NEVER;
+        }
+        self.offer(scene, io);
+        if peers_changed && !io.ways.offers.is_empty() {
+            for node in lost(io) {
+                if io.ways.try_next(node) {
+                    io.peers.give_another_chance(node);
+                    io.probe(node, scene.slot(), Turn::Request);
+                }
+            }
+        }
+        if !io.peers.is_troubled() && io.ways.offers.values().all(|renewed| *renewed == scene.slot()) {
+            return NEVER;
+        }
+        if self.ask_at <= io.now {
+            let has_asked = self.ask(scene, io);
+            self.ask_at =
+                io.now + if has_asked { scene.view.length / ASKS_PER_SLOT } else { scene.times.round() };
+        }
+        self.ask_at
+    }
+
+    /// Makes an offer to each peer that has answered since its request, if a node that it named has too.
+    fn offer<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
+        for (peer, (named, at)) in &mut self.requests {
+            let has_answered = |node: NodeId| io.peers.has_answered_since(node, *at);
+            if named.iter().copied().any(has_answered)
+                && node_of(*peer).is_none_or(has_answered)
+                && has_place_for(*peer, scene, io)
+            {
+                named.clear();
+                io.ways.clients.insert(*peer, scene.slot());
+                io.outbox.put(*peer, scene.slot(), &Item::Detour(Vec::new()), Turn::Request);
+            }
+        }
+    }
+
+    /// Asks the next guests if a side is lost, and else those that we still need for their offers again.
+    fn ask<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> bool {
+        let (peers, lost) = (&io.peers, lost(io));
+        let has_lost_a_side =
+            peers.is_troubled() && !peers.are_busy() && 4 * lost.len() >= peers.tried().count();
+        let lost = if has_lost_a_side { lost } else { Vec::new() };
+        let mut guests = match scene.place.me {
+            Some(_) => io.memory.guests().to_vec(),
+            None => Vec::from_iter(io.linked_guests.iter().copied().take(GUEST_CLIENTS)),
+        };
+        guests.retain(|guest| !io.ways.offers.contains_key(guest));
+        guests.sort_by_key(|guest| (self.asked.get(guest).copied(), guest.is_stranger()));
+        guests.truncate(ASKED_AT_ONCE);
+        guests.extend(io.ways.offers.iter().filter(|it| *it.1 != scene.slot()).map(|it| *it.0));
+        let mut has_asked = false;
+        for guest in guests {
+            let unreached = Vec::from_iter(io.ways.behind(guest).chain(lost.iter().copied()));
+            if !unreached.is_empty() {
+                let times = self.asked.entry(guest).or_default();
+                let named = unreached.iter().cycle().skip(*times * NAMED).take(NAMED.min(unreached.len()));
+                io.outbox.put(guest, scene.slot(), &Item::Detour(named.copied().collect()), Turn::Bulk);
+                (*times, has_asked) = (*times + 1, true);
+            }
+        }
+        has_asked
+    }
+}
+
+fn lost<P>(io: &Io<P>) -> Vec<NodeId> {
+    let mut lost = Vec::from_iter(io.peers.tried().filter(|node| io.peers.is_lost(*node)));
+    lost.sort_unstable();
+    lost
+}
+
+fn node_of(peer: Peer) -> Option<NodeId> {
+    if let Peer::Node(node) = peer { Some(node) } else { None }
+}
+
+/// Roster nodes and guests have places apart.
+fn has_place_for<P>(peer: Peer, scene: &Scene, io: &Io<P>) -> bool {
+    let is_node = |peer: &Peer| matches!(peer, Peer::Node(_));
+    let places =
+        if is_node(&peer) { (PAIRS / scene.place.roster.len().max(1)).max(2) } else { GUEST_CLIENTS };
+    io.ways.clients.keys().filter(|it| **it != peer && is_node(it) == is_node(&peer)).count() < places
+}
