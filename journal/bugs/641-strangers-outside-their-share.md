@@ -24,5 +24,8 @@ A place went to whoever called first, for as long as it called, and nothing was 
 Now a caller that has proved its key and address is heard for 8 s at a time, within the strangers' share, and the core is given only the votes of its frames. With `max_guests = 0` nothing is taken, as before.
 Tests: `idle_strangers_do_not_keep_out_a_newcomers_vote`, which was an expected failure, and on real nodes `a_stranger_delivers_its_votes_though_an_idle_one_has_the_only_place`.
 
-It costs a full node up to 32 key agreements a second. Such a stranger gets no receipt and no total, and over 32 new identities a second can still crowd it out.
+A model that attacked this found that such a stranger lost a twentieth of 400 singles. It got no receipts, so it repeated all of them twice and gave up.
+Now its first counted vote earns it one of as many places again (`a_counted_vote_earns_one_of_as_many_places_again`).
+
+It costs a full node up to 32 key agreements a second, and up to twice as many strangers in the same share. Over 32 new identities a second can still crowd a stranger out, and a hostile validator can take one earned place with each vote.
 We did not let newcomers evict others, since anyone could then unseat a builder that has a place.

@@ -14,20 +14,24 @@ const MOST_SAVED: u64 = 256 << 10;
 /// For all strangers together: as much as the members' share.
 const SPENDING: Rate = Rate::per_second(2 << 20);
 
-/// One stranger's, in bytes.
+/// One stranger's.
 #[derive(Default)]
-pub(crate) struct Earnings(u64);
+pub(crate) struct Earnings {
+    bytes: u64,
+    pub(crate) has_brought_a_vote: bool,
+}
 
 impl Earnings {
     pub(crate) fn add_vote(&mut self) {
-        self.0 = MOST_SAVED.min(self.0 + EARNED_PER_VOTE);
+        self.bytes = MOST_SAVED.min(self.bytes + EARNED_PER_VOTE);
+        self.has_brought_a_vote = true;
     }
 
     /// Pays all of `cost`, or nothing.
     #[must_use]
     pub(crate) fn spend(&mut self, of_all: &mut Quota, cost: u64, now: Duration) -> bool {
-        let pays = cost <= self.0 && of_all.spend(SPENDING, cost, now);
-        self.0 -= if pays { cost } else { 0 };
+        let pays = cost <= self.bytes && of_all.spend(SPENDING, cost, now);
+        self.bytes -= if pays { cost } else { 0 };
         pays
     }
 }

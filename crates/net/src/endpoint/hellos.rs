@@ -107,8 +107,13 @@ impl Endpoint {
         }
     }
 
+    /// There are as many places again for those who have brought a vote. With no receipts, they could not tell which
+    /// of their others to repeat.
     fn check_room(&self, caller: &Caller) -> Result<(), Dropped> {
-        let has_room = self.peers.has_room_for(&caller.key, self.config.limits.max_strangers);
+        let entry = self.peers.find(&caller.key).and_then(|peer| self.peers.get(peer));
+        let times = if entry.is_some_and(|it| it.earnings.has_brought_a_vote) { 2 } else { 1 };
+        let has_room =
+            self.peers.has_room_for(&caller.key, self.config.limits.max_strangers.saturating_mul(times));
         if has_room { Ok(()) } else { Err(Dropped::NoRoom) }
     }
 

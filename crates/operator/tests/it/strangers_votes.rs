@@ -45,5 +45,5 @@ fn a_stranger_delivers_its_votes_though_an_idle_one_has_the_only_place() {
     net.wait_until_ready(1);
     net.start(2);
     deliver(&net, 2, 8);
-    assert_eq!(net.metric(0, "sealcast_guests"), Some(1.0));
+    wait_for("the place that it has earned", || net.metric(0, "sealcast_guests").filter(|it| *it == 2.0));
 }

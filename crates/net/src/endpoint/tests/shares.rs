@@ -100,6 +100,18 @@ fn strangers_with_no_place_are_heard_within_the_one_share_and_leave_nothing_behi
 }
 
 #[test]
+fn a_counted_vote_earns_one_of_as_many_places_again() {
+    let mut network = with_strangers(1, 1);
+    (0..2).for_each(|_| _ = network.start_guest());
+    network.run(SECOND);
+    for (voter, events) in [(2, vec![Event::Arrived(stranger(2))]), (1, vec![])] {
+        network.hosts[0].endpoint.reward(stranger(voter));
+        network.run(SECOND);
+        assert_eq!(network.events(0), events);
+    }
+}
+
+#[test]
 fn hostile_roster_nodes_share_one_pool_and_a_modest_one_loses_nothing() {
     let (mut network, span) = (Network::new(100), 4 * SECOND);
     let taken = keep_on(&mut network, span, |network, nth| {
