@@ -155,13 +155,13 @@ fn a_strangers_votes_on_a_small_fork_arrive_in_time() {
 
 #[test]
 fn a_stranger_gives_all_its_singles_to_the_node_that_it_has_found() {
-    for (seed, knower) in [(1, 29), (2, 30), (3, 31)] {
+    for (seed, knower, millis) in [(1, 29, 600), (2, 30, 1333), (3, 31, 1333)] {
         let (nodes, shape) = (96, Shape { row_size: 8, mergers: 2 });
         let plan = Plan { seed, nodes, builders: 1, shape, values: 2, committees: 1, ..Plan::default() };
         let mut world =
             World::new(Plan { validators: 40 * nodes, delay: 60 * MS, are_builders_named: false, ..plan });
         (0..96).filter(|at| *at != knower).for_each(|at| world.nodes[at].values = 1);
-        world.run_until(world.at(1, 600));
+        world.run_until(world.at(1, millis));
         (1..96).for_each(|at| world.vote(at));
         let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 1));
         for seat in world.own_seats(0, &view, 0)[0].iter() {

@@ -1,5 +1,6 @@
 //! Rule 4: which messages wait before they are checked, so that a fuller sum or the twin's cell can come first.
 
+use super::pool::Tally;
 use super::queue::{Route, Waiting};
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
@@ -92,8 +93,12 @@ impl<P: Point> SlotState<P> {
 
         let is_home = duty.i_merge && home == place.row;
         // Rule 12: a guest can have had an owed vote for this long only if it had to look for a node that knows its value.
-        let is_on_a_fork =
-            || !message.seats.is_disjoint(&duty.referred.seats) || duty.pool.tally(&message.value).is_none();
+        let has_found_us =
+            |it: &Tally<P>| it.touching(&it.total().seats).any(|piece| piece.from == waiting.from);
+        let is_on_a_fork = || {
+            !message.seats.is_disjoint(&duty.referred.seats)
+                || duty.pool.tally(&message.value).is_none_or(has_found_us)
+        };
         let earliest = match waiting.route {
             Route::Column
                 if io.memory.shuns_peer(peer) && message.form == Form::Merge && !io.peers.is_troubled() =>
