@@ -10,6 +10,8 @@
 
 **Test.** `in_a_long_line_of_handshakes_a_new_one_is_finished_before_many_are_begun`.
 
+**What failed.** At first all that had used under 200 ms were alike, so readers at 100 other addresses kept a signer out. A model that attacked the fix found that. The classes are finer now, and a handshake keeps the one that it began in.
+
 **Cost.** Strangers can take a tenth of a core, where they had a twentieth. Under a flood from its own address, a signer's first connection may still take several tries.
 
-**What is left.** The signer's case now loses no vote. The readers get about 45 answers in 12 s, which is their share on a busy machine, and their other 70 tries time out (measured). The tester's case wants most answered, and still fails.
+**What is left.** A signer at the readers' own address connected at once in one run, and after three slots in another. The readers get about 45 answers in 12 s, which is their share on a busy machine, and their other 70 tries time out (measured). The tester's case wants most answered, and still fails.

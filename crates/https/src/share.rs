@@ -23,8 +23,8 @@ use crate::steps::Steps;
 const WORK: Rate = Rate { per_second: 50_000, burst: 1_000_000 };
 /// An address must leave as much of the burst as it has lately used, up to this. It covers the dearest answer twice.
 const RESERVE: u64 = 800_000;
-/// A few handshakes with the dearest key.
-const LITTLE: u64 = 200_000;
+/// Less than any handshake.
+const LITTLE: u64 = 100;
 /// About what a step takes beside its own time, in wakeups and in this line.
 const STEP: Duration = Duration::from_micros(5);
 /// In this time, what an address has used fades to 37%.
@@ -69,7 +69,8 @@ impl Share {
     }
 
     pub(crate) fn of(self: &Arc<Self>, address: IpAddr) -> Account {
-        Account { share: self.clone(), address }
+        let account = Account { share: self.clone(), address, class: 0 };
+        Account { class: (1 + account.used() / LITTLE).ilog2(), ..account }
     }
 }
 
@@ -78,6 +79,8 @@ impl Share {
 pub struct Account {
     share: Arc<Share>,
     address: IpAddr,
+    /// Roughly what the address had used at first. A handshake's own cost must not put its last step back.
+    class: u32,
 }
 
 /// A place in the line, which passes to the next when this is dropped.
@@ -150,9 +153,7 @@ impl Account {
             let place = match self.share.order {
                 // The bits of positive numbers are in their order.
                 Order::Oldest => (self.level(&ledger).to_bits(), ledger.arrivals),
-                Order::Newest => {
-                    ((1 + self.used_by(&ledger) as u64 / LITTLE).ilog2().into(), !ledger.arrivals)
-                }
+                Order::Newest => (self.class.into(), !ledger.arrivals),
             };
             ledger.line.insert(place, called.clone());
             Ticket(&self.share, place)
@@ -242,6 +243,20 @@ mod tests {
         }
         payer.meter(yield_now(), || true).await;
         assert!(share.ledger.lock().line.len() > 50);
+    }
+
+    #[tokio::test]
+    async fn an_address_that_has_used_nothing_goes_ahead_of_newer_handshakes() {
+        let share = Share::new(Order::Newest);
+        let [signer, reader] = [1, 2].map(|host| IpAddr::from([192, 0, 2, host]));
+        while share.of(reader).used() < 5000 {
+            share.of(reader).pay_for(|| ());
+        }
+        share.ledger.lock().quota.charge(WORK, 100 * WORK.burst, Duration::ZERO);
+        let [signer, reader] = [signer, reader].map(|it| share.of(it));
+        let mut turns = [&signer, &reader].map(|it| Box::pin(it.turn()));
+        turns.iter_mut().for_each(|turn| assert!(turn.now_or_never().is_none()));
+        assert_eq!(share.ledger.lock().line.keys().next().map(|(_, arrival)| !arrival), Some(1));
     }
 
     #[tokio::test]
