@@ -13,3 +13,5 @@
 **Cost.** The node whose beacon node was wrong must be restarted first, as with a fallback one way.
 
 **Not chosen.** Ignoring that slot would lower a signer's floor where both machines' clocks are slow.
+
+**What is left.** If the other node has followed the wrong one even for a slot, it tells that slot back after the restart. Stop both, and then start both. No fix was tried, and a story that was written for it did not show it.

@@ -16,4 +16,4 @@
 
 **Changed test.** One expectation demanded that a spare's fork be kept for good, though the first node got three times its blocks. It now demands the first node's, as it did for the two other pairs of schedules.
 
-**Attacked** by a model that did not write the fix, on real processes. A later fork that both listed hid the parting, so only forks that have begun are now compared. It also found [bug 756](756-a-turn-within-a-slot.md).
+**Attacked** by a model that did not write the fix, on real processes. A later fork that both listed hid the parting, so only forks that have begun are now compared. A spare's fork stayed expected after the first's long outage, and now does not. It also found [bug 756](756-a-turn-within-a-slot.md).

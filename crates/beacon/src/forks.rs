@@ -96,11 +96,14 @@ impl Schedules {
         self.synced.retain(|_, word| word.heard.0.abs_diff(now.0) <= spec.slots_per_epoch);
         self.note(now, rank, schedule);
         let ours = spec.forks.to_vec();
-        let expected = self.expect(self.expected.as_ref().unwrap_or(&ours));
+        let before = self.expected.as_ref().unwrap_or(&ours).clone();
+        let expected = self.expect(&before);
         let (chosen, doubted) = self.choose(spec, now, &expected);
         let chosen = chosen.to_vec();
         self.doubted = doubted.cloned();
-        if self.expected.replace(expected).is_some() && chosen == ours {
+        // A spare decides only while the first is away, and leaves it no fork to be suspected of having missed.
+        let kept = if self.synced.contains_key(&0) { expected } else { before };
+        if self.expected.replace(kept).is_some() && chosen == ours {
             return;
         }
         for fork in chosen.iter().filter(|fork| !ours.contains(fork)) {

@@ -175,3 +175,10 @@ fn a_fork_that_no_node_has_is_in_doubt_for_its_first_epoch_or_until_a_block() {
         assert_eq!((spec.forks.to_vec().len(), all.doubted().is_some()), (count, is_doubted), "{now}");
     }
 }
+
+#[test]
+fn a_first_node_that_has_been_away_for_over_an_epoch_decides_as_soon_as_it_is_back() {
+    let (with, without) = (&[0, 5][..], &[0][..]);
+    let words = [(162, 0, without, 162), (200, 1, with, 200), (204, 1, with, 204), (206, 0, without, 206)];
+    assert_eq!([3, 4].map(|count| learnt_from(without, &words[..count])), [with, without]);
+}
