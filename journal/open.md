@@ -4,7 +4,7 @@ The promises that are known to break are the [known issues](../docs/known-issues
 
 ## Missed
 
-- **Delivery on 125 real machines.** [All six scenarios missed](full-size-again.md#why-they-missed) in the second run, mostly on stalled machines. Not traced: the votes and late votes that the small side of a partition lost, and a node that reached 98% of its ceiling with no fault.
+- **Delivery on 125 real machines.** [All six scenarios missed](full-size-again.md#why-they-missed) in the second run, mostly on stalled machines. Likely causes of the small side's lost votes ([812](bugs/812-one-lost-copy-was-the-last.md)) and of the node at 98% of its ceiling ([810](bugs/810-hellos-over-the-ceiling.md)) are mended, but were not shown on real processes. That side's lost late votes are not traced.
 - **The goals for cost and speed.** A tidy slot takes [515 to 580 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 290 to 340 ms and not 200 (simulated), and a node's CPU is [far from halved](near-the-floor.md#distance-to-the-roofline).
 - **Overload is gentle only from its second slot.** In the first, a tenth of a core [raises frames](../docs/performance.md#too-little-cpu) by two thirds, where a quarter was the goal.
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
@@ -14,21 +14,20 @@ The promises that are known to break are the [known issues](../docs/known-issues
 
 In the node:
 
-- With no block, a signer that hands its votes to a beacon node votes just after one-third slot, so none of them is owed.
-- A restarted node may be ready only in the next slot. `cargo bench -p sealcast-operator --bench restart` asks for 2 s, and failed when it was last run.
+- `cargo bench -p sealcast-operator --bench restart` [fails](bugs/774-slow-to-be-ready.md): with nearly all peers down, a node took up to 2.4 s to be ready, where 2 s is the aim.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)).
-- A stop does not wait for votes that no beacon node has taken for over two slots.
-- A secret that looks like a name or a number [can pass](bugs/574-key-in-a-success.md) in a relayed 200. Under Gloas a beacon node is called slow only after a quarter of a slot.
+- A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there. Under Gloas a beacon node is called slow only after a quarter of a slot.
 - An epoch without changes gets its 200 while the disk fails, and is only listed as unsaved. A stored aggregate is served unverified if the chain no longer gives its committees.
 - With a third of the roster behind NAT, guests may witness no slot.
 - Release 0.1.0 signs with retired development keys. Those wait for `import-history` if a data folder that was moved is then lost.
 - An export with the wrong `--keystores` is known only to the data folder, until a start or a history command meets both. `export-history` refuses a torn copy of a record.
-- After an export that was killed, a repeat that is imported straight back exits with 2, and the keys need `keys import`.
 - Homes by index count exited validators, so on a real chain the rows would be uneven.
 
 In the checks:
 
-- `sealcast check` has no clause that served votes outlive a restart, which only the audit demands. A devnet's named builders still have `meet_others` on.
+- `outlives_restart` is not tried in simulations, or after a script's kill. The simulator charges nothing for hellos.
+- `late_delivered` owes a second value that an attacker's key signs in a second signer on an honest node, though that validator is dishonest.
+- Random seed 156 passes with little to spare, so any change to the core may flip it.
 - The checker takes the ceiling of frames, bytes and signatures from the core that it judges.
 - A real node's syncs are on record only if a disk fault is planned for it, so `durable` judges the others only by what they reproduce after a restart.
 - The excuse for overlaps is wide: one doubled key beyond a cut cost two nodes 107 votes ([audit](audit.md), finding 3).
@@ -40,6 +39,7 @@ In the checks:
 ## Unmeasured
 
 - **On real machines at full size:** attacks, a fifth of a core, slots under 2 s, a million validators, and machines of one core.
+- **Detours through a builder** on over 24 real nodes.
 - **`larchmont-open`** has been [simulated](drawn-mergers.md#larchmont-open-still-misses) only at three tenths of its size. The whole needs over 63 GB.
 - **The attacks `outbid`, `wave` and `turns`** [won on an older core](attacking-the-core.md), and have no figures for this one.
 - **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md), `real_chain.py` passed through its failovers with unchanged Lodestar, three times of three. `real_restarts.py` has not passed whole in its present form.

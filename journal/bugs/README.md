@@ -45,6 +45,12 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 640 to 659 | what strangers can cost a node |
 | 660 to 679 | aggregators, embedding, booting, network files, and blocks at a fork or in an outage |
 | 720 | checks of the audit that could not fail |
+| 721 to 729 | votes that only one node had, late votes, and handshakes |
+| 730 to 749 | vouches, older nodes' time, read-only keystores and deleted keys; 730 to 733 are risks of slashing |
+| 750 to 769 | beacon nodes: a stop, heads from a pause, and forks |
+| 770 to 799 | when a slot is witnessed or a vote left out, and restarts |
+| 800 to 809 | builders as the only link |
+| 810 to 819 | stalls, and checks that could not fail |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.
