@@ -12,6 +12,9 @@ lines too, and that is bug 49. The test is `known_issue_49_votes_cross_a_line_of
 **A merge behind a builder** was listed here, since the counting promise lets no merge come from a builder. That argument was wrong: it took the link for the sender.
 A builder can pass on a packet that a roster node has sealed for another, and [now does](800-no-merge-crossed-a-builder.md).
 
+**A merge that only a builder holds.** Its supplier sent it a late total and died, and so did every other holder of those votes. The packet was sealed for the builder, so to anyone else it is the builder's own merge, which the counting promise refuses.
+The test is `known_issue_723_a_late_sum_that_only_a_builder_was_sent_arrives_everywhere`.
+
 **A builder that has never reached the roster.** It starts behind a cut, with the network file and nothing else, and another builder is on its side. The file has no builder's address, and
 nobody who knows of either builder has heard of the other. Each gets the same packets as if the other were at any other address, or were not there, so only a search of all addresses could find it.
 An address in its settings would do, but that is the operator's knowledge and not the protocol's. A builder that restarts behind the cut [remembers its fellows](801-builders-never-met.md).

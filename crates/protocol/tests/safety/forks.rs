@@ -153,22 +153,34 @@ fn a_strangers_votes_on_a_small_fork_arrive_in_time() {
     }
 }
 
+/// A stranger is given so many `singles` for a value that only one node knows. Returns how many that lacks at the deadline.
+fn singles_missed_by(knower: usize, (seed, nodes, singles): (u64, u32, u32), millis: u64) -> usize {
+    let (shape, stranger, validators) = (Shape { row_size: 8, mergers: 2 }, nodes as usize, singles * nodes);
+    let plan = Plan { seed, nodes, builders: 1, shape, values: 2, committees: 1, ..Plan::default() };
+    let mut world = World::new(Plan { validators, delay: 60 * MS, are_builders_named: false, ..plan });
+    (0..stranger).filter(|at| *at != knower).for_each(|at| world.nodes[at].values = 1);
+    world.run_until(world.at(1, millis));
+    (1..stranger).for_each(|at| world.vote(at));
+    let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 1));
+    for seat in world.own_seats(0, &view, 0)[0].iter() {
+        world.submit(stranger, world.keys.original(&view, 0, &value, Seats::one(seat)), false);
+    }
+    world.run_until(world.at(1, 2666));
+    validators as usize - world.count(knower, view.slot)
+}
+
 #[test]
 fn a_stranger_gives_all_its_singles_to_the_node_that_it_has_found() {
     for (seed, knower, millis) in [(1, 29, 600), (2, 30, 1333), (3, 31, 1333)] {
-        let (nodes, shape) = (96, Shape { row_size: 8, mergers: 2 });
-        let plan = Plan { seed, nodes, builders: 1, shape, values: 2, committees: 1, ..Plan::default() };
-        let mut world =
-            World::new(Plan { validators: 40 * nodes, delay: 60 * MS, are_builders_named: false, ..plan });
-        (0..96).filter(|at| *at != knower).for_each(|at| world.nodes[at].values = 1);
-        world.run_until(world.at(1, millis));
-        (1..96).for_each(|at| world.vote(at));
-        let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 1));
-        for seat in world.own_seats(0, &view, 0)[0].iter() {
-            world.submit(96, world.keys.original(&view, 0, &value, Seats::one(seat)), false);
-        }
-        world.run_until(world.at(1, 2666));
-        assert_eq!(world.count(knower, view.slot), 40 * 96, "seed {seed}");
+        assert_eq!(singles_missed_by(knower, (seed, 96, 40), millis), 0, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the search ended first")]
+fn known_issue_627_a_stranger_finds_the_one_node_of_many_that_knows_its_head() {
+    for seed in 0..3 * SEEDS {
+        assert_eq!(singles_missed_by(500, (seed, 640, 2), 600), 0, "the search ended first");
     }
 }
 

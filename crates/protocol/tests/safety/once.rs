@@ -127,15 +127,20 @@ fn known_issue_61_a_strangers_batch_arrives_though_one_of_its_votes_is_counted()
     assert_a_batch_that_is_partly_counted_arrives(Some(Peer::Guest(Peer::NAMED_GUESTS)));
 }
 
+/// All others vote, and the slot runs until this time. Returns the source's votes in one committee, as a merge.
+fn lone_sum(world: &mut World, millis: u64) -> Message {
+    world.run_until(world.at(1, 300));
+    (1..world.plan.nodes as usize).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, millis));
+    let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let seats = world.own_seats(SOURCE, &view, 0).remove(0);
+    Message { form: Form::Merge, ..world.keys.original(&view, 0, &value, seats) }
+}
+
 /// A row's mergers send one follower a sum that nobody else has, and are gone. Returns how many nodes lack it when it is due.
 fn misses_of_a_lone_sum(plan: &Plan, millis: u64) -> usize {
     let (mut world, follower) = (World::new(plan.clone()), plan.nodes as usize - 1);
-    world.run_until(world.at(1, 300));
-    (1..plan.nodes as usize).for_each(|at| world.vote(at));
-    world.run_until(world.at(1, millis));
-    let (slot, view, value) = (world.slot(1), world.view(world.slot(1)), world.value(world.slot(1), 0));
-    let seats = world.own_seats(SOURCE, &view, 0).remove(0);
-    let sum = Message { form: Form::Merge, ..world.keys.original(&view, 0, &value, seats.clone()) };
+    let (sum, slot, view) = (lone_sum(&mut world, millis), world.slot(1), world.view(world.slot(1)));
     let row = view.topology().row_of(NodeId(follower as u32)).unwrap();
     for merger in view.topology().mergers(row, 0) {
         world.send(Peer::Node(merger), follower, slot, vec![votes(&sum, Delivery::Answer)]);
@@ -143,7 +148,7 @@ fn misses_of_a_lone_sum(plan: &Plan, millis: u64) -> usize {
     }
     world.run_until(world.at(1, if millis <= 1333 { 2666 } else { 3999 }));
     let running = (0..world.nodes.len()).filter(|at| !world.nodes[*at].is_mute);
-    running.filter(|at| !seats.is_subset(&world.held(*at, slot, 0))).count()
+    running.filter(|at| !sum.seats.is_subset(&world.held(*at, slot, 0))).count()
 }
 
 /// Three rows that are too long for a pulse to find two dead nodes.
@@ -169,4 +174,20 @@ fn a_sum_that_only_one_follower_was_sent_arrives_everywhere() {
 #[should_panic(expected = "the slot ended first")]
 fn known_issue_55_a_late_sum_that_only_one_follower_was_sent_crosses_a_wide_network() {
     assert_eq!(misses_of_a_lone_sum(&long_rows(60), 2990), 0, "the slot ended first");
+}
+
+/// No protocol can pass this and keep promise 1.
+#[test]
+#[should_panic(expected = "no merge comes from a builder")]
+fn known_issue_723_a_late_sum_that_only_a_builder_was_sent_arrives_everywhere() {
+    let [plan, ..] = plans();
+    let (mut world, builder) = (World::new(plan.clone()), plan.nodes as usize);
+    let sum = lone_sum(&mut world, 2800);
+    for merger in world.view(sum.slot()).topology().mergers(0, 0) {
+        world.send(Peer::Node(merger), builder, sum.slot(), vec![votes(&sum, Delivery::LateAnswer)]);
+    }
+    world.run_until(world.at(1, 3999));
+    let holds = |at| sum.seats.is_subset(&world.held(at, sum.slot(), 0));
+    assert!(holds(builder));
+    assert!((0..builder).all(holds), "no merge comes from a builder");
 }
