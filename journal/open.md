@@ -16,6 +16,7 @@ In the node:
 
 - `cargo bench -p sealcast-operator --bench restart` [fails](bugs/774-slow-to-be-ready.md): with nearly all peers down, a node took up to 2.4 s to be ready, where 2 s is the aim.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)).
+- Late votes that a Sealcast fallback has handed over are posted again, and hold up a stop.
 - A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there. Under Gloas a beacon node is called slow only after a quarter of a slot.
 - An epoch without changes gets its 200 while the disk fails, and is only listed as unsaved. A stored aggregate is served unverified if the chain no longer gives its committees.
 - With a third of the roster behind NAT, guests may witness no slot.
@@ -42,7 +43,7 @@ In the checks:
 - **Detours through a builder** on over 24 real nodes.
 - **`larchmont-open`** has been [simulated](drawn-mergers.md#larchmont-open-still-misses) only at three tenths of its size. The whole needs over 63 GB.
 - **The attacks `outbid`, `wave` and `turns`** [won on an older core](attacking-the-core.md), and have no figures for this one.
-- **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md), `real_chain.py` passed through its failovers with unchanged Lodestar, three times of three. `real_restarts.py` has not passed whole in its present form.
+- **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md), `real_chain.py` passed through its failovers with unchanged Lodestar, three times of three. `real_restarts.py` has [passed whole](bugs/755-real-restarts-overloaded-its-client.md) once, with slots of 8 s. With its own 3 s it failed on three busy cores.
 - **Promises** that the latest check did not play are marked in [the audit's list](../audit/checklist.md). It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and most from 300 on.
 - **The dashboard** was never loaded into Grafana, nor the container image built. The older fuzz targets ran for a minute or two, and [the newer](fuzzing-the-new-decoders.md) for ten.
 
