@@ -21,6 +21,7 @@ No guest could carry all that two large sides say, so it serves only a few nodes
 **Cost.** A packet and an item that older nodes pass over. Up to a quarter of a guest's uplink during a partition, a member's too. A node that has lost a side sends up to 64 more small frames a slot.
 
 **What failed.** At first the requests left ahead of repair, and after a plain crash of half the nodes, random seed 156 was then 7 ms late. They now leave last. That seed had only 38 ms to spare before.
+And a cell that left just before a detour opened was never sent again, so mergers now offer each other their votes then. The old test `go_betweens_of_another_cut_do_not_make_votes_cross_a_builder_late` showed that.
 
 **Not chosen.** Sending copies through any guest for every silent node needs no offer, but after a plain crash it floods the guests. Builders still carry originals too, since nodes of `a812170d` take no detour.
 

@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use types::NodeId;
 
+use crate::column::duty::Duty;
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
 use crate::column::quotas::spend;
 use crate::column::scene::Scene;
 use crate::column::times::NEVER;
-use crate::wire::Item;
-use crate::{Peer, Time};
+use crate::wire::{Item, Subject};
+use crate::{Peer, Point, Time};
 
 /// How often in a slot guests are asked, how many each time, and how many lost nodes each is told of.
 const ASKS_PER_SLOT: u32 = 16;
@@ -64,11 +65,20 @@ impl Detours {
     }
 
     /// Returns when it is next due.
-    pub(crate) fn tend<P>(&mut self, peers_changed: bool, scene: &Scene, io: &mut Io<P>) -> Time {
+    pub(crate) fn tend<P: Point>(
+        &mut self,
+        peers_changed: bool,
+        duties: &[Duty<P>],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Time {
         if io.now < scene.view.start {
             return NEVER;
         }
         self.offer(scene, io);
+        for node in std::mem::take(&mut io.ways.opened) {
+            show_votes(Peer::Node(node), duties, scene, io);
+        }
         if peers_changed && !io.ways.offers.is_empty() {
             for node in lost(io) {
                 if io.ways.try_next(node) {
@@ -128,6 +138,20 @@ impl Detours {
             }
         }
         has_asked
+    }
+}
+
+/// A cell is pushed only once, so a merger that is reached only now must be told what it can ask for.
+fn show_votes<P: Point>(peer: Peer, duties: &[Duty<P>], scene: &Scene, io: &mut Io<P>) {
+    for duty in duties.iter().filter(|it| it.i_merge && scene.place.merger_for(peer, it.committee).is_some())
+    {
+        for tally in duty.pool.tallies() {
+            let seats = tally.total().seats.difference(duty.carrier.held_back());
+            if !seats.is_empty() {
+                let subject = Subject { committee: duty.committee, value: tally.value.name(), seats };
+                io.outbox.put(peer, scene.slot(), &Item::Offer(subject), Turn::Repair);
+            }
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Any node answers by the way that a frame came. Only one that has a guest's offer tries that guest for other nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use types::{NodeId, Slot};
@@ -19,6 +19,8 @@ pub(crate) struct Ways {
     pub(crate) clients: BTreeMap<Peer, Slot>,
     /// The nodes whose last frame came through a guest.
     through: BTreeMap<NodeId, (Peer, Slot)>,
+    /// Those of them that are new, and may have missed what we pushed before.
+    pub(crate) opened: BTreeSet<NodeId>,
     /// The guest that has last brought a frame, and whose frame that is until it has been taken.
     last: Option<Peer>,
     arriving: Option<NodeId>,
@@ -49,7 +51,9 @@ impl Ways {
 
     /// The next frame is this node's, and has come through this guest.
     pub(crate) fn expect(&mut self, node: NodeId, guest: Peer) {
-        self.through.insert(node, (guest, self.slot));
+        if self.through.insert(node, (guest, self.slot)).is_none() {
+            self.opened.insert(node);
+        }
         self.direct.remove(&node);
         (self.last, self.arriving) = (Some(guest), Some(node));
     }
