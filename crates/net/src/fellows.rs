@@ -136,15 +136,25 @@ pub(crate) struct Fellows {
 }
 
 impl Fellows {
+    /// They are called only if no node has welcomed us after a second, since it may no longer vouch for them.
     pub(crate) fn remembering(now: Duration, fellows: &[Introduction]) -> Self {
         let earlier = Informant { told_at: now, told: fellows.to_vec(), ..Informant::default() };
         let mut fellows = Self { informants: [(None, earlier)].into(), calls: BTreeMap::new() };
-        fellows.choose();
+        fellows.choose(now);
+        fellows.calls.values_mut().for_each(|call| call.due = now + HELLO_EVERY);
         fellows
     }
 
-    pub(crate) fn all(&self) -> impl Iterator<Item = Introduction> {
-        self.calls.keys().copied()
+    /// A node has welcomed us directly, and can name them again.
+    pub(crate) fn forget_earlier_life(&mut self, now: Duration) {
+        if self.informants.remove(&None).is_some() {
+            self.choose(now);
+        }
+    }
+
+    /// Those that a node has named.
+    pub(crate) fn named(&self) -> impl Iterator<Item = Introduction> {
+        self.calls.iter().filter(|(_, call)| call.until.is_none()).map(|(fellow, _)| *fellow)
     }
 
     /// Whether to ask a node that has just welcomed us.
@@ -168,13 +178,14 @@ impl Fellows {
             has_changed |= !std::mem::take(&mut old.told).is_empty();
         }
         if has_changed {
-            self.choose();
+            self.choose(now);
         }
         true
     }
 
     /// Calls those whom most nodes name. A false address for a key is called beside the true one, and not in its place.
-    fn choose(&mut self) {
+    /// One that is no longer named is still called back if there is room, since we may be its only way to the roster.
+    fn choose(&mut self, now: Duration) {
         let mut named = BTreeMap::<Introduction, usize>::new();
         for fellow in self.informants.values().flat_map(|it| &it.told) {
             *named.entry(*fellow).or_default() += 1;
@@ -183,7 +194,12 @@ impl Fellows {
         ranked.sort_by_key(|(fellow, count)| (Reverse(*count), !self.calls.contains_key(fellow)));
         let call =
             |(fellow, _)| (fellow, Call { until: None, ..self.calls.remove(&fellow).unwrap_or_default() });
-        self.calls = ranked.into_iter().take(FELLOWS).map(call).collect();
+        let chosen: BTreeMap<_, _> = ranked.into_iter().take(FELLOWS).map(call).collect();
+        let room = FELLOWS - chosen.len();
+        let former = std::mem::replace(&mut self.calls, chosen).into_iter();
+        for (fellow, call) in former.filter(|(_, call)| call.cookie != Cookie::default()).take(room) {
+            self.calls.insert(fellow, Call { until: call.until.or(Some(now + LEASE)), ..call });
+        }
     }
 
     /// A guest has called from an address that it has proved. A cut may come before any node has told us of it.

@@ -142,7 +142,9 @@ impl Endpoint {
         if let Peer::Node(node) = peer {
             self.send_copies(now, node, address);
         }
-        if self.config.meets_any() && !self.is_on_roster() && matches!(peer, Peer::Guest(_)) {
+        let is_known = !peer.is_stranger() || self.fellows.has(&key);
+        let may_meet = self.config.meets_fellows || (self.config.meets_known_fellows && is_known);
+        if may_meet && !self.is_on_roster() && matches!(peer, Peer::Guest(_)) {
             self.fellows.call_back(now.steady, (key, address), !peer.is_stranger());
         }
         if arrived {

@@ -92,7 +92,12 @@ impl Endpoint {
         let reassembly = &mut self.reassembly[usize::from(peer.is_stranger())];
         match (kind, differs) {
             (Kind::Payload, false) => payloads.push(origin, &self.plain),
-            (Kind::Welcome, false) => self.on_welcome(now, peer, &key)?,
+            (Kind::Welcome, false) => {
+                self.on_welcome(now, peer, &key)?;
+                if let (Peer::Node(_), None) = (peer, origin.through) {
+                    self.fellows.forget_earlier_life(now.steady);
+                }
+            }
             (Kind::Moved, false) => self.on_moved(now, peer)?,
             (Kind::Fellows | Kind::KnownFellows, false) => self.on_fellows(now, peer, key, kind)?,
             (Kind::Part, false) | (Kind::Constants, true) => {

@@ -301,9 +301,9 @@ impl Endpoint {
         self.peers.get(peer)?.route()
     }
 
-    /// The other guests that we call, and where.
+    /// The other guests that nodes have made known to us, and where they are.
     pub fn fellows(&self) -> impl Iterator<Item = (PublicKey, SocketAddr)> {
-        self.fellows.all()
+        self.fellows.named()
     }
 
     /// What has been sent, received and dropped.

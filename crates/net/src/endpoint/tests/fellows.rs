@@ -148,6 +148,21 @@ fn a_guest_that_restarts_elsewhere_behind_a_cut_meets_the_fellows_that_it_rememb
     (network.hosts[0].address, network.hosts[one].address) = (address(99), address(98));
     let fellows = network.hosts[one].endpoint.fellows().collect();
     network.start(one, Config { meets_fellows: true, fellows, ..config(one) });
-    network.run(SECOND / 2);
+    network.run(3 * SECOND / 2);
     assert_fellows(&mut network, one, other);
+}
+
+#[test]
+fn a_guest_that_reaches_the_roster_calls_no_stranger_that_it_remembers_or_that_calls_it() {
+    let mut network = Network::new(1);
+    let [one, stranger] = [(); 2].map(|()| start_fellow(&mut network));
+    network.run(6 * SECOND);
+    let fellows = network.hosts[one].endpoint.fellows().collect();
+    network.start(one, Config { meets_known_fellows: true, fellows, ..config(one) });
+    network.call(one, 0);
+    network.log.clear();
+    network.run(10 * SECOND);
+    let mut hellos = network.log.iter().filter(|it| it.bytes[0] == Kind::Hello as u8);
+    assert!(!hellos.any(|it| (it.from, it.to) == (address(one), address(stranger))));
+    assert_eq!(network.hosts[one].endpoint.fellows().count(), 0);
 }
