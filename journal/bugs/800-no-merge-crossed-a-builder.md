@@ -13,7 +13,7 @@ No guest could carry all that two large sides say, so it serves only a few nodes
 | drawn splits that only builders bridge (simulated) | missed in the first slot | in the second |
 | --- | --- | --- |
 | 30 of 48 to 128 nodes, on one site | 25, now 1 | 25, now 1 |
-| the same on three continents | 20, now 2 | 20, now 0 |
+| the same on three continents | 20, now 2 | 20, now 2 |
 | 80 of 4 to 40 nodes, on three continents | 0, now 0 | 1, now 0 |
 
 **Tests.** Four expected failures are now plain tests, such as `a_merge_crosses_a_builder`. New are `votes_cross_a_builder_between_the_sides_of_sixteen_rows`, `detours_end_after_a_heal`, and the files `detours.rs` among the tests of `net` and `operator`.
@@ -22,6 +22,9 @@ No guest could carry all that two large sides say, so it serves only a few nodes
 
 **What failed.** At first the requests left ahead of repair, and after a plain crash of half the nodes, random seed 156 was then 7 ms late. They now leave last. That seed had only 38 ms to spare before.
 And a cell that left just before a detour opened was never sent again, so mergers now offer each other their votes then. The old test `go_betweens_of_another_cut_do_not_make_votes_cross_a_builder_late` showed that.
+
+**Attacked** by a model that tested the fix. A guest held its payloads for a cookie by the new way, so one that was heard but could not hear lost its own votes. The test is `a_detour_that_brings_no_cookie_holds_back_no_payload`.
+The simulator still holds them for that round trip, where a real guest now loses the replies to them.
 
 **Not chosen.** Sending copies through any guest for every silent node needs no offer, but after a plain crash it floods the guests. Builders still carry originals too, since nodes of `a812170d` take no detour.
 

@@ -108,11 +108,12 @@ impl Calls {
         }
     }
 
-    /// If we are calling this node, asks it for another cookie at once. A guest's payloads wait for that.
+    /// If we are calling this node, asks it for another cookie at once. Payloads go on, since it may still hear them.
     pub(crate) fn begin_anew(&mut self, now: Duration, node: NodeId) {
         if let Some(call) = self.by_node.get_mut(&node) {
-            let Call { wanted_until, path, held, .. } = std::mem::take(call);
-            (*call, self.next_due) = (Call { wanted_until, path, held, ..Call::default() }, Some(now));
+            let Call { wanted_until, path, introduced, held, .. } = std::mem::take(call);
+            (*call, self.next_due) =
+                (Call { wanted_until, path, introduced, held, ..Call::default() }, Some(now));
         }
     }
 

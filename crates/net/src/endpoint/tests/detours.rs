@@ -143,3 +143,11 @@ impl Network {
         endpoint.set_detour(now, NodeId(to), endpoint.peers.find(&identity(through).public()));
     }
 }
+
+#[test]
+fn a_detour_that_brings_no_cookie_holds_back_no_payload() {
+    let mut network = parted();
+    let now = network.now(GUEST);
+    network.hosts[GUEST].endpoint.set_detour(now, NodeId(0), Some(STRANGER));
+    assert_eq!(network.carries(GUEST, node(0), 0), Some(STRANGER));
+}
