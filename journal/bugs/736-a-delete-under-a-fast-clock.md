@@ -11,3 +11,5 @@
 **Test.** `no_key_leaves_with_a_history_that_a_fast_clock_has_put_a_day_ahead`.
 
 **Cost.** `DELETE` fails until the clock is set, or after a beacon node's `Date` that was far ahead, until a restart. It also fails while most peers are that far behind.
+
+**Attacked** by a model that had not written it. Over a minute before genesis, the first form took genesis itself for a time far ahead, and refused a `DELETE`. That is mended, and has no test here.

@@ -306,8 +306,8 @@ impl Horizon {
         let bounds = self.bounds.iter().filter(|_| self.spec.feed == FeedKind::Beacon);
         let present =
             peers.map(|it| it.at(at)).max().or(bounds.map(|it| at.unix_time(it.time, it.asked_at)).max());
-        let reach = self.spec.slot_start(self.first_slot.saturating_sub(SLOTS_OF_DOUBT + 1));
-        present.is_some_and(|present| reach > present.saturating_add(HISTORY_AHEAD))
+        let reach = self.first_slot.checked_sub(SLOTS_OF_DOUBT + 1).map(|slot| self.spec.slot_start(slot));
+        present.zip(reach).is_some_and(|(present, reach)| reach > present.saturating_add(HISTORY_AHEAD))
     }
 
     /// Whether the feed has spoken, and the peers have been asked. Until then the floors may be too low.

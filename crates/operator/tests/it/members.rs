@@ -125,7 +125,7 @@ fn no_api_ties_a_member_s_address_to_its_validators_and_a_false_credential_is_re
     let signature =
         types::SignatureBytes::from(bls::SecretKey::interop(40).sign(&bls::Message::hash([0; 32])));
     let body = json!({"validator_index": "40", "issued_ms": unix_time().as_millis().to_string(), "signature": signature});
-    assert_eq!(net.get(1, "/sealcast/v1/credential?hold=1").unwrap().0, 400);
+    assert_eq!(with_token("/sealcast/v1/credential?hold=1").status(), 400);
     let status = |token| net.post(1, "/sealcast/v1/credential", token, &body).unwrap().0;
     assert_eq!([None, Some("sesame")].map(status), [401, 400]);
 }

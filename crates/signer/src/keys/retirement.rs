@@ -19,15 +19,11 @@ use crate::record_dir;
 
 /// Beside the signing record, with one stamp on each line.
 const STAMPS_FILE: &str = "stamps";
-/// Beside it too, with the path by which the last signer knew the folder. In a container, that is not the commands'.
-const PATH_FILE: &str = "last-path";
 
 /// A signer's data folder, as exports and imports of history know it.
 pub struct DataFolder {
     /// The same for each way to spell it.
     path: String,
-    /// By which its last signer knew it.
-    signers_path: Option<String>,
     stamps_file: PathBuf,
     stamps: Vec<String>,
     /// The one that this process has added.
@@ -44,7 +40,6 @@ impl DataFolder {
         };
         Ok(DataFolder {
             path: data_dir.canonicalize().as_deref().unwrap_or(data_dir).to_string_lossy().into(),
-            signers_path: text::read(&stamps_file.with_file_name(PATH_FILE)).ok(),
             stamps_file,
             stamps: String::from_utf8_lossy(&text).split_whitespace().map(Into::into).collect(),
             new_stamp: None,
@@ -71,13 +66,6 @@ impl DataFolder {
         self.stamps.last()
     }
 
-    /// For a signer that starts on it, even if its disk is full.
-    pub(super) fn note_signers_path(&mut self) {
-        if self.signers_path.replace(self.path.clone()).as_ref() != Some(&self.path) {
-            let _ = std::fs::write(self.stamps_file.with_file_name(PATH_FILE), &self.path);
-        }
-    }
-
     fn visit(&self) -> Option<Visit> {
         Some(Visit { path: self.path.clone(), stamp: self.new_stamp.clone()?, signers_path: None })
     }
@@ -92,7 +80,7 @@ impl DataFolder {
 struct Visit {
     path: String,
     stamp: String,
-    /// Another by which the signer that the key left knew the folder.
+    /// Unused, but under the checksum of some files.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     signers_path: Option<String>,
 }
@@ -154,8 +142,7 @@ impl Retirement {
         }
         details.export =
             if could_sign_here { Some(digest) } else { details.export.filter(|it| *it != digest) };
-        let signers_path = folder.signers_path.clone().filter(|it| *it != folder.path);
-        details.departures.extend(folder.visit().map(|it| Visit { signers_path, ..it }));
+        details.departures.extend(folder.visit());
         details.arrivals.clear();
         details.left_earlier &= !could_sign_here;
         this.from.insert(folder.path.clone());
@@ -228,21 +215,13 @@ impl Retirement {
         later
     }
 
-    /// Notes the paths of a folder that has the key. Says whether that is news.
+    /// Notes the path to which a folder that has the key was moved. Says whether that is news.
     pub(super) fn follow(&mut self, folder: &DataFolder) -> bool {
-        let Some(Details { arrivals, departures, .. }) = &mut self.details else { return false };
-        let Some(came) = arrivals.iter().find(|it| folder.has_had(it)).cloned() else { return false };
-        // A copy of a folder that the key has left names that one's signer.
-        let was_left = |path: &String| {
-            self.from.contains(path) || departures.iter().any(|it| it.signers_path.as_ref() == Some(path))
-        };
-        let known = arrivals.len();
-        for path in folder.signers_path.iter().filter(|it| !was_left(it)).chain([&folder.path]) {
-            if arrivals.iter().all(|it| it.path != *path) {
-                arrivals.push(Visit { path: path.clone(), ..came.clone() });
-            }
-        }
-        arrivals.len() > known
+        let Some(Details { arrivals, .. }) = &mut self.details else { return false };
+        let is_new = arrivals.iter().all(|it| it.path != folder.path);
+        let Some(moved) = arrivals.iter().find(|it| is_new && folder.has_had(it)) else { return false };
+        arrivals.push(Visit { path: folder.path.clone(), ..moved.clone() });
+        true
     }
 
     /// Whether nothing has followed the export that left this stamp.

@@ -259,9 +259,9 @@ impl History {
         let mut returns = Returns::default();
         if let Some((kept, dir, _)) = &mut folder {
             kept.reconcile(&mut beside_record, &stored, &data_folder);
+            kept.note_path(&data_folder);
             kept.raise(network, &floors);
             returns = take_back(kept);
-            kept.note_path(&data_folder);
             kept.save().context(
                 "cannot keep the history with the keys; make their folder writable, and try again",
             )?;

@@ -335,7 +335,21 @@ fn a_killed_export_brings_back_no_key_that_a_whole_one_has_taken() {
 }
 
 #[test]
-fn an_import_tells_read_only_keystores_where_a_container_sees_their_folder() {
+fn an_import_into_a_copy_of_a_folder_gives_the_original_no_key() {
+    let (desk, _) = Desk::used();
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    assert!(desk.signs_on("new"));
+    let folders = ["new", "copy"].map(|it| desk.dir.path().join(it));
+    assert!(std::process::Command::new("cp").arg("-R").args(folders).status().unwrap().success());
+    desk.run("keys export-history again.json --data-dir copy");
+    desk.run("keys import-history again.json --data-dir copy");
+    assert_eq!(["copy", "new"].map(|it| desk.signs_on(it)), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "an empty disk in its place needs no operator")]
+fn known_issue_732_read_only_keystores_give_moved_keys_to_a_containers_empty_disk() {
     let (desk, _) = Desk::used();
     let signs = || desk.while_read_only("keystores", || desk.signs_on("in-container"));
     desk.run("keys export-history out.json");

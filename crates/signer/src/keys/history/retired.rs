@@ -225,7 +225,7 @@ impl KeptHistory {
         }
     }
 
-    /// Notes where a `folder` that keys have come to is now, and where its signer sees it.
+    /// Notes the path of a `folder` that was moved after keys had come to it.
     pub fn note_path(&mut self, folder: &DataFolder) {
         for retirement in self.entries.values_mut().filter_map(|it| it.exported.as_mut()) {
             self.is_changed |= retirement.follow(folder);
@@ -234,7 +234,6 @@ impl KeptHistory {
 
     /// The same for a signer that starts on it. If it has taken the place of a lost one, it gets that one's keys.
     pub(crate) fn follow(&mut self, folder: &mut DataFolder) {
-        folder.note_signers_path();
         self.note_path(folder);
         let (mut stamps, mut barred) = (BTreeSet::new(), BTreeSet::new());
         for it in self.entries.values().filter_map(|it| it.exported.as_ref()) {
