@@ -5,7 +5,7 @@
 //! over, and spoils no other.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -24,6 +24,8 @@ const LONGEST_FILE: u64 = 32 << 20;
 const CHECKSUM: usize = 16;
 /// On the coarsest file system.
 const TIMES_ARE_OFF_BY: Duration = Duration::from_secs(2);
+/// The times that one write gives to a file and its folder are no further apart.
+const CHANGED_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) struct Files {
@@ -72,7 +74,20 @@ impl Files {
     /// The oldest file's slot, and the Unix time at which it was last written or put here. No copy can keep that time.
     pub(super) fn oldest(&self) -> Option<(Slot, Duration)> {
         let (number, slot) = self.files.iter().find_map(|(number, slot)| Some((*number, (*slot)?)))?;
-        Some((slot, Duration::from_secs(self.path(number).metadata().ok()?.ctime().try_into().ok()?)))
+        let at = changed(&self.path(number).metadata().ok()?).max(self.restored())?;
+        Some((slot, Duration::from_secs(at.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_secs())))
+    }
+
+    /// When files were removed from the folder or put back in it, if that was after the last write. A node does neither.
+    /// The files that such a restore had no need to touch are the backup's all the same.
+    fn restored(&self) -> Option<SystemTime> {
+        let files =
+            Vec::from_iter(self.folder.read_dir().ok()?.filter_map(|file| file.ok()?.metadata().ok()));
+        let written = files.iter().filter_map(|file| file.modified().ok()).max()?;
+        let folder = self.folder.metadata().ok()?;
+        // A time that is yet to come is of a clock that has been put back.
+        let since = written + CHANGED_WITHIN..=SystemTime::now() + TIMES_ARE_OFF_BY;
+        files.iter().chain([&folder]).filter_map(changed).filter(|at| since.contains(at)).max()
     }
 
     pub(super) fn make_folder(&self) -> io::Result<()> {
@@ -207,4 +222,9 @@ impl Files {
     fn path(&self, number: usize) -> PathBuf {
         self.folder.join(format!("{}-{number}", self.kind))
     }
+}
+
+fn changed(file: &Metadata) -> Option<SystemTime> {
+    let since = Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec().try_into().ok()?);
+    SystemTime::UNIX_EPOCH.checked_add(since)
 }

@@ -540,3 +540,22 @@ fn files_that_were_put_here_long_after_their_slots_are_a_copy_though_they_kept_t
     });
     assert_eq!(is_a_copy, [false, true]);
 }
+
+#[test]
+fn a_restore_that_leaves_the_oldest_file_alone_dates_it_anew_and_a_later_life_does_not() {
+    let (folder, node) = Handle::idle();
+    let dated =
+        |name: &str, slots: &[u64]| life(&folder.path().join(name), node.network(), &[], slots).oldest;
+    let newest = |name: &str| folder.path().join(name).join("recent/builder/aggregates-1");
+    let before = ["ran on", "removed", "put back"].map(|name| {
+        dated(name, &[0, 1]);
+        (name, dated(name, &[]).unwrap())
+    });
+    // Only waiting makes a file's time of change older.
+    std::thread::sleep(Duration::from_millis(2100));
+    dated("ran on", &[2]);
+    fs::remove_file(newest("removed")).unwrap();
+    let put_back = File::open(newest("put back")).unwrap();
+    put_back.set_modified(put_back.metadata().unwrap().modified().unwrap()).unwrap();
+    assert_eq!(before.map(|(name, before)| dated(name, &[]).unwrap() > before), [false, true, true]);
+}
