@@ -196,6 +196,22 @@ fn a_vote_whose_block_is_orphaned_is_missing_only_once_the_new_blocks_are_read()
 }
 
 #[test]
+#[should_panic(expected = "only orphans have left it out")]
+fn known_issue_776_a_vote_that_only_orphaned_blocks_left_out_is_missing_no_longer() {
+    let (ledger, slot, voter) = (Ledger::default(), Slot(4), (ValidatorIndex(0), Place::default()));
+    ledger.open(slot);
+    ledger.update(slot, [voter], |vote| *vote = counted(0, &[ReceiptKind::Shown]));
+    ledger.close(slot, HEALTHY, Arc::default());
+    ledger.blocks_read(|_| true);
+    let is_missing = [slot + 3, slot + 2].map(|common| {
+        ledger.forget_blocks_after(common);
+        ledger.slot(slot).unwrap().fates().any(|it| it.is_missing_from_blocks())
+    });
+    assert!(is_missing[0]);
+    assert!(!is_missing[1], "only orphans have left it out");
+}
+
+#[test]
 fn a_copy_that_comes_after_its_block_was_read_is_not_called_missing() {
     let (ledger, slot, voter) = (Ledger::default(), Slot(4), ValidatorIndex(0));
     ledger.open(slot);
