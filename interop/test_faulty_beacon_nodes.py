@@ -2855,6 +2855,61 @@ def test_756_a_turn_of_the_schedule_within_a_slot_sums_no_votes_of_two_forks(rig
     assert "0x8701" not in bits_taken(spare, 8) and "0x8701" not in node.get("/sealcast/v1/aggregates/8").text
 
 
+def a_first_with_an_old_date(rig):
+    """Its schedule holds from slot 8 on, until the spare is given blocks."""
+    first, spare = rig.beacon_nodes("main", "main")
+    first.forks, spare.forks = fulu_at(2), fulu_at(100)
+    first.empty, spare.empty = set(range(8, 99)), set(range(8, 99))
+    return first, spare, rig.node(first, spare)
+
+
+def is_offered(node, slot):
+    reply = node.get(f"/sealcast/v1/attestations/{slot}")
+    return reply.ok and bool(reply.json()["data"])
+
+
+def stop_after_an_offered_slot(rig, node):
+    """The slot is early in its epoch, so its committees stay known for long."""
+    slot = next(it for it in (9, 12, 13, 16) if rig.until(it + 1.2) or is_offered(node, it))
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    return slot
+
+
+@story
+def test_758_a_stored_slot_is_offered_for_no_block_once_its_fork_has_lost(rig):
+    _, spare, node = a_first_with_an_old_date(rig)
+    slot = stop_after_an_offered_slot(rig, node)
+    rig.start("a", *rig.started["a"].args)
+    wait_for("the stored slot", lambda: is_offered(node, slot))
+    spare.empty = set()
+    wait_for("the turn", lambda: node.data("/eth/v1/config/fork_schedule")[-1]["epoch"] == "100")
+    assert not is_offered(node, slot)
+
+
+@story
+def test_759_and_is_served_again_once_its_fork_is_back(rig):
+    _, spare, node = a_first_with_an_old_date(rig)
+    spare.empty = set()
+    slot = stop_after_an_offered_slot(rig, node)
+    spare.fault = lambda *_: refuse(503)
+    rig.start("a", *rig.started["a"].args)
+    wait_for("its check", lambda: not is_offered(node, slot) and any("a stored aggregate" in it and f"slot={slot}" in it for it in rig.log("a").splitlines()))
+    spare.fault = lambda *_: None
+    wait_for("the stored slot", lambda: is_offered(node, slot))
+
+
+@story
+def test_760_a_vote_that_only_the_beacon_nodes_got_is_not_called_unsigned(rig):
+    """A busy machine may turn before slot 9 is prepared, or too late for its votes, and so can only make this pass."""
+    _, spare, node = a_first_with_an_old_date(rig)
+    rig.until(8.8)
+    spare.empty = set()
+    rig.until(10.5)
+    if any(it["attester_index"] == "8" and it["at"] < 9.7 for it in spare.votes(9)):
+        assert node.data("/sealcast/v1/votes/9?id=8")[0]["outcome"] != "not_signed"
+
+
 @story
 def test_756_nor_makes_a_node_ban_the_peers_that_have_kept_to_the_fork(rig):
     first, [upgraded] = only_the_file_has_the_fork(rig, range(8, 99)), rig.beacon_nodes("main")

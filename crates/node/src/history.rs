@@ -190,6 +190,8 @@ pub(crate) struct History {
     pub(crate) began_in: Slot,
     /// What earlier lives have served of their last slots while those ran.
     pub(crate) served_before: BTreeMap<Slot, Ended>,
+    /// What was taken out of `restored` and `served_before`, in that order, because it did not verify.
+    withheld: BTreeMap<Slot, [Option<Ended>; 2]>,
     /// Of those slots and the restored ones, the few that this life runs again, by the digest of their committees.
     joined: BTreeMap<(Slot, Option<Hash256>), Joined>,
     /// The clients' votes that earlier lives have counted in their last slots.
@@ -245,10 +247,25 @@ impl History {
         [self.restored(slot), self.served_before.get(&slot).cloned()].into_iter().flatten().reduce(Ended::and)
     }
 
-    /// Drops all that earlier lives had of a slot, and a result that this life has made from it.
-    pub(crate) fn forget_earlier(&mut self, slot: Slot) {
+    /// The same, even if it is withheld.
+    pub(crate) fn stored(&self, slot: Slot) -> Option<Ended> {
+        self.earlier(slot).or_else(|| self.withheld.get(&slot)?.iter().flatten().cloned().reduce(Ended::and))
+    }
+
+    /// Takes back what was [withheld](Self::withhold_earlier) of a slot.
+    pub(crate) fn release_earlier(&mut self, slot: Slot) {
+        let [restored, served] = self.withheld.remove(&slot).unwrap_or_default();
+        self.served_before.extend(served.map(|it| (slot, it)));
+        if let Some(ended) = restored {
+            self.restored.insert(self.restored.partition_point(|(kept, _)| *kept < slot), (slot, ended));
+        }
+    }
+
+    /// Sets aside all that earlier lives had of a slot, and drops a result that this life has made from it.
+    pub(crate) fn withhold_earlier(&mut self, slot: Slot) {
+        let stored = [self.restored(slot), self.served_before.remove(&slot)];
+        self.withheld.entry(slot).or_insert(stored);
         self.restored.retain(|(kept, _)| *kept != slot);
-        self.served_before.remove(&slot);
         if self.joined.extract_if(.., |(of, _), _| *of == slot).count() > 0 {
             let results = self.slots.iter_mut().filter(|(kept, ..)| *kept == slot);
             results.for_each(|(_, held, _)| *held = Held::new(Arc::default(), Standing::Missed));

@@ -64,7 +64,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     tokio::spawn(carry_on(node.clone(), carried));
     let confirmed = votes.iter().filter(|vote| !vote.is_refused());
     let (voters, has_served) = (confirmed.flat_map(voters).collect(), !served.is_empty());
-    node.0.weighing.unverified.lock().extend(slots.iter().chain(&served).map(|(slot, _)| *slot));
+    node.0.weighing.checked_under.lock().extend(slots.iter().chain(&served).map(|(slot, _)| (*slot, None)));
     {
         let mut history = node.0.history.lock();
         (history.taken_before, history.served_before) = (voters, served.into_iter().collect());

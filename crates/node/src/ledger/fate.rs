@@ -52,6 +52,8 @@ pub(crate) enum Fate {
     /// No peer showed it, in a slot in which those that hold it may have been out of reach.
     #[strum(serialize = "not_witnessed")]
     OutOfReach,
+    #[strum(serialize = "not_witnessed")]
+    OfAnotherFork,
     CutAcross,
     NotMerged,
     Unconfirmed,
@@ -92,6 +94,8 @@ impl Fate {
             }
             (Stage::Refused(why), _) => Self::ClientsRefused(*why),
             (_, None) => Self::Running,
+            (Stage::OfAnotherFork, _) if vote.handed_over == Some(true) => Self::OfAnotherFork,
+            (Stage::OfAnotherFork, _) => Self::NotHandedOver,
             (Stage::Counted, Some(end)) if !end.expects_receipts => Self::NobodyToConfirm,
             (_, Some(end)) if !end.is_whole => Self::JustStarted,
             (Stage::Due, Some(end)) if !end.had_head => Self::NoHead,
@@ -144,7 +148,7 @@ impl Fate {
             Self::ClientsRefused(_) => Outcome::Refused,
             Self::SignerLate | Self::NoHead | Self::NoCommittees | Self::NotSigned(_) => Outcome::NotSigned,
             Self::NoVote | Self::NoVoteUnjustified | Self::OnlyRefused(_) => Outcome::Missed,
-            Self::MayVoteApart => Outcome::Unknown,
+            Self::MayVoteApart | Self::OfAnotherFork => Outcome::Unknown,
             Self::NotSeen => Outcome::NotSeen,
             Self::NoDuty => Outcome::NoDuty,
             Self::CutAcross | Self::JustStarted | Self::NotWitnessed | Self::NotKept => Outcome::Unknown,
@@ -254,6 +258,10 @@ impl fmt::Display for Fate {
             Self::OutOfReach => {
                 "no peer confirmed the vote, and this node could not see all of the network in that slot; ask another \
                  node, and run `sealcast doctor`"
+            }
+            Self::OfAnotherFork => {
+                "the vote was signed and a beacon node took it, but no peer got it, since the schedule of forks changed \
+                 after the slot was prepared; check that all beacon nodes are upgraded"
             }
             Self::CutAcross => {
                 "a peer acknowledged the vote, but another of its batch also came by another way, so no sum could \

@@ -85,9 +85,16 @@ impl Ledger {
 
     /// The embedded signer has these duties.
     pub(crate) fn due(&self, slot: Slot, duties: &[signer::Duty]) {
-        let voter =
-            |it: &signer::Duty| (it.validator, Place { committee: it.committee, position: it.position });
-        self.update(slot, duties.iter().map(voter), |vote| vote.is_signers = true);
+        self.update(slot, duties.iter().map(Place::of_duty), |vote| vote.is_signers = true);
+    }
+
+    /// It has signed for these, but not under the fork that the slot is [run under](crate::slot_forks).
+    pub(crate) fn signed_under_another_fork<'a>(
+        &self,
+        slot: Slot,
+        duties: impl Iterator<Item = &'a signer::Duty>,
+    ) {
+        self.update(slot, duties.map(Place::of_duty), |vote| vote.reach(Stage::OfAnotherFork, true));
     }
 
     /// Enters the duties of its last known validators, since a signer that is stuck tells of none.

@@ -22,6 +22,10 @@ impl From<Assignment> for Place {
 }
 
 impl Place {
+    pub(super) fn of_duty(duty: &signer::Duty) -> (ValidatorIndex, Self) {
+        (duty.validator, Self { committee: duty.committee, position: duty.position })
+    }
+
     pub(crate) fn of_seat(
         index: CommitteeIndex,
         committee: &Committee,
@@ -74,6 +78,8 @@ pub(crate) enum Stage {
     #[default]
     Due,
     NotSigned(Arc<signer::Refusal>),
+    /// It was signed after the schedule of forks had turned, and so is only for the beacon nodes.
+    OfAnotherFork,
     Refused(Refusal),
     Counted,
 }

@@ -241,6 +241,7 @@ impl Host for NodeHost {
         self.drop_spoilt(&spec, data, &mut ballots);
         self.hand_over(data, &ballots);
         if self.node.beacon_chain().is_some_and(|chain| !chain.forks.agrees_with(&spec, data.slot)) {
+            self.node.0.ledger.signed_under_another_fork(data.slot, ballots.iter().flat_map(Ballot::voters));
             return;
         }
         let Some(view) = self.node.view(data.slot) else { return };

@@ -1,13 +1,13 @@
 //! What all readers of quorums and certificates share, so that many cost little more than one.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use certificate::ValidatorSet;
 use protocol::CommitteeIndex;
 use tokio::runtime;
 use tokio::sync::{Mutex, broadcast};
-use types::Slot;
+use types::{ForkVersion, Slot};
 
 use super::tally::Tally;
 use crate::recent::KeptQuorum;
@@ -19,8 +19,8 @@ pub(crate) struct Weighing {
     pub(super) found: parking_lot::Mutex<Found>,
     /// Until which slot it looks for quorums with no reader, if it does.
     pub(super) follows_until: parking_lot::Mutex<Option<Slot>>,
-    /// The slots whose stored aggregates have yet to be verified, and the turn to do so.
-    pub(crate) unverified: parking_lot::Mutex<BTreeSet<Slot>>,
+    /// The slots with stored aggregates, each with the fork under which those were last checked, and the turn to do so.
+    pub(crate) checked_under: parking_lot::Mutex<BTreeMap<Slot, Option<ForkVersion>>>,
     pub(super) verifying: Mutex<()>,
     /// The last that was asked for.
     pub(super) validator_set: parking_lot::Mutex<Arc<ValidatorSet>>,
@@ -47,8 +47,8 @@ pub(super) struct Found {
 impl Weighing {
     pub(crate) fn new() -> Self {
         let runtime = runtime::Handle::try_current().ok();
-        let (tallies, found, follows_until, unverified, verifying, validator_set) = Default::default();
-        Self { runtime, tallies, found, follows_until, unverified, verifying, validator_set }
+        let (tallies, found, follows_until, checked_under, verifying, validator_set) = Default::default();
+        Self { runtime, tallies, found, follows_until, checked_under, verifying, validator_set }
     }
 
     /// The disk hangs, and must not keep new quorums from readers.

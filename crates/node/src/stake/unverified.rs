@@ -2,25 +2,32 @@
 //!
 //! Stored aggregates have only a checksum. Verifying all at a start would take seconds of CPU from the votes, so a slot's
 //! are verified when it is first read. That takes its committees, and one whose epoch the chain has not given stays as it is.
+//! Their fork is not stored, so a verdict holds only until the schedule [turns](crate::slot_forks).
 
 use bls::{KeySum, Message, Signature, Statement, Verdict, check_jointly};
 use chain::EpochInfo;
 use rustc_hash::FxHashMap;
 use tracing::warn;
-use types::Slot;
+use types::{Slot, Spec};
 
 use super::source::committees_of;
 use crate::best::Best;
 use crate::handle::{Busy, Handle};
 use crate::recent::Counted;
+use crate::slot_forks::frozen;
 
 impl Handle {
-    /// Forgets what earlier lives had of a slot, if any of it is false.
+    /// Withholds what earlier lives had of a slot, for as long as any of it is false under the slot's fork.
     pub(crate) async fn verify_earlier(&self, slot: Slot) -> Result<(), Busy> {
-        let is_due = move |node: &Handle| node.0.weighing.unverified.lock().contains(&slot);
+        let fork_in = move |spec: &Spec| Some(spec.version_at(spec.epoch_of(slot)));
+        let is_due = move |node: &Handle| {
+            let checked = node.0.weighing.checked_under.lock().get(&slot).copied();
+            checked.is_some_and(|fork| fork != fork_in(&node.spec_in(slot)))
+        };
         let Some(info) = is_due(self).then(|| self.epoch_of(slot)).flatten() else { return Ok(()) };
         let verify = move |node: &Handle| {
-            let earlier = node.0.history.lock().earlier(slot);
+            let spec = frozen(&node.spec_in(slot));
+            let earlier = node.0.history.lock().stored(slot);
             // Those of other committees are not served, unless a reorg brings those back.
             let Some(earlier) = earlier.filter(|it| {
                 node.beacon_chain().is_none_or(|chain| {
@@ -29,11 +36,13 @@ impl Handle {
             }) else {
                 return;
             };
-            if node.valid(slot, &info, earlier.aggregates.to_vec()).len() < earlier.aggregates.len() {
-                warn!(%slot, "a stored aggregate is false, so its slot is dropped; check who can write to data_dir");
-                node.0.history.lock().forget_earlier(slot);
+            if node.valid(&spec, slot, &info, earlier.aggregates.to_vec()).len() < earlier.aggregates.len() {
+                warn!(%slot, "a stored aggregate does not verify, so its slot is withheld; unless the beacon nodes differ on a fork, check who can write to data_dir");
+                node.0.history.lock().withhold_earlier(slot);
+            } else {
+                node.0.history.lock().release_earlier(slot);
             }
-            node.0.weighing.unverified.lock().remove(&slot);
+            node.0.weighing.checked_under.lock().insert(slot, fork_in(&spec));
         };
         self.in_task(async move |node| {
             let _turn = node.0.weighing.verifying.lock().await;
@@ -64,7 +73,8 @@ impl Handle {
                 continue;
             }
             let add = move |node: &Handle| {
-                let (valid, digest) = (node.valid(slot, &info, pieces), node.digest_of(slot));
+                let (valid, digest) =
+                    (node.valid(node.chain().spec(), slot, &info, pieces), node.digest_of(slot));
                 node.0.history.lock().join(slot, digest, || valid.into());
                 node.tell_of_earlier(slot);
             };
@@ -76,7 +86,9 @@ impl Handle {
     /// Those of a slot's pieces that verify by the chain's committees.
     pub(crate) async fn verified(&self, slot: Slot, pieces: Vec<Best>) -> Vec<Best> {
         let Some(info) = self.epoch_of(slot).filter(|_| !pieces.is_empty()) else { return Vec::new() };
-        self.on_thread(move |node| node.valid(slot, &info, pieces)).await.unwrap_or_default()
+        self.on_thread(move |node| node.valid(node.chain().spec(), slot, &info, pieces))
+            .await
+            .unwrap_or_default()
     }
 
     fn epoch_of(&self, slot: Slot) -> Option<EpochInfo> {
@@ -84,12 +96,10 @@ impl Handle {
     }
 
     /// Those that are signed by exactly the members that they name, and for this slot.
-    fn valid(&self, slot: Slot, info: &EpochInfo, aggregates: Vec<Best>) -> Vec<Best> {
+    fn valid(&self, spec: &Spec, slot: Slot, info: &EpochInfo, aggregates: Vec<Best>) -> Vec<Best> {
         let (committees, mut messages) = (committees_of(self, slot, info), FxHashMap::default());
         for Best { value, .. } in &aggregates {
-            messages
-                .entry(value.root)
-                .or_insert_with(|| Message::hash(self.chain().spec().vote_root(&value.data)));
+            messages.entry(value.root).or_insert_with(|| Message::hash(spec.vote_root(&value.data)));
         }
         let statement = |(best, sender): (Best, u64)| {
             let members = committees.of_slot(slot).nth(best.committee.into());
