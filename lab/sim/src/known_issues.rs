@@ -204,6 +204,16 @@ fn late_votes_that_only_followers_were_sent_spread_beyond_a_one_way_cut() {
     assert_keeps(LateDelivered, [case!("55-one-way")]);
 }
 
+/// Bug 49 leaves about a hundred misses here. Detours through builders once added thousands.
+#[test]
+#[ignore = "long"]
+fn builders_do_not_hold_up_the_go_betweens_of_a_large_roster() {
+    let case = Scenario { seed: 81270102, ..case!("../../scorecard/cases/bridges") };
+    let report = Trial::run(case, &Options::default()).result.unwrap();
+    let misses = &report.to_json()["by_slot"][1]["misses"];
+    assert!(misses["total"].as_u64().unwrap() < 1000, "{report}");
+}
+
 /// The roster's go-betweens would do.
 #[test]
 #[ignore = "long"]

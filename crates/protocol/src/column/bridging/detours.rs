@@ -23,6 +23,8 @@ const ASKED_AT_ONCE: usize = 4;
 const NAMED: usize = 8;
 /// A guest serves as many roster nodes as have so many peers between them, but no fewer than two.
 const PAIRS: usize = 256;
+/// With more nodes, a go-between behind a guest is so slow that it holds up those that need no guest.
+const LARGE_ROSTER: usize = 2 * PAIRS;
 /// As many other guests as the transport introduces.
 const GUEST_CLIENTS: usize = 16;
 /// The requests that a guest tests in one slot, beyond each peer's first while it has tested fewer peers than this.
@@ -68,6 +70,7 @@ impl Detours {
     pub(crate) fn tend<P: Point>(
         &mut self,
         peers_changed: bool,
+        knows_go_between: bool,
         duties: &[Duty<P>],
         scene: &Scene,
         io: &mut Io<P>,
@@ -91,7 +94,9 @@ impl Detours {
             return NEVER;
         }
         if self.ask_at <= io.now {
-            let has_asked = self.ask(scene, io);
+            // On a large roster it is the last resort, and serves a split from its second slot on.
+            let is_last_resort = !knows_go_between && io.now >= scene.times.deadline;
+            let has_asked = self.ask(scene.place.roster.len() <= LARGE_ROSTER || is_last_resort, scene, io);
             self.ask_at =
                 io.now + if has_asked { scene.view.length / ASKS_PER_SLOT } else { scene.times.round() };
         }
@@ -113,12 +118,12 @@ impl Detours {
         }
     }
 
-    /// Asks the next guests if a side is lost, and else those that we still need for their offers again.
-    fn ask<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> bool {
+    /// Asks the next guests if a side is lost and we `may_seek` a way, and else those that we still need for their offers again.
+    fn ask<P>(&mut self, may_seek: bool, scene: &Scene, io: &mut Io<P>) -> bool {
         let (peers, lost) = (&io.peers, lost(io));
         let has_lost_a_side =
             peers.is_troubled() && !peers.are_busy() && 4 * lost.len() >= peers.tried().count();
-        let lost = if has_lost_a_side { lost } else { Vec::new() };
+        let lost = if has_lost_a_side && may_seek { lost } else { Vec::new() };
         let mut guests = match scene.place.me {
             Some(_) => io.memory.guests().to_vec(),
             None => Vec::from_iter(io.linked_guests.iter().copied().take(GUEST_CLIENTS)),
