@@ -698,9 +698,36 @@ The devnet's client still reads the 503 as no votes.
 - `the_duties_that_a_signer_apart_skips_...` reads the slot and the counter one after the other, and its bound has no slack.
 - `a_reader_is_answered_while_another_pays_...` bounds a count that grows with the processor's speed, and with any stall of the test.
 
-Changed after that reading, and not yet read by another:
+Four tests changed after that reading. Another model read those, and ran none:
 
-- `steady_nodes_tell_outcomes` again demands `unknown` of a cast vote whose operator is steady. The audit was not run on that.
-- Two assertions of `a_confirmed_peer_breaks_a_tie_...` now demand that the time is not confirmed, since a peer that disagrees no longer counts.
-- The made-up beacon node of `beacon_lives` takes posted votes, where it gave a 400. A stop waits for refused votes, so the restart had left its slot, and the planted `slow-clock-beats-the-beacon-nodes` went uncaught.
-- `a_reader_is_answered_while_...` waits for ten cheap answers with no dear one between, where it bounded a count that depends on the machine's speed. It still fails on the old binary.
+| change | verdict |
+| --- | --- |
+| `steady_nodes_tell_outcomes` | Stricter: it only narrows the allowed set to `unknown`. It has still not been played. It calls an operator steady that ran from the slot's start, where `whole` needs 500 ms more; that demands `unknown`, the safe answer. |
+| `a_confirmed_peer_breaks_a_tie_...` | As strict: exact equalities on the same inputs, now for the safer verdict. A new test demands `Firm` at exactly half, so always answering `Few` fails. |
+| The made-up beacon node takes votes | No assertion changed, and the restart is back within its slot, so stricter in effect. It takes any body, and those stories no longer pass through a refusal, which none of them asserted. |
+| `a_reader_is_answered_while_...` | **Looser, with cause.** The old bound was on one run of 100 questions. Now one good run of ten is enough, and it tries until it gets one, so a node that usually made the cheap reader wait would pass. One that always does, as the bug did, still fails. It also fails for good if all 300 dear answers come first. |
+
+## A second reading of `ecca2f46` to `6eda209e`
+
+By a model that wrote none of these changes, and ran none.
+
+| test | verdict | why |
+| --- | --- | --- |
+| vouches.rs `a_key_that_may_have_aggregated_`, `a_block_since_the_start_` (replaced) | as strict | Exact lists for three signs and two lives. The first demanded bug 730. |
+| `each_type_that_gloas_adds_`, fuzz `signing_request` | as strict | Still equalities. |
+| returns.rs `a_service_with_read_only_keystores_needs_` | looser with cause | Gives up "needs no operator" for 732. Stricter on safety. |
+| keys/model.rs | looser with cause | 732. Same draws. Wider than needed: it excuses a moved read-only site even if an import has taught the path, and mends by `keys import`, not the guide's `import-history`. returns.rs covers both. |
+| own_votes.rs `the_duties_that_a_signer_apart_skips_` | as strict | Same bound; baseline and first slot now match. |
+| forks `a_first_node_that_is_far_behind_` | as strict | An equality for a changed rule (676). Nothing now demands that a fork once had is kept. The other fork tests are only moved. |
+| signer tests/blocks.rs, proofs.rs, closing/tests.rs, share.rs, splits.rs, `assert_valid_votes`, fuzz `inquiry` | as strict | New signatures or helpers. |
+| Expected failures made plain: 530, 562, 676, 641 (idle), 348, 54 (two), 55 (one-way), 627 | as strict (stricter) | Same bodies; 627 gains a time. |
+| `a_merge_crosses_a_builder` | as strict (stricter) | No miss at all, where the old one forbade only a subset. Its helper tolerates `LateSpread`, but the case has no late vote. |
+| `known_issue_240_` made plain | looser with cause | Same bounds, but the test's own model now grants the earnings, so it does not show the fix. Only strangers_votes.rs can. 240 stays a known issue, and this was its expected failure. |
+| `known_issue_640_` | as strict | Same bound, for the narrower issue. |
+| Failover stories back on disk | as strict (stricter) | |
+| real_restarts.py | looser with cause | Lighter for the harness (six clients, 150 s), by the clients' logs. Sealcast's assertions are unchanged, and one is added. It has passed only with slots of 8 s. |
+| restarts.rs, two with `wait_until_served` | looser with cause | Limit 8. Wider than needed: the 100 ms times the whole polling loop, not one reading, so a vote that merely arrives slowly also skips "saved before served". Time only the last reading. |
+| `a_silent_roster_is_asked_`, `a_sum_that_is_listed_apart_`, `each_kind_has_its_lengths`, wire.rs, members.rs, test_openapi.py, lab/check `judge_readings` | as strict (stricter) | Old demands kept, more added. |
+| safety/world.rs, scripted.rs, net's test network | as strict | They model the new detours, or add options that are off by default. I did not audit the simulator's model of detours. |
+
+Changed after that reading: the new test of a container's empty disk became the expected failure of [bug 732](bugs/732-read-only-keystores-failed-open.md), since its fix was undone.

@@ -1,23 +1,23 @@
 # What the fixes since `a812170d` cost
 
-**They cost about a sixth more CPU and frames, and a crowded machine has less time to spare.**
+**They cost a sixth to a quarter more CPU, and a sixth to a third more frames.**
 
-Measured with real processes on an idle virtual machine of 32 AMD EPYC cores. `a812170d` and `34f15ee4` ran in turn, on seeds 5310901 to 5310903. Later fixes add 15 bytes to a frame under an external feed, and up to 128 unsynced writes a slot, which these runs lack.
+Measured with real processes on an idle virtual machine of 32 AMD EPYC cores. `a812170d` and `c27ed750` ran in turn, on seeds 81270201 to 81270203.
 
 ```bash
-sealcast devnet scenarios/box-128.toml --slots 6 --seed 5310901
-sealcast devnet scenarios/box-160-day.toml --seed 5310901
+sealcast devnet scenarios/box-128.toml --slots 6 --seed 81270201
+sealcast devnet scenarios/box-160-day.toml --seed 81270201
 ```
 
 | scenario | version | misses | settle p99, ms | frames | kB | CPU, ms |
 | --- | --- | --- | --- | --- | --- | --- |
-| `box-128` | before | 0, 0, 0 | 400, 394, 379 | 322, 337, 347 | 62, 64, 64 | 221, 209, 224 |
-| | after | 0, 0, 0 | 397, 414, 392 | 376, 387, 391 | 73, 75, 74 | 261, 265, 255 |
-| `box-160-day` | before | 1, 0, 0 | 885, 874, 917 | 408, 421, 428 | 115, 117, 121 | 397, 383, 385 |
-| | after | 0, 2, 0 | 1,070, 1,286, 1,216 | 476, 509, 510 | 130, 138, 141 | 422, 477, 451 |
+| `box-128` | before | 0, 0, 0 | 398, 396, 392 | 340, 331, 336 | 66, 62, 65 | 231, 219, 218 |
+| | after | 0, 0, 0 | 402, 400, 391 | 451, 439, 439 | 81, 75, 78 | 278, 270, 281 |
+| `box-160-day` | before | 0, 0, 1 | 879, 921, 908 | 427, 436, 431 | 121, 126, 120 | 395, 408, 395 |
+| | after | 1, 1, 0 | 976, 993, 963 | 500, 511, 507 | 132, 137, 131 | 467, 473, 456 |
 
-No run lost a late vote. The fixes were not timed one by one. We infer that the frames are the comparison at each slot's end, and most of the CPU the check of a node's own seals, which takes two pairings for each batch.
-On the day, the p99 is now within 50 to 260 ms of the 1,333 that the promise allows. That is the first thing to win back.
+No run lost a late vote. The three misses are not traced. The fixes were not timed one by one. We infer that the frames are the comparison at each slot's end and the [late pulses](bugs/722-no-watch-after-the-deadline.md), and most of the CPU the check of a node's own seals, which takes two pairings for each batch.
+At `34f15ee4`, on seeds 5310901 to 5310903, the day's p99 was 1,070 to 1,286 ms, against 874 to 917. We infer that [bug 734](bugs/734-large-batches-were-verified-late.md) caused most of that.
 
 ## The scorecard
 
@@ -34,3 +34,49 @@ Simulated on the fresh seed 366845249, before and after bugs [510](bugs/510-batc
 | `bridges/ample` | 163 → 126 |
 
 On three other seeds the old core has 577 to 4,468 misses in `half-split/short`, and 181 to 374 in `heal/short`, so those two are within what seeds differ by. So is `day-2s/stalled`: on seeds 21 to 23, `a812170d` has 681, 640 and 782 misses, and `3ebc91fe` has 1,437, 302 and 339.
+
+### After bugs 721 to 813
+
+`ecca2f46` → `63bea825`, simulated once on each of the fresh seeds 81270101 to 81270103. The three runs of `random` share nearly all their networks, and count as one.
+
+A healthy slot takes about a fifth more frames, or a tenth if CPU is short. The random networks and `heal/short` gain. **`bridges/ample`, `half-split/short` and the day in 2 s slots have more misses, and so has `half-split/stalled` on one seed.**
+@@TRACE
+
+| row | misses | late | frames | also broken |
+| --- | --- | --- | --- | --- |
+| `tidy/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 477, 430, 419 → 581, 515, 496 | |
+| `day/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 554, 579, 526 → 645, 671, 622 | |
+| `late-block/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 688, 658, 623 → 793, 760, 717 | |
+| `column-crash/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 856, 856, 823 → 953, 926, 900 | |
+| `column-withhold/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 562, 533, 529 → 687, 651, 643 | |
+| `day-2s/ample` | 0, 0, 2 → 27, 4, 3 | 2, 1, 6 → 0, 0, 0 | 565, 609, 574 → 656, 704, 671 | |
+| `small-side/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 1112, 1189, 1149 → 1138, 1253, 1229 | |
+| `fifth-crash/ample` | 20, 1, 0 → 35, 1, 0 | 0, 0, 0 → 0, 0, 0 | 1171, 1208, 1166 → 1222, 1253, 1223 | |
+| `half-split/ample` | 53, 0, 0 → 41, 0, 0 | 0, 0, 0 → 0, 0, 0 | 1412, 1390, 1400 → 1505, 1494, 1488 | |
+| `bridges/ample` | 6018, 63, 16 → 4535, 3660, 1816 | 50910, 31647, 38870 → 35660, 19088, 13404 | 2529, 2653, 2487 → 3180, 3168, 3146 | |
+| `heal/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 1440, 1512, 1399 → 1579, 1685, 1532 | |
+| `overlap/ample` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 3786, 3845, 3766 → 3974, 4020, 3905 | A 41472 in all six |
+| `censor/ample` | 123, 9, 110 → 127, 18, 92 | 0, 421, 0 → 0, 415, 0 | 2270, 2305, 2318 → 2497, 2534, 2482 | A 76, 987, 3 → 43, 1101, 0 |
+| `day-attacks/ample` | 331, 529, 243 → 222, 600, 313 | 1276, 1035, 1647 → 1037, 1582, 2690 | 1356, 1281, 1376 → 1544, 1380, 1525 | A 8457, 11177, 11411 → 8141, 10375, 11975 |
+| `tidy/short` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 416, 396, 384 → 453, 444, 416 | |
+| `day/short` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 438, 441, 430 → 462, 465, 457 | |
+| `late-block/short` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 506, 502, 478 → 526, 520, 505 | |
+| `column-crash/short` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 506, 478, 493 → 543, 553, 545 | |
+| `column-withhold/short` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 485, 465, 459 → 547, 535, 523 | |
+| `day-2s/short` | 98232, 98515, 98701 → 97740, 97609, 97731 | 102400, 102400, 102400 → 102400, 102400, 102400 | 843, 839, 835 → 854, 852, 844 | B 100, 90, 89 → 107, 96, 95; C 2043, 2599, 1209 → 1697, 2870, 1304; D 3710, 2224, 3124 → 4113, 2979, 3480; E 1, 0, 2 → 2, 0, 1 |
+| `small-side/short` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 959, 1038, 1013 → 1001, 1133, 1061 | |
+| `fifth-crash/short` | 1, 2, 0 → 0, 2, 1 | 0, 0, 1 → 0, 0, 0 | 918, 923, 888 → 966, 957, 942 | |
+| `half-split/short` | 1543, 383, 1047 → 2478, 469, 2502 | 25, 13, 10 → 52, 34, 75 | 1168, 1137, 1151 → 1208, 1176, 1203 | |
+| `bridges/short` | 50929, 49125, 49597 → 51066, 50299, 51051 | 51188, 51156, 51070 → 51200, 51179, 51111 | 1316, 1339, 1310 → 1410, 1412, 1417 | D 0, 3, 0 → 11, 2, 1 |
+| `heal/short` | 102, 378, 116 → 21, 26, 28 | 0, 0, 0 → 0, 0, 0 | 1245, 1289, 1213 → 1304, 1367, 1293 | C 40, 0, 0 → 26, 0, 0 |
+| `overlap/short` | 0, 0, 0 → 0, 0, 0 | 151, 159, 109 → 141, 72, 114 | 1173, 1171, 1160 → 1197, 1212, 1190 | A 41472 in all six |
+| `censor/short` | 30589, 10666, 22354 → 30599, 11887, 25015 | 81191, 80723, 80933 → 81060, 80160, 80490 | 1157, 1195, 1183 → 1155, 1193, 1191 | A 9870, 19681, 99 → 8945, 20086, 69 |
+| `day-attacks/short` | 13726, 6146, 10611 → 10757, 6970, 6093 | 21235, 8951, 25874 → 18753, 13473, 19874 | 1372, 1059, 1228 → 1335, 1126, 1156 | A 9868, 11704, 14427 → 9739, 12685, 13122; C 357, 129, 0 → 381, 21, 0; D 5, 0, 2 → 9, 2, 0 |
+| `day/stalled` | 0, 0, 0 → 0, 0, 0 | 0, 0, 0 → 0, 0, 0 | 586, 710, 466 → 848, 769, 498 | |
+| `day-2s/stalled` | 157, 227, 251 → 467, 262, 469 | 686, 113, 289 → 595, 174, 163 | 682, 593, 557 → 725, 704, 661 | |
+| `small-side/stalled` | 0, 1, 0 → 4, 2, 0 | 0, 0, 0 → 0, 0, 0 | 1169, 1208, 1199 → 1363, 1255, 1239 | |
+| `fifth-crash/stalled` | 46, 2, 0 → 0, 2, 0 | 0, 0, 0 → 0, 0, 0 | 1181, 1285, 1102 → 1235, 1321, 1118 | |
+| `half-split/stalled` | 64, 3, 1 → 837, 2, 6 | 3, 0, 0 → 0, 0, 0 | 1483, 1500, 1346 → 1632, 1573, 1419 | |
+| `random` | 1, 1, 1 → 0, 0, 0 | 224, 224, 224 → 143, 143, 143 | 242, 242, 242 → 320, 320, 320 | A 757, 757, 757 → 414, 414, 414 |
+
+A is `delivered_from_attackers`, B `complete`, C `late_accepted`, D `late_spread`, E `votes_when_asked`.

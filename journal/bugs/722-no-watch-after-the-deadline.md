@@ -19,7 +19,7 @@ On 300 fresh ones, with 723 to 725 too, 3 did.
 
 **Test.** `late_votes_outlive_a_split_that_begins_with_their_wave`, which fails on all four seeds without the rule.
 
-**Cost.** See [the scorecard](../cost-of-the-fixes.md#the-scorecard).
+**Cost.** See [the scorecard](../cost-of-the-fixes.md#after-bugs-721-to-813).
 
 **What failed.** Over a large network's bridges, nine nodes in ten lose late votes, since a troubled source keeps those until the deadline. On one seed of the scorecard's `bridges`:
 
