@@ -40,7 +40,7 @@ On three other seeds the old core has 577 to 4,468 misses in `half-split/short`,
 `ecca2f46` → `63bea825`, simulated once on each of the fresh seeds 81270101 to 81270103. The three runs of `random` share nearly all their networks, and count as one.
 
 A healthy slot takes about a fifth more frames, or a tenth if CPU is short. The random networks and `heal/short` gain. **`bridges/ample`, `half-split/short` and the day in 2 s slots have more misses, and so has `half-split/stalled` on one seed.**
-@@TRACE
+All but the 2 s slots were [bug 802](bugs/802-detours-held-up-large-splits.md), which is mended. In `day-2s/ample`, the first seed's 27 misses go if a follower does not probe its supplier ([bug 723](bugs/723-a-sum-that-one-follower-had.md)). That is one run, and was not traced. Left to try: probe only after the deadline.
 
 | row | misses | late | frames | also broken |
 | --- | --- | --- | --- | --- |
