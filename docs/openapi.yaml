@@ -598,8 +598,8 @@ paths:
 
         Before any `false` it asks the roster whose votes entered there in the epoch's ended slots, which can take two seconds. It is
         503 for a validator that a node names. Once the slot of the validator's duty has ended, it is 503 too until
-        its present and former operators and over two thirds of the roster have answered. Of an ended epoch, unless votes are handed over
-        to a beacon chain, they must also have run since it began.
+        its present and former operators and over two thirds of the roster have answered. Unless votes are handed over
+        to a beacon chain, they must also have run since that slot began, or if the epoch has ended, since that began.
 
         If any of the validators is live, the answer is 200 all the same, and leaves out those of whom the node cannot tell.
       parameters: [*epoch]

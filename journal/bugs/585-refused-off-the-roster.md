@@ -14,5 +14,9 @@
 
 **Later votes.** At first a vote that came over a slot late was not proved, since anyone can repeat an old one. But a repeat does no harm if it raises only the doubt that it would have raised in time.
 So a node now takes proofs for all the epochs that it keeps, leaves out the votes that were counted, and dates the doubt from the vote's slot (`a_vote_that_comes_to_a_node_off_the_roster_several_slots_late_is_not_denied`).
-Our first form let any stranger raise that doubt, which `a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch` forbids. A stranger's late proof looks just like such a repeat, so it counts only for its own epoch.
+For a while a stranger's late proof counted only for its own epoch, since it looks just like a repeat. A watch that had judged that epoch then passed a key that was running.
+No rule can tell the two apart, and a refusal goes before a risk of slashing, so now a stranger's counts like a member's. It gains nothing by that: it could have sent the same proof in time.
+`a_stranger_that_proves_counted_votes_or_false_ones_holds_up_no_watch` used to repeat a valid vote that nobody had counted, and now repeats a counted one.
 All this can cost a shuffle of an old epoch, within the proofs' 2% of a core. A key that has stopped after a later, counted vote can be put back in doubt until that time has run out.
+
+**No fix** for a vote that is older than the slots which a node has run and keeps. Nothing says if it was counted, so anyone could hold up every watch for ever with votes from old blocks.

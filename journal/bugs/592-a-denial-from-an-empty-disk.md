@@ -6,20 +6,20 @@
 
 **Cause.** In a running epoch any answer counted, since a restarted node names what it wrote down.
 
-**Fix.** An answer says if its sender began within the epoch and found no slot of that or the last on its disk. It then counts only where a beacon chain bears it out.
-Demanding a whole run of the operator would make each healthy restart refuse stock clients for the rest of the epoch.
+**Fix.** A node speaks only for the slots that its process has run. Its answer says how many those are, and counts for a key only if they include the key's duty. The names on its disk still raise doubts, but their absence shows nothing.
 
-**Test.** `an_operator_that_is_back_on_an_empty_or_old_disk_bears_out_no_denial`.
+**Tests.** `an_operator_that_has_restarted_bears_out_a_denial_only_for_the_duties_since`, on real processes, and `a_node_that_has_restarted_speaks_only_for_the_slots_that_it_has_run_since`.
 
-**Cost.** A new node's idle keys get a 503 until its first epoch ends. Under the last release any disk passes for current.
+**Cost.** After any restart of its operator, or of a third of the roster, an idle key whose duty came before that gets a 503 for the running epoch. It got one anyway from the restarted node, and from all once the epoch had ended.
+A restarted node of the last release counts for no duty of that epoch. Nothing changes where votes are handed over to a beacon chain.
 
-**A hole in the fix.** A later tester restarted the node once more in that epoch, and what it had written since passed for a current disk. Now the disk needs a slot of the epoch before, or slot 0 in epoch 0
-(`a_second_restart_does_not_make_an_empty_or_old_disk_pass_for_current`). A disk that is lost and replaced within slot 0 still passes after a second restart.
+**What failed.** We first tried to tell a current disk from an old one, to spare a healthy restart those 503s. Testers or readers beat each form:
 
-**A fresh backup passed too,** if it was of this epoch or the last. Its content is what a crash would have left, but no copy can keep a file's time of last change (`ctime`).
-So records count as a copy if the oldest slot's file was put there over 5 s after that slot (`files_that_were_put_here_long_after_their_slots_are_a_copy_though_they_kept_their_dates`). They are still read whole.
-A folder that was moved to another disk, or given another owner, costs the same 503s until the epoch ends.
+| the disk counted as current if | it was beaten by |
+| --- | --- |
+| it had a slot of this epoch or the last | a second restart |
+| it had a slot of the last epoch | a fresh backup |
+| its oldest file had not been put there later, by `ctime` | [a restore in place](775-a-restore-in-place.md) |
+| nothing in the folder had changed after the last write | a restore with new dates, a second restart, and a snapshot of the file system |
 
-**No fix: a file system that is rolled back to a snapshot.** Take a node that crashed at that moment and stayed down, and one that ran on cut off, took a vote, and was rolled back. Disk and peers are the same in both.
-To refuse in the second is to refuse stock clients after every restart. The answer is only "not so far": once the epoch has ended, no restarted operator bears it out.
-`known_issue_592_an_operator_whose_disk_is_rolled_back_to_a_fresh_snapshot_bears_out_no_denial` shows it.
+A rolled-back snapshot is just what a crash leaves, so no such rule can be right. All of them are deleted.

@@ -13,6 +13,7 @@
 **Cost.** A node all of whose peers stall for that long says `false` until it hears one.
 
 **What has no fix.** Until a reply is overdue, a node that is cut off has received just what a steady one has, and a steady one must say `true`. So the mark of a running slot means "so far". That of an ended slot rests on answers.
+`known_issue_771_a_running_slot_is_not_witnessed_just_after_a_cut` shows it.
 
 **Not a bug.** The same check saw a node that was paused again and again serve a slot without some votes, marked as unwitnessed, and expected a 503. A node that is paused is owed nothing, but still owes its readers the votes that it holds,
 as one that is cut off does. The mark says that there may be more (`short_stalls_add_up_in_a_running_slot`). A 503 would keep all 64 committees from a builder whose machine stalls, though it lacks a vote of one or none.

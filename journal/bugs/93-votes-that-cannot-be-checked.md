@@ -58,7 +58,7 @@ That is read whatever its sender's file or committees are, which a new item in a
 A roster node that nobody answers sends proofs too, since the others' file may not have it. So does one that lacks a quorum ([bug 329](329-two-nodes-off-the-roster.md)). That mends a part of [bug 1](01-did-not-vote.md).
 
 The tests are `a_vote_on_a_fork_that_no_roster_peer_sends_is_not_denied` and `a_node_that_missed_the_file_which_added_another_does_not_deny_its_votes`, which were expected failures, `a_key_on_a_stranger_with_another_network_file_is_not_denied_nor_after_a_restart`,
-`a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch` and `every_node_is_told_in_the_same_slot_of_votes_of_which_one_node_has_proof`.
+`a_stranger_that_proves_counted_votes_or_false_ones_holds_up_no_watch` and `every_node_is_told_in_the_same_slot_of_votes_of_which_one_node_has_proof`.
 
 **What that costs.** A new kind of packet. Frames and their version are the same, and nothing is sent while votes are shown and over two thirds of the roster is in reach. Checks of proofs take up to 2% of a core, beside the strangers' 2%, and none of the checker's turns.
 A key whose last vote through a stranger was lost is watched for up to 10 epochs more, or 66 slots. Proven votes count as unchecked ones, so where they are over a third of a slot's, as when nobody else votes, all watches wait.

@@ -46,17 +46,12 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             }
         }
     };
-    let left = left.unwrap_or_default();
-    let is_current = !left.is_a_copy(node.chain().spec());
-    let Left { mut votes, slots, served, quorums, names, .. } = left;
+    let Left { mut votes, slots, served, quorums, names } = left.unwrap_or_default();
     if let Some(chain) = node.beacon_chain() {
         let of_served = served.iter().flat_map(|(_, ended)| ended.aggregates.iter().map(|it| &it.value.data));
         chain.feed.inherit(votes.iter().map(KeptVote::data).chain(of_served));
         _ = node.feed_changed();
     }
-    let written =
-        slots.iter().chain(&served).map(|(slot, _)| *slot).chain(votes.iter().map(|it| it.data().slot));
-    node.0.witness.lock().on_disk = written.filter(|_| is_current).collect();
     // Names are not synced, and these votes may be all that a power cut has left.
     node.0.witness.lock().restore(votes.iter().flat_map(voters));
     node.0.witness.lock().restore_names(names);

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use chain::{Committees, Registry};
+use chain::Registry;
 use tokio::time::timeout;
 use types::{Epoch, NodeId, Slot, ValidatorIndex};
 
@@ -76,18 +76,18 @@ impl Testimony {
         replies.have_no_sign_of(validator)?;
         let (chain, epoch) = (node.chain(), node.chain().spec().epoch_of(*slot));
         let has_ended = epoch < chain.spec().epoch_of(*slot + 1);
-        let has_had_no_duty =
-            |it: Arc<Committees>| it.assignment(validator).is_none_or(|duty| *slot < duty.slot);
-        if !has_ended && chain.committees(epoch).is_some_and(has_had_no_duty) {
-            return Ok(());
+        // A node that has restarted may be on an old disk, which it cannot tell from a current one. So it speaks only for the
+        // slots that it has run since, unless a beacon chain bears it out.
+        let mut demand = Demand::WholeEpoch;
+        if !has_ended && let Some(committees) = chain.committees(epoch) {
+            let Some(age) = committees.assignment(validator).and_then(|duty| slot.since(duty.slot)) else {
+                return Ok(());
+            };
+            demand = Demand::LastSlots(age + 1);
         }
-        // A node that has restarted names what it wrote down. That will do for a "no" that is only "not so far", or that a
-        // beacon chain bears out. Else each restart would keep stock clients from starting.
-        let demand = match node.beacon_chain() {
-            Some(chain) if chain.hands_over => Demand::AnyAnswer,
-            _ if has_ended => Demand::WholeEpoch,
-            _ => Demand::WithRecords,
-        };
+        if node.beacon_chain().is_some_and(|chain| chain.hands_over) {
+            demand = Demand::AnyAnswer;
+        }
         let operators = node.schedule().operators_of(validator, chain.feed().as_ref(), registry);
         let operator = node.schedule().operator_in(epoch, validator, registry);
         replies.suffice_for(validator, demand, operator, operators.into_iter().flatten())

@@ -57,14 +57,30 @@ impl Agreement {
     }
 }
 
-/// The frame with the extension, unless that would take another datagram.
-pub(super) fn extended<'a>(frame: &'a [u8], slots: &Slots) -> Cow<'a, [u8]> {
-    let Some((_, told, items)) = split(frame, slots).filter(|_| frame.len() + BYTES <= MAX_PAYLOAD) else {
+/// The frame with the extension, and then with the `other` that its slot calls for, as far as one datagram has room.
+pub(super) fn extended<'a>(
+    frame: &'a [u8],
+    slots: &Slots,
+    other: impl FnOnce(Slot) -> Option<Vec<u8>>,
+) -> Cow<'a, [u8]> {
+    let Ok((slot, items)) = decode::u64(frame) else { return frame.into() };
+    let told = slots.told_in(Slot(slot)).map(|it| [&HEAD[..], &it.keys, &it.stakes, &it.roster].concat());
+    let mut added = Vec::new();
+    for extension in told.into_iter().chain(other(Slot(slot))) {
+        if frame.len() + added.len() + extension.len() <= MAX_PAYLOAD {
+            added.extend(extension);
+        }
+    }
+    if added.is_empty() {
         return frame.into();
-    };
-    [&frame[..frame.len() - items.len()], &HEAD, &told.keys, &told.stakes, &told.roster, items]
-        .concat()
-        .into()
+    }
+    [&frame[..frame.len() - items.len()], &added, items].concat().into()
+}
+
+/// A frame's slot, and what follows the extension.
+pub(super) fn without_extension(frame: &[u8]) -> Option<(Slot, &[u8])> {
+    let (slot, items) = decode::u64(frame).ok()?;
+    Some((Slot(slot), if items.starts_with(&HEAD) { items.get(BYTES..)? } else { items }))
 }
 
 /// A frame's slot, what we were told for that, and its items.

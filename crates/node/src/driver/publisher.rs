@@ -34,7 +34,7 @@ const MOST_CARRIED: usize = 128;
 #[derive(Default)]
 struct Running {
     last_growth: Option<Time>,
-    /// When each value became known, unless it was as the slot was prepared.
+    /// When each value became known. That is 0 if it was as the slot was prepared.
     values: FxHashMap<Hash256, Time>,
     /// Promise 2 counts a message once, however often it is pushed. Colluders can give different seats one signature,
     /// and a batch has that of its merge.
@@ -186,9 +186,9 @@ impl Publisher {
         self.awaiting_verdict.insert(ticket, Submitted { message: message.clone(), by_signer, at, head_at });
     }
 
-    pub(super) fn learnt(&mut self, now: Time, value: &Value) {
-        if let Some(running) = self.running.get_mut(&value.data.slot) {
-            running.values.entry(value.root).or_insert(now);
+    pub(super) fn learnt(&mut self, now: Time, slot: Slot, root: Hash256) {
+        if let Some(running) = self.running.get_mut(&slot) {
+            running.values.entry(root).or_insert(now);
         }
     }
 
@@ -242,6 +242,15 @@ impl Publisher {
             running.last_growth = Some(now);
         }
         self.handle.0.grew(now, slot, committee);
+    }
+
+    pub(super) fn has_no_vote(&self, slot: Slot) -> bool {
+        self.running.get(&slot).is_some_and(|running| running.last_growth.is_none())
+    }
+
+    /// That of the value which our signers vote for.
+    pub(super) fn root_of_head(&self, slot: Slot) -> Option<Hash256> {
+        self.handle.chain().feed().first_head(slot).map(|it| Value::new(it).root)
     }
 
     pub(super) fn sent_unchecked(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
@@ -634,7 +643,7 @@ impl Publisher {
         let returned = reach.returned.clone();
         let ending = Ending { view: view.clone(), aggregates, lacking, coverage, reach, end, mark, summary };
         self.ending.insert(view.slot, ending);
-        let voted_for = self.handle.chain().feed().first_head(view.slot).map(|it| Value::new(it).root);
+        let voted_for = self.root_of_head(view.slot);
         let roots = Vec::from_iter(voted_for.into_iter().chain(running.values.keys().copied()));
         closing.ended(view, &union(served, &running.unchecked), &roots);
         if is_witnessed && expects_receipts {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use chain::{Feed, PeerId, Roster, Told};
 use protocol::{SlotView, Time, Value};
 use tracing::warn;
-use types::{NodeId, Slot};
+use types::{Hash256, NodeId, Slot};
 
 use crate::Contact;
 use crate::handle::Prepared;
@@ -91,6 +91,11 @@ impl Slots {
 
     pub(super) fn told_in(&self, slot: Slot) -> Option<Told> {
         self.held.get(&slot)?.prepared.told
+    }
+
+    /// The roots of the values that the core has been given for this slot.
+    pub(super) fn roots(&self, slot: Slot) -> impl Iterator<Item = &Hash256> {
+        self.held.get(&slot).into_iter().flat_map(|held| &held.values).map(|value| &value.root)
     }
 
     /// Oldest first.

@@ -52,8 +52,8 @@ impl Doubt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
     AnyAnswer,
-    /// Its sender has what it wrote down in the epoch, as far as it can tell.
-    WithRecords,
+    /// Its sender has run through so many slots, up to the one that was asked about.
+    LastSlots(u64),
     /// Its sender has run since the epoch began.
     WholeEpoch,
 }
@@ -64,16 +64,16 @@ pub(crate) struct Replies {
     awaited: BTreeSet<NodeId>,
     /// The peers that have answered to the last page, and the most that one of their answers covered.
     answered: BTreeMap<Peer, Demand>,
-    /// How many of the awaited meet each demand.
-    counts: [OnceLock<usize>; 3],
+    /// The same for the awaited only, most first.
+    covered: OnceLock<Vec<Demand>>,
     stopped: Vec<NodeId>,
     /// The guests that were once on the roster, with their ids there.
     departed: Vec<(Peer, NodeId)>,
     named: RoaringBitmap,
     /// From each one's first name to its last. Only to tell the owner whose word it was.
     spans: BTreeMap<Peer, RangeInclusive<u32>>,
-    /// Where the next page begins of those that have more to say, and whether all so far were whole.
-    unfinished: BTreeMap<Peer, (u32, bool)>,
+    /// Where the next page begins of those that have more to say, and the least that one has covered so far.
+    unfinished: BTreeMap<Peer, (u32, Demand)>,
     /// Who is said to be estranged, and has not answered itself.
     estranged: BTreeSet<NodeId>,
 }
@@ -91,9 +91,10 @@ impl Replies {
 
     /// Takes the page that was due, and says whether it was the last. There are so many `validators`.
     pub(super) fn take(&mut self, peer: Peer, answer: &Answer, validators: u32) -> bool {
-        self.counts = Default::default();
-        let is_whole =
-            self.unfinished.remove(&peer).is_none_or(|(_, was_whole)| was_whole) && answer.is_whole;
+        self.covered = Default::default();
+        let covers =
+            if answer.is_whole { Demand::WholeEpoch } else { Demand::LastSlots(answer.slots_run.into()) };
+        let covers = self.unfinished.remove(&peer).map_or(covers, |(_, so_far)| so_far.min(covers));
         for run in answer.validators.iter().take_while(|run| *run.start() < validators) {
             self.named.insert_range(*run.start()..=*run.end().min(&(validators - 1)));
         }
@@ -104,11 +105,9 @@ impl Replies {
         self.estranged.extend(answer.estranged.filter(|node| self.awaited.contains(node)));
         let next_page = answer.next_page().filter(|from| *from < validators);
         if let Some(from) = next_page {
-            self.unfinished.insert(peer, (from, is_whole));
+            self.unfinished.insert(peer, (from, covers));
         } else {
-            let in_part = if answer.is_blank { Demand::AnyAnswer } else { Demand::WithRecords };
-            let most = self.answered.entry(peer).or_insert(in_part);
-            *most = if is_whole { Demand::WholeEpoch } else { in_part.max(*most) };
+            self.answered.entry(peer).and_modify(|most| *most = covers.max(*most)).or_insert(covers);
         }
         self.estranged.retain(|node| self.answered.get(&Peer::Node(*node)) != Some(&Demand::WholeEpoch));
         next_page.is_none()
@@ -146,8 +145,13 @@ impl Replies {
     ) -> Result<(), Doubt> {
         let has_answered = |node: &NodeId| self.meets(Peer::Node(*node), demand);
         let is_silent = |node: &NodeId| self.awaited.contains(node) && !has_answered(node);
-        let count = || self.awaited.iter().filter(|node| has_answered(node)).count();
-        let (answered, asked) = (*self.counts[demand as usize].get_or_init(count), self.awaited.len());
+        let covered = self.covered.get_or_init(|| {
+            let of_awaited = self.awaited.iter().filter_map(|node| self.answered.get(&Peer::Node(*node)));
+            let mut covered = Vec::from_iter(of_awaited.copied());
+            covered.sort_unstable_by(|one, other| other.cmp(one));
+            covered
+        });
+        let (answered, asked) = (covered.partition_point(|it| *it >= demand), self.awaited.len());
         let is_accounted_for = |node: &NodeId| {
             has_answered(node)
                 || self.stopped.contains(node)

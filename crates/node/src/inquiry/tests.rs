@@ -205,43 +205,16 @@ fn a_node_that_has_restarted_has_answered_but_not_for_the_whole_epoch() {
 }
 
 #[test]
-fn an_operator_that_is_back_on_an_empty_or_old_disk_bears_out_no_denial() {
-    for (last_on_disk, suffices) in [(None, false), (Some(Slot(8)), false), (Some(Slot(9)), true)] {
-        let mut net = Network::new(7, 0);
-        (net.nodes[0].started, net.nodes[0].witness.on_disk) = (net.now, last_on_disk.into_iter().collect());
-        let verdict = net.ask().suffice_for(ValidatorIndex(7), Demand::WithRecords, Some(NodeId(0)), []);
-        assert_eq!(verdict.is_ok(), suffices);
-    }
-}
-
-/// Its files are as a crash at the snapshot's moment would have left them, dates and all.
-#[test]
-#[should_panic(expected = "a vote is denied")]
-fn known_issue_592_an_operator_whose_disk_is_rolled_back_to_a_fresh_snapshot_bears_out_no_denial() {
-    let (mut net, voter) = (Network::new(7, 0), ValidatorIndex(7));
-    net.nodes[0].witness.note(Slot(10), [voter]);
-    (net.nodes[0].started, net.nodes[0].witness) = (net.now, Witness::new(&spec(), 64));
-    net.nodes[0].witness.on_disk = [Slot(9)].into();
-    let replies = net.ask();
-    let answered = replies.suffice_for(voter, Demand::WithRecords, Some(NodeId(0)), []);
-    assert!(replies.have_no_sign_of(voter).and(answered).is_err(), "a vote is denied");
-}
-
-#[test]
-fn a_second_restart_does_not_make_an_empty_or_old_disk_pass_for_current() {
+fn a_node_that_has_restarted_speaks_only_for_the_slots_that_it_has_run_since() {
     let spec = Spec { slots_per_epoch: 8, ..spec() };
-    for (slot, on_disk, is_blank) in [
-        (5, [2, 3], true),
-        (5, [0, 3], false),
-        (21, [16, 19], true),
-        (21, [7, 19], true),
-        (21, [15, 19], false),
-    ] {
-        let mut witness = Witness::new(&spec, 64);
-        witness.on_disk = on_disk.map(Slot).into();
-        let (question, now) = (Question { slot: Slot(slot), from: 0 }, spec.slot_start(Slot(slot + 1)));
-        let answer = witness.answer(question, (now, Duration::ZERO), None).unwrap();
-        assert_eq!(answer.is_blank, is_blank, "{on_disk:?}");
+    let mut net = Network::new(3, 0);
+    net.nodes.iter_mut().for_each(|node| node.witness = Witness::new(&spec, 64));
+    net.nodes[0].started = spec.slot_start(Slot(9));
+    let replies = net.ask();
+    for operator in [Some(NodeId(0)), None] {
+        let suffice =
+            |slots| replies.suffice_for(ValidatorIndex(7), Demand::LastSlots(slots), operator, []).is_ok();
+        assert_eq!([1, 2, 3].map(suffice), [true, true, false]);
     }
 }
 
@@ -389,7 +362,7 @@ fn an_answer_has_the_documented_bytes_and_no_others_cause_a_panic() {
     let answer = Answer {
         question,
         is_whole: true,
-        is_blank: false,
+        slots_run: 0,
         estranged: None,
         validators: vec![4..=6, 300..=300],
     };
@@ -413,9 +386,9 @@ fn what_a_later_release_adds_to_a_question_or_an_answer_is_passed_over() {
     assert_eq!(Question::decode(&[question.encode(), vec![7; 20]].concat()), Some(question));
     for is_whole in [false, true] {
         let answer =
-            Answer { question, is_whole, is_blank: false, estranged: None, validators: vec![4..=6, 9..=9] };
+            Answer { question, is_whole, slots_run: 0, estranged: None, validators: vec![4..=6, 9..=9] };
         let mut bytes = answer.encode();
-        bytes[question.encode().len()] |= 0xfc;
+        bytes[question.encode().len()] |= 2;
         assert_eq!(Answer::decode(&bytes), Some(answer));
     }
 }

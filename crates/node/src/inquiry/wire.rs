@@ -7,6 +7,8 @@ use unsigned_varint::{decode, encode};
 
 /// An answer with this many runs is a page, and more may follow. That is four to six datagrams for scattered keys.
 pub(super) const RUNS_PER_PAGE: usize = 2048;
+/// What the upper six bits of a byte hold.
+pub(super) const MOST_SLOTS_RUN: u8 = 63;
 const NO_NODE: u32 = u32::MAX;
 
 /// The two ends of a question or an answer that goes by way of a third node.
@@ -73,8 +75,8 @@ pub(crate) struct Answer {
     pub(crate) question: Question,
     /// Whether its sender has run since the epoch began. If not, an earlier process may have taken other votes.
     pub(crate) is_whole: bool,
-    /// Whether it then also lacks what that process wrote down, as on an empty or old disk.
-    pub(crate) is_blank: bool,
+    /// If not, how many slots it has run through, up to the question's. It is [`MOST_SLOTS_RUN`] at most.
+    pub(crate) slots_run: u8,
     /// A roster node that its sender knows to run with another network file, release or committees.
     pub(crate) estranged: Option<NodeId>,
     /// In order, disjoint, and none below the question's `from`.
@@ -89,7 +91,7 @@ impl Answer {
 
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut bytes = self.question.encode();
-        bytes.push(u8::from(self.is_whole) | u8::from(self.is_blank) << 1);
+        bytes.push(u8::from(self.is_whole) | self.slots_run << 2);
         bytes.extend(self.estranged.map_or(NO_NODE, |node| node.0).to_be_bytes());
         let mut next = self.question.from;
         for run in &self.validators {
@@ -103,7 +105,7 @@ impl Answer {
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (question, bytes) = Question::split(bytes)?;
-        // All but the lowest two are a later release's.
+        // The second lowest is a later release's.
         let (&flags, bytes) = bytes.split_first()?;
         let (estranged, mut bytes) = bytes.split_first_chunk()?;
         let (mut validators, mut next) = (Vec::new(), Some(question.from));
@@ -119,7 +121,7 @@ impl Answer {
         bytes.is_empty().then_some(Self {
             question,
             is_whole: flags & 1 == 1,
-            is_blank: flags & 2 == 2,
+            slots_run: flags >> 2,
             estranged,
             validators,
         })

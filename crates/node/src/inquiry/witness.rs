@@ -1,6 +1,6 @@
 //! Whose votes have entered the network through this node, by epoch.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use net::CLOCK_TOLERANCE;
@@ -8,7 +8,7 @@ use roaring::RoaringBitmap;
 use signer::{CLOCK_MARGIN, PeersTime};
 use types::{Epoch, NodeId, Slot, Spec, ValidatorIndex};
 
-use super::wire::{Answer, Question, RUNS_PER_PAGE};
+use super::wire::{Answer, MOST_SLOTS_RUN, Question, RUNS_PER_PAGE};
 
 /// The part of `uptime` for which no earlier life can have been taking votes, counted back from `now` by our clock.
 ///
@@ -29,21 +29,12 @@ pub(crate) struct Witness {
     unwritten: BTreeMap<Epoch, RoaringBitmap>,
     /// Whom earlier lives wrote down. These say nothing of which epochs are kept whole.
     earlier: BTreeMap<Epoch, RoaringBitmap>,
-    /// The slots of which they have left anything. None, if it is a copy.
-    pub(crate) on_disk: BTreeSet<Slot>,
 }
 
 impl Witness {
     pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
         let (epochs, unwritten, earlier) = Default::default();
-        Self {
-            spec: spec.clone(),
-            room: Self::room(spec, kept_slots),
-            epochs,
-            unwritten,
-            earlier,
-            on_disk: BTreeSet::new(),
-        }
+        Self { spec: spec.clone(), room: Self::room(spec, kept_slots), epochs, unwritten, earlier }
     }
 
     /// How many epochs it keeps.
@@ -104,12 +95,6 @@ impl Witness {
         [running, running + 1].contains(&epoch) || self.epochs.iter().any(|(kept, _)| *kept == epoch)
     }
 
-    /// A record of the epoch itself may be from a life that began on an empty or old disk. Nothing precedes slot 0.
-    fn had_its_disk_before(&self, epoch: Epoch) -> bool {
-        let [from, until] = [epoch.saturating_sub(1), epoch].map(|it| self.spec.first_slot(it));
-        self.on_disk.range(from..until.max(Slot(1))).next().is_some()
-    }
-
     /// None until the slot has ended. `now` is the Unix time, and the process has [surely](sure_uptime) run for `uptime`.
     pub(crate) fn answer(
         &self,
@@ -119,20 +104,22 @@ impl Witness {
     ) -> Option<Answer> {
         self.spec.slot_at(now).filter(|running| question.slot < *running)?;
         let epoch = self.spec.epoch_of(question.slot);
-        let was_running = now.saturating_sub(uptime) <= self.spec.slot_start(self.spec.first_slot(epoch));
+        let has_run = |slot: &Slot| now.saturating_sub(uptime) <= self.spec.slot_start(*slot);
         let named = self.epochs.iter().rfind(|(kept, _)| *kept == epoch);
         // With no entry it has stood still for the whole epoch, unless that entry has been dropped.
         let is_kept = named.is_some()
             || self.epochs.len() < self.room
             || self.epochs.front().is_some_and(|(oldest, _)| *oldest < epoch);
+        let is_whole = has_run(&self.spec.first_slot(epoch)) && is_kept;
+        let last_slots = (0..MOST_SLOTS_RUN).filter_map(|back| question.slot.checked_sub(back.into()));
         let named = named.map(|(_, named)| named);
         let with_earlier =
             self.earlier.get(&epoch).map(|it| named.map_or_else(|| it.clone(), |named| named | it));
         let mut named = with_earlier.as_ref().or(named).map(|named| named.range(question.from..));
         Some(Answer {
             question,
-            is_whole: was_running && is_kept,
-            is_blank: !was_running && !self.had_its_disk_before(epoch),
+            is_whole,
+            slots_run: last_slots.take_while(|slot| is_kept && !is_whole && has_run(slot)).count() as u8,
             estranged,
             validators: std::iter::from_fn(|| named.as_mut()?.next_range()).take(RUNS_PER_PAGE).collect(),
         })

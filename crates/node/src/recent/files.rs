@@ -5,9 +5,8 @@
 //! over, and spoils no other.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,8 +23,6 @@ const LONGEST_FILE: u64 = 32 << 20;
 const CHECKSUM: usize = 16;
 /// On the coarsest file system.
 const TIMES_ARE_OFF_BY: Duration = Duration::from_secs(2);
-/// The times that one write gives to a file and its folder are no further apart.
-const CHANGED_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) struct Files {
@@ -69,25 +66,6 @@ impl Files {
     /// The file that was last written for this slot.
     pub(super) fn path_of(&self, slot: Slot) -> Option<PathBuf> {
         self.place_of(slot).map(|at| self.path(self.files[at].0))
-    }
-
-    /// The oldest file's slot, and the Unix time at which it was last written or put here. No copy can keep that time.
-    pub(super) fn oldest(&self) -> Option<(Slot, Duration)> {
-        let (number, slot) = self.files.iter().find_map(|(number, slot)| Some((*number, (*slot)?)))?;
-        let at = changed(&self.path(number).metadata().ok()?).max(self.restored())?;
-        Some((slot, Duration::from_secs(at.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_secs())))
-    }
-
-    /// When files were removed from the folder or put back in it, if that was after the last write. A node does neither.
-    /// The files that such a restore had no need to touch are the backup's all the same.
-    fn restored(&self) -> Option<SystemTime> {
-        let files =
-            Vec::from_iter(self.folder.read_dir().ok()?.filter_map(|file| file.ok()?.metadata().ok()));
-        let written = files.iter().filter_map(|file| file.modified().ok()).max()?;
-        let folder = self.folder.metadata().ok()?;
-        // A time that is yet to come is of a clock that has been put back.
-        let since = written + CHANGED_WITHIN..=SystemTime::now() + TIMES_ARE_OFF_BY;
-        files.iter().chain([&folder]).filter_map(changed).filter(|at| since.contains(at)).max()
     }
 
     pub(super) fn make_folder(&self) -> io::Result<()> {
@@ -222,9 +200,4 @@ impl Files {
     fn path(&self, number: usize) -> PathBuf {
         self.folder.join(format!("{}-{number}", self.kind))
     }
-}
-
-fn changed(file: &Metadata) -> Option<SystemTime> {
-    let since = Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec().try_into().ok()?);
-    SystemTime::UNIX_EPOCH.checked_add(since)
 }

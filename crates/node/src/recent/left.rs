@@ -1,18 +1,14 @@
 //! Reads what earlier lives have left in the files.
 
 use std::cmp::Reverse;
-use std::time::Duration;
 
 use roaring::RoaringBitmap;
-use types::{Slot, Spec};
+use types::Slot;
 
 use super::files::Files;
 use super::records::{KeptQuorum, KeptSlot, KeptVote};
 use crate::best::holds_all;
 use crate::history::Ended;
-
-/// A running node has written a slot, and its mark, this soon after its end.
-const WRITTEN_WITHIN: Duration = Duration::from_secs(5);
 
 /// What earlier lives have left.
 #[derive(Default)]
@@ -26,8 +22,6 @@ pub(crate) struct Left {
     pub(crate) quorums: Vec<KeptQuorum>,
     /// Whose votes entered through them, by each epoch's first slot.
     pub(crate) names: Vec<(Slot, RoaringBitmap)>,
-    /// The first of the `slots`, and when its file came to be as it is. A later life would have used that file next.
-    pub(crate) oldest: Option<(Slot, Duration)>,
 }
 
 impl Left {
@@ -41,23 +35,9 @@ impl Left {
         let names = names.read().into_iter().filter_map(decode).collect();
         let quorums = quorums.read().into_iter().map(|(_, quorum)| quorum).collect();
         (
-            Self {
-                votes,
-                slots: read_slots(slots),
-                served: read_slots(partial),
-                quorums,
-                names,
-                oldest: slots.oldest(),
-            },
+            Self { votes, slots: read_slots(slots), served: read_slots(partial), quorums, names },
             read_slots(served),
         )
-    }
-
-    /// Whether they were copied here, as from a backup. A later life may then have taken votes of which they say nothing.
-    pub(crate) fn is_a_copy(&self, spec: &Spec) -> bool {
-        self.oldest.is_some_and(|(slot, at)| {
-            at.saturating_sub(spec.slot_duration() + WRITTEN_WITHIN) > spec.slot_start(slot)
-        })
     }
 
     /// Tells whether that has a vote which no other record of the slot has.

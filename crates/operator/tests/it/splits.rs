@@ -409,7 +409,7 @@ fn a_key_on_a_stranger_with_another_network_file_is_not_denied_nor_after_a_resta
 
 /// The stranger has no key. It has an old vote of validator 0, and validator 1's signatures under validator 0's name.
 #[test]
-fn a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch() {
+fn a_stranger_that_proves_counted_votes_or_false_ones_holds_up_no_watch() {
     let mut net = without_keys(Shape { nodes: 2, validators: 6, committees: 1, ..Shape::default() });
     net.configs[0].signer.interop_keys = (4..6).map(ValidatorIndex).collect();
     (0..2).for_each(|node| net.start(node));
@@ -429,11 +429,14 @@ fn a_stranger_that_proves_old_votes_or_false_ones_holds_up_no_watch() {
         while socket.poll_event().is_some() {}
     };
     wait_for_a_plain_no(&net, 0);
+    let old = wait_for("a last vote of validator 0", || {
+        Some(net.slot()).filter(|slot| post_vote(&net, 1, 0, *slot).is_some_and(|(status, _)| status == 200))
+    });
     // A true one follows them, and shows that they were read.
     wait_for("a slot with a doubt of validator 2", || {
-        let slot = net.slot().max(3);
+        let slot = net.slot().max(old + 3);
         net.wait_for_slot(slot);
-        for (slot, signer, named) in [(slot - 3, 0, 0), (slot + 3, 0, 0), (slot, 1, 0), (slot, 2, 2)] {
+        for (slot, signer, named) in [(old, 0, 0), (slot + 3, 0, 0), (slot, 1, 0), (slot, 2, 2)] {
             prove(slot, signer, named);
         }
         let is_witnessed = has_voted(&net, slot, 3) == [Some(false); 3];

@@ -19,8 +19,8 @@ use protocol::{CommitteeIndex, SlotView};
 use rand::seq::SliceRandom;
 use types::{Hash256, NodeId, Seats, Slot};
 
-use self::wire::{Mark, ValueTag};
-pub(crate) use self::wire::{Voters, compared_slot};
+use self::wire::Mark;
+pub(crate) use self::wire::{ValueTag, Voters, compared_slot, tag_of};
 
 /// How many are asked beside the mergers.
 const OTHERS: usize = 16;
@@ -119,7 +119,7 @@ impl Closing {
         let committees = 0..view.committees.len() as CommitteeIndex;
         let seats = Vec::from_iter(committees.map(|index| voters.get(&index).cloned().unwrap_or_default()));
         let marks = seats.iter().map(|seats| Mark::of(view.slot, seats)).collect();
-        let values = roots.iter().map(|root| [root[0], root[1], root[2]]).collect();
+        let values = roots.iter().map(tag_of).collect();
         self.tallies.truncate(KEPT - 1);
         self.tallies.push_front(Arc::new(Tally { slot: view.slot, seats, marks, values }));
     }

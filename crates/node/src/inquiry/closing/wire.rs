@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use protocol::CommitteeIndex;
 use sha2::{Digest, Sha256};
-use types::{Seat, Seats, Slot};
+use types::{Hash256, Seat, Seats, Slot};
 
 use crate::inquiry::wire::{Answer, Question};
 
@@ -39,7 +39,11 @@ pub(crate) fn compared_slot(bytes: &[u8]) -> Option<Slot> {
 }
 
 /// The start of a value's root. It is shorter than a mark, so a node that does not know it passes over it.
-pub(super) type ValueTag = [u8; 3];
+pub(crate) type ValueTag = [u8; 3];
+
+pub(crate) fn tag_of(root: &Hash256) -> ValueTag {
+    [root[0], root[1], root[2]]
+}
 
 pub(super) fn encode_question(slot: Slot, marks: &[Mark], head: Option<ValueTag>) -> Vec<u8> {
     let marks = marks
@@ -73,7 +77,7 @@ pub(super) fn marks_in(question: &[u8]) -> impl Iterator<Item = Mark> {
 
 fn empty_answer(slot: Slot) -> Vec<u8> {
     let question = Question { slot, from: NO_VALIDATOR };
-    Answer { question, is_whole: false, is_blank: false, estranged: None, validators: Vec::new() }.encode()
+    Answer { question, is_whole: false, slots_run: 0, estranged: None, validators: Vec::new() }.encode()
 }
 
 /// Lists these `committees` as far as they fit. `has_more` if the marks alone show a vote that the asker lacks.

@@ -524,38 +524,3 @@ fn a_folder_that_release_0_1_0_wrote_opens_whole() {
         [(5, sum.to_bytes())]
     );
 }
-
-#[test]
-fn files_that_were_put_here_long_after_their_slots_are_a_copy_though_they_kept_their_dates() {
-    let (folder, node) = Handle::idle();
-    life(folder.path(), node.network(), &[], &[0, 1]);
-    let (now, minute) = (SystemTime::now(), Duration::from_secs(60));
-    for file in folder.path().join("recent/builder").read_dir().unwrap() {
-        File::open(file.unwrap().path()).unwrap().set_modified(now - minute).unwrap();
-    }
-    let left = life(folder.path(), node.network(), &[], &[]);
-    let is_a_copy = [now, now - minute].map(|genesis| {
-        let genesis_time = genesis.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_secs();
-        left.is_a_copy(&types::Spec { genesis_time, ..node.chain().spec().clone() })
-    });
-    assert_eq!(is_a_copy, [false, true]);
-}
-
-#[test]
-fn a_restore_that_leaves_the_oldest_file_alone_dates_it_anew_and_a_later_life_does_not() {
-    let (folder, node) = Handle::idle();
-    let dated =
-        |name: &str, slots: &[u64]| life(&folder.path().join(name), node.network(), &[], slots).oldest;
-    let newest = |name: &str| folder.path().join(name).join("recent/builder/aggregates-1");
-    let before = ["ran on", "removed", "put back"].map(|name| {
-        dated(name, &[0, 1]);
-        (name, dated(name, &[]).unwrap())
-    });
-    // Only waiting makes a file's time of change older.
-    std::thread::sleep(Duration::from_millis(2100));
-    dated("ran on", &[2]);
-    fs::remove_file(newest("removed")).unwrap();
-    let put_back = File::open(newest("put back")).unwrap();
-    put_back.set_modified(put_back.metadata().unwrap().modified().unwrap()).unwrap();
-    assert_eq!(before.map(|(name, before)| dated(name, &[]).unwrap() > before), [false, true, true]);
-}

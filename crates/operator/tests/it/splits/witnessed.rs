@@ -189,10 +189,10 @@ fn a_vote_that_comes_to_a_node_off_the_roster_several_slots_late_is_not_denied()
     let is_doubted = |slot, validator| has_voted(&net, slot, validator) == [None; 3];
     let slot = wait_for("a slot without those votes", || Some(net.slot()).filter(|slot| is_denied(*slot, 0)));
     net.wait_for_slot(slot + 3);
-    wait_for("a doubt of those keys alone, and of the member's since", || {
+    wait_for("a doubt of those keys alone, then and since", || {
         assert_eq!([post_vote(&net, stranger, 0, slot)?.0, post_vote(&net, member, 1, slot)?.0], [400; 2]);
         let since = net.slot();
-        let is_right_since = is_denied(since, 0) && is_doubted(since, 1);
+        let is_right_since = is_doubted(since, 0) && is_doubted(since, 1) && is_denied(since, 2);
         (is_right_since && is_doubted(slot, 0) && is_doubted(slot, 1) && is_denied(slot, 2)).then_some(())
     });
 }
@@ -210,4 +210,76 @@ fn a_running_slot_is_not_witnessed_a_fifth_of_a_slot_into_a_cut() {
         [0, 2].into_iter().for_each(|node| net.signal(node, Signal::CONT));
         is_noticed.then_some(())
     });
+}
+
+/// Until a reply is overdue, it has received just what a steady node has.
+#[test]
+#[should_panic(expected = "a cut-off node calls the slot witnessed")]
+fn known_issue_771_a_running_slot_is_not_witnessed_just_after_a_cut() {
+    let net = idle(3, 4000);
+    for _ in 0..5 {
+        let slot = net.slot() + 1;
+        wait_until(&net, slot, 0.48);
+        [0, 2].into_iter().for_each(|node| net.signal(node, Signal::STOP));
+        let is_noticed = !is_witnessed(&net, slot);
+        [0, 2].into_iter().for_each(|node| net.signal(node, Signal::CONT));
+        assert!(is_noticed, "a cut-off node calls the slot witnessed");
+    }
+}
+
+#[test]
+fn a_running_slot_is_not_witnessed_once_most_of_the_roster_has_lost_its_head() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 3, builders: 0, validators: 8, committees: 1, slot_ms: 2000 });
+    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
+    (0..3).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    let is_witnessed_if_told = |slot, told: &[usize]| {
+        net.wait_for_slot(slot);
+        tell_epochs(&net, &[0, 1, 2], Some(slot), &[]);
+        tell(&net, told, Some(slot), &[]);
+        wait_until(&net, slot, 0.7);
+        is_witnessed(&net, slot)
+    };
+    let slot = wait_for("a witnessed slot in which one node has no head", || {
+        Some(net.slot() + 1).filter(|slot| is_witnessed_if_told(*slot, &[0, 1]))
+    });
+    assert!(!is_witnessed_if_told(slot + 1, &[1]));
+}
+
+/// The operator is killed, and its folder is left as it is. That is just what a snapshot of that moment restores, whatever
+/// votes a later life had taken.
+#[test]
+#[ignore = "long"]
+fn an_operator_that_has_restarted_bears_out_a_denial_only_for_the_duties_since() {
+    const SLOTS: u64 = 12;
+    let mut net = without_keys(Shape { nodes: 4, validators: 256, committees: 1, ..Shape::default() });
+    net.network.spec.slots_per_epoch = SLOTS;
+    net.network.save(&net.configs[0].network).unwrap();
+    (0..4).for_each(|node| net.start(node));
+    let (before, of_another) = wait_for("a plain answer for a duty since the restart", || {
+        let epoch = net.slot() / SLOTS + 1;
+        let first = epoch * SLOTS;
+        net.wait_for_slot(first + 2);
+        net.stop(0, Signal::KILL);
+        net.start(0);
+        net.wait_for_slot(first + 9);
+        let post = |path, body| net.post(1, &format!("/eth/v1/validator/{path}/{epoch}"), None, &body);
+        let all = Value::from_iter((0..256).map(|it: u32| it.to_string()));
+        let (_, duties) = post("duties/attester", all)?;
+        let ask = |keys: std::ops::Range<u64>, slots: std::ops::Range<u64>| {
+            let number = |it: &Value| it.as_str().unwrap().parse::<u64>().unwrap();
+            let is_it = |it: &&Value| {
+                keys.contains(&number(&it["validator_index"]))
+                    && slots.contains(&(number(&it["slot"]) - first))
+            };
+            Some(
+                post("liveness", json!([duties["data"].as_array()?.iter().find(is_it)?["validator_index"]]))?
+                    .0,
+            )
+        };
+        let statuses = (ask(0..64, 0..2)?, ask(64..256, 0..2)?);
+        (ask(0..64, 6..9)? == 200 && statuses.1 == 200).then_some(statuses)
+    });
+    assert_eq!((before, of_another), (503, 200));
 }
