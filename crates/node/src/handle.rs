@@ -72,7 +72,7 @@ pub struct Split {
 pub(crate) enum Request {
     Submit(Vec<Submission>, oneshot::Sender<Vec<Verdict>>),
     /// Originals that peers had brought to an earlier life.
-    Carry(Vec<protocol::Message>),
+    Carry(Vec<protocol::Message>, oneshot::Sender<Vec<Verdict>>),
     Announce(Slot, Vec<Membership>, Source),
     /// The answer is none if the slot has ended.
     Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Option<Running>>),

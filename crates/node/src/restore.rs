@@ -103,8 +103,10 @@ async fn carry_on(node: Handle, mut votes: Vec<KeptVote>) -> Option<()> {
             && node.pulse().is_some_and(|it| it.is_ready)
         {
             let values = node.chain().feed().values(slot);
-            let due = votes.extract_if(.., |vote| values.contains(vote.data()));
-            node.tell(Request::Carry(due.filter_map(|vote| vote.message(&view)).collect())).ok()?;
+            let due = votes.extract_if(.., |vote| values.contains(vote.data())).take(AT_ONCE);
+            let (reply, verdicts) = oneshot::channel();
+            node.tell(Request::Carry(due.filter_map(|vote| vote.message(&view)).collect(), reply)).ok()?;
+            let _ = verdicts.await;
         }
         sleep(TRY_EVERY).await;
     }

@@ -23,13 +23,14 @@ use super::slots::other_nodes;
 use crate::history::{Coverage, Ended, Held, Standing, Unchecked};
 use crate::inquiry::closing::{Closing, Compared, Voters, union};
 use crate::ledger::SlotEnd;
+use crate::recent::{Counted, KeptVote};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
 
 /// No promise has a vote reach every node that comes after this share of the slot.
 const LAST_OWED: f64 = 0.75;
-/// How many of its peers' originals a node writes down in a slot: two committees' from each node of a row.
-const MOST_CARRIED: usize = 128;
+/// Bytes of its peers' originals that a node writes down in a slot: 32,000 singles, which leaves most of the file to its clients.
+const MOST_CARRIED: usize = 8 << 20;
 
 #[derive(Default)]
 struct Running {
@@ -57,7 +58,7 @@ struct Running {
     of_guests: Voters,
     /// Whether a batch was refused as an overlap, and so may yet be counted with no client waiting for it.
     had_overlap: bool,
-    /// How many of its peers' originals are written down.
+    /// How many bytes of its peers' originals are written down.
     carried: usize,
     /// Whose originals an earlier life wrote down so. The core takes those for a client's.
     carried_on: Voters,
@@ -118,6 +119,8 @@ pub(super) struct Publisher {
     pub(super) gives_receipts: bool,
     /// Bounded by the core's queues, since every ticket gets a verdict.
     awaiting_verdict: FxHashMap<Ticket, Submitted>,
+    /// Peers' originals that have been counted in this turn.
+    unwritten: Vec<Counted>,
     pub(super) own_votes: OwnVotes,
     pub(super) looks: Looks,
     pub(super) estranged: Estranged,
@@ -140,6 +143,7 @@ impl Publisher {
             ending: BTreeMap::new(),
             gives_receipts,
             awaiting_verdict: FxHashMap::default(),
+            unwritten: Vec::new(),
             own_votes: OwnVotes::default(),
             looks: Looks::default(),
             estranged: Estranged::default(),
@@ -513,9 +517,14 @@ impl Publisher {
                 self.running.get_mut(&message.slot()).filter(|it| it.carried < MOST_CARRIED)
             && let Some(view) = self.handle.view(message.slot())
         {
-            running.carried += 1;
-            self.handle.recent().note_carried((view, message.clone()));
+            running.carried += KeptVote::size_of(message);
+            self.unwritten.push((view, message.clone()));
         }
+    }
+
+    /// Gives those to the disk. No reader may be served their votes before that.
+    pub(super) fn write_carried(&mut self) {
+        self.handle.recent().note_carried(std::mem::take(&mut self.unwritten));
     }
 
     /// All who have a duty. Beside a beacon chain, only those who have an operator on the roster or voted all the same.

@@ -152,9 +152,12 @@ impl Recent {
         self.send(1, Job::Pieces(vec![piece], Kind::Checked));
     }
 
-    /// An original that a peer has brought, and that may have reached no other node. Never waits.
-    pub(crate) fn note_carried(&self, original: Counted) {
-        self.send(1, Job::Carried(original));
+    /// Originals that peers have brought, and that may have reached no other node. They leave half of the queue to
+    /// clients. Never waits.
+    pub(crate) fn note_carried(&self, originals: Vec<Counted>) {
+        if !originals.is_empty() && self.room.available_permits() >= WAITING_MESSAGES / 2 + originals.len() {
+            self.send(originals.len(), Job::Carried(originals));
+        }
     }
 
     /// More validators whose votes have entered here, in the epoch that begins with this slot. Never waits.

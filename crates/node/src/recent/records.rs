@@ -71,6 +71,11 @@ impl KeptVote {
         Some(Self { signed, kind: 0 })
     }
 
+    /// About how many bytes one would have.
+    pub(crate) fn size_of(message: &Message) -> usize {
+        4 * message.seats.len() + if message.form == Form::Single { 256 } else { 448 }
+    }
+
     pub(super) fn refused(self) -> Self {
         Self { kind: 1, ..self }
     }

@@ -50,8 +50,8 @@ pub(super) enum Job {
     /// The sender is told once they are written, and what it sends once they are synced. On a failure it is dropped.
     Votes(Vec<Counted>, oneshot::Sender<oneshot::Receiver<()>>),
     Pieces(Vec<Counted>, Kind),
-    /// A peer's original, which the core has counted.
-    Carried(Counted),
+    /// Peers' originals, which the core has counted.
+    Carried(Vec<Counted>),
     /// The backlog has grown.
     Backlog,
     /// The sender is used or dropped once the backlog and all that has been served by then are synced, or cannot be.
@@ -227,8 +227,10 @@ impl Writer {
                 Job::Pieces(batches, kind) => batches
                     .chunk_by(|a, b| a.0.slot == b.0.slot)
                     .try_for_each(|batches| self.write_votes(batches[0].0.slot, batches, kind)),
-                Job::Carried((view, message)) => KeptVote::new(&view, &message)
-                    .map_or(Ok(()), |vote| self.votes.append(view.slot, &vec![vote.carried()])),
+                Job::Carried(all) => all.chunk_by(|a, b| a.0.slot == b.0.slot).try_for_each(|originals| {
+                    let votes = originals.iter().filter_map(|(view, message)| KeptVote::new(view, message));
+                    self.votes.append(originals[0].0.slot, &Vec::from_iter(votes.map(KeptVote::carried)))
+                }),
                 Job::Backlog | Job::Stop => {
                     self.desk.is_backlog_queued.store(false, Ordering::SeqCst);
                     self.write_backlog()

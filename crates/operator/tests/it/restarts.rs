@@ -212,6 +212,28 @@ fn a_batch_that_only_one_merger_got_from_a_node_that_is_gone_spreads_after_that_
     assert_eq!(net.metric(0, "sealcast_own_votes_total"), Some(0.0));
 }
 
+#[test]
+#[ignore = "long"]
+fn hundreds_of_singles_that_only_one_merger_got_spread_after_its_restart() {
+    const VOTES: u32 = 300;
+    let mut net =
+        without_keys(Shape { nodes: 2, builders: 1, validators: VOTES, committees: 1, slot_ms: 24_000 });
+    net.begin_in(3);
+    [0, 2].into_iter().for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    std::thread::scope(|scope| {
+        let net = &net;
+        for first in 0..20 {
+            scope.spawn(move || (first..VOTES).step_by(20).for_each(|it| confirm(net, 2, 0, &[it])));
+        }
+    });
+    wait_until_served(&net, VOTES);
+    net.stop(2, Signal::KILL);
+    restart(&mut net, 0);
+    net.start(1);
+    assert_eq!(wait_for("the slot's end", || net.logged(1, "slot ended").pop())["votes"], VOTES);
+}
+
 /// Nobody can split either batch, so no peer ever holds what node 0 has counted.
 #[test]
 fn a_node_that_restarts_late_and_counts_a_rival_of_its_peers_batch_ends_the_slot_with_both() {
