@@ -10,7 +10,7 @@
 
 **Test.** `a_vote_whose_block_is_orphaned_is_missing_only_once_the_new_blocks_are_read`.
 
-**Cost.** The metrics of inclusion count such a slot a second time. A vote that the reorg has really dropped now gets a warning.
+**Cost.** A vote that the reorg has really dropped now gets a warning.
 
 **Two more from the same check.**
 

@@ -1,6 +1,7 @@
 //! Reads the chain's new blocks, for whose votes they hold.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use anyhow::Result;
 use chain::Committees;
@@ -106,9 +107,9 @@ impl Blocks {
         in_gap.or_else(|| self.unread.range(slot + 1..).next().map(|(slot, _)| *slot))
     }
 
-    /// How many come after `slot`.
-    pub fn count_after(&self, slot: Slot) -> usize {
-        self.roots.range(slot + 1..).count()
+    /// How many are in these slots.
+    pub fn count_in(&self, slots: Range<Slot>) -> usize {
+        self.roots.range(slots).count()
     }
 }
 

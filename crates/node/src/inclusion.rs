@@ -13,7 +13,7 @@ use types::{Attestation, Slot};
 
 use crate::Handle;
 use crate::beacon_chain::BeaconChain;
-use crate::ledger::Fate;
+use crate::ledger::{Fate, Overdue};
 
 /// The share of a slot at which it reads: its block has come, and no vote or aggregate waits for the beacon node.
 const READ_AT: f64 = 0.9;
@@ -45,10 +45,17 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
     let Some(oldest) = ledger.oldest_with_votes() else { return Ok(()) };
     let epoch = spec.epoch_of(node.current_slot().unwrap_or_default());
     let (unchanged, gap) = blocks.follow(&chain.pool, &chain.feed, oldest).await?;
-    ledger.forget_blocks_after(unchanged);
+    let is_decided = |blocks: &Blocks, slot| {
+        // No block may hold a vote from before the previous epoch.
+        let too_late = spec.first_slot(spec.epoch_of(slot) + 2);
+        let unread = blocks.first_unread_after(slot).filter(|it| *it < too_late);
+        blocks.count_in(slot + 1..unread.unwrap_or(too_late)) >= BLOCKS_TO_WAIT
+            || (unread.is_none() && spec.epoch_of(too_late) <= epoch)
+    };
+    ledger.forget_blocks_after(unchanged, |slot| is_decided(blocks, slot));
     // A block's bits mean nothing by the committees of another fork.
     let is_in_doubt = || {
-        (epoch.saturating_sub(1)..=epoch).any(|epoch| chain.feed.awaits_committees(spec.first_slot(epoch)))
+        (chain.feed.oldest_epoch()..=epoch).any(|epoch| chain.feed.awaits_committees(spec.first_slot(epoch)))
     };
     let mut failures = Vec::new();
     for (slot, root) in blocks.unread() {
@@ -71,21 +78,21 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
         return Ok(());
     }
 
-    // No block may hold a vote from before the previous epoch.
-    let is_overdue = |slot| blocks.count_after(slot) >= BLOCKS_TO_WAIT || spec.epoch_of(slot) + 1 < epoch;
     let is_known = |slot| {
         let is_too_late = |block| spec.epoch_of(slot) + 1 < spec.epoch_of(block);
         !chain.feed.is_outdated(spec.epoch_of(slot))
             && blocks.first_unread_after(slot).is_none_or(is_too_late)
     };
-    for (slot, record) in ledger.blocks_read(|slot| is_overdue(slot) && is_known(slot)) {
-        let delays = record.votes.values().filter_map(|vote| vote.block?.since(slot));
+    let overdue = ledger.blocks_read(|slot| is_decided(blocks, slot) && is_known(slot));
+    for Overdue { slot, record, is_first, newly_missing } in overdue {
+        let delays = record.votes.values().filter(|_| is_first).filter_map(|vote| vote.block?.since(slot));
         delays.for_each(|delay| node.metrics().inclusion_delay.observe(delay as f64));
-        if let Some((why, votes)) = record.commonest(Fate::is_missing_from_blocks) {
+        if let Some((why, votes)) = record.commonest(Fate::is_missing_from_blocks)
+            && (is_first || newly_missing > 0)
+        {
             warn!(slot = slot.0, votes, "own votes have not reached a block: {why}");
         }
-        let missing = record.votes.values().filter(|vote| vote.is_counted() && vote.block.is_none());
-        node.metrics().own_votes_not_in_blocks.inc_by(missing.count() as u64);
+        node.metrics().own_votes_not_in_blocks.inc_by(newly_missing as u64);
     }
     failures.into_iter().next().or(gap).map_or(Ok(()), Err)
 }

@@ -35,6 +35,16 @@ const KEPT_VOTES: usize = 256_000;
 /// The next slot and the running one, beside those that have ended.
 const OPEN_SLOTS: usize = 2;
 
+/// A slot whose votes should be in blocks by now.
+pub(crate) struct Overdue {
+    pub(crate) slot: Slot,
+    pub(crate) record: Arc<SlotRecord>,
+    /// False if it was so before a reorg too.
+    pub(crate) is_first: bool,
+    /// Its counted votes that are in none, beyond those that were missing then.
+    pub(crate) newly_missing: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Ledger {
     slots: Mutex<BTreeMap<Slot, Arc<SlotRecord>>>,
@@ -261,10 +271,12 @@ impl Ledger {
         }
     }
 
-    /// A reorg may have orphaned them. Their votes are not missing until the blocks in their place have been read.
-    pub(crate) fn forget_blocks_after(&self, common: Slot) {
-        for record in self.slots.lock().values_mut() {
-            if record.votes.values().any(|vote| vote.block > Some(common)) {
+    /// A reorg may have orphaned them. Their votes are not missing until the blocks in their place have been read. Nor are
+    /// those that they left out, unless the slot `is_decided` by the blocks that are left.
+    pub(crate) fn forget_blocks_after(&self, common: Slot, is_decided: impl Fn(Slot) -> bool) {
+        for (slot, record) in self.slots.lock().iter_mut() {
+            let is_open_again = record.blocks == LaterBlocks::Enough && !is_decided(*slot);
+            if is_open_again || record.votes.values().any(|vote| vote.block > Some(common)) {
                 let record = Arc::make_mut(record);
                 record.blocks = LaterBlocks::TooFew;
                 record.votes.retain(|_, vote| {
@@ -276,13 +288,22 @@ impl Ledger {
     }
 
     /// All blocks so far have been entered. Returns the slots whose votes have just become overdue.
-    pub(crate) fn blocks_read(&self, is_overdue: impl Fn(Slot) -> bool) -> Vec<(Slot, Arc<SlotRecord>)> {
+    pub(crate) fn blocks_read(&self, is_overdue: impl Fn(Slot) -> bool) -> Vec<Overdue> {
         let mut overdue = Vec::new();
         for (slot, record) in self.slots.lock().iter_mut().filter(|(_, it)| it.blocks != LaterBlocks::Enough)
         {
             if is_overdue(*slot) && record.end.is_some() {
-                Arc::make_mut(record).blocks = LaterBlocks::Enough;
-                overdue.push((*slot, record.clone()));
+                let (before, judged) = (record.most_missing, Arc::make_mut(record));
+                let missing =
+                    judged.votes.values().filter(|it| it.is_counted() && it.block.is_none()).count();
+                (judged.blocks, judged.most_missing) = (LaterBlocks::Enough, before.max(Some(missing)));
+                let newly_missing = missing.saturating_sub(before.unwrap_or(0));
+                overdue.push(Overdue {
+                    slot: *slot,
+                    record: record.clone(),
+                    is_first: before.is_none(),
+                    newly_missing,
+                });
             } else if record.blocks == LaterBlocks::Unread {
                 Arc::make_mut(record).blocks = LaterBlocks::TooFew;
             }

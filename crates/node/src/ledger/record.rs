@@ -15,6 +15,8 @@ pub(crate) struct SlotRecord {
     /// Its final aggregates, shared with the history.
     pub(crate) aggregates: Arc<[Best]>,
     pub(crate) blocks: LaterBlocks,
+    /// The most votes that were missing from blocks, if there have ever been enough. After a reorg a slot is judged again.
+    pub(super) most_missing: Option<usize>,
     /// The embedded signer's longest wait for its disk.
     pub(crate) sync_ms: u32,
     /// Its place in the order of opening. Slots' numbers do not give that once the clock has been wrong.

@@ -188,7 +188,7 @@ fn a_vote_whose_block_is_orphaned_is_missing_only_once_the_new_blocks_are_read()
     ledger.close(slot, HEALTHY, Arc::default());
     ledger.included(slot, &[voter], slot + 1);
     ledger.blocks_read(|_| true);
-    ledger.forget_blocks_after(slot);
+    ledger.forget_blocks_after(slot, |_| true);
     for are_read in [false, true] {
         ledger.blocks_read(|_| are_read);
         assert_eq!(ledger.slot(slot).unwrap().fates().any(|it| it.is_missing_from_blocks()), are_read);
@@ -196,19 +196,20 @@ fn a_vote_whose_block_is_orphaned_is_missing_only_once_the_new_blocks_are_read()
 }
 
 #[test]
-#[should_panic(expected = "only orphans have left it out")]
-fn known_issue_776_a_vote_that_only_orphaned_blocks_left_out_is_missing_no_longer() {
+fn a_vote_that_only_orphaned_blocks_left_out_is_missing_no_longer() {
     let (ledger, slot, voter) = (Ledger::default(), Slot(4), (ValidatorIndex(0), Place::default()));
     ledger.open(slot);
     ledger.update(slot, [voter], |vote| *vote = counted(0, &[ReceiptKind::Shown]));
     ledger.close(slot, HEALTHY, Arc::default());
     ledger.blocks_read(|_| true);
     let is_missing = [slot + 3, slot + 2].map(|common| {
-        ledger.forget_blocks_after(common);
+        ledger.forget_blocks_after(common, |slot| slot + 3 <= common);
         ledger.slot(slot).unwrap().fates().any(|it| it.is_missing_from_blocks())
     });
     assert!(is_missing[0]);
     assert!(!is_missing[1], "only orphans have left it out");
+    let again = ledger.blocks_read(|_| true).pop().unwrap();
+    assert_eq!((again.is_first, again.newly_missing), (false, 0), "the metrics have counted it");
 }
 
 #[test]
