@@ -20,6 +20,9 @@
 Two `test_562_` stories fail without this, and three more guard the missed upgrade.
 
 **Its cost.** After a missed upgrade, a client that asks later than 0.6 of the slot is refused in that epoch, as in [bug 365](365-a-last-resort-as-the-chain-justifies.md). One that ignores `node/health` is given the old head, as its beacon node would give it.
-A whole epoch with no block is taken for a missed upgrade, and votes then wait for a block, as `test_known_issue_562_` shows.
+
+**Third fix.** A whole epoch with no block was still taken for a missed upgrade, and votes then waited for a block. But time proves nothing. The doubt now ends only by a block, under either schedule. The story that was expected to fail passes.
+
+**Its cost.** After a missed upgrade, the last resort is cast for as long as the stuck beacon node calls itself synced, as beside any stuck one.
 
 **Attacked** by a model that did not write the fix, on real processes. While Gloas was in doubt, a client's vote with index 1 was refused. A signer with no value of its own now believes the client in that too. The doubt also led to [bug 756](756-a-turn-within-a-slot.md).

@@ -7,7 +7,7 @@
 //! forks, and from there each slot with a block counts for one of them: for the expected one if that has a block, and else for
 //! its rival. The rival holds while most of the recent slots that count are its own.
 //!
-//! A fork that no synced node has can show no blocks. Its first epoch is *in doubt* until a rival has one. The rival's schedule
+//! A fork that no synced node has can show no blocks. If it never had one, it is *in doubt* until a rival has. The rival's schedule
 //! holds meanwhile, since votes under it beat none, and a client that has a better beacon node goes first.
 //!
 //! A node's word stands for an epoch, so that a short failure changes nothing.
@@ -85,6 +85,8 @@ pub(crate) struct Schedules {
     synced: BTreeMap<usize, Word>,
     /// Every fork that each has ever listed.
     listed: BTreeSet<(usize, ForkVersion)>,
+    /// The forks under which any has ever had a block.
+    with_blocks: BTreeSet<ForkVersion>,
     /// None until a node has been heard.
     expected: Option<Vec<Fork>>,
     doubted: Option<Fork>,
@@ -94,6 +96,8 @@ impl Schedules {
     /// Takes the word of a beacon node in slot `now`, and changes the forks of `spec` if need be.
     pub(crate) fn hear(&mut self, spec: &Spec, now: Slot, rank: usize, schedule: Schedule) {
         self.synced.retain(|_, word| word.heard.0.abs_diff(now.0) <= spec.slots_per_epoch);
+        let reached = schedule.forks.iter().filter(|fork| fork.epoch <= spec.epoch_of(schedule.head_slot));
+        self.with_blocks.extend(reached.map(|fork| fork.version));
         self.note(now, rank, schedule);
         let ours = spec.forks.to_vec();
         let before = self.expected.as_ref().unwrap_or(&ours).clone();
@@ -175,7 +179,8 @@ impl Schedules {
         if let Some((winner, _)) = rivals.clone().find(wins) {
             return (&winner.schedule.forks, None);
         }
-        let new = expected.iter().rfind(|fork| fork.epoch == spec.epoch_of(now) && backers.is_empty());
+        let running = expected.iter().rfind(|fork| fork.epoch <= spec.epoch_of(now));
+        let new = running.filter(|fork| backers.is_empty() && !self.with_blocks.contains(&fork.version));
         rivals
             .next()
             .zip(new)

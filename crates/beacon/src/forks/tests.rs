@@ -50,7 +50,7 @@ fn the_first_synced_node_adds_and_moves_forks_and_a_spare_does_not() {
 #[test]
 fn blocks_tell_a_missed_upgrade_from_a_fork_that_was_called_off() {
     assert_eq!(learnt(&[0, 20], &[(&[0], 10)]), [0, 20]);
-    assert_eq!(learnt(&[0, 5], &[(&[0], 4)]), [0, 5]);
+    assert_eq!(learnt(&[0, 5], &[(&[0], 4), (&[0, 5], 4)]), [0, 5]);
     assert_eq!(learnt(&[0], &[(&[0], 4), (&[0, 5], 10)]), [0, 5]);
     assert_eq!(learnt(&[0, 5], &[(&[0], 10)]), [0]);
     assert_eq!(learnt(&[0, 5], &[(&[0], 10), (&[0, 5], 4)]), [0]);
@@ -162,18 +162,25 @@ fn a_stuck_first_node_does_not_hand_its_schedule_to_a_rival_while_another_has_bl
 }
 
 #[test]
-fn a_fork_that_no_node_has_is_in_doubt_for_its_first_epoch_or_until_a_block() {
+fn a_fork_that_no_node_has_is_in_doubt_until_a_block() {
     let (spec, mut all) = (Spec { forks: forks(&[0, 5]).into(), ..Spec::ethereum(1) }, Schedules::default());
     for (now, head, count, is_doubted) in [
         (159, 159, 2, false),
         (160, 159, 1, true),
         (191, 159, 1, true),
-        (192, 159, 2, false),
+        (192, 159, 1, true),
         (193, 193, 1, false),
     ] {
         all.hear(&spec, Slot(now), 0, Schedule { forks: forks(&[0]), head_slot: Slot(head), is_last: false });
         assert_eq!((spec.forks.to_vec().len(), all.doubted().is_some()), (count, is_doubted), "{now}");
     }
+}
+
+#[test]
+fn a_fork_that_has_had_a_block_is_not_doubted_once_its_only_node_has_gone() {
+    let (with, without) = (&[0, 5][..], &[0][..]);
+    let learnt = |head| learnt_from(with, &[(161, 1, with, head), (200, 0, without, 159)]);
+    assert_eq!([161, 159].map(learnt), [with, without]);
 }
 
 #[test]
