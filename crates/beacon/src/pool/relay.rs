@@ -76,8 +76,8 @@ enum Kind {
 
 impl Kind {
     fn of(method: &Method, path: &str) -> Self {
-        let (route, query) = path.split_once('?').unwrap_or((path, ""));
-        match Vec::from_iter(route.split('/').skip(3))[..] {
+        let (_, query) = path.split_once('?').unwrap_or_default();
+        match segments(path)[..] {
             ["events"] => Self::Events,
             ["debug", ..] => Self::State,
             _ if query.contains("consensus_and_equivocation") => Self::GuardedBlock,
@@ -101,11 +101,29 @@ impl Kind {
         }
     }
 
-    fn will_do(self, status: StatusCode) -> bool {
-        let is_shut_out = [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&status);
+    fn will_do(self, path: &str, status: StatusCode) -> bool {
+        let is_shut_out = match status {
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::METHOD_NOT_ALLOWED => true,
+            StatusCode::NOT_FOUND => always_exists(path),
+            _ => false,
+        };
         let is_answer = status.is_client_error() && !is_busy(status) && !is_shut_out;
         status.is_success() || is_answer && !matches!(self, Self::Publication | Self::Duty)
     }
+}
+
+/// Whether a 404 can mean only that the node, or its proxy, does not serve this.
+fn always_exists(path: &str) -> bool {
+    match segments(path)[..] {
+        ["beacon", "states", "head" | "justified" | "finalized" | "genesis", _] => true,
+        [group, ..] => ["config", "debug", "events", "node"].contains(&group),
+        [] => false,
+    }
+}
+
+/// Those after the version, and before the query.
+fn segments(path: &str) -> Vec<&str> {
+    path.split('?').next().unwrap_or_default().split('/').skip(3).collect()
 }
 
 impl Pool {
@@ -118,7 +136,7 @@ impl Pool {
             let reply =
                 node.relay(method.clone(), path, headers.clone(), body.clone(), kind == Kind::Events).await;
             let reply = reply.and_then(|reply| {
-                if !kind.will_do(reply.status) {
+                if !kind.will_do(path, reply.status) {
                     refusals.lock().insert(self.rank_of(node), reply);
                     bail!("it has failed");
                 }
