@@ -14,4 +14,9 @@
 
 **Not chosen.** Ignoring that slot would lower a signer's floor where both machines' clocks are slow.
 
-**What is left.** If the other node has followed the wrong one even for a slot, it tells that slot back after the restart. Stop both, and then start both. No fix was tried, and a story that was written for it did not show it.
+**What that left.** If the other node had followed the wrong one even for a slot, it told that slot back after the restart (measured).
+
+**Second fix.** The highest head is kept for each place in the list, and an asker is not told what came from its own. A restarted node has a new id, so a source whose head is ahead of the clocks is asked who it is now, before the answer. Any other node is told as before, even once the source has gone.
+The second `test_674_` failed without this, and the third guards the floor.
+
+**Its cost.** While such a head is kept, another node's question costs one small request, and up to an eighth of a slot if the source hangs. The restarted node knows as much of the time as it would with no such fallback.

@@ -63,8 +63,8 @@ struct State {
     any_bounds: TimeBounds,
     /// The latest slot that is known to have begun. Later ones may have too.
     begun: Option<Slot>,
-    /// The same without the word of Sealcast nodes that are only fallbacks.
-    begun_firsthand: Option<Slot>,
+    /// The same by each one's place in the list, without what Sealcast nodes have said as mere fallbacks.
+    begun_by: BTreeMap<usize, Slot>,
     epochs: BTreeMap<Epoch, EpochInfo>,
     /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
     doubts: BTreeMap<Epoch, Hash256>,
@@ -219,16 +219,18 @@ impl BeaconFeed {
         }
     }
 
-    /// Notes a beacon node's word that `slot` has begun.
-    pub(crate) fn hear_of(&self, slot: Slot, is_firsthand: bool) {
+    /// Notes a beacon node's word that `slot` has begun. Other Sealcast nodes are told it only if it has a `source`.
+    pub(crate) fn hear_of(&self, slot: Slot, source: Option<usize>) {
         let mut state = self.state.write();
         state.begun = state.begun.max(Some(slot));
-        state.begun_firsthand = state.begun_firsthand.max(is_firsthand.then_some(slot));
+        if let Some(begun) = source.map(|rank| state.begun_by.entry(rank).or_default()) {
+            *begun = slot.max(*begun);
+        }
     }
 
-    /// The [slot](Feed::rough_slot) for another Sealcast node. That may be our fallback, and must not be told its own word back.
-    pub fn firsthand_slot(&self) -> Option<(Slot, u64)> {
-        self.rough_slot_by(|state| state.begun_firsthand)
+    /// The [slot](Feed::rough_slot) by the clocks, and by the heads of these `sources` only.
+    pub(crate) fn rough_slot_from(&self, sources: &[usize]) -> Option<(Slot, u64)> {
+        self.rough_slot_by(|state| sources.iter().filter_map(|rank| state.begun_by.get(rank).copied()).max())
     }
 
     fn rough_slot_by(&self, begun: impl Fn(&State) -> Option<Slot>) -> Option<(Slot, u64)> {

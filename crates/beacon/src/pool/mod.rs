@@ -130,7 +130,7 @@ impl Pool {
     }
 
     /// The places of the nodes that the request in hand may be passed on to.
-    fn onward(&self) -> impl Iterator<Item = usize> {
+    pub(crate) fn onward(&self) -> impl Iterator<Item = usize> {
         (0..self.nodes.len()).filter(|rank| !self.nodes[*rank].leads_back())
     }
 

@@ -95,7 +95,9 @@ fn is_well(api: &Api) -> bool {
 pub(super) async fn syncing(State(api): State<Api>) -> Response {
     let (feed, now) = (api.node.chain().feed(), api.node.clock().chain_time());
     let told = match api.node.beacon_chain() {
-        Some(chain) if beacon::Via::current().is_from_node() => chain.feed.firsthand_slot(),
+        Some(chain) if beacon::Via::current().is_from_node() => {
+            beacon::slot_for_node(&chain.pool, &chain.feed).await
+        }
         _ => feed.rough_slot(now),
     };
     let (head, rough) = match told {
