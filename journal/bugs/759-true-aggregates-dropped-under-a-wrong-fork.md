@@ -1,6 +1,6 @@
 # 759. A restart beside a beacon node with an old fork date dropped true aggregates as false
 
-**Fixed for slots that had ended.** Found by a model that attacked the fixes of bugs 676 and 756, on real processes.
+**Fixed.** Found by a model that attacked the fixes of bugs 676 and 756, on real processes.
 
 **How it showed.** A node that had long followed its spare restarted, and the spare answered a second after the first. Slots that were read meanwhile stayed a 503, and the log blamed whoever can write to `data_dir` (measured).
 
@@ -10,4 +10,17 @@
 
 **Test.** `test_759_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Still open.** The slot of the restart itself is run again under the wrong fork, and keeps that fork, so what was served of it stays withheld. So does a slot that is next read only once the chain no longer gives its committees. Neither has a test.
+**What that left.** The slot of the restart itself was run again under the wrong fork, so what was served of it stayed withheld. So did a slot whose fork was not back before its committees had gone.
+
+**Second fix.** Each slot's forks are stored beside its votes, as `forks-N` in `recent`. A later life checks and runs the slot under those. So `aggregates` serves it whatever the schedule is, and only what is meant for a block or a certificate waits until the schedule agrees.
+Folders of earlier releases have no such files, and go by the first fix. Two more `test_759_` stories failed without this.
+
+**Cost.** One small file is written for each slot. A start prepares no slot until the folder is read, for a second at most. A restart no longer moves the running slot to a better fork, if that slot has votes.
+
+**Other places that went by the live fork** (read, not run)
+
+| place | verdict |
+| --- | --- |
+| `add_to_earlier` | Wrong: after a turn it could add a signature under the new fork to a sum under the old. It now goes by the slot's. No test shows it, since it takes a restart, an overlap and a turn in one slot |
+| an aggregator's extra votes | Sound. They are added to a beacon node's aggregate, which is under the live fork, and ours is left out if its fork differs |
+| strangers' proofs | Sound. A vote under a fork that the chain has left is in no block and in no slashing, so a beacon node's `liveness` would not count it either. A turned slot itself is not witnessed |

@@ -134,17 +134,22 @@ impl BeaconChain {
 
     /// Whether the chain's committees and fork for the slot are no longer those that it was prepared with.
     pub(crate) fn is_reshuffled(&self, slot: Slot) -> bool {
-        self.has_other_committees(slot) || !self.forks.agrees_with(self.feed.spec(), slot)
+        self.has_other_committees(slot) || (self.has_other_fork(slot) && self.prepared(slot).is_some())
+    }
+
+    /// Whether the slot was run under another fork than the chain's, in whichever life.
+    pub(crate) fn has_other_fork(&self, slot: Slot) -> bool {
+        !self.forks.agrees_with(self.feed.spec(), slot)
     }
 
     pub(crate) fn has_other_committees(&self, slot: Slot) -> bool {
         self.prepared(slot).is_some_and(|held| self.differs(&held))
     }
 
-    /// The same, or a reorg has put them in doubt.
+    /// The same, or a reorg has put them in doubt. So is the fork of an earlier life, which may have heard more beacon nodes.
     pub(crate) fn may_be_reshuffled(&self, slot: Slot) -> bool {
         // In this order, committees that are read meanwhile are not missed.
-        self.feed.awaits_committees(slot) || self.is_reshuffled(slot)
+        self.feed.awaits_committees(slot) || self.has_other_committees(slot) || self.has_other_fork(slot)
     }
 
     /// Ends only if every beacon node is on another chain.

@@ -77,6 +77,10 @@ impl Calendar {
         let length = self.handle.chain().spec().slot_duration();
         let (mut has_begun, mut warned, mut last) = (false, None, None);
         while !self.handle.has_stopped() {
+            if self.handle.beacon_chain().is_some_and(|chain| !chain.forks.has_inherited()) {
+                std::thread::sleep(ASK_FEED_EVERY);
+                continue;
+            }
             let current = self.handle.current_slot().unwrap_or(Slot(0));
             // A reorg may have come while a wrong clock was in another slot.
             if last.replace(current) != Some(current) {
@@ -173,7 +177,9 @@ impl Calendar {
         let homes = self.with_mergers(&info, &committees);
         let view = SlotView::new(slot, start, length, homes, committees.of_slot(slot));
         let view = Arc::new(view.with_deadlines(chain.spec().deadlines(slot)));
-        self.handle.beacon_chain().inspect(|chain| chain.forks.fix(slot));
+        self.handle
+            .beacon_chain()
+            .inspect(|chain| self.handle.recent().keep_forks(slot, chain.forks.fix(slot)));
         self.verifier.use_registry(&view, info.registry);
         Some((Prepared { view, roster: info.roster, told }, committees))
     }

@@ -1,6 +1,6 @@
 //! Takes back, at a start, what earlier lives have left in [`recent`](crate::recent).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -36,6 +36,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
     let left = match timeout(READ_PATIENCE, &mut left).await {
         Ok(left) => left,
         Err(_) => {
+            node.beacon_chain().inspect(|chain| chain.forks.inherit([]));
             let give_up = async {
                 sleep(QUORUMS_PATIENCE - READ_PATIENCE).await;
                 node.0.weighing.give_up_restoring();
@@ -46,8 +47,12 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             }
         }
     };
-    let Left { mut votes, slots, served, quorums, names } = left.unwrap_or_default();
+    let Left { mut votes, slots, served, quorums, names, forks } = left.unwrap_or_default();
+    let written =
+        slots.iter().chain(&served).map(|(slot, _)| *slot).chain(votes.iter().map(|it| it.data().slot));
+    let written = BTreeSet::from_iter(written);
     if let Some(chain) = node.beacon_chain() {
+        chain.forks.inherit(forks.into_iter().filter(|(slot, _)| written.contains(slot)));
         let of_served = served.iter().flat_map(|(_, ended)| ended.aggregates.iter().map(|it| &it.value.data));
         chain.feed.inherit(votes.iter().map(KeptVote::data).chain(of_served));
         _ = node.feed_changed();

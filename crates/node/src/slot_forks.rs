@@ -1,12 +1,12 @@
-//! The forks that each slot is run under: those that the chain had when the slot was first prepared.
+//! The forks that each slot is run under: those that the chain had when the slot was first prepared, in this life or an earlier one.
 //!
 //! Beside a beacon chain the schedule can *turn* at any moment. A slot's links, checks and sums still keep to one fork, or a sum
 //! would verify under none, and honest peers would be banned. Votes under the new fork go only to the beacon nodes until the next slot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
-use types::{Slot, Spec};
+use types::{Fork, Slot, Spec};
 
 use crate::KEPT_SLOTS;
 
@@ -17,6 +17,8 @@ pub(crate) struct SlotForks {
     chains: Spec,
     /// Oldest first.
     fixed: Mutex<VecDeque<(Slot, Spec)>>,
+    /// None until the disk has been read, or has had its time.
+    inherited: Mutex<Option<BTreeMap<Slot, Spec>>>,
 }
 
 /// A copy that does not follow the chain's schedule any further.
@@ -26,27 +28,38 @@ pub(crate) fn frozen(spec: &Spec) -> Spec {
 
 impl SlotForks {
     pub(crate) fn new(chains: &Spec) -> Self {
-        Self { chains: chains.clone(), fixed: Mutex::default() }
+        Self { chains: chains.clone(), fixed: Mutex::default(), inherited: Mutex::default() }
     }
 
-    pub(crate) fn fix(&self, slot: Slot) {
-        let mut fixed = self.fixed.lock();
+    /// Takes the forks of the slots that earlier lives have left votes of. One that this life has fixed stays so.
+    pub(crate) fn inherit(&self, stored: impl IntoIterator<Item = (Slot, Vec<Fork>)>) {
+        let with = |forks: Vec<Fork>| Spec { forks: forks.into(), ..self.chains.clone() };
+        *self.inherited.lock() = Some(stored.into_iter().map(|(slot, forks)| (slot, with(forks))).collect());
+    }
+
+    /// No slot should be fixed before this holds.
+    pub(crate) fn has_inherited(&self) -> bool {
+        self.inherited.lock().is_some()
+    }
+
+    /// Gives the slot's forks.
+    pub(crate) fn fix(&self, slot: Slot) -> Vec<Fork> {
+        let spec = frozen(&self.of(slot));
+        let (forks, mut fixed) = (spec.forks.to_vec(), self.fixed.lock());
         if fixed.iter().all(|(held, _)| *held != slot) {
-            fixed.push_back((slot, frozen(&self.chains)));
+            fixed.push_back((slot, spec));
         }
         if fixed.len() > PREPARED_SLOTS {
             fixed.pop_front();
         }
+        forks
     }
 
-    /// The chain's own, for a slot that is not fixed.
+    /// The chain's own, for a slot that no life has fixed.
     pub(crate) fn of(&self, slot: Slot) -> Spec {
-        self.fixed
-            .lock()
-            .iter()
-            .rfind(|(held, _)| *held == slot)
-            .map_or(&self.chains, |(_, spec)| spec)
-            .clone()
+        let (fixed, inherited) = (self.fixed.lock(), self.inherited.lock());
+        let own = fixed.iter().rfind(|(held, _)| *held == slot).map(|(_, spec)| spec);
+        own.or_else(|| inherited.as_ref()?.get(&slot)).unwrap_or(&self.chains).clone()
     }
 
     /// Whether the slot is run under the fork that `spec` gives it.

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use types::Slot;
+use types::{Fork, Slot};
 
 use super::records::KeptQuorum;
 use crate::history::Ended;
@@ -16,6 +16,7 @@ pub(super) struct Backlog {
     pub(super) partial: Queue<Ended>,
     pub(super) quorums: Queue<KeptQuorum>,
     pub(super) names: Queue<RoaringBitmap>,
+    pub(super) forks: Queue<Vec<Fork>>,
 }
 
 impl Backlog {
@@ -26,6 +27,7 @@ impl Backlog {
             partial: Queue::new(slots),
             quorums: Queue::new(slots),
             names: Queue::new(epochs),
+            forks: Queue::new(slots + 2),
         }
     }
 }

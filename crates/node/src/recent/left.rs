@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use roaring::RoaringBitmap;
-use types::Slot;
+use types::{Fork, Slot};
 
 use super::files::Files;
 use super::records::{KeptQuorum, KeptSlot, KeptVote};
@@ -22,20 +22,24 @@ pub(crate) struct Left {
     pub(crate) quorums: Vec<KeptQuorum>,
     /// Whose votes entered through them, by each epoch's first slot.
     pub(crate) names: Vec<(Slot, RoaringBitmap)>,
+    /// Those that each slot was [run under](crate::slot_forks), oldest first. Earlier releases wrote none.
+    pub(crate) forks: Vec<(Slot, Vec<Fork>)>,
 }
 
 impl Left {
     /// Also gives what readers got of running slots, which is yet to be [added](Self::add_served).
     pub(super) fn read(
-        [votes, slots, partial, served, quorums, names]: [&mut Files; 6],
+        [votes, slots, partial, served, quorums, names, forks]: [&mut Files; 7],
     ) -> (Self, Vec<(Slot, Ended)>) {
         let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
         let decode =
             |(slot, bytes): (_, Vec<u8>)| Some((slot, RoaringBitmap::deserialize_from(&*bytes).ok()?));
         let names = names.read().into_iter().filter_map(decode).collect();
         let quorums = quorums.read().into_iter().map(|(_, quorum)| quorum).collect();
+        let decode = |(slot, json): (_, Vec<u8>)| Some((slot, serde_json::from_slice(&json).ok()?));
+        let forks = forks.read().into_iter().filter_map(decode).collect();
         (
-            Self { votes, slots: read_slots(slots), served: read_slots(partial), quorums, names },
+            Self { votes, slots: read_slots(slots), served: read_slots(partial), quorums, names, forks },
             read_slots(served),
         )
     }
@@ -54,6 +58,7 @@ impl Left {
     pub(super) fn add(&mut self, other: Left) {
         self.votes.extend(other.votes);
         self.names.extend(other.names);
+        self.forks.extend(other.forks);
         for (ours, others) in [(&mut self.slots, other.slots), (&mut self.served, other.served)] {
             ours.extend(others);
             ours.sort_by_cached_key(|(slot, ended)| {

@@ -33,7 +33,7 @@ use tokio::runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
-use types::{Hash256, Slot, Spec};
+use types::{Fork, Hash256, Slot, Spec};
 
 pub(crate) use self::left::Left;
 pub(crate) use self::records::{KeptQuorum, KeptVote};
@@ -164,6 +164,11 @@ impl Recent {
     pub(crate) fn keep_names(&self, slot: Slot, names: &RoaringBitmap) {
         self.desk.backlog.names.add(slot, names.clone(), |new, old| new | old);
         self.wake();
+    }
+
+    /// Those that a slot is [run under](crate::slot_forks). They are written before whatever is written next. Never waits.
+    pub(crate) fn keep_forks(&self, slot: Slot, forks: Vec<Fork>) {
+        self.desk.backlog.forks.push(slot, forks);
     }
 
     /// A slot's final result. Never waits.

@@ -127,6 +127,7 @@ pub(crate) struct Writer {
     served: Files,
     quorums: Files,
     names: Files,
+    forks: Files,
     /// So that repeats take no room.
     written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Written>),
     /// Whether a sync of those has failed, so that they must be written again.
@@ -178,6 +179,7 @@ impl Writer {
             // The running slot and the next come on top of those that have ended.
             partial: files("partial", kept + 2, of_others),
             quorums: files("quorum", kept + 2, of_others),
+            forks: files("forks", kept + 2, of_others),
             // One more, for a slot that is written whole.
             served: files("served", served::SLOTS + 1, of_others),
             names: files("names", epochs, of_others),
@@ -259,7 +261,7 @@ impl Writer {
         }
     }
 
-    fn files(&mut self) -> [&mut Files; 6] {
+    fn files(&mut self) -> [&mut Files; 7] {
         [
             &mut self.votes,
             &mut self.slots,
@@ -267,11 +269,12 @@ impl Writer {
             &mut self.served,
             &mut self.quorums,
             &mut self.names,
+            &mut self.forks,
         ]
     }
 
     /// All but those of votes.
-    fn others(&mut self) -> [&mut Files; 5] {
+    fn others(&mut self) -> [&mut Files; 6] {
         let [_, others @ ..] = self.files();
         others
     }
@@ -299,8 +302,8 @@ impl Writer {
 
     /// A kind that fails holds up no other. Quorums come after the votes that prove them.
     fn write_backlog(&mut self) -> io::Result<()> {
-        let served = self.write_served();
-        let Backlog { slots, partial, quorums, names } = &self.desk.backlog;
+        let served = self.write_forks().and(self.write_served());
+        let Backlog { slots, partial, quorums, names, .. } = &self.desk.backlog;
         let outcome = served
             .and(slots.write(|slot, ended| self.slots.append(slot, &KeptSlot::from(ended))))
             .and(partial.write(|slot, ended| self.partial.append(slot, &KeptSlot::from(ended))))
@@ -311,6 +314,10 @@ impl Writer {
             }));
         self.is_behind = outcome.is_err();
         outcome
+    }
+
+    fn write_forks(&mut self) -> io::Result<()> {
+        self.desk.backlog.forks.write(|slot, forks| self.forks.append(slot, &serde_json::to_vec(forks)?))
     }
 
     pub(super) fn write_served(&mut self) -> io::Result<()> {
@@ -362,6 +369,7 @@ impl Writer {
         if new.is_empty() {
             return Ok(());
         }
+        self.is_behind |= self.write_forks().is_err();
         self.votes.append(slot, &new).inspect_err(|_| self.written.1.clear())
     }
 

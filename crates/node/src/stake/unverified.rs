@@ -2,7 +2,7 @@
 //!
 //! Stored aggregates have only a checksum. Verifying all at a start would take seconds of CPU from the votes, so a slot's
 //! are verified when it is first read. That takes its committees, and one whose epoch the chain has not given stays as it is.
-//! Their fork is not stored, so a verdict holds only until the schedule [turns](crate::slot_forks).
+//! Earlier releases stored no fork with them, so such a verdict holds only until the schedule [turns](crate::slot_forks).
 
 use bls::{KeySum, Message, Signature, Statement, Verdict, check_jointly};
 use chain::EpochInfo;
@@ -31,7 +31,9 @@ impl Handle {
             // Those of other committees are not served, unless a reorg brings those back.
             let Some(earlier) = earlier.filter(|it| {
                 node.beacon_chain().is_none_or(|chain| {
-                    !chain.may_be_reshuffled(slot) && chain.lists_no_others(slot, it.committees, slot)
+                    !chain.feed.awaits_committees(slot)
+                        && !chain.has_other_committees(slot)
+                        && chain.lists_no_others(slot, it.committees, slot)
                 })
             }) else {
                 return;
@@ -74,7 +76,7 @@ impl Handle {
             }
             let add = move |node: &Handle| {
                 let (valid, digest) =
-                    (node.valid(node.chain().spec(), slot, &info, pieces), node.digest_of(slot));
+                    (node.valid(&node.spec_in(slot), slot, &info, pieces), node.digest_of(slot));
                 node.0.history.lock().join(slot, digest, || valid.into());
                 node.tell_of_earlier(slot);
             };
@@ -83,7 +85,7 @@ impl Handle {
         Ok(())
     }
 
-    /// Those of a slot's pieces that verify by the chain's committees.
+    /// Those of a slot's pieces that verify by the chain's committees and fork, as a beacon node's aggregate does.
     pub(crate) async fn verified(&self, slot: Slot, pieces: Vec<Best>) -> Vec<Best> {
         let Some(info) = self.epoch_of(slot).filter(|_| !pieces.is_empty()) else { return Vec::new() };
         self.on_thread(move |node| node.valid(node.chain().spec(), slot, &info, pieces))
