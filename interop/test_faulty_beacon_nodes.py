@@ -17,6 +17,7 @@ from tempfile import TemporaryDirectory
 from types import SimpleNamespace
 
 import pytest
+import requests
 from eth_consensus_specs.utils import bls
 
 import tap
@@ -2591,8 +2592,7 @@ def test_670_a_fallback_that_is_a_sealcast_node_wins_no_fork_without_a_block(rig
     assert_valid_votes(rig, first, range(8, 11), "0x05000009")
 
 
-@story
-def test_674_restarts_in_turn_end_a_wrong_time_at_nodes_that_are_each_others_fallback(rig):
+def assert_restarts_end_a_wrong_time(rig, is_followed):
     own, ports = dict(zip("ab", rig.beacon_nodes("main", "main"), strict=True)), {name: rig.ports.pop() for name in "ab"}
     rig.network(own["a"], "ab")
     slot_at = lambda name: int(Node(ports[name]).data(SYNCING)["head_slot"])
@@ -2602,13 +2602,42 @@ def test_674_restarts_in_turn_end_a_wrong_time_at_nodes_that_are_each_others_fal
     wait_for("both fallbacks", lambda: all(all(usable(Node(port))) for port in ports.values()))
     own["b"].clock_ahead = 1200
     wait_for("the wrong time", lambda: slot_at("a") > 1000)
+    if is_followed:
+        own["a"].is_syncing = True
+        wait_for("the failover", lambda: usable(Node(ports["a"])) == [False, True])
+        rig.until(rig.now() + 1.2)
+        own["a"].is_syncing = False
+        wait_for("its own", lambda: all(usable(Node(ports["a"]))))
     own["b"].clock_ahead = 0
     for name in "ba":
         rig.started[name].kill()
         rig.started[name].wait()
         rig.start(name, *rig.started[name].args)
         wait_for("its fallback", lambda name=name: all(usable(Node(ports[name]))))
-    assert slot_at("a") < 1000
+    assert slot_at("a") < 1000 and slot_at("b") < 1000
+
+
+@story
+def test_674_restarts_in_turn_end_a_wrong_time_at_nodes_that_are_each_others_fallback(rig):
+    assert_restarts_end_a_wrong_time(rig, is_followed=False)
+
+
+@story
+def test_674_though_one_has_followed_the_other_meanwhile(rig):
+    assert_restarts_end_a_wrong_time(rig, is_followed=True)
+
+
+@story
+def test_674_a_third_node_is_still_told_the_latest_slot_though_its_source_has_gone(rig):
+    own, ahead = rig.beacon_nodes("main", "main")
+    rig.network(own, "ab")
+    ahead.clock_ahead = 1200
+    node = rig.node(rig.node(ahead, name="b", keys=None), own, keys=None)
+    told = lambda: int(requests.get(node.url + SYNCING, headers={"Sealcast-Node": "7"}, timeout=10).json()["data"]["head_slot"])
+    wait_for("the later time", lambda: told() > 1000)
+    rig.started["b"].kill()
+    wait_for("the failover", lambda: usable(node) == [False, True])
+    assert told() > 1000
 
 
 @story
@@ -2818,14 +2847,13 @@ def test_754_a_spares_block_is_voted_for_though_it_has_justified_more_than_the_s
     rig.assert_all_voted(spare, range(8, 9))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a whole epoch with no block is taken for a missed upgrade")
 @story
-def test_known_issue_562_votes_go_on_after_a_whole_empty_epoch_from_a_date_that_was_called_off(rig):
+def test_562_votes_go_on_after_a_whole_empty_epoch_from_a_date_that_was_called_off(rig):
     only = only_the_file_has_the_fork(rig, range(8, 99))
     rig.node(only, name="b", keys=None)
     rig.node(only)
-    rig.until(14)
-    assert only.votes(13)
+    rig.until(13)
+    assert_valid(wait_for("votes", lambda: only.votes(13) + only.votes(14)), "0x05000009")
 
 
 @story
@@ -2855,12 +2883,23 @@ def test_756_a_turn_of_the_schedule_within_a_slot_sums_no_votes_of_two_forks(rig
     assert "0x8701" not in bits_taken(spare, 8) and "0x8701" not in node.get("/sealcast/v1/aggregates/8").text
 
 
-def a_first_with_an_old_date(rig):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slot keeps its fork, and no sum holds signatures under two")
+@story
+def test_known_issue_756_a_vote_under_the_fork_that_a_slot_has_turned_to_is_counted(rig):
+    first, spare, node = a_first_with_an_old_date(rig, keys="0-2")
+    rig.until(8)
+    value = wait_for("the votes", lambda: first.votes(8))[0]["data"]
+    spare.empty = set()
+    wait_for("the turn", lambda: usable(node)[1])
+    assert node.post(SINGLES, [signed_vote(7, value)]).ok
+
+
+def a_first_with_an_old_date(rig, keys=ALL):
     """Its schedule holds from slot 8 on, until the spare is given blocks."""
     first, spare = rig.beacon_nodes("main", "main")
     first.forks, spare.forks = fulu_at(2), fulu_at(100)
     first.empty, spare.empty = set(range(8, 99)), set(range(8, 99))
-    return first, spare, rig.node(first, spare)
+    return first, spare, rig.node(first, spare, keys=keys)
 
 
 def is_offered(node, slot):
@@ -2889,14 +2928,86 @@ def test_758_a_stored_slot_is_offered_for_no_block_once_its_fork_has_lost(rig):
 
 @story
 def test_759_and_is_served_again_once_its_fork_is_back(rig):
+    """From a folder as earlier releases wrote it, with no forks."""
     _, spare, node = a_first_with_an_old_date(rig)
     spare.empty = set()
     slot = stop_after_an_offered_slot(rig, node)
     spare.fault = lambda *_: refuse(503)
+    for file in rig.folder.glob("a/recent/*/forks-*"):
+        file.unlink()
     rig.start("a", *rig.started["a"].args)
     wait_for("its check", lambda: not is_offered(node, slot) and any("a stored aggregate" in it and f"slot={slot}" in it for it in rig.log("a").splitlines()))
     spare.fault = lambda *_: None
     wait_for("the stored slot", lambda: is_offered(node, slot))
+
+
+@story
+def test_759_so_is_the_slot_of_the_restart_itself(rig):
+    """A busy machine may restart in the next slot, and so can only make this pass."""
+    _, spare, node = a_first_with_an_old_date(rig)
+    spare.empty = set()
+    rig.until(12)
+    slot = wait_for("a slot's votes", lambda: is_offered(node, now := int(rig.now())) and now)
+    served = node.data(f"/sealcast/v1/attestations/{slot}")
+    rig.started["a"].kill()
+    rig.started["a"].wait()
+    spare.fault = lambda *_: refuse(503)
+    rig.start("a", *rig.started["a"].args)
+    rig.until(slot + 1.2)
+    spare.fault = lambda *_: None
+    wait_for("the slot", lambda: is_offered(node, slot))
+    [before], [after] = served, node.data(f"/sealcast/v1/attestations/{slot}")
+    assert int(before["aggregation_bits"], 16) & ~int(after["aggregation_bits"], 16) == 0
+
+
+@story
+def test_759_a_stored_slot_is_not_lost_though_another_fork_holds_until_its_committees_are_gone(rig):
+    first, spare, node = a_first_with_an_old_date(rig)
+    spare.empty = set()
+    slot = stop_after_an_offered_slot(rig, node)
+    spare.fault = lambda *_: refuse(503)
+    rig.start("a", *rig.started["a"].args)
+    wait_for("its committees", lambda: members_listed(node, int(rig.now())))
+    rig.until(slot + 3)
+    assert not is_offered(node, slot)
+    first.empty = set()
+    rig.until(slot // 4 * 4 + 13)
+    assert node.get(f"/sealcast/v1/aggregates/{slot}").json().get("data")
+
+
+def assert_a_reorg_ends_the_verdict(rig, at, fault):
+    """Blocks 5 to 7 leave out the votes of slot 4. A reorg replaces them, and the new block 5 holds those."""
+    [only] = rig.beacon_nodes("main")
+    node, before = rig.node(only), only.block
+    state = lambda: node.data("/sealcast/v1/votes/4", id=0)[0]["block"]["state"]
+    rig.until(at)
+    wait_for("the verdict", lambda: state() == "missing")
+    whole = {"aggregation_bits": "0xff01", "committee_bits": "0x01" + "00" * 7, "signature": "0xc0" + "00" * 95}
+    only.fault, only.held_by = fault, lambda slot: [whole | {"data": only.value(4)}] * (slot == 5)
+    only.block = lambda slot: before(slot) if slot < 5 else root("rival", slot)
+    wait_for("its end", lambda: state() == "waiting")
+    only.fault = lambda *_: None
+    wait_for("the new block", lambda: state() == "included")
+
+
+@story
+def test_776_a_vote_that_only_orphans_left_out_is_not_missing_while_a_new_block_cannot_be_read(rig):
+    assert_a_reorg_ends_the_verdict(rig, 8, lambda path, *_: path.endswith(f"{root('rival', 5)}/attestations") and refuse(500))
+
+
+@story
+def test_776_nor_while_its_header_cannot_after_a_reorg_that_comes_epochs_later(rig):
+    assert_a_reorg_ends_the_verdict(rig, 17, lambda path, *_: path.endswith(root("rival", 5)) and refuse(500))
+
+
+@story
+def test_845_a_404_for_what_every_chain_has_is_tried_at_the_spare(rig):
+    first, spare, node = with_a_spare(rig)
+    unserved = ["/eth/v2/debug/beacon/states/head", "/eth/v1/beacon/states/head/fork", "/eth/v1/config/deposit_contract"]
+    absent = ["/eth/v2/beacon/blocks/7", "/eth/v1/beacon/states/head/validators/99"]
+    first.fault = lambda path, *_: path in unserved + absent and refuse(404)
+    spare.fault = lambda path, *_: path in unserved + absent and {"data": "spare"}
+    wait_for("the spare's answers", lambda: [node.get(it).status_code for it in absent + unserved + absent] == [404] * 2 + [200] * 3 + [404] * 2)
 
 
 @story
