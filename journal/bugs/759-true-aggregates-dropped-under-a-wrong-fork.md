@@ -23,4 +23,3 @@ Folders of earlier releases have no such files, and go by the first fix. Two mor
 | --- | --- |
 | `add_to_earlier` | Wrong: after a turn it could add a signature under the new fork to a sum under the old. It now goes by the slot's. No test shows it, since it takes a restart, an overlap and a turn in one slot |
 | an aggregator's extra votes | Sound. They are added to a beacon node's aggregate, which is under the live fork, and ours is left out if its fork differs |
-| strangers' proofs | Sound. A vote under a fork that the chain has left is in no block and in no slashing, so a beacon node's `liveness` would not count it either. A turned slot itself is not witnessed |
