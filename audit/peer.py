@@ -12,7 +12,8 @@ from link import Link, public_key
 NAME_BYTES = 32
 VALUE, SINGLE, BATCH, MERGE, MEMBERSHIP, OFFER = range(6)
 SEATING, DIGEST, BETWEEN, UNREACHED, LAG, WANT, PROBE, ACK, GOT, CLOCK = 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
-# Details, as they lie in an item's first byte: of votes, and of a request.
+# Details, as they lie in an item's first byte: of a value's kind, of votes, and of a request.
+EXTENSION = 1 << 4
 ANSWER, WAVE, LATE_ANSWER = 2 << 4, 3 << 4, 4 << 4
 FOLLOW, REST, ONLY, FINE = 0, 1 << 4, 2 << 4, 3 << 4
 LOST = OSError  # which a timeout is too
@@ -117,7 +118,9 @@ class Peer:
         slot, names = frame.header(), []
         while first := frame.read(1):
             kind, detail = first[0] & 0x0F, first[0] & 0xF0
-            if kind == VALUE:
+            if (kind, detail) == (VALUE, EXTENSION):
+                frame.number(), frame.read(frame.number())
+            elif kind == VALUE:
                 names.append(frame.read(NAME_BYTES))
             elif kind in (SINGLE, BATCH, MERGE, OFFER):
                 name, committee, seats = names[frame.number()], frame.number(), frame.seats()
