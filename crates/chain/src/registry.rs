@@ -41,6 +41,11 @@ impl Registry {
         Self { table, joined: JoinedKeys::default(), validators: Arc::new(validators) }
     }
 
+    /// The same keys with these validators, if there is one for each.
+    pub(crate) fn with_validators(self, validators: Validators) -> Option<Self> {
+        (validators.count() == self.count()).then(|| Self { validators: Arc::new(validators), ..self })
+    }
+
     /// Operators, stakes and active epochs.
     pub fn validators(&self) -> &Arc<Validators> {
         &self.validators

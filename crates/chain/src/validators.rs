@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use types::{Epoch, NodeId, ValidatorIndex};
 
 use crate::paged::Paged;
-use crate::stakes::Stakes;
+use crate::stakes::{StakeRun, Stakes};
 
 /// Validators with consecutive indices that one node runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,12 +35,48 @@ impl From<OperatorRun> for Triple {
 }
 
 /// Each validator's operator, stake and active epochs. It needs no keys, so a simulation can have one too.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Runs", into = "Runs")]
 pub struct Validators {
     count: u32,
     operators: Paged<NodeId>,
     lifetimes: Paged<Range<Epoch>>,
     stakes: Stakes,
+}
+
+/// [`Validators`] as they are saved.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Runs {
+    count: u32,
+    operators: Vec<OperatorRun>,
+    /// The first index, how many, and their activation and exit.
+    lifetimes: Vec<(usize, u32, Epoch, Epoch)>,
+    stakes: Vec<StakeRun>,
+}
+
+impl From<Validators> for Runs {
+    fn from(all: Validators) -> Self {
+        let lifetimes =
+            all.lifetimes.runs().into_iter().map(|(first, count, it)| (first, count, it.start, it.end));
+        Self {
+            count: all.count,
+            operators: all.runs(),
+            lifetimes: lifetimes.collect(),
+            stakes: all.stakes.runs(),
+        }
+    }
+}
+
+impl From<Runs> for Validators {
+    fn from(runs: Runs) -> Self {
+        let mut all =
+            Self::from_runs(runs.count, &runs.operators).with_stakes(Stakes::from_runs(&runs.stakes));
+        for (first, count, activation, exit) in runs.lifetimes {
+            all.lifetimes.fill(first..first + count as usize, activation..exit);
+        }
+        all
+    }
 }
 
 const NO_OPERATOR: NodeId = NodeId(u32::MAX);

@@ -1,39 +1,35 @@
 //! The epochs that a feed holds, and what it remembers of every change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tree_hash::Hash256;
 use types::{Epoch, NodeId, ValidatorIndex};
 
 use super::change::{Change, Moved};
 use super::error::FeedError;
+use super::index::{Index, Mark, Place};
 use super::log::Position;
 use super::update::EpochUpdate;
-use crate::{EpochInfo, LogPrefix, Manifest, Upgrade};
+use crate::{EpochInfo, Manifest, Upgrade};
 
 pub(super) struct Epochs {
-    network_digest: Hash256,
+    pub(super) network_digest: Hash256,
     /// Registry and roster after the last change.
     pub(super) latest: EpochInfo,
+    /// The first changes, none of whose epochs is held.
+    pub(super) index: Arc<Index>,
+    /// The rest.
     changes: Vec<Mark>,
     /// The log's end, once all of those are in it.
     pub(super) end: Position,
     /// Registry and roster before each change whose epoch is still held, for earlier epochs that are given after it.
     pub(super) before_change: BTreeMap<Epoch, EpochInfo>,
     /// The operators on both sides of every move.
-    moved_among: BTreeSet<(ValidatorIndex, Option<NodeId>)>,
+    pub(super) moved_among: BTreeSet<(ValidatorIndex, Option<NodeId>)>,
     /// In order of epoch.
     pub(super) upgrades: Vec<Upgrade>,
     pub(super) held: BTreeMap<Epoch, Held>,
-}
-
-/// What is kept in memory of a change.
-struct Mark {
-    epoch: Epoch,
-    digest: Hash256,
-    parts_taken: usize,
-    log: LogPrefix,
-    boot_hash: Hash256,
 }
 
 pub(super) struct Held {
@@ -45,13 +41,40 @@ pub(super) struct Held {
 }
 
 impl Epochs {
-    pub(super) fn new(network_digest: Hash256, genesis: EpochInfo) -> Self {
+    /// `latest` is what the changes in `index` have led to.
+    pub(super) fn new(network_digest: Hash256, latest: EpochInfo, index: Index) -> Self {
         let (changes, end, before_change, moved_among, upgrades, held) = Default::default();
-        Self { network_digest, latest: genesis, changes, end, before_change, moved_among, upgrades, held }
+        Self {
+            network_digest,
+            latest,
+            index: Arc::new(index),
+            changes,
+            end,
+            before_change,
+            moved_among,
+            upgrades,
+            held,
+        }
     }
 
     pub(super) fn change_count(&self) -> usize {
-        self.changes.len()
+        self.index.count() + self.changes.len()
+    }
+
+    /// How many changes are of epochs that are no longer held, and what those have led to.
+    pub(super) fn outdated(&self) -> (usize, EpochInfo) {
+        let base = self.before_change.values().next().unwrap_or(&self.latest);
+        (self.change_count() - self.before_change.len(), base.clone())
+    }
+
+    /// The index, and the marks that it lacks of the first `count` changes.
+    pub(super) fn to_index(&self, count: usize) -> (Arc<Index>, Vec<Mark>) {
+        (self.index.clone(), self.changes[..count - self.index.count()].to_vec())
+    }
+
+    pub(super) fn take_index(&mut self, longer: Index) {
+        self.changes = self.changes[longer.count() - self.index.count()..].to_vec();
+        self.index = Arc::new(longer);
     }
 
     /// Notes the change that has led to `latest`.
@@ -82,30 +105,31 @@ impl Epochs {
             .collect()
     }
 
-    /// How many changes have taken effect before `epoch`.
-    pub(super) fn changes_before(&self, epoch: Epoch) -> usize {
-        self.changes.partition_point(|it| it.epoch < epoch)
+    /// Where an epoch lies, or else the index that knows.
+    pub(super) fn place(&self, epoch: Epoch) -> Result<Place, Arc<Index>> {
+        if self.index.last().is_some_and(|it| epoch <= it.epoch) {
+            return Err(self.index.clone());
+        }
+        let at = self.changes.partition_point(|it| it.epoch < epoch);
+        Ok(Place { changes_before: self.index.count() + at, next: self.changes.get(at).copied() })
     }
 
-    /// Whether a part of this update, which has been taken, was left out.
-    pub(super) fn lacks_a_part_of(&self, update: &EpochUpdate) -> bool {
-        self.changes
-            .get(self.changes_before(update.epoch))
-            .is_some_and(|it| it.parts_taken < update.refusable_parts())
-    }
-
-    /// The boot hash after so many changes.
+    /// The boot hash after so many changes, which must take in the index.
     pub(super) fn boot_hash(&self, changes: usize) -> Hash256 {
-        self.changes[..changes].last().map_or(self.network_digest, |it| it.boot_hash)
+        self.last_of(changes).map_or(self.network_digest, |it| it.boot_hash)
     }
 
-    pub(super) fn manifest(&self, boot_hash: Hash256) -> Option<Manifest> {
-        let changes = self.changes.iter().rfind(|it| it.boot_hash == boot_hash).map(|it| it.log);
-        Some(Manifest { network: self.network_digest, changes }).filter(|it| it.hash() == boot_hash)
+    fn last_of(&self, changes: usize) -> Option<&Mark> {
+        self.changes[..changes - self.index.count()].last().or(self.index.last())
+    }
+
+    /// Looks only among the changes that are not in the index.
+    pub(super) fn find(&self, boot_hash: Hash256) -> Option<Mark> {
+        self.changes.iter().rfind(|it| it.boot_hash == boot_hash).copied()
     }
 
     pub(super) fn last(&self) -> Option<Epoch> {
-        self.held.keys().last().copied().max(self.changes.last().map(|it| it.epoch))
+        self.held.keys().last().copied().max(self.last_of(self.change_count()).map(|it| it.epoch))
     }
 
     /// What `update` builds on; none if it is a repeat, or too old to be held.
@@ -113,9 +137,9 @@ impl Epochs {
         &self,
         update: &EpochUpdate,
         digest: Hash256,
+        place: Place,
     ) -> Result<Option<EpochInfo>, FeedError> {
-        let (epoch, count) = (update.epoch, self.changes_before(update.epoch));
-        let next_change = self.changes.get(count);
+        let (epoch, Place { changes_before: count, next: next_change }) = (update.epoch, place);
         let change = next_change.filter(|it| it.epoch == epoch).map(|it| it.digest);
         let problem = match self.held.get(&epoch).map(|it| it.digest).or(change) {
             Some(given) if given == digest => return Ok(None),

@@ -1,4 +1,4 @@
-//! The feed's JSON files: the latest seeds and values, notes on the log, and the changes that earlier releases saved.
+//! The feed's JSON files: the latest seeds and values, notes on the log, its snapshot, and the changes that earlier releases saved.
 //!
 //! The chain can always send any of it again, so a file that is missing or damaged is only a gap to be filled. Each
 //! begins with the hash of the rest, so that damage shows. Those of older releases have none.
@@ -15,6 +15,7 @@ use tracing::warn;
 use tree_hash::Hash256;
 use types::Epoch;
 
+use super::snapshot::Snapshot;
 use super::update::{EpochUpdate, SlotUpdate};
 use crate::PeerId;
 use crate::disk::{Draft, make_unsynced, sync_above, sync_folder};
@@ -94,9 +95,23 @@ impl Files {
 
     /// Not synced: the signer is using the disk at this moment, and the chain posts the running slot again anyway.
     pub(super) fn save_recent(&self, recent: &Recent) -> io::Result<()> {
-        let draft = self.folder.join("recent.draft");
-        fs::write(&draft, hashed(recent)?)?;
-        fs::rename(draft, self.folder.join("recent.json"))
+        self.save_unsynced("recent.json", recent)
+    }
+
+    pub(super) fn snapshot(&self) -> Option<Snapshot> {
+        read(&self.folder.join("snapshot.json"))
+    }
+
+    /// Not synced: without it, a start only takes longer.
+    pub(super) fn save_snapshot(&self, snapshot: &Snapshot) -> io::Result<()> {
+        self.save_unsynced("snapshot.json", snapshot)
+    }
+
+    fn save_unsynced(&self, name: &str, data: &impl Serialize) -> io::Result<()> {
+        let path = self.folder.join(name);
+        let draft = path.with_extension("draft");
+        fs::write(&draft, hashed(data)?)?;
+        fs::rename(draft, path)
     }
 }
 

@@ -7,7 +7,7 @@
 //! Chains publish hashes of this file, so a change must keep its bytes in every release.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -33,6 +33,29 @@ pub(super) struct Record {
     bytes: Vec<u8>,
 }
 
+/// A record as it was read, unchecked.
+struct Raw {
+    lengths: [[u8; 4]; 2],
+    body: Vec<u8>,
+    trailer: [u8; 32],
+}
+
+impl Raw {
+    fn read(file: &mut impl Read) -> Option<Self> {
+        let mut raw = Self { lengths: [[0; 4]; 2], body: Vec::with_capacity(512), trailer: [0; 32] };
+        file.read_exact(raw.lengths.as_flattened_mut()).ok()?;
+        let [json_len, key_count] = raw.lengths.map(|it| u64::from(u32::from_le_bytes(it)));
+        file.take(json_len + key_count * size_of::<PublicKey>() as u64).read_to_end(&mut raw.body).ok()?;
+        file.read_exact(&mut raw.trailer).ok()?;
+        Some(raw)
+    }
+
+    fn parts(&self) -> Option<(&[u8], impl Iterator<Item = PublicKey>)> {
+        let (json, keys) = self.body.split_at_checked(u32::from_le_bytes(self.lengths[0]) as usize)?;
+        Some((json, keys.chunks_exact(size_of::<PublicKey>()).map(bytemuck::pod_read_unaligned)))
+    }
+}
+
 impl Position {
     pub(super) fn prefix(&self) -> LogPrefix {
         LogPrefix { bytes: self.bytes, sha256: Hash256::new(self.hash.clone().finalize().into()) }
@@ -50,28 +73,29 @@ impl Position {
 
     /// Reads the record that is here, and moves past it.
     fn decode(&mut self, file: &mut impl Read) -> Option<Change> {
-        let mut lengths = [[0; 4]; 2];
-        file.read_exact(lengths.as_flattened_mut()).ok()?;
-        let [json_len, key_count] = lengths.map(|it| u64::from(u32::from_le_bytes(it)));
-        let (mut body, mut trailer) = (Vec::new(), [0; 32]);
-        file.take(json_len + key_count * size_of::<PublicKey>() as u64).read_to_end(&mut body).ok()?;
-        file.read_exact(&mut trailer).ok()?;
-        if self.pass(&[lengths.as_flattened(), &body]) != trailer {
+        let raw = Raw::read(file)?;
+        if self.pass(&[raw.lengths.as_flattened(), &raw.body]) != raw.trailer {
             return None;
         }
-        let (json, keys) = body.split_at_checked(json_len as usize)?;
+        let (json, keys) = raw.parts()?;
         let mut change: Change = serde_json::from_slice(json).ok()?;
-        change.keys = keys.chunks_exact(size_of::<PublicKey>()).map(bytemuck::pod_read_unaligned).collect();
+        change.keys = keys.collect();
         Some(change)
     }
 
     /// Moves past a record with this content, and gives the hash that ends it.
     fn pass(&mut self, content: &[&[u8]]) -> [u8; 32] {
-        content.iter().for_each(|part| self.hash.update(part));
+        self.advance(content);
         let trailer = self.prefix().sha256.0;
-        self.hash.update(trailer);
-        self.bytes += (content.iter().map(|part| part.len()).sum::<usize>() + trailer.len()) as u64;
+        self.advance(&[&trailer]);
         trailer
+    }
+
+    fn advance(&mut self, parts: &[&[u8]]) {
+        for part in parts {
+            self.hash.update(part);
+            self.bytes += part.len() as u64;
+        }
     }
 }
 
@@ -86,9 +110,35 @@ impl Log {
         &self.0
     }
 
+    fn open_at(&self, position: &Position) -> Option<BufReader<File>> {
+        let mut file = File::open(&self.0).ok()?;
+        file.seek(SeekFrom::Start(position.bytes)).ok()?;
+        Some(BufReader::new(file))
+    }
+
+    /// Moves on to the end of `prefix`, if the log begins so. Of the changes on the way it reads only the keys.
+    pub(super) fn skim(
+        &self,
+        mut position: Position,
+        prefix: LogPrefix,
+        mut take: impl FnMut(PublicKey),
+    ) -> Option<Position> {
+        let mut file = self.open_at(&position)?;
+        while position.bytes < prefix.bytes {
+            let raw = Raw::read(&mut file)?;
+            raw.parts()?.1.for_each(&mut take);
+            position.advance(&[raw.lengths.as_flattened(), &raw.body, &raw.trailer]);
+        }
+        Some(position).filter(|it| it.prefix() == prefix)
+    }
+
     /// Each change and its end, up to the first that cannot be read.
     pub(super) fn read(&self) -> impl Iterator<Item = (Change, Position)> {
-        let (mut file, mut position) = (File::open(&self.0).map(BufReader::new).ok(), Position::default());
+        self.read_from(Position::default())
+    }
+
+    pub(super) fn read_from(&self, mut position: Position) -> impl Iterator<Item = (Change, Position)> {
+        let mut file = self.open_at(&position);
         let next = move || {
             let start = position.bytes;
             let change = file.as_mut().and_then(|file| position.decode(file));

@@ -8,15 +8,18 @@ mod change;
 mod epochs;
 mod error;
 mod files;
+mod index;
 mod log;
 mod premises;
 mod present;
+mod restore;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 mod update;
 mod values;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -32,7 +35,8 @@ use self::epochs::{Epochs, Held};
 pub use self::error::FeedError;
 use self::error::invalid;
 use self::files::{Files, Recent};
-use self::log::{Log, Position, Record};
+use self::index::{Index, Place};
+use self::log::{Log, Record};
 use self::premises::Genesis;
 use self::present::Present;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
@@ -44,7 +48,6 @@ use crate::{EpochInfo, Feed, Manifest, Network, NetworkError, Roster, Upgrade};
 /// How far epochs are held at least, on either side of the current one. Each may have a registry of its own.
 const EPOCHS_AHEAD: Epoch = 8;
 const EPOCHS_BEHIND: Epoch = 2;
-const MISFIT: &str = "a saved change does not fit the network file; the chain must send it again";
 
 /// How far a node has been told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +66,8 @@ struct State {
     epochs: Epochs,
     /// How many changes are on the disk. Those in an earlier release's files count before they are in the log.
     saved: usize,
+    /// How many changes the last snapshot stood for.
+    in_snapshot: usize,
     /// The last changes, which are not in the log yet.
     unlogged: Vec<Unlogged>,
     /// The held epochs without changes that are not on the disk yet.
@@ -98,9 +103,11 @@ impl ExternalFeed {
         let (registry, roster) = (Arc::new(network.open_registry()?), Arc::new(network.roster.clone()));
         let genesis = EpochInfo { seed: Hash256::ZERO, committees: None, registry, roster };
         let (folder, digest) = (folder(network, dir), network.digest());
+        let at_genesis = || Epochs::new(digest, genesis.clone(), Index::empty(&folder));
         let state = State {
-            epochs: Epochs::new(digest, genesis.clone()),
+            epochs: at_genesis(),
             saved: 0,
+            in_snapshot: 0,
             unlogged: Vec::new(),
             unsaved_epochs: BTreeSet::new(),
             values: Values::default(),
@@ -116,19 +123,16 @@ impl ExternalFeed {
             saving: Mutex::default(),
         };
         feed.log.sync_leftovers();
-        let (mut recent, mut fitting) = (feed.files.recent(), usize::MAX);
+        let mut recent = feed.files.recent();
         let has_older_epochs = !recent.epochs.is_empty();
         recent.epochs.extend(feed.files.plain_epochs());
         recent.epochs.sort_by_key(|update| update.epoch);
-        while let Err(error) = feed.restore(fitting, &recent.epochs) {
-            let epochs = &mut feed.write().epochs;
-            fitting = std::mem::replace(epochs, Epochs::new(digest, genesis.clone())).change_count();
-            warn!(number = fitting, %error, "{MISFIT}");
-        }
+        feed.restore(&folder, at_genesis, &recent.epochs);
         // Only the log can be given to a newcomer, and the operator may delete an earlier release's files after this start.
         if let Err(error) = feed.save_changes() {
             warn!(%error, "cannot move the chain's changes into their log; keep the files change-*.json");
         }
+        feed.put_away_old_changes();
         feed.write().unsaved_epochs.retain(|_| has_older_epochs);
         recent.slots.into_iter().for_each(|update| drop(feed.write().values.take(&feed.spec, update, now)));
         Ok(feed)
@@ -144,99 +148,38 @@ impl ExternalFeed {
         self.log.path()
     }
 
-    /// Takes up the log's first changes, then any that only an earlier release's files have, and the `plain` epochs among them.
-    fn restore(&self, most: usize, plain: &[EpochUpdate]) -> Result<(), FeedError> {
-        let mut plain = plain.iter().cloned().peekable();
-        let mut take_plain_before = |epoch| {
-            std::iter::from_fn(|| plain.next_if(|it| it.epoch < epoch)).for_each(|it| self.take_up(it));
-        };
-        // Reading ahead shows whether an epoch will be held. The others need no registry of their own.
-        let (mut log, mut ahead) = (self.log.read().take(most), VecDeque::new());
-        while let Some((change, end)) = ahead.pop_front().or_else(|| log.next()) {
-            let outdates = |(later, _): &(Change, Position)| {
-                later.epoch.saturating_sub(EPOCHS_AHEAD + self.epochs_behind()) > change.epoch
-            };
-            while !ahead.back().is_some_and(outdates)
-                && let Some(later) = log.next()
-            {
-                ahead.push_back(later);
-            }
-            take_plain_before(change.epoch);
-            self.replay(&change, end, !ahead.back().is_some_and(outdates))?;
-        }
-        let logged = self.read().epochs.change_count();
-        for update in self.files.changes_from(logged) {
-            take_plain_before(update.epoch);
-            self.take_up(update);
-        }
-        take_plain_before(Epoch::MAX);
-        let mut state = self.write();
-        state.saved = state.epochs.change_count();
-        Ok(())
-    }
-
-    fn replay(&self, change: &Change, end: Position, is_held: bool) -> Result<(), FeedError> {
-        if change.left_out_a_node()
-            && self
-                .files
-                .last_node_premise(change.epoch)
-                .is_some_and(|active| active != self.genesis.active())
-        {
-            return Err(invalid("nodes", "the last one was kept from leaving under other [[node]] entries"));
-        }
-        let epochs = &mut self.write().epochs;
-        if is_held {
-            epochs.before_change.insert(change.epoch, epochs.latest.clone());
-        }
-        let moved = change.replay(&self.spec, &self.genesis, &mut epochs.latest)?;
-        epochs.note(change, end, moved);
-        if is_held {
-            let held = Held { info: epochs.latest.clone(), digest: change.digest, plain: None };
-            self.hold(epochs, change.epoch, held, change.epoch);
-        }
-        Ok(())
-    }
-
-    /// What was acknowledged stands, even if the clock is now behind: it was within reach of that epoch once.
-    fn take_up(&self, update: EpochUpdate) {
-        let (epoch, has_changes) = (update.epoch, update.has_changes());
-        if let Err(error) = self.add_epoch(&update, epoch)
-            && has_changes
-        {
-            warn!(epoch, %error, "{MISFIT}");
-        }
-    }
-
     /// Takes an epoch, and saves it if it has changes. `now` is the node's clock.
     pub fn give_epoch(&self, update: EpochUpdate, now: Duration) -> Result<(), FeedError> {
         if self.take_epoch(&update, now)? { Ok(self.save_changes()?) } else { Ok(()) }
     }
 
-    /// Takes an epoch without the disk. If this returns true, acknowledge it only after [`Self::save_changes`].
+    /// Takes an epoch, and writes nothing. If this returns true, acknowledge it only after [`Self::save_changes`].
     pub fn take_epoch(&self, update: &EpochUpdate, now: Duration) -> Result<bool, FeedError> {
-        let (epoch, has_changes) = (update.epoch, update.has_changes());
-        self.add_epoch(update, self.epoch_at(now))?;
-        let state = self.read();
-        Ok(has_changes && state.saved <= state.epochs.changes_before(epoch))
+        let changes_before = self.add_epoch(update, self.epoch_at(now))?;
+        Ok(update.has_changes() && self.read().saved <= changes_before)
+    }
+
+    /// Only for an epoch that is too old to be held does this read the disk.
+    fn place(&self, epoch: Epoch) -> std::io::Result<Place> {
+        let in_memory = self.read().epochs.place(epoch);
+        in_memory.or_else(|index| index.place(epoch))
     }
 
     /// What was left out of an epoch that has been taken. For an old one this may read the log.
     pub fn refused_in(&self, update: &EpochUpdate) -> Result<Vec<Refused>, FeedError> {
-        if !self.read().epochs.lacks_a_part_of(update) {
+        let Place { changes_before, next } = self.place(update.epoch)?;
+        if next.is_none_or(|it| it.parts_taken >= update.refusable_parts()) {
             return Ok(Vec::new());
         }
-        Ok(Sifted::new(update, &self.spec, &self.roster_before(update.epoch)?).refused)
+        Ok(Sifted::new(update, &self.spec, &self.roster_before(update.epoch, changes_before)?).refused)
     }
 
-    fn roster_before(&self, change: Epoch) -> std::io::Result<Arc<Roster>> {
-        let state = self.read();
-        if let Some(before) = state.epochs.before_change.get(&change) {
+    fn roster_before(&self, change: Epoch, count: usize) -> std::io::Result<Arc<Roster>> {
+        if let Some(before) = self.read().epochs.before_change.get(&change) {
             return Ok(before.roster.clone());
         }
-        let (count, mut roster) =
-            (state.epochs.changes_before(change), Arc::new(self.genesis.roster.clone()));
-        drop(state);
-        let read = self.log.read().take(count).inspect(|(it, _)| it.apply_to_roster(&mut roster)).count();
+        let (changes, mut roster) = (self.log.read(), Arc::new(self.genesis.roster.clone()));
+        let read = changes.take(count).inspect(|(it, _)| it.apply_to_roster(&mut roster)).count();
         if read == count { Ok(roster) } else { Err(std::io::Error::other("the log lacks an earlier change")) }
     }
 
@@ -260,9 +203,14 @@ impl ExternalFeed {
         changes.chain(after_a_change.map(|(epoch, _)| *epoch)).chain(state.unsaved_epochs.clone()).collect()
     }
 
-    /// What a boot hash stands for, if this feed has had that hash.
-    pub fn manifest(&self, boot_hash: Hash256) -> Option<Manifest> {
-        self.read().epochs.manifest(boot_hash)
+    /// What a boot hash stands for, if this feed has had that hash. Unless it is a recent one, this may read the disk.
+    pub fn manifest(&self, boot_hash: Hash256) -> std::io::Result<Option<Manifest>> {
+        let (network, recent, index) = {
+            let epochs = &self.read().epochs;
+            (epochs.network_digest, epochs.find(boot_hash), epochs.index.clone())
+        };
+        let mark = if recent.is_some() || boot_hash == network { recent } else { index.find(boot_hash)? };
+        Ok(Some(Manifest { network, changes: mark.map(|it| it.log) }).filter(|it| it.hash() == boot_hash))
     }
 
     /// Syncs the changes that are not on the disk yet, in order.
@@ -288,9 +236,13 @@ impl ExternalFeed {
         self.spec.epoch_of(self.spec.slot_at(now).unwrap_or(Slot(0)))
     }
 
-    fn add_epoch(&self, update: &EpochUpdate, current: Epoch) -> Result<(), FeedError> {
-        let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
+    /// Gives how many changes came before it.
+    fn add_epoch(&self, update: &EpochUpdate, current: Epoch) -> Result<usize, FeedError> {
         let epoch = update.epoch;
+        // A place before a change is final. So a disk that hangs over an old epoch holds up no new one.
+        let settled = Some(self.place(epoch)?).filter(|it| it.next.is_some());
+        let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
+        let place = settled.map_or_else(|| self.place(epoch), Ok)?;
         // Epochs up to the last one taken add no reach, and may be repeated whatever the clock says.
         if epoch.saturating_sub(EPOCHS_AHEAD) > current && self.read().epochs.last() < Some(epoch) {
             return Err(invalid(
@@ -299,7 +251,9 @@ impl ExternalFeed {
             ));
         }
         let digest = update.digest();
-        let Some(before) = self.read().epochs.basis_for(update, digest)? else { return Ok(()) };
+        let Some(before) = self.read().epochs.basis_for(update, digest, place)? else {
+            return Ok(place.changes_before);
+        };
         if !update.has_changes() {
             let info = EpochInfo { seed: update.seed, ..before };
             let held = Held { info, digest, plain: Some(update.clone()) };
@@ -307,7 +261,7 @@ impl ExternalFeed {
             self.hold(epochs, epoch, held, current);
             unsaved_epochs.insert(epoch);
             unsaved_epochs.retain(|it| epochs.held.contains_key(it));
-            return Ok(());
+            return Ok(place.changes_before);
         }
         let Checked { change, after, moved, refused } =
             Change::check(update, digest, &self.spec, &self.genesis, &before)?;
@@ -329,7 +283,7 @@ impl ExternalFeed {
         epochs.latest = after.clone();
         epochs.note(&change, end, moved);
         self.hold(epochs, epoch, Held { info: after, digest, plain: None }, current);
-        Ok(())
+        Ok(place.changes_before)
     }
 
     /// Holds an epoch, and drops those that it shows to be old.
@@ -369,7 +323,9 @@ impl ExternalFeed {
             self.write().unsaved_epochs.retain(|it| !unsaved.contains(it));
         }
         let slots = self.read().values.latest();
-        self.files.save_recent(&Recent { epochs: Vec::new(), slots })
+        self.files.save_recent(&Recent { epochs: Vec::new(), slots })?;
+        self.put_away_old_changes();
+        Ok(())
     }
 
     /// How far it has been told.

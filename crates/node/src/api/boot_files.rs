@@ -54,8 +54,10 @@ async fn file(
         return Err(ApiError::new(StatusCode::MISDIRECTED_REQUEST, "this node has another peer id"));
     }
     let ((network, of_network, text), feed) = (files.network(), files.node.external_feed());
-    let manifest =
-        feed.map_or(Some(of_network), |feed| feed.manifest(boot_hash)).filter(|it| it.hash() == boot_hash);
+    let manifest = match feed {
+        Some(feed) => super::feed::manifest(feed.clone(), boot_hash).await?,
+        None => Some(of_network).filter(|it| it.hash() == boot_hash),
+    };
     let manifest = manifest.ok_or_else(|| ApiError::not_found("this node does not know that boot hash"))?;
     // When places run out, idle connections leave first.
     trust.connection().set_streaming(true);

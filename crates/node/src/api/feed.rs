@@ -11,6 +11,7 @@ use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
+use chain::Manifest;
 use chain::external::{EpochUpdate, ExternalFeed, FeedError, Refused, SlotUpdate};
 use futures::FutureExt;
 use futures::future::Shared;
@@ -92,11 +93,21 @@ pub(super) fn boot_hash_in(body: &Body) -> ApiResult<Hash256> {
     Ok(body.json::<BootPost>(r#"{"boot_hash"}"#)?.boot_hash)
 }
 
+pub(super) async fn manifest(feed: Arc<ExternalFeed>, boot_hash: Hash256) -> ApiResult<Option<Manifest>> {
+    let unread = |error: io::Error| {
+        warn!(%error, "cannot look up a boot hash");
+        ApiError::unavailable("this node cannot read its older boot hashes; see its log")
+    };
+    blocking(move || feed.manifest(boot_hash).map_err(unread)).await
+}
+
 /// A node that runs has booted, so this only compares.
 async fn boot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
     const PROBLEM: &str = "boot_hash: this node runs already, and has not had that hash; send the epochs with changes \
                            that it lacks, and if it lacks none, compare its network file with yours";
-    inlet.feed.manifest(boot_hash_in(&body)?).ok_or_else(|| FeedError::Conflict(PROBLEM.into()))?;
+    manifest(inlet.feed.clone(), boot_hash_in(&body)?)
+        .await?
+        .ok_or_else(|| FeedError::Conflict(PROBLEM.into()))?;
     Ok(inlet.status(&[]))
 }
 

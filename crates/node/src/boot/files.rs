@@ -32,7 +32,8 @@ pub(super) fn missing_log(config: &Config, network: &Network) -> Option<PathBuf>
 
 /// The files may be newer than the hash in a service's settings, so this is no reason not to start.
 pub(crate) fn warn_of_other_files(config: &Config, network: &Network, feed: Option<&ExternalFeed>) {
-    let is_known = |hash| feed.map_or_else(|| network.digest() == hash, |feed| feed.manifest(hash).is_some());
+    let is_known =
+        |hash| feed.map_or_else(|| network.digest() == hash, |feed| !matches!(feed.manifest(hash), Ok(None)));
     if let Some(boot_hash) = config.boot_hash.filter(|hash| !is_known(*hash)) {
         warn!(
             %boot_hash,

@@ -27,9 +27,9 @@ fn history(epochs: Range<Epoch>) -> impl Iterator<Item = EpochUpdate> {
     })
 }
 
-const LATER: Duration = Duration::from_secs(1 << 33);
+pub(super) const LATER: Duration = Duration::from_secs(1 << 33);
 
-fn assert_same(feed: &ExternalFeed, other: &ExternalFeed) {
+pub(super) fn assert_same(feed: &ExternalFeed, other: &ExternalFeed) {
     assert_eq!(feed.status(), other.status());
     assert_eq!(feed.moved_among(ValidatorIndex(1)), other.moved_among(ValidatorIndex(1)));
     for epoch in 0..=feed.status().epoch.unwrap() {
@@ -192,13 +192,13 @@ fn every_boot_hash_that_a_feed_has_had_stands_for_a_part_of_its_log() {
     let give = |update| feed.give_epoch(update, LATER).map(|()| feed.status()).unwrap();
     let (statuses, log) = (Vec::from_iter(history(0..3).map(give)), std::fs::read(feed.log.path()).unwrap());
     for status in statuses {
-        let prefix = feed.manifest(status.boot_hash).unwrap().changes.unwrap();
+        let prefix = feed.manifest(status.boot_hash).unwrap().unwrap().changes.unwrap();
         assert_eq!(Sha256::digest(&log[..prefix.bytes as usize])[..], prefix.sha256[..]);
         std::fs::write(feed.log.path(), &log[..prefix.bytes as usize]).unwrap();
         assert_eq!(rig.open().status(), status);
     }
-    assert_eq!(feed.manifest(rig.network.digest()), Some(Manifest::of(&rig.network)));
-    assert_eq!(feed.manifest(Hash256::ZERO), None);
+    assert_eq!(feed.manifest(rig.network.digest()).unwrap(), Some(Manifest::of(&rig.network)));
+    assert_eq!(feed.manifest(Hash256::ZERO).unwrap(), None);
 }
 
 #[test]

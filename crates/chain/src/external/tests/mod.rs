@@ -9,6 +9,7 @@ use super::*;
 use crate::{Deposit, DevChain, KeyTable, PeerId, RegistrySection, Roster};
 
 mod growth;
+mod long_logs;
 mod restarts;
 
 /// The age of a nonce that was read just before its post.
