@@ -3010,6 +3010,71 @@ def test_845_a_404_for_what_every_chain_has_is_tried_at_the_spare(rig):
     wait_for("the spare's answers", lambda: [node.get(it).status_code for it in absent + unserved + absent] == [404] * 2 + [200] * 3 + [404] * 2)
 
 
+def a_first_that_missed_the_upgrade(rig):
+    """It gets no block from the fork on, which begins in slot 8."""
+    first, spare = rig.beacon_nodes("main", "main")
+    first.empty, spare.forks = set(range(8, 99)), fulu_at(2)
+    return first, spare
+
+
+@story
+def test_846_a_key_that_votes_off_the_roster_under_the_last_fork_is_not_called_idle(rig):
+    upgraded, old = rig.beacon_nodes("main", "old rules")
+    upgraded.forks, upgraded.fault = fulu_at(1), calling_live(lambda *_: False)
+    rig.network(old)
+    sealcast("identity", "new", rig.folder / "m.key")
+    node = rig.node(upgraded, keys="4-31")
+    rig.node(old, name="m", keys="0-3")
+    rig.until(13.5)
+    reply = node.post("/eth/v1/validator/liveness/2", ["0"])
+    assert old.votes(8) and (reply.status_code == 503 or reply.json()["data"][0]["is_live"])
+
+
+@story
+def test_847_a_client_that_waits_for_a_value_gets_it_though_the_schedule_turns_meanwhile(rig):
+    first, spare = a_first_that_missed_the_upgrade(rig)
+    spare.fault = lambda path, *_: path.endswith("/config/spec") and rig.now() > 8.25 and rig.until(8.38)
+    node = rig.node(first, spare, keys=None)
+    rig.until(8.15)
+    assert node.get(f"{VALUE}?slot=8&committee_index=0").ok
+
+
+@story
+def test_848_votes_of_a_forks_empty_first_slot_are_signed_again_once_a_block_shows_the_fork(rig):
+    first, spare = a_first_that_missed_the_upgrade(rig)
+    spare.empty = {8}
+    rig.signer(rig.node(first, spare, keys="0-3"), keys="4-7")
+    rig.until(9)
+    message = vote_root(spare.value(8), "0x06000009")
+    owed = {"0x" + bytes(bls.Sign(secret_key(it), message)).hex() for it in spare.members(8)}
+    wait_for("the votes", lambda: owed <= {it["signature"] for it in spare.votes(8)})
+    assert all(it["data"] == spare.value(8) for it in spare.votes(8))
+
+
+@story
+def test_849_a_quorum_of_a_fork_that_lost_is_not_announced_after_a_restart(rig):
+    _, spare, node = a_first_with_an_old_date(rig)
+    lost = max(quorums_after(node, 7, until=9))
+    rig.until(lost + 1)
+    spare.empty = set()
+    wait_for("the turn", lambda: usable(node)[1])
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    rig.start("a", *rig.started["a"].args)
+    assert lost not in wait_for("the quorums", lambda: quorums_after(node, 7, until=lost))
+
+
+@story
+def test_849_nor_is_a_true_one_passed_over_while_the_spare_is_yet_to_answer(rig):
+    _, spare, node = a_first_with_an_old_date(rig)
+    spare.empty = set()
+    slot = stop_after_an_offered_slot(rig, node)
+    back_at = rig.now() + 1
+    spare.fault = lambda *_: rig.now() < back_at and refuse(503)
+    rig.start("a", *rig.started["a"].args)
+    assert slot in wait_for("the quorums", lambda: quorums_after(node, slot - 1, until=slot))
+
+
 @story
 def test_760_a_vote_that_only_the_beacon_nodes_got_is_not_called_unsigned(rig):
     """A busy machine may turn before slot 9 is prepared, or too late for its votes, and so can only make this pass."""

@@ -48,8 +48,10 @@ pub async fn latest_head(
     let is_due = feed.now() + PATIENCE >= feed.spec().votes_due(slot);
     // Before genesis, or under a clock that is put back, that could take any time.
     let until = Instant::now() + feed.spec().slot_duration();
+    // As the schedule of forks turns, there is a moment between one beacon node and the next.
+    let had_one = pool.preferred().is_some();
     let is_worth_waiting = || {
-        let is_coming = pool.preferred().is_some() && feed.head(slot).is_none();
+        let is_coming = (had_one || pool.preferred().is_some()) && feed.head(slot).is_none();
         Instant::now() < until && (is_due || feed.holds_back_block(slot) || is_coming && !asks_again)
     };
     let given_up = async {

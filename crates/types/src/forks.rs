@@ -76,6 +76,13 @@ impl Forks {
         self.earlier.read().unwrap_or_else(PoisonError::into_inner).get(&(epoch, version)).cloned()
     }
 
+    /// Those of this schedule, and then those of earlier ones.
+    pub(crate) fn ever(&self) -> Vec<Fork> {
+        let mut all = self.to_vec();
+        all.extend(self.earlier.read().unwrap_or_else(PoisonError::into_inner).values().cloned());
+        all
+    }
+
     fn read(&self) -> RwLockReadGuard<'_, Vec<Fork>> {
         self.list.read().unwrap_or_else(PoisonError::into_inner)
     }

@@ -32,6 +32,8 @@ const BYTES_AT_ONCE: usize = 32 << 10;
 pub(super) const RECIPIENTS: usize = 3;
 /// To how many such groups at one time.
 const LOTS: usize = 8;
+/// A false proof costs a pairing for each.
+const FORKS_TRIED: usize = 4;
 pub(super) const QUEUED_PER_SENDER: usize = 16;
 /// Microseconds of CPU for all senders' proofs together: 2% of a core.
 const CHECKS: Rate = Rate { per_second: 20_000, burst: 40_000 };
@@ -218,8 +220,9 @@ impl Proof {
         for signature in Signature::from_bytes_each(&signatures) {
             sum = sum.plus(&signature.ok()?);
         }
-        let message = bls::Message::hash(spec.vote_root(&self.data));
-        sum.verify(&message, KeySum::of(keys)).then(|| new.into_iter().collect())
+        let (mut roots, key) =
+            (spec.vote_roots_of_near_forks(&self.data).into_iter().take(FORKS_TRIED), KeySum::of(keys));
+        roots.any(|root| sum.verify(&bls::Message::hash(root), key)).then(|| new.into_iter().collect())
     }
 }
 

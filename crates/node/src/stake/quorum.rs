@@ -19,6 +19,8 @@ use crate::recent::KeptQuorum;
 
 /// The least time between two looks of one reader, so that a burst of growth is one question to the network thread.
 const REST: Duration = Duration::from_millis(4);
+/// By then a node that has started has heard its beacon nodes, and blocks have decided between their forks.
+const SLOTS_TO_SETTLE: u64 = 4;
 /// The most, since nothing tells when stakes or an earlier life's slots have been read.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// In each slot.
@@ -129,10 +131,10 @@ impl Handle {
 
     async fn look_at(&self, slot: Slot) -> Result<Finding, Busy> {
         // Asked first, so that a vote which comes during the look is not missed.
-        let may_grow = self.may_grow(slot);
+        let (may_grow, awaits_fork) = (self.may_grow(slot), self.awaits_fork(slot));
         let (quorum, is_weighed) = match self.source(slot) {
             Some(source) => (self.count(slot, source.clone()).await?, self.is_current(&source)),
-            None => (self.found_before(slot), !self.awaits_stakes(slot)),
+            None => (self.found_before(slot), !self.awaits_stakes(slot) && !awaits_fork),
         };
         Ok(match quorum {
             Some(quorum) => {
@@ -164,6 +166,14 @@ impl Handle {
             history.get(slot).is_some_and(|it| !it.aggregates.is_empty())
                 || history.earlier(slot).is_some_and(|it| !it.aggregates.is_empty())
         }
+    }
+
+    /// Whether it was run under another fork than the chain's, so soon after a start that the schedule may yet turn back.
+    fn awaits_fork(&self, slot: Slot) -> bool {
+        let settled = self.0.history.lock().began_in + SLOTS_TO_SETTLE;
+        self.beacon_chain().is_some_and(|chain| {
+            chain.has_other_fork(slot) && (!chain.feed.knows_forks() || self.current_slot() < Some(settled))
+        })
     }
 
     async fn count(&self, slot: Slot, source: Source) -> Result<Option<Quorum>, Busy> {
@@ -217,7 +227,8 @@ impl Handle {
         let epoch = self.chain().spec().epoch_of(slot);
         let is_outdated = self.chain().feed().epoch(epoch).is_some_and(|it| it.seed != basis.0)
             || self.beacon_chain().is_some_and(|chain| {
-                chain.is_reshuffled(slot)
+                chain.has_other_committees(slot)
+                    || chain.has_other_fork(slot)
                     || chain.feed.dependent_root(epoch + 1).is_some_and(|it| it != basis.1)
             });
         (!is_outdated).then_some(Quorum { data, stake: Stake(stake), total_stake: Stake(total_stake) })

@@ -1,0 +1,13 @@
+# 849. After a restart, the quorum stream went by the wrong fork
+
+**Fixed.** Found by a model that tested readers beside made-up beacon nodes, on real processes.
+
+**How it showed.** Quorums of a fork that had lost were announced again. And when a good spare answered two seconds late, a reader was taken past true ones (both measured).
+
+**Cause.** That of [759](759-true-aggregates-dropped-under-a-wrong-fork.md): a stored slot's fork was not known.
+
+**Fix.** A stored quorum is announced only while its slot's fork is the chain's. Otherwise the stream waits at that slot, for as long as the slot's stakes can be read, and at least for four slots after the start.
+
+**Tests.** The two `test_849_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
+
+**Cost.** After a restart, a reader that resumes before a slot of a lost fork waits until the end of the epoch after that slot's. Slots that an earlier release has stored have no fork, and are treated as before.
