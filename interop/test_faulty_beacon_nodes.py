@@ -3076,6 +3076,47 @@ def test_849_nor_is_a_true_one_passed_over_while_the_spare_is_yet_to_answer(rig)
 
 
 @story
+def test_850_a_forks_first_block_is_made_and_published_at_the_only_node_that_has_the_fork(rig):
+    first, spare = a_first_that_missed_the_upgrade(rig)
+    first.fault, spare.empty = lambda path, *_: "/blocks" in path and refuse(400), set(range(8, 99))
+    node = rig.node(first, spare, keys=None)
+    statuses = lambda: [node.get("/eth/v3/validator/blocks/8").status_code, node.post("/eth/v2/beacon/blocks", {}).status_code]
+    rig.until(8)
+    wait_for("the parting", lambda: usable(node) == [True, False])
+    assert statuses() == [200, 200] and "/eth/v2/beacon/blocks" in spare.asked
+    first.empty = set()
+    wait_for("a block to decide against the spare", lambda: statuses() == [400, 400])
+
+
+def two_sides_of_a_fork(rig):
+    """From slot 4 on, the one that has missed the upgrade gets every fourth block, and the other the rest."""
+    old, upgraded = rig.beacon_nodes("old rules", "main")
+    upgraded.forks, upgraded.empty = fulu_at(1), set(range(7, 99, 4))
+    old.empty = set(range(4, 99)) - upgraded.empty
+    return old, upgraded
+
+
+@story
+def test_851_a_spare_that_is_back_after_an_epoch_is_followed_for_the_blocks_that_it_got_meanwhile(rig):
+    old, upgraded = two_sides_of_a_fork(rig)
+    upgraded.fault = lambda *_: 12 < rig.now() < 19.5 and refuse(503)
+    rig.node(old, upgraded)
+    assert_valid_votes(rig, upgraded, range(21, 23), "0x06000009")
+
+
+@story
+def test_851_after_a_restart_three_blocks_do_not_bring_the_node_to_the_smaller_side(rig):
+    old, upgraded = two_sides_of_a_fork(rig)
+    old.empty, upgraded.empty = set(range(4, 99)) - {11, 12, 13}, {11, 12, 13}
+    rig.signer(rig.node(upgraded, old, keys=None))
+    rig.until(10.8)
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    rig.start("a", *rig.started["a"].args)
+    assert_valid_votes(rig, upgraded, range(13, 15), "0x06000009")
+
+
+@story
 def test_760_a_vote_that_only_the_beacon_nodes_got_is_not_called_unsigned(rig):
     """A busy machine may turn before slot 9 is prepared, or too late for its votes, and so can only make this pass."""
     _, spare, node = a_first_with_an_old_date(rig)

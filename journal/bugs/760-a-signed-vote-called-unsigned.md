@@ -11,3 +11,5 @@
 **Test.** `test_760_` in `interop/test_faulty_beacon_nodes.py`.
 
 **Cost.** None known.
+
+**Also.** `own_votes_not_in_blocks` left such votes out, as a model saw by reading. It now counts them (`a_vote_that_only_the_beacon_nodes_got_counts_as_missing_if_no_block_takes_it`).

@@ -88,6 +88,8 @@ struct State {
     knows_forks: bool,
     /// Whether the chain may have taken a fork that all of them lack.
     doubts_fork: bool,
+    /// Those with another schedule of forks, which may yet be the chain's.
+    unrefuted: Vec<usize>,
     ancestry: Ancestry,
     /// The values that the node's earlier lives have counted votes for.
     inherited: Vec<AttestationData>,
@@ -202,9 +204,13 @@ impl BeaconFeed {
         self.state.read().knows_forks
     }
 
-    pub(crate) fn hear_of_forks(&self, is_any_doubted: bool) {
+    pub(crate) fn hear_of_forks(&self, is_any_doubted: bool, unrefuted: Vec<usize>) {
         let mut state = self.state.write();
-        (state.knows_forks, state.doubts_fork) = (true, is_any_doubted);
+        (state.knows_forks, state.doubts_fork, state.unrefuted) = (true, is_any_doubted, unrefuted);
+    }
+
+    pub(crate) fn is_unrefuted(&self, rank: usize) -> bool {
+        self.state.read().unrefuted.contains(&rank)
     }
 
     pub(crate) fn now(&self) -> Duration {

@@ -10,7 +10,8 @@
 //! A fork that no synced node has can show no blocks. If it never had one, it is *in doubt* until a rival has. The rival's schedule
 //! holds meanwhile, since votes under it beat none, and a client that has a better beacon node goes first.
 //!
-//! A node's word stands for an epoch, so that a short failure changes nothing.
+//! A node's word stands for an epoch, so that a short failure changes nothing. The blocks that it got unwatched, before our start
+//! or during its outage, are *recalled* from its head's ancestors.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +36,9 @@ struct Word {
     /// Lately, the slots of its heads and those for which it has told whether it had a block.
     blocks: BTreeSet<Slot>,
     watched: BTreeSet<Slot>,
+    /// The slots of their ancestors, and when those were last asked for.
+    recalled: BTreeSet<Slot>,
+    recalled_in: Option<Slot>,
 }
 
 impl Word {
@@ -51,8 +55,16 @@ impl Word {
         let counts = |slot: &&Slot| **slot >= start && is_recent(**slot, now) && !(is_open && **slot == now);
         // It may have got blocks while it was away, but none after its head.
         let is_fair = |slot: &&Slot| other.watched.contains(slot) || **slot > other.schedule.head_slot;
-        let own = self.blocks.difference(&other.blocks).filter(counts).filter(is_fair).count();
-        own > other.blocks.iter().filter(counts).count()
+        // Our past does not count before the other's has been asked for.
+        let is_even = other.recalled_in.is_some() || other.first_unwatched(start, now).is_none();
+        let own = if is_even { &self.blocks | &self.recalled } else { self.blocks.clone() };
+        let others = &other.blocks | &other.recalled;
+        own.difference(&others).filter(counts).filter(is_fair).count() > others.iter().filter(counts).count()
+    }
+
+    /// Among the recent slots from `start` on that have ended.
+    fn first_unwatched(&self, start: Slot, now: Slot) -> Option<Slot> {
+        Slot::range(start.max(now.saturating_sub(LATELY - 1))..now).find(|slot| !self.watched.contains(slot))
     }
 
     fn lists(&self, fork: &Fork) -> bool {
@@ -62,6 +74,10 @@ impl Word {
 
 fn is_recent(slot: Slot, now: Slot) -> bool {
     now.since(slot).is_some_and(|age| age < LATELY)
+}
+
+fn lately_since(first: Slot, now: Slot) -> impl Iterator<Item = Slot> {
+    first.clamp(now.saturating_sub(LATELY), now).through(now)
 }
 
 /// Two chains that came to one version at different dates are still two chains.
@@ -136,16 +152,44 @@ impl Schedules {
         self.doubted.as_ref()
     }
 
-    fn note(&mut self, now: Slot, rank: usize, schedule: Schedule) {
+    /// The nodes whose schedules have parted from that of `spec`, under which no block has come since.
+    pub(crate) fn unrefuted(&self, spec: &Spec, now: Slot) -> Vec<usize> {
+        let ours = spec.forks.to_vec();
+        let parted = |word: &Word| parting(spec, now, &ours, &word.schedule.forks);
+        let backers = self.synced.values().filter(|word| parted(word).is_none());
+        let last_block = backers.map(|word| word.schedule.head_slot).max();
+        self.synced.iter().filter(|(_, word)| parted(word) > last_block).map(|(rank, _)| *rank).collect()
+    }
+
+    /// The slot back to which this node's blocks should be recalled. That is done once a slot, and only if it has a rival.
+    pub(crate) fn to_recall(&self, spec: &Spec, now: Slot, rank: usize) -> Option<Slot> {
+        let word = self.synced.get(&rank).filter(|word| word.recalled_in != Some(now))?;
+        let parted = |other: &Word| parting(spec, now, &word.schedule.forks, &other.schedule.forks);
+        word.first_unwatched(self.synced.values().filter_map(parted).min()?, now)
+    }
+
+    /// Takes the slots of a node's head and its ancestors, the latest first. They count from the next word on.
+    pub(crate) fn recall(&mut self, now: Slot, rank: usize, blocks: &[Slot]) {
+        let Some(word) = self.synced.get_mut(&rank) else { return };
+        word.recalled_in = Some(now);
+        word.recalled.extend(blocks);
+        word.watched.extend(blocks.last().into_iter().flat_map(|oldest| lately_since(*oldest, now)));
+    }
+
+    fn note(&mut self, now: Slot, rank: usize, mut schedule: Schedule) {
         self.listed.extend(schedule.forks.iter().map(|fork| (rank, fork.version)));
         let before = self.synced.remove(&rank).filter(|word| word.schedule.forks == schedule.forks);
-        let (mut blocks, mut watched) = before.map(|word| (word.blocks, word.watched)).unwrap_or_default();
+        // A turn can move the time at which votes are due.
+        schedule.is_last |= before.as_ref().is_some_and(|word| word.heard == now && word.schedule.is_last);
+        let (mut blocks, mut watched, mut recalled, recalled_in) = before
+            .map(|word| (word.blocks, word.watched, word.recalled, word.recalled_in))
+            .unwrap_or_default();
         blocks.insert(schedule.head_slot);
-        watched.extend(schedule.head_slot.clamp(now.saturating_sub(LATELY), now).through(now));
-        for slots in [&mut blocks, &mut watched] {
+        watched.extend(lately_since(schedule.head_slot, now));
+        for slots in [&mut blocks, &mut watched, &mut recalled] {
             slots.retain(|slot| is_recent(*slot, now));
         }
-        self.synced.insert(rank, Word { schedule, heard: now, blocks, watched });
+        self.synced.insert(rank, Word { schedule, heard: now, blocks, watched, recalled, recalled_in });
     }
 
     fn is_withdrawn(&self, fork: &Fork) -> bool {

@@ -189,3 +189,31 @@ fn a_first_node_that_has_been_away_for_over_an_epoch_decides_as_soon_as_it_is_ba
     let words = [(162, 0, without, 162), (200, 1, with, 200), (204, 1, with, 204), (206, 0, without, 206)];
     assert_eq!([3, 4].map(|count| learnt_from(without, &words[..count])), [with, without]);
 }
+
+/// Takes a word of the first node, which lacks the fork of slot 160, or of the spare. Tells whether the fork then holds.
+fn has_fork(all: &mut Schedules, spec: &Spec, (now, rank, head, is_last): (u64, usize, u64, bool)) -> bool {
+    let forks = forks(&[0, 5][..=rank]);
+    all.hear(spec, Slot(now), rank, Schedule { forks, head_slot: Slot(head), is_last });
+    spec.forks.to_vec().len() == 2
+}
+
+#[test]
+fn a_slot_that_has_been_decided_stays_so_though_votes_are_due_later_under_the_winner() {
+    let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
+    let words = [(160, 0, 159, false), (160, 1, 160, false), (160, 0, 159, true), (160, 0, 159, false)];
+    assert_eq!(words.map(|word| has_fork(&mut all, &spec, word)), [false, false, true, true]);
+}
+
+#[test]
+fn a_rivals_recalled_blocks_count_only_beside_those_of_the_first_node() {
+    for (firsts, wins) in [(&[170, 169, 168, 159][..], false), (&[170, 159], true)] {
+        let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
+        let (now, words) = (Slot(172), [(172, 0, 170, true), (172, 1, 172, true)]);
+        assert_eq!(words.map(|word| has_fork(&mut all, &spec, word)), [false; 2]);
+        all.recall(now, 1, &[172, 171, 159].map(Slot));
+        assert_eq!([0, 1].map(|rank| all.to_recall(&spec, now, rank)), [Some(Slot(160)), None]);
+        assert!(!has_fork(&mut all, &spec, words[1]));
+        all.recall(now, 0, &Vec::from_iter(firsts.iter().copied().map(Slot)));
+        assert_eq!(has_fork(&mut all, &spec, words[0]), wins);
+    }
+}

@@ -9,7 +9,7 @@ use chain::ranking::Standing::Unusable;
 use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
 use reqwest::{Method, StatusCode};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use types::Slot;
 
 use super::Pool;
@@ -149,8 +149,26 @@ impl Pool {
             }?;
             Ok(Relayed { reply, is_firsthand: self.is_preferred(node), rank: self.rank_of(node) })
         });
-        let refusal = |(rank, reply)| Relayed { reply, is_firsthand: false, rank };
-        relayed.await.or_else(|error| refusals.lock().pop_first().map(refusal).ok_or(error))
+        let error = match relayed.await {
+            Ok(relayed) => return Ok(relayed),
+            Err(error) => error,
+        };
+        let secondhand = |(rank, reply)| Relayed { reply, is_firsthand: false, rank };
+        // Only a block can show that another node's schedule of forks is the chain's, so its proposer must get through.
+        let is_proposal = matches!(kind, Kind::Duty | Kind::Publication)
+            && matches!(
+                segments(path)[..],
+                [_, "blocks" | "blinded_blocks" | "execution_payload_envelopes", ..]
+            );
+        for rank in self.onward().filter(|rank| is_proposal && feed.is_unrefuted(*rank)) {
+            let asking = self.nodes[rank].relay(method.clone(), path, headers.clone(), body.clone(), false);
+            if let Ok(Ok(reply)) = timeout(votes_due, asking).await
+                && reply.status.is_success()
+            {
+                return Ok(secondhand((Some(rank), reply)));
+            }
+        }
+        refusals.lock().pop_first().map(secondhand).ok_or(error)
     }
 
     /// Posts what one node has `taken` to those that gossip has not brought it to after `wait`, and again for two slots

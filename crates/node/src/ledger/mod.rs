@@ -41,7 +41,7 @@ pub(crate) struct Overdue {
     pub(crate) record: Arc<SlotRecord>,
     /// False if it was so before a reorg too.
     pub(crate) is_first: bool,
-    /// Its counted votes that are in none, beyond those that were missing then.
+    /// Its votes that were cast and are in none, beyond those that were missing then.
     pub(crate) newly_missing: usize,
 }
 
@@ -294,8 +294,11 @@ impl Ledger {
         {
             if is_overdue(*slot) && record.end.is_some() {
                 let (before, judged) = (record.most_missing, Arc::make_mut(record));
-                let missing =
-                    judged.votes.values().filter(|it| it.is_counted() && it.block.is_none()).count();
+                let missing = judged
+                    .votes
+                    .values()
+                    .filter(|it| (it.is_counted() || it.stage == Stage::OfAnotherFork) && it.block.is_none())
+                    .count();
                 (judged.blocks, judged.most_missing) = (LaterBlocks::Enough, before.max(Some(missing)));
                 let newly_missing = missing.saturating_sub(before.unwrap_or(0));
                 overdue.push(Overdue {

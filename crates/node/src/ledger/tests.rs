@@ -223,3 +223,12 @@ fn a_copy_that_comes_after_its_block_was_read_is_not_called_missing() {
     ledger.blocks_read(|_| true);
     assert!(ledger.slot(slot).unwrap().fates().map(|it| it.reason()).eq(["from_elsewhere"]));
 }
+
+#[test]
+fn a_vote_that_only_the_beacon_nodes_got_counts_as_missing_if_no_block_takes_it() {
+    let (ledger, slot) = (Ledger::default(), Slot(4));
+    ledger.open(slot);
+    ledger.update(slot, [(ValidatorIndex(0), Place::default())], |vote| vote.stage = Stage::OfAnotherFork);
+    ledger.close(slot, HEALTHY, Arc::default());
+    assert_eq!(ledger.blocks_read(|_| true)[0].newly_missing, 1);
+}

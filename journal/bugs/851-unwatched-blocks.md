@@ -1,0 +1,17 @@
+# 851. After a restart or a spare's outage, a few blocks decided between two forks
+
+**Fixed.** Found by a model that tested signers beside made-up beacon nodes, on real processes.
+
+**How it showed.** The first beacon node had missed an upgrade, and its side got every fourth block. Nine slots' votes were lost after the good spare came back, and one or two after each restart. A wrong spare could win in the same way (all measured).
+
+**Cause.** The rule of [676](676-missed-postponement.md) counted only the heads that the node had watched.
+
+**Fix.** Where schedules have parted, the unwatched slots among the last 30 are filled in from each head's ancestors. A rival's count only once the other's have been asked for.
+
+**Tests.** The two `test_851_` in `interop/test_faulty_beacon_nodes.py` failed without the fix. `forks/tests.rs` has the order.
+
+**Cost.** Up to 30 headers from each, for which that node's value waits an eighth of a slot at most. With no rival, nothing.
+
+**What is left.** Until both have been heard twice, a node that starts goes by their heads alone. So a remote signer's votes of that one slot can go to the smaller side.
+
+**Not chosen.** To ignore the slots that either has missed would let one block of a wrong spare win after each of its outages.
