@@ -3147,19 +3147,3 @@ def test_562_while_gloas_is_in_doubt_a_clients_vote_may_have_the_payloads_status
     fork = {"genesis_validators_root": root(), "fork": {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x07000009"}}
     ask = lambda slot: have_signed(api, only.members(slot)[0], "ATTESTATION", fork_info=fork, attestation=only.value(slot) | {"index": "1"})
     assert any(rig.until(slot + 1 / 3) or ask(slot).ok for slot in (9, 10, 11))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key that is watched for signs no vote, not even one in its record")
-@story
-def test_known_issue_757_votes_from_before_a_crash_are_handed_over_though_their_keys_are_watched_for(rig):
-    [only] = rig.beacon_nodes("main")
-    only.fault = lambda path, *_: path in (SINGLES, AGGREGATES) and refuse(503)
-    rig.node(only, keys="0-7")
-    rig.until(4.5)
-    rig.started["a"].kill()
-    rig.started["a"].wait()
-    rig.until(4.7)
-    only.fault = lambda *_: None
-    rig.node(only, keys="0-7", more=["--watch-epochs", 1])
-    rig.until(8)
-    assert only.votes(4)

@@ -4,7 +4,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from faulty_beacon_nodes import EPOCH, KEYS, SECONDS, Rig, refuse
+from faulty_beacon_nodes import AGGREGATES, EPOCH, KEYS, SECONDS, SINGLES, Rig, refuse
 from made_up_chain import ELECTRA, FULU, root
 from network import Node, free_ports, wait_for
 
@@ -15,11 +15,11 @@ def rig(tmp_path):
         yield rig
 
 
-def restart(rig, name, at=0):
+def restart(rig, name, at=0, more=()):
     rig.started[name].kill()
     rig.started[name].wait()
     rig.until(at)
-    rig.start(name, *rig.started[name].args)
+    rig.start(name, *rig.started[name].args, *more)
 
 
 def test_512_a_key_that_sits_out_an_epoch_gives_no_sign_of_life_by_aggregating(rig):
@@ -43,6 +43,29 @@ def test_513_votes_that_only_aggregators_publish_outlast_a_crash(rig):
     restart(rig, "a", at=6.1)
     only.fault = lambda *_: None
     wait_for("their aggregate", lambda: ("5", "0xff01") in [(it["aggregate"]["data"]["slot"], it["aggregate"]["aggregation_bits"]) for it in only.aggregates])
+
+
+@pytest.mark.parametrize("is_batched", [False, True])
+@pytest.mark.parametrize("restarted", [["a"], ["a", "signer"]], ids=" ".join)
+def test_757_votes_from_before_a_crash_reach_the_chain_though_their_keys_are_watched_for(rig, restarted, is_batched):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path in (SINGLES, AGGREGATES) and refuse(503)
+    flags = ["--batches"] * is_batched
+    node = rig.node(only, keys=None) if "signer" in restarted else rig.node(only, more=flags)
+    if "signer" in restarted:
+        rig.signer(node, flags=flags)
+    rig.until(5)
+    wait_for("the votes", lambda: "0xff01" in node.get("/sealcast/v1/aggregates/5").text)
+    for name in restarted:
+        rig.started[name].kill()
+    rig.until(6.1)
+    only.fault = lambda *_: None
+    for name in restarted:
+        restart(rig, name, more=["--watch-epochs", 100] * (name == restarted[-1]))
+    if is_batched:
+        wait_for("their aggregate", lambda: ("5", "0xff01") in [(it["aggregate"]["data"]["slot"], it["aggregate"]["aggregation_bits"]) for it in only.aggregates])
+    else:
+        wait_for("the singles", lambda: sorted({int(it["attester_index"]) for it in only.votes(5)}) == only.members(5))
 
 
 @pytest.mark.parametrize("restarted", ["a", "signer"])

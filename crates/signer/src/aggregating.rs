@@ -173,9 +173,11 @@ impl Signer {
     fn seating(&self, slot: Slot, now: Option<&[Duty]>) -> Option<Seating> {
         let mut seating = match self.plans.get(&slot) {
             Some(plan) => Seating::new(plan, now),
-            None => Seating::unplanned(
-                now?.iter().filter_map(|&duty| Some(Voter { duty, key: self.keyring.id(duty.validator)? })),
-            ),
+            None => {
+                let repeats = self.repeats_in(slot);
+                let key_of = |duty: Duty| self.keyring.id_or_among(duty.validator, &repeats);
+                Seating::unplanned(now?.iter().filter_map(|&duty| Some(Voter { duty, key: key_of(duty)? })))
+            }
         };
         let voted = KeySet::from_iter(self.record.votes(slot).flat_map(|(_, keys)| keys));
         seating.0.retain(|it| voted.contains(it.voter.key));

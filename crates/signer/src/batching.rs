@@ -187,7 +187,7 @@ impl<S: Scheme> Signer<S> {
         wanted: &[ValidatorIndex],
         mut out: impl FnMut(&AttestationData, Vec<Ballot<S::Signature>>),
     ) -> Result<(), Refusal> {
-        let wanted: KeySet = wanted.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
+        let wanted: KeySet = wanted.iter().filter_map(|&validator| self.keyring.any_id(validator)).collect();
         for (data, keys) in self.recorded(slot)? {
             let Some(plan) = self.plans.get(&slot) else { break };
             let (keys, message) = (keys & &wanted, self.keyring.scheme.hash(self.spec.vote_root(&data)));
@@ -273,8 +273,10 @@ impl<S: Scheme> Signer<S> {
                 .batch
                 .as_ref()
                 .filter(|batch| batch.membership.is_none() && batch.members.len() <= largest)?;
-            let batcher = self.keyring.id(batch.sealed.batcher)?;
-            let may_sign_anew = is_open && !too_new.iter().any(|(_, keys)| keys.contains(batcher));
+            let batcher = self.keyring.any_id(batch.sealed.batcher)?;
+            let may_sign_anew = is_open
+                && !self.keyring.repeating.contains(batcher)
+                && !too_new.iter().any(|(_, keys)| keys.contains(batcher));
             let members = batch.members.iter().filter(|voter| present.contains(voter.key));
             let wanted: RoaringBitmap = members.map(|voter| voter.duty.position).collect();
             let makes_a_batch = wanted.len() >= self.min_batch as u64 && present.contains(batcher);

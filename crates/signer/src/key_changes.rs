@@ -1,6 +1,7 @@
 //! Adding and removing a running signer's keys, and moving their history.
 
-use types::{Epoch, FeedKind, PublicKeyBytes};
+use tokio::sync::watch;
+use types::{Epoch, FeedKind, PublicKeyBytes, Slot, ValidatorIndex};
 
 use crate::interchange::{ImportError, Interchange};
 use crate::lookout::Sign;
@@ -32,6 +33,24 @@ impl<S: Scheme> Signer<S> {
     pub fn held_to(mut self, floors: Floors) -> Self {
         self.record.floors = floors;
         self
+    }
+
+    /// Lends an [unread](Signer::unread) signer the keys that are being watched for, whichever those are from now on.
+    pub fn watching(mut self, keys: watch::Receiver<Vec<Key<S>>>) -> Self {
+        self.keyring.watched = keys;
+        self
+    }
+
+    /// The watched keys with which an earlier life voted in this slot. They finish that duty, since a crash may have kept
+    /// the votes from leaving. The watch looks only at later epochs, so it cannot take that for another signer's doing.
+    pub(crate) fn repeats_in(&self, slot: Slot) -> KeySet {
+        let earlier = self.record.votes(slot).filter(|_| slot < self.horizon.first_slot());
+        earlier.fold(KeySet::new(), |all, (_, keys)| all | (keys & &self.keyring.repeating))
+    }
+
+    /// The validators whose duties it needs in this slot, besides [its own](Signer::validators).
+    pub fn repeating_in(&self, slot: Slot) -> Vec<ValidatorIndex> {
+        self.keyring.validators_of(&self.repeats_in(slot))
     }
 
     /// The keys that are being watched for elsewhere, and are not meant to vote yet.

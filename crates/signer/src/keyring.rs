@@ -9,8 +9,10 @@ use crate::{Key, Scheme};
 
 pub(crate) struct Keyring<S: Scheme> {
     pub scheme: S,
-    /// Keys that are being watched for elsewhere. They sign nothing but credentials.
+    /// Keys that are being watched for elsewhere. They sign nothing new but credentials.
     pub watched: watch::Receiver<Vec<Key<S>>>,
+    /// Those among `keys` that are there only to finish an earlier life's duties. They do not count as held.
+    pub repeating: KeySet,
     keys: Vec<Key<S>>,
     /// Each key's number in the record, once that has been read.
     ids: Vec<KeyId>,
@@ -27,6 +29,7 @@ impl<S: Scheme> Keyring<S> {
         Keyring {
             scheme,
             watched: watch::channel(Vec::new()).1,
+            repeating: KeySet::new(),
             keys,
             ids: Vec::new(),
             validators: FxHashMap::default(),
@@ -36,14 +39,19 @@ impl<S: Scheme> Keyring<S> {
 
     pub(crate) fn enrol(&mut self, record: &mut Record) {
         self.ids = self.keys.iter().map(|key| record.enrol(&S::name(key.public()))).collect();
+        let is_known = |key: &&Key<S>| record.id_of(&key.name()).is_some();
+        let (held, known) = (self.ids(), self.watched.borrow().iter().filter(is_known).cloned().collect());
+        self.add(known, record);
+        self.repeating = self.ids() - held;
     }
 
     /// The record must have been read.
     pub(crate) fn add(&mut self, keys: Vec<Key<S>>, record: &mut Record) {
-        let mut held = self.ids();
+        let mut present = KeySet::from_iter(&self.ids);
         for key in keys {
             let id = record.enrol(&key.name());
-            if held.insert(id) {
+            self.repeating.remove(id);
+            if present.insert(id) {
                 self.unidentified.push(self.keys.len());
                 self.keys.push(key);
                 self.ids.push(id);
@@ -65,13 +73,20 @@ impl<S: Scheme> Keyring<S> {
         let follow = |place: &mut usize| new_places[*place].map(|new| *place = new).is_some();
         self.validators.retain(|_, place| follow(place));
         self.unidentified.retain_mut(follow);
+        self.repeating -= leaving;
     }
 
     pub(crate) fn ids(&self) -> KeySet {
-        KeySet::from_iter(&self.ids)
+        KeySet::from_iter(&self.ids) - &self.repeating
     }
 
     pub(crate) fn public_keys(&self) -> impl Iterator<Item = &S::Public> {
+        let is_held = |place: usize| self.ids.get(place).is_none_or(|id| !self.repeating.contains(*id));
+        self.all_public_keys().enumerate().filter_map(move |(place, key)| is_held(place).then_some(key))
+    }
+
+    /// With those that only repeat.
+    pub(crate) fn all_public_keys(&self) -> impl Iterator<Item = &S::Public> {
         self.keys.iter().map(Key::public)
     }
 
@@ -87,16 +102,36 @@ impl<S: Scheme> Keyring<S> {
     }
 
     pub(crate) fn validators(&self) -> impl Iterator<Item = ValidatorIndex> {
-        self.validators.keys().copied()
+        self.validators.keys().copied().filter(|validator| !self.only_repeats(*validator))
+    }
+
+    /// The validators that these keys are known to be.
+    pub(crate) fn validators_of(&self, keys: &KeySet) -> Vec<ValidatorIndex> {
+        let is_one = |validator: &ValidatorIndex| self.any_id(*validator).is_some_and(|id| keys.contains(id));
+        self.validators.keys().copied().filter(is_one).take(keys.len() as usize).collect()
+    }
+
+    fn only_repeats(&self, validator: ValidatorIndex) -> bool {
+        self.any_id(validator).is_some_and(|id| self.repeating.contains(id))
     }
 
     /// None if we do not hold the validator's key, or the record has not been read.
     pub(crate) fn id(&self, validator: ValidatorIndex) -> Option<KeyId> {
+        self.id_or_among(validator, &KeySet::new())
+    }
+
+    /// The same, but these keys count as held.
+    pub(crate) fn id_or_among(&self, validator: ValidatorIndex, repeats: &KeySet) -> Option<KeyId> {
+        self.any_id(validator).filter(|id| !self.repeating.contains(*id) || repeats.contains(*id))
+    }
+
+    /// The same for any key that it can sign with.
+    pub(crate) fn any_id(&self, validator: ValidatorIndex) -> Option<KeyId> {
         self.ids.get(*self.validators.get(&validator)?).copied()
     }
 
     pub(crate) fn holds(&self, key: KeyId) -> bool {
-        self.ids.contains(&key)
+        self.ids.contains(&key) && !self.repeating.contains(key)
     }
 
     /// The validator that a key is known to be.
@@ -110,12 +145,12 @@ impl<S: Scheme> Keyring<S> {
         Some(self.scheme.sign(&self.keys[place].secret, &self.scheme.hash(root)))
     }
 
-    /// The validator must be one that has an [`Keyring::id`].
+    /// The validator must be one that has an [`Keyring::any_id`].
     pub(crate) fn sign(&self, validator: ValidatorIndex, message: &S::Message) -> S::Signature {
         self.scheme.sign(self.secret(validator), message)
     }
 
-    /// The validator must be one that has an [`Keyring::id`].
+    /// The validator must be one that has an [`Keyring::any_id`].
     pub(crate) fn secret(&self, validator: ValidatorIndex) -> &S::Secret {
         &self.keys[self.validators[&validator]].secret
     }

@@ -62,8 +62,9 @@ pub(crate) struct Batch<S: Scheme> {
 }
 
 impl<S: Scheme> Plan<S> {
-    pub(crate) fn new(duties: &[Duty], keyring: &Keyring<S>) -> Self {
-        let voter = |&duty: &Duty| Some(Voter { duty, key: keyring.id(duty.validator)? });
+    /// For the keys that are held, and those that have votes of the slot to repeat.
+    pub(crate) fn new(duties: &[Duty], keyring: &Keyring<S>, repeats: &KeySet) -> Self {
+        let voter = |&duty: &Duty| Some(Voter { duty, key: keyring.id_or_among(duty.validator, repeats)? });
         let mut voters: Vec<Voter> = duties.iter().filter_map(voter).collect();
         let mut on_duty = KeySet::new();
         voters.retain(|voter| voter.duty.is_sound() && on_duty.insert(voter.key));
@@ -77,7 +78,7 @@ impl<S: Scheme> Plan<S> {
     /// Takes the duties of keys that have none here, in groups of their own, so that no sealed batch changes.
     pub(crate) fn extend(&mut self, mut duties: Vec<Duty>, keyring: &Keyring<S>) {
         duties.retain(|duty| keyring.id(duty.validator).is_some_and(|key| !self.on_duty.contains(key)));
-        let more = Plan::new(&duties, keyring);
+        let more = Plan::new(&duties, keyring, &KeySet::new());
         self.on_duty |= more.on_duty;
         self.groups.extend(more.groups);
         self.groups.sort_by_key(|group| group.committee);

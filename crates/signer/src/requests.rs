@@ -61,11 +61,13 @@ impl<S: Scheme> Signer<S> {
         self.witness.see(statement, validators.iter().copied(), Step::Asked);
         let mut answers = Vec::with_capacity(validators.len());
         let outcome = self.load().and_then(|()| {
-            let keys = validators.iter().filter_map(|&validator| self.keyring.id(validator)).collect();
+            let repeats = if let Row::Votes(slot) = row { self.repeats_in(slot) } else { KeySet::new() };
+            let keys = validators.iter().filter_map(|&it| self.keyring.id_or_among(it, &repeats)).collect();
             let verdict = claim(self, &keys);
             let message = self.keyring.scheme.hash(root);
             let sign = |&validator: &ValidatorIndex| {
-                verdict.of(self.keyring.id(validator).ok_or(Refusal::UnknownValidator)?)?;
+                verdict
+                    .of(self.keyring.id_or_among(validator, &repeats).ok_or(Refusal::UnknownValidator)?)?;
                 Ok(self.keyring.sign(validator, &message))
             };
             self.record.release(&[row], validators.iter().map(sign), |answer| answers.push(answer))

@@ -32,7 +32,7 @@ impl SelectionProofs {
         });
         let (proofs, message) = (&mut self.0[at].1, std::cell::LazyCell::new(move || Message::hash(root)));
         members.filter_map(move |(validator, committee_size)| {
-            keyring.id(validator)?;
+            keyring.any_id(validator)?;
             let proof = *proofs.entry(validator).or_insert_with(|| keyring.sign(validator, &message).into());
             AggregateAndProof::is_chosen(&proof, committee_size).then_some((validator, proof))
         })

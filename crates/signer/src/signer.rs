@@ -212,9 +212,7 @@ impl<S: Scheme> Signer<S> {
         slot: Slot,
     ) -> Option<Vec<(AttestationData, Vec<ValidatorIndex>)>> {
         let recorded = self.recorded(slot).ok()?;
-        let voters =
-            |keys: &KeySet| Vec::from_iter(keys.iter().filter_map(|key| self.keyring.validator(key)));
-        let known = recorded.iter().map(|(data, keys)| (data.clone(), voters(keys)));
+        let known = recorded.iter().map(|(data, keys)| (data.clone(), self.keyring.validators_of(keys)));
         let known = Vec::from_iter(known.filter(|(_, voters)| !voters.is_empty()));
         (known.is_empty() == recorded.is_empty()).then_some(known)
     }
@@ -285,7 +283,8 @@ impl<S: Scheme> Signer<S> {
                 let cast = self.plans.range(..slot).rev().filter(|(_, plan)| plan.is_cast);
                 let room = if self.spec.feed == FeedKind::Beacon { PLANS_KEPT - 1 } else { 0 };
                 let spared = Vec::from_iter(cast.map(|(slot, _)| *slot).take(room));
-                insert(&mut self.plans, slot, &spared, || Plan::new(&duties, &self.keyring));
+                let repeats = self.repeats_in(slot);
+                insert(&mut self.plans, slot, &spared, || Plan::new(&duties, &self.keyring, &repeats));
                 self.record.prune(self.horizon.current().unwrap_or(Slot(0)));
             }
         }
@@ -294,7 +293,7 @@ impl<S: Scheme> Signer<S> {
     /// Replaces them after a reorg. If they differ, batches that were sealed are given up, and their votes go as singles.
     /// Returns whether a plan was given up.
     pub(crate) fn reassign(&mut self, slot: Slot, duties: Vec<Duty>) -> bool {
-        let new = Plan::new(&duties, &self.keyring).duties();
+        let new = Plan::new(&duties, &self.keyring, &self.repeats_in(slot)).duties();
         let differs = self.plans.get(&slot).map(|old| old.duties() != new);
         if differs != Some(false) {
             self.plans.remove(&slot);
@@ -355,6 +354,7 @@ impl<S: Scheme> Signer<S> {
         let mut too_new = self.arrivals.barred(|horizon| horizon.bars_seal(slot));
         let sealed_in = self.spec.epoch_of(slot.saturating_sub(1));
         too_new.push((Refusal::BelowMarks, self.record.imported_from(&self.spec, sealed_in)));
+        too_new.push((Refusal::UnknownValidator, self.keyring.repeating.clone()));
         move |verdict| match &barred {
             Some(why) => verdict.refuse_new(why.clone()),
             None => verdict.refuse_each(&too_new),
@@ -372,7 +372,7 @@ impl Signer {
         let value = data.as_ssz_bytes();
         let voted = self.record.votes(data.slot).find(|(held, _)| *held == value).map(|(_, keys)| keys);
         let is_single = |duty: &Duty| {
-            let (key, voted) = (self.keyring.id(duty.validator)?, voted?);
+            let (key, voted) = (self.keyring.any_id(duty.validator)?, voted?);
             let mut sealed = self.record.seals(data.slot, duty.committee).map(|(_, keys)| keys);
             Some(
                 voted.contains(key)

@@ -200,7 +200,8 @@ impl Host for NodeHost {
             let duty = duty_in(&committees, slot, validator)?;
             Some(Duty { home: view.homes.home(validator)?.into(), ..duty })
         };
-        let duties: Vec<Duty> = self.validators.iter().filter_map(duty).collect();
+        let duties: Vec<Duty> =
+            self.validators.iter().chain(&signer.repeating_in(slot)).filter_map(duty).collect();
         self.node.0.ledger.due(slot, &duties);
         Some(duties)
     }

@@ -93,7 +93,8 @@ impl Signing {
         let help = "Changes with the set of keys that the signer has from keystores";
         node.metrics().register("signer_keystores_digest", help, manager.digest());
         let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options)
-            .held_to(manager.floors());
+            .held_to(manager.floors())
+            .watching(manager.watched());
 
         let (running, ended) = oneshot::channel();
         let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };

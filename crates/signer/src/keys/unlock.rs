@@ -15,10 +15,17 @@ use crate::{Bls, Scheme};
 pub(crate) const OPENED_AT_ONCE: usize = 4;
 
 /// A validator's key.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Key<S: Scheme = Bls> {
     pub(crate) secret: S::Secret,
     public: S::Public,
+}
+
+// To derive it would demand that the scheme can be cloned.
+impl<S: Scheme> Clone for Key<S> {
+    fn clone(&self) -> Self {
+        Key::new(self.secret.clone(), self.public.clone())
+    }
 }
 
 impl<S: Scheme> Key<S> {

@@ -165,10 +165,8 @@ impl HeldKeys {
         self.digest.clone()
     }
 
-    /// Lets the signer make credentials with the keys that are being watched for, whichever those are from now on.
-    pub(super) fn lend_watched(&mut self, signer: &Mailbox) -> Result<(), Failure> {
-        let watched = self.sponsors.subscribe();
-        Ok(signer.call(move |signer| signer.keyring.watched = watched)?)
+    pub(super) fn lend_watched(&self) -> watch::Receiver<Vec<Key>> {
+        self.sponsors.subscribe()
     }
 
     pub(super) fn folder(&self) -> Option<&Folder> {

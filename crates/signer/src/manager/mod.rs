@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chain::Registry;
-use futures::FutureExt;
 use tokio::sync::Mutex;
 use types::Spec;
 
@@ -100,6 +99,11 @@ impl KeyManager {
         std::mem::take(&mut self.ready)
     }
 
+    /// The others, for the signer to be [watching](crate::Signer::watching).
+    pub fn watched(&self) -> tokio::sync::watch::Receiver<Vec<Key>> {
+        self.keys.lend_watched()
+    }
+
     /// The history that the signer must be [held to](crate::Signer::held_to).
     pub fn floors(&self) -> Floors {
         self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
@@ -127,7 +131,6 @@ impl KeyManager {
             serve,
             copy_history(&keys, &signer),
             hold_folder(&keys, &signer),
-            aside(&keys, &signer, HeldKeys::lend_watched).map(drop),
             self.watch.keep(&keys, &signer, &lookout),
             self.vouches.serve(&signer, || async { keys.lock().await.watched(|_| true) }, &lookout)
         );

@@ -99,8 +99,8 @@ struct Known {
 }
 
 impl Knowledge {
-    pub(super) fn new(keys: &[Key]) -> Self {
-        let indices = keys.iter().map(|key| (key.public().into(), None)).collect();
+    pub(super) fn new<'a>(keys: impl IntoIterator<Item = &'a Key>) -> Self {
+        let indices = keys.into_iter().map(|key| (key.public().into(), None)).collect();
         let known = Mutex::new(Known {
             progress: None,
             latest: BTreeMap::new(),
@@ -425,7 +425,7 @@ impl Host for RemoteHost {
     }
 
     fn keys_changed(&mut self, signer: &Signer) {
-        self.knowledge.set_keys(signer.public_keys().map(PublicKeyBytes::from).collect());
+        self.knowledge.set_keys(signer.keyring.all_public_keys().map(PublicKeyBytes::from).collect());
     }
 
     fn synced(&mut self, took: Duration) {

@@ -168,9 +168,12 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let (mut manager, _keystores) =
         KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
     let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts(), &signing_api)));
-    let knowledge = Arc::new(Knowledge::new(&keys).with_keystores(config.signer.keystores.is_some()));
+    let knowledge = Knowledge::new(keys.iter().chain(&*manager.watched().borrow()));
+    let knowledge = Arc::new(knowledge.with_keystores(config.signer.keystores.is_some()));
     let (clock, monotonic) = (options.clock.clone(), options.monotonic.clone());
-    let signer = Signer::unread(Bls, spec.clone(), keys, store, options).held_to(manager.floors());
+    let signer = Signer::unread(Bls, spec.clone(), keys, store, options)
+        .held_to(manager.floors())
+        .watching(manager.watched());
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
     let (running, ended) = oneshot::channel();

@@ -249,3 +249,49 @@ fn on_a_beacon_chain_a_removal_waits_for_batched_votes_to_be_published() {
     signer.note_aggregated(Slot(5));
     assert!(!signer.removal_is_costly(&names(&ALL[..1])));
 }
+
+/// A life that has heard of its clock's slot, and watches for all its keys.
+fn watching(rig: &Rig, slot: Slot) -> Signer {
+    let (store, keys) = (FileStore::lock(rig.dir.path()).unwrap(), ALL.map(key).to_vec());
+    let mut signer = Signer::unread(Bls, rig.spec.clone(), Vec::new(), store, rig.options())
+        .watching(tokio::sync::watch::channel(keys).1);
+    signer.start(|| None).unwrap();
+    identify(&mut signer);
+    rig.tell(&mut signer, slot);
+    signer
+}
+
+#[test]
+fn watched_keys_send_their_last_votes_again_and_sign_nothing_new_until_they_pass() {
+    let rig = Rig::new();
+    rig.cast(&mut rig.sealed_for(Slot(5)), Slot(5), &[ALL[7]]);
+    let mut signer = watching(&rig, Slot(5));
+    signer.preseal(Slot(5)).unwrap();
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), batched()[..2]);
+    assert_eq!((signer.public_keys().count(), signer.validators()), (0, Vec::new()));
+
+    rig.enter(&mut signer, Slot(8));
+    let unknown = Some(Refusal::UnknownValidator);
+    assert_eq!(rig.cast(&mut signer, Slot(8), &[]).len(), 0);
+    assert_eq!(refusal(signer.vote(&ALL, &rig.value(Slot(8), 0))), unknown);
+    assert_eq!(refusal(signer.seal(&ALL, Slot(9), 0, ALL[0])), unknown);
+    assert_eq!(signer.sign_block(&names(&ALL)[0], Slot(8), <_>::default()).err(), unknown);
+
+    signer.remove_keys(&names(&ALL[..1])).unwrap();
+    assert_eq!(refusal(signer.vote(&ALL, &rig.value(Slot(5), 0))), unknown);
+    add(&mut signer, &ALL[4..]);
+    rig.tell(&mut signer, Slot(8));
+    assert!(matches!(refusal(signer.vote(&ALL[4..], &rig.value(Slot(8), 0))), Some(Refusal::Barred { .. })));
+    rig.enter(&mut signer, Slot(11));
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(11), &[])), singles()[4..]);
+}
+
+#[test]
+fn watched_keys_repeat_nothing_in_the_slots_that_are_watched() {
+    let rig = Rig::new();
+    rig.cast(&mut rig.sealed_for(Slot(5)), Slot(5), &[]);
+    rig.set_clock(Slot(2), 0);
+    let mut signer = watching(&rig, Slot(2));
+    rig.enter(&mut signer, Slot(5));
+    assert_eq!(rig.cast(&mut signer, Slot(5), &[]).len(), 0);
+}
