@@ -12,4 +12,4 @@
 
 **Cost.** `DELETE` fails until the clock is set, or after a beacon node's `Date` that was far ahead, until a restart. It also fails while most peers are that far behind.
 
-**Attacked** by a model that had not written it. Over a minute before genesis, the first form took genesis itself for a time far ahead, and refused a `DELETE`. That is mended, and has no test here.
+**Attacked** by a model that had not written it. Over a minute before genesis, the first form took genesis itself for a time far ahead, and refused a `DELETE`. That is mended, and `a_key_can_leave_long_before_genesis` shows it.

@@ -244,15 +244,6 @@ impl Signer {
             .all(|voter| is_held(voter.duty))
     }
 
-    /// The slots in which it has voted, and whose aggregates have not left.
-    pub(crate) fn unaggregated(&self) -> Vec<Slot> {
-        self.plans
-            .iter()
-            .filter(|(_, plan)| plan.is_cast && !plan.is_aggregated)
-            .map(|(slot, _)| *slot)
-            .collect()
-    }
-
     /// Whether a client's aggregate lacks votes that our own aggregators have yet to publish.
     pub(crate) fn would_displace_own_votes(&mut self, aggregate: &Attestation) -> bool {
         let Attestation { data, committee_bits, aggregation_bits, .. } = aggregate;

@@ -138,7 +138,7 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// Whether removing these keys now would turn many votes that are sealed, and yet to be cast, into singles.
-    /// That is so from the sealing of a slot until its vote. On a beacon chain, batches then need their aggregators too.
+    /// That is so from the sealing of a slot until its vote. On a beacon chain, the votes then need their aggregators too.
     pub fn removal_is_costly(&self, keys: &[PublicKeyBytes]) -> bool {
         let (leaving, current) = (self.ids_of(keys), self.spec.slot_at((self.clock)()).unwrap_or_default());
         let singles = self.plans.range(current..).flat_map(|(slot, plan)| {
@@ -147,14 +147,12 @@ impl<S: Scheme> Signer<S> {
             let broken = batches.filter(|batch| !batch.is_disjoint(&leaving));
             broken.filter(move |batch| !is_cast(batch)).map(|batch| batch.difference_len(&leaving))
         });
-        let unpublished = self.plans.get(&current).filter(|plan| {
-            self.spec.feed == FeedKind::Beacon
-                && plan.is_cast
-                && !plan.is_aggregated
-                && !plan.on_duty.is_disjoint(&leaving)
-        });
+        let has_voted = |slot: Slot| {
+            slot.saturating_add(1) >= current
+                && self.record.votes(slot).any(|(_, keys)| !keys.is_disjoint(&leaving))
+        };
         singles.sum::<u64>() > FEW_SINGLES as u64
-            || unpublished.is_some_and(|plan| plan.groups.iter().any(|group| group.batch.is_some()))
+            || self.spec.feed == FeedKind::Beacon && self.unaggregated().into_iter().any(has_voted)
     }
 
     /// Those of these keys that it holds, and that have not voted from this epoch on.

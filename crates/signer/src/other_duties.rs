@@ -112,6 +112,15 @@ impl<S: Scheme> Signer<S> {
         self.plans.get(&slot).is_some_and(|plan| plan.is_cast)
     }
 
+    /// The slots in which it has voted, and whose aggregates have not left.
+    pub(crate) fn unaggregated(&self) -> Vec<Slot> {
+        self.plans
+            .iter()
+            .filter(|(_, plan)| plan.is_cast && !plan.is_aggregated)
+            .map(|(slot, _)| *slot)
+            .collect()
+    }
+
     /// The keys that voted in a recent slot.
     pub(crate) fn voters(&self, slot: Slot) -> Vec<PublicKeyBytes> {
         self.record

@@ -241,6 +241,28 @@ fn no_key_leaves_with_a_history_that_a_fast_clock_has_put_a_day_ahead() {
 }
 
 #[test]
+fn a_key_can_leave_long_before_genesis() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    signer.hear_peers(Some(&[rig.true_peers()]));
+    signer.remove_keys(&names(&ALL[..1])).unwrap();
+    assert_eq!(signer.public_keys().count(), ALL.len() - 1);
+}
+
+/// A node that hands no votes over leaves singles to the aggregators too.
+#[test]
+fn on_a_beacon_chain_a_removal_waits_for_singles_to_be_aggregated_even_after_their_slot() {
+    let rig = Rig::on(FeedKind::Beacon, 1);
+    let mut signer = rig.start();
+    rig.enter(&mut signer, Slot(5));
+    assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), singles());
+    for (slot, waits) in [(5, true), (6, true), (7, false)] {
+        rig.set_clock(Slot(slot), 0);
+        assert_eq!(signer.removal_is_costly(&names(&ALL[..1])), waits, "in slot {slot}");
+    }
+}
+
+#[test]
 fn on_a_beacon_chain_a_removal_waits_for_batched_votes_to_be_published() {
     let rig = Rig::on(FeedKind::Beacon, 1);
     let mut signer = rig.sealed_for(Slot(5));
