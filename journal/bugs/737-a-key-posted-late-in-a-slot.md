@@ -8,6 +8,6 @@
 
 **Fix.** In the slot of a change of keys and the next, the signer reads the duties again before it votes. New keys vote as singles beside the sealed batches. A remote signer asks at once.
 
-**Test.** `a_key_that_comes_after_the_next_slot_was_sealed_votes_in_it_and_breaks_no_batch`. The remote signer's part was shown only with the tester's case.
+**Tests.** `a_key_that_comes_after_the_next_slot_was_sealed_votes_in_it_and_breaks_no_batch`, and for the remote signer `a_key_that_comes_to_a_signer_apart_late_in_a_slot_votes_in_the_next`.
 
 **Cost.** One more look at the duties in each of those two slots.

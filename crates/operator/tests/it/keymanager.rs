@@ -18,7 +18,7 @@ use types::{PublicKeyBytes, Slot};
 
 use crate::own_votes::{assert_says, doctor};
 use crate::signer::{Apart, without_keys};
-use crate::support::{http, refuses, sealcast, wait_for};
+use crate::support::{http, refuses, sealcast, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet, free_address};
 
 const TOKEN: &str = "sesame";
@@ -141,6 +141,33 @@ fn a_history_or_the_lack_of_one_is_taken_as_each_tool_sends_it() {
     net.wait_for_votes(0, 0, 1);
     assert_eq!(post(history(json!(spec.genesis_validators_root), data)).0, 200);
     assert_eq!(last_target(&api.delete(&[0]).unwrap()), Some(9000));
+}
+
+/// A signer that has the slot's head would not ask its node again in the last quarter of that slot.
+#[test]
+#[ignore = "long"]
+fn a_key_that_comes_to_a_signer_apart_late_in_a_slot_votes_in_the_next() {
+    let mut net = without_keys(Shape { nodes: 1, slot_ms: 12_000, ..Shape::default() });
+    let ((settings, api), zero) = (managed(&net, "apart"), keystore(0));
+    net.begin_in(2);
+    net.start(0);
+    let _apart = start_apart(&net, settings);
+    api.list();
+    let spec = &net.network.spec;
+    let next = (1..4).map(Slot).find(|next| {
+        let end = spec.slot_start(*next);
+        std::thread::sleep((end - spec.slot_duration().mul_f64(0.22)).saturating_sub(unix_time()));
+        assert_eq!(statuses(&api.import(&[&zero], &Value::Null).unwrap()), ["imported"]);
+        // A key that a stalled machine takes within the clocks' margin of the next slot is rightly barred from that.
+        let is_in_time = unix_time() + 3 * ::signer::CLOCK_MARGIN < end;
+        if !is_in_time {
+            api.delete(&[0]).unwrap();
+        }
+        is_in_time
+    });
+    let next = next.expect("no import was quick enough").0;
+    net.wait_for_slot(next);
+    assert_eq!(net.wait_for_votes(0, next, 1), next);
 }
 
 #[test]

@@ -50,9 +50,11 @@ fn recent(net: &Testnet) -> PathBuf {
 /// Reads node 0 until it serves its first votes of slot 0. They must be saved by then, unless its reader waited in vain.
 fn wait_until_served(net: &Testnet, votes: u32) {
     const READERS_PATIENCE: Duration = Duration::from_millis(100);
-    let began = Instant::now();
-    wait_for("the votes", || held(net, 0, 0).filter(|held| *held == votes));
-    if began.elapsed() >= READERS_PATIENCE {
+    let last_reading = wait_for("the votes", || {
+        let began = Instant::now();
+        (held(net, 0, 0) == Some(votes)).then(|| began.elapsed())
+    });
+    if last_reading >= READERS_PATIENCE {
         wait_for("a slow disk", || fs::metadata(recent(net).join("served-0")).ok().filter(|it| it.len() > 0));
     }
 }

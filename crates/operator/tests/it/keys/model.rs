@@ -28,7 +28,7 @@ struct Site {
     snapshot: Option<String>,
     /// To its signer, as under the shipped unit.
     is_read_only: bool,
-    /// The path to which its data folder was last moved.
+    /// The path to which its data folder was last moved, until an import of history is made there.
     moved_to: String,
 }
 
@@ -37,6 +37,8 @@ struct World {
     rng: ChaCha8Rng,
     sites: [Site; SITES],
     homes: BTreeMap<String, usize>,
+    /// The files of history that were imported, each with its site.
+    imports: Vec<(usize, String)>,
     /// In the order in which they were made, which the seed fixes.
     keys: Vec<String>,
     names: u32,
@@ -45,8 +47,15 @@ struct World {
 impl World {
     fn new(seed: u64) -> Self {
         let (desk, rng) = (Desk::new().0, ChaCha8Rng::seed_from_u64(seed));
-        let mut world =
-            World { desk, rng, sites: <_>::default(), homes: BTreeMap::new(), keys: Vec::new(), names: 0 };
+        let mut world = World {
+            desk,
+            rng,
+            sites: <_>::default(),
+            homes: BTreeMap::new(),
+            imports: Vec::new(),
+            keys: Vec::new(),
+            names: 0,
+        };
         for at in 0..SITES {
             let (keystores, data) = (world.name("keys"), world.name("data"));
             fs::create_dir(world.path(&keystores)).unwrap();
@@ -121,8 +130,21 @@ impl World {
     }
 
     fn import_history(&mut self, file: &str, to: usize) -> bool {
+        self.sites[to].moved_to.clear();
+        self.imports.push((to, file.into()));
         let Site { keystores, data, .. } = &self.sites[to];
         self.tries(&format!("keys import-history {file} --keystores {keystores} --data-dir {data}"))
+    }
+
+    /// For each key that does not sign at its home, the last that named it there.
+    fn import_histories_again(&self, at: usize) {
+        let Site { keystores, data, .. } = &self.sites[at];
+        for key in self.at_home(at).iter().filter(|key| !self.start(at).contains(*key)) {
+            let names_it = |file: &str| fs::read_to_string(self.path(file)).unwrap().contains(key);
+            let (_, file) = self.imports.iter().rfind(|(to, file)| *to == at && names_it(file)).unwrap();
+            println!("importing {file} again");
+            self.desk.run(&format!("keys import-history {file} --keystores {keystores} --data-dir {data}"));
+        }
     }
 
     fn export_with(&mut self, at: usize, keystores: &str) -> String {
@@ -239,10 +261,7 @@ impl World {
                 self.sites[at].snapshot.take().inspect(|snapshot| self.copy(snapshot, &data));
                 // Such keystores have never learnt that path, so it could be any signer's.
                 if self.sites[at].is_read_only && self.sites[at].moved_to == data {
-                    let signing = self.start(at);
-                    for key in self.at_home(at).iter().filter(|key| !signing.contains(*key)) {
-                        assert!(self.import(&self.keystore(at, key), at));
-                    }
+                    self.import_histories_again(at);
                 }
             }
             (_, key) if self.keys.iter().any(|key| self.path(&self.keystore(at, key)).exists()) => {
