@@ -9,6 +9,7 @@ use serde_json::Value;
 use types::PublicKeyBytes;
 
 use super::cache::CACHE_FILE;
+use super::deletion::{DELETED, is_a_mark, is_deleted};
 use super::error::{KeyError, blame};
 use super::history::GUARD_FILE;
 use crate::keystore::Keystore;
@@ -110,18 +111,21 @@ pub(super) fn entries_of(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     let unreadable =
         |error| format!("{error}; name a folder of keystores, or make one with `sealcast keys new`");
     let mut paths: Vec<PathBuf> = entries.map_err(unreadable).map_err(blame(dir))?;
-    paths.retain(|path| !path.ends_with(GUARD_FILE));
+    paths.retain(|path| !path.ends_with(GUARD_FILE) && !is_a_mark(path));
     paths.sort();
     Ok(paths)
 }
 
-/// What a signer finds in its own folder: the `.json` files at the top. A key that its owner has renamed, or moved into
+/// What a signer finds in its own folder: the `.json` files at the top. A key that its owner has deleted, renamed, or moved into
 /// a subfolder, may be running elsewhere. Of the other entries, only subfolders are told of.
 pub fn find_own(dir: &Path) -> Result<Found, KeyError> {
     let mut found = Found::default();
     for path in entries_of(dir)? {
         if is_json(&path) {
-            let content = content_of(&path)?;
+            let content = match content_of(&path)? {
+                Content::Keystore(keystore) if is_deleted(&path, &keystore) => Content::Other(DELETED),
+                content => content,
+            };
             found.add(path, content);
         } else if path.is_dir() && !is_hidden(&path) {
             let why = "a signer reads no subfolder; `sealcast keys import` takes the keystores in one";

@@ -14,7 +14,7 @@ use super::history::KeptHistory;
 use super::lock::{KeystoresLock, WeakLock};
 use super::passwords::Passwords;
 use super::unlock::{Key, OPENED_AT_ONCE, unlock_with};
-use super::{cache, files};
+use super::{cache, deletion, files};
 use crate::keystore::{Keystore, KeystoreError, Password, Stretch};
 
 /// A keystore and its key.
@@ -74,7 +74,11 @@ impl Folder {
         // An earlier release wrote none. The folder may be read-only.
         let _ = history.guard();
         for (path, why) in passed_over {
-            info!(path = %path.display(), why, "passed over among the keystores");
+            if why == deletion::DELETED {
+                warn!(path = %path.display(), why, "this keystore does not sign");
+            } else {
+                info!(path = %path.display(), why, "passed over among the keystores");
+            }
         }
         let stated = keystores.iter().filter_map(|(_, keystore)| keystore.public_key());
         let own_passwords = stated
@@ -229,6 +233,7 @@ impl Folder {
     pub(crate) fn add(&mut self, Newcomer { keystore, password, key }: Newcomer) -> Result<(), NotAdded> {
         let (path, password_file) =
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
+        deletion::undelete(&self.dir, &keystore).map_err(NotAdded::Absent)?;
         let was_there = path.exists() || self.names.contains(&key.name());
         let ready = self.sync_surroundings().and_then(|()| self.passwords.keep(&key.name(), &password));
         ready.map_err(NotAdded::Absent)?;
@@ -277,7 +282,7 @@ impl Folder {
         self.keystores().into_iter().for_each(|(key, path)| _ = held.entry(key).or_default().insert(path));
         let remove_keystores = |key: &PublicKeyBytes| {
             let Some(paths) = held.get(key) else { return Ok(false) };
-            paths.iter().try_for_each(|path| files::set_aside(path).map_err(blame(path)))?;
+            paths.iter().try_for_each(|path| deletion::delete(path))?;
             Ok(true)
         };
         let outcomes: Vec<_> = keys.iter().map(remove_keystores).collect();

@@ -1,6 +1,7 @@
 //! Where keys come from: keystores, their passwords and their cache, or the development keys.
 
 mod cache;
+mod deletion;
 mod error;
 mod files;
 mod finding;
@@ -18,6 +19,7 @@ mod tests;
 mod unlock;
 
 pub use cache::CACHE_FILE;
+pub use deletion::undelete;
 pub use error::KeyError;
 pub(crate) use error::blame;
 #[cfg(test)]

@@ -150,6 +150,26 @@ fn the_history_of_a_key_that_has_not_begun_to_sign_covers_all_until_its_removal(
 }
 
 #[test]
+fn a_deleted_key_whose_keystore_is_put_back_signs_only_after_an_import() {
+    for (states_its_key, restored_as) in [(true, "mine.json"), (true, "copy.json"), (false, "mine.json")] {
+        let machine = Machine::new();
+        let mut keystore: serde_json::Map<_, _> = serde_json::from_str(&machine.keystore).unwrap();
+        keystore.retain(|field, _| states_its_key || field != "pubkey");
+        let put = |name| fs::write(machine.folder().join(name), json!(keystore).to_string()).unwrap();
+        let mut life = machine.start("data").unwrap();
+        put("mine.json");
+        assert_eq!(machine.delete(&mut life).0, Status::Deleted);
+        drop(life);
+        put(restored_as);
+        let mut life = machine.start("data").unwrap();
+        assert_eq!(life.holds(), (0, 0));
+        assert_eq!(machine.import(&mut life, false), Status::Imported);
+        drop(life);
+        assert_eq!(machine.start("data").unwrap().holds(), (1, 1));
+    }
+}
+
+#[test]
 fn a_start_puts_its_keys_in_the_record_although_it_signs_nothing() {
     let machine = Machine::new();
     fs::create_dir(machine.folder()).unwrap();

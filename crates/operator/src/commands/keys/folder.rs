@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail, ensure};
-use signer::keys::{Passwords, keystores_in, stretch_each};
+use signer::keys::{Passwords, keystores_in, stretch_each, undelete};
 use signer::keystore::{Keystore, Password};
 use types::PublicKeyBytes;
 
@@ -103,6 +103,7 @@ impl Folder {
         let own_passwords = self.own_passwords()?;
         for (nth, (keystore, password)) in stretch_each(items, lock).enumerate() {
             let public = keystore.public_key().expect("only keystores that state their key are kept");
+            undelete(&self.keystores, &keystore)?;
             own_passwords.iter().try_for_each(|it| it.keep(&public, &password))?;
             let path = self.keystores.join(format!("{public}.json"));
             write_new(&path, &keystore)?;

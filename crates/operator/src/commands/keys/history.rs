@@ -96,7 +96,7 @@ impl History {
         Ok((Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?, spec))
     }
 
-    /// Which keys have left that have no keystore, as development keys have not. The record's lock covers it.
+    /// Which keys have left the data folder, whatever their keystores say. The record's lock covers it.
     fn beside_record(&self) -> Result<KeptHistory> {
         Ok(KeptHistory::read(&record_dir(self.data_dir()))?)
     }
@@ -152,14 +152,14 @@ impl History {
             (std::path::absolute(drafted)?, all.iter().copied().filter(|it| !gone.contains(it)).collect());
         let _under_way = stamp.map(|stamp| UnderWay::note(keystores, &Export { draft, stamp, stopped }));
         kept.set_apart(if held.is_empty() { &all } else { &held }, &data_folder);
-        beside_record.set_apart(&others, &data_folder);
+        [&held, &others].into_iter().for_each(|keys| beside_record.set_apart(keys, &data_folder));
         let time = kept.next_time().max(beside_record.next_time());
         let once_stored = [kept.once_stored(), held.clone()].concat();
-        for (kept, keys) in [(&mut kept, &all), (&mut beside_record, &others)] {
-            kept.retire(network, keys, &floors, &data_folder);
-            kept.hear(&others, time);
+        for kept in [&mut kept, &mut beside_record] {
+            kept.retire(network, &all, &floors, &data_folder);
+            kept.hear(&all, time);
+            kept.note_stored(&once_stored);
         }
-        kept.note_stored(&once_stored);
         let before = [KeptHistory::read(keystores)?, self.beside_record()?];
         // Keystores of which the record knows some are its signer's, so their word is enough.
         let noted = kept
@@ -267,7 +267,11 @@ impl History {
             )?;
             reach = format!("it is also kept with the keys in {}", std::path::absolute(dir)?.display());
         }
-        let without_keystores = take_back(&mut beside_record);
+        // Only their own folder can let those sign.
+        let stored_elsewhere = HashSet::<PublicKeyBytes>::from_iter(beside_record.once_stored());
+        let mut without_keystores = take_back(&mut beside_record);
+        let Returns { back, retired, .. } = &mut without_keystores;
+        retired.extend(back.extract_if(.., |key| stored_elsewhere.contains(key)));
         beside_record.save()?;
         println!(
             "imported the history of {} keys, {} seals, into {} record in {}; {reach}",

@@ -92,7 +92,7 @@ fn refuse_to_revive(keys: &[(PublicKeyBytes, Stop)]) -> Result<()> {
 }
 
 /// Gives the folder `dir` the history that the `sources` keep for these keys, and takes back those that had left it.
-/// Where there is neither, it takes no lock, so keys can be added beside a running signer.
+/// Where there is neither, it needs no lock, so keys can be added beside a running signer.
 fn bring_history(
     dir: &Path,
     sources: &[KeptHistory],
@@ -107,14 +107,21 @@ fn bring_history(
             // Their export may have been given other keystores, so that only the data folder knows of it.
             history.hear(&Vec::from_iter(coming.iter().copied()), history.next_time());
         }
-        anyhow::Ok((history, back))
+        let needs_lock = history.is_changed();
+        sources.iter().for_each(|source| history.hear_along(source, |key| coming.contains(key)));
+        anyhow::Ok((history, back, needs_lock))
     };
-    if !changed()?.0.is_changed() {
+    let (history, _, needs_lock) = changed()?;
+    if !history.is_changed() {
         return Ok(None);
     }
     chain::disk::make_private_folder(dir).with_context(|| format!("cannot make folder {}", dir.display()))?;
-    let lock = KeystoresLock::take_alone(dir).context("cannot change these keys' history")?;
-    let (mut history, back) = changed()?;
+    let lock = match KeystoresLock::take_alone(dir) {
+        // A running signer has compared the folder with its record already.
+        Err(_) if !needs_lock => return Ok(None),
+        lock => lock.context("cannot change these keys' history")?,
+    };
+    let (mut history, back, _) = changed()?;
     history.save()?;
     if back > 0 {
         eprintln!(

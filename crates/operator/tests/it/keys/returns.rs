@@ -441,3 +441,31 @@ fn a_key_whose_keystore_was_removed_stays_retired_when_the_others_come_back() {
     desk.run(&import("removed.json", "keystores"));
     assert_eq!(desk.signing(STORED), 2);
 }
+
+#[test]
+fn keystores_that_are_restored_to_before_their_export_stay_retired_on_its_data_folder() {
+    for way_back in ["keys import-history out.json".into(), import("keystores", "keystores")] {
+        let (desk, _) = Desk::used();
+        let backup = fs::read(desk.dir.path().join("keystores/sealcast-history")).unwrap();
+        desk.run("keys export-history out.json");
+        desk.write("keystores/sealcast-history", backup);
+        assert_eq!(desk.signing(STORED), 0);
+        desk.run(&way_back);
+        assert_eq!(desk.signing(STORED), 1);
+    }
+}
+
+#[test]
+fn a_deleted_keys_restored_keystore_neither_moves_on_nor_comes_back_with_the_others() {
+    let (desk, deleted) = Desk::used();
+    let (live, keystore) = (desk.new_key("keystores"), format!("keystores/{deleted}.json"));
+    desk.write(&format!("{keystore}.deleted"), fs::read(desk.dir.path().join(&keystore)).unwrap());
+    assert_eq!(desk.signing(STORED), 2, "so an earlier release left a key that it had taken back");
+    desk.write(&format!("keystores/.{deleted}.gone"), "");
+    assert_eq!(desk.run(&import("keystores", "next")).trim(), live);
+    let both = import(&format!("{keystore} keystores/{live}.json"), "keystores");
+    refuses(&mut desk.command(&both), &[&deleted, "alone"]);
+    assert_eq!(desk.signing(STORED), 1);
+    desk.run(&import(&keystore, "keystores"));
+    assert_eq!(desk.signing(STORED), 2);
+}

@@ -17,6 +17,7 @@ use walkdir::WalkDir;
 use self::lighthouse::{DEFINITIONS_FILE, Definition};
 pub use self::stopped::set_aside_in;
 use self::stopped::{Surroundings, has_a_live_name, is_a_set_aside_folder, is_off_in_nimbus};
+use super::deletion::is_deleted;
 use super::error::{KeyError, blame};
 use super::files::aside_names;
 use super::finding::{A_CACHE, Content, Found, content_of, is_hidden, name_of, read_keystore};
@@ -27,6 +28,7 @@ use super::unlock::{Key, stretch_each};
 use crate::keystore::{Contents, Keystore, KeystoreError, Password};
 
 const SET_ASIDE: &str = "its name says that it was set aside; name it, to import it";
+const DELETED: &str = "its key was deleted in that folder; name it alone, to import it";
 const DEPARTED: &str = "its key left with an earlier export; name it alone, to import it";
 
 /// Other clients' keystores, and what is known of their passwords.
@@ -128,6 +130,8 @@ impl Foreign {
             {
                 self.departed.push((key, stop));
                 self.found.add(path, Content::Other(DEPARTED));
+            } else if is_deleted(&path, &keystore) {
+                self.found.add(path, Content::Other(DELETED));
             } else {
                 self.found.keystores.push((path, keystore));
             }
@@ -139,6 +143,7 @@ impl Foreign {
         for (path, keystore) in &self.found.keystores {
             let key = keystore.public_key();
             let departure = key.map(|key| surroundings.departure(path, &key)).transpose()?.flatten();
+            let departure = departure.or_else(|| is_deleted(path, keystore).then_some(Stop::SetAside));
             self.stops
                 .extend(departure.or_else(|| surroundings.switch(path, key)).map(|it| (path.clone(), it)));
         }

@@ -1,8 +1,8 @@
 //! What must stay with a folder's keys whatever becomes of a data folder: the history that was imported for them, and
 //! which of them have left with an export.
 //!
-//! It is one file beside the keystores. A second, beside the record, has the keys that an export found no keystore of: development
-//! keys, or all if it was given the wrong folder.
+//! It is one file beside the keystores. A second, beside the record, has the keys that have left that data folder.
+//! Development keys have no other, and keystores miss an export if it was given the wrong folder, or if they are restored.
 //! Change it only under the folder's [lock](super::KeystoresLock). A signing record
 //! can be replaced by an empty one and this cannot, so a file that is damaged is refused and never set aside.
 
@@ -39,7 +39,7 @@ pub struct KeptHistory {
     entries: BTreeMap<([u8; 32], [u8; 48]), Entry>,
     /// The digest of each history that was exported from here.
     exports: BTreeSet<Hash256>,
-    /// For each key, the Unix time in microseconds up to which it accounts for exports that found no keystore.
+    /// For each key, the Unix time in microseconds up to which it accounts for exports.
     heard: BTreeMap<[u8; 48], u64>,
     /// Whether the file may lack a change.
     is_changed: bool,
@@ -182,7 +182,10 @@ impl KeptHistory {
         for entry in other.entries.values().filter(|entry| is_coming(&entry.pubkey)) {
             self.raise(entry.genesis_validators_root, &Floors::from_iter([(entry.pubkey, entry.imported)]));
         }
-        // A new folder may take that one's place, and must not seem to have missed its exports.
+    }
+
+    /// So that a new folder which takes the other's place does not seem to have missed these keys' exports.
+    pub fn hear_along(&mut self, other: &KeptHistory, is_coming: impl Fn(&PublicKeyBytes) -> bool) {
         for (key, time) in other.heard.iter().filter(|(key, _)| is_coming(&PublicKeyBytes(**key))) {
             self.hear(&[PublicKeyBytes(*key)], *time);
         }

@@ -201,8 +201,8 @@ impl KeptHistory {
         }
     }
 
-    /// Takes over from the history `beside` a record the retirements that it has missed, since their export was given other
-    /// keystores. That one forgets those of the `stored` keys that have ended here.
+    /// Takes over from the history `beside` a record the retirements that it has missed, since it was restored or their export
+    /// was given other keystores. That one forgets those of the `stored` keys that have ended here.
     pub fn reconcile(&mut self, beside: &mut KeptHistory, stored: &[PublicKeyBytes], folder: &DataFolder) {
         let bars = |entry: &Entry| entry.exported.as_ref().is_some_and(|it| it.bars(folder));
         let is_missed =
