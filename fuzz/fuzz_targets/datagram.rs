@@ -1,5 +1,5 @@
 //! An endpoint takes any datagrams, also from a peer that holds a good key. It hands over only what that peer sealed,
-//! once, and sends an address that has never answered it no more than came from there.
+//! once, and sends an address that has never answered it no more than came from there, but for a rare *moved*.
 #![no_main]
 
 use std::collections::HashSet;
@@ -19,6 +19,10 @@ const KEY_FROM_A_TO_B: u128 = 0x8ca58bfa14f24be3406b9a1e71f4f992;
 const NETWORK: [u8; 3] = [0x61, 0x03, 0x7f];
 const HELLO: u8 = 0x13;
 const CHALLENGE: u8 = 0x14;
+const MOVED: u8 = 0x1e;
+const DETOUR: u8 = 0x1f;
+/// From 0x10 on, with one that is unknown.
+const KINDS: u8 = 18;
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {
@@ -39,6 +43,8 @@ enum Step<'a> {
         coarse: i8,
         fine: u8,
         full: bool,
+        /// It comes inside a detour, with these two of the three keys as its receiver and sender.
+        detour: Option<[u8; 2]>,
         body: &'a [u8],
     },
     Replay {
@@ -49,7 +55,11 @@ enum Step<'a> {
         millis: u16,
     },
     Roster {
-        has_peer: bool,
+        has: [bool; 3],
+    },
+    Detour {
+        node: bool,
+        guest: Option<u8>,
     },
     Call,
     Judge {
@@ -62,19 +72,27 @@ enum Step<'a> {
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
-    let [peer, own] = [0, 32].map(|first| Identity::from_secret(&std::array::from_fn(|at| first + at as u8)));
+    let [peer, other, own] =
+        [0, 64, 32].map(|first| Identity::from_secret(&std::array::from_fn(|at| first + at as u8)));
+    let keys = [&peer, &other, &own].map(Identity::public);
     let (key, cipher) = (peer.public(), Aes128GcmSiv::new(&KEY_FROM_A_TO_B.to_be_bytes().into()));
     let [honest, victim] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
     let mut now = Now { steady: Duration::ZERO, unix_micros: 1_800_000_000_000_000 };
     let constants = Constants::new([("rows", "39"), ("slot_ms", "4000")]).unwrap();
-    let mut endpoint = Endpoint::new(now, Config::new(own, constants), &[0; 32]);
+    let config = Config { meets_known_fellows: true, ..Config::new(own, constants) };
+    let mut endpoint = Endpoint::new(now, config, &[0; 32]);
     let (mut sealed, mut taken) = (Vec::<Vec<u8>>::new(), HashSet::new());
     let (mut cookie, mut owed_to_victim) = (vec![0; 16], 0usize);
+    let (mut has_been_listed, mut told_moved) = (false, None);
 
     for step in steps {
         let header = |kind: u8, same_network: bool, stamp: u64| {
             let network = if same_network { NETWORK } else { [0; 3] };
-            [&[0x10 + kind % 16][..], &network, &key.0[..4], &stamp.to_be_bytes()].concat()
+            [&[0x10 + kind % KINDS][..], &network, &key.0[..4], &stamp.to_be_bytes()].concat()
+        };
+        let seal = |clear: Vec<u8>, msg: &[u8]| {
+            let secret = cipher.encrypt(clear[4..16].try_into().unwrap(), Payload { msg, aad: &clear });
+            [clear, secret.unwrap()].concat()
         };
         let mut arriving = None;
         match step {
@@ -82,7 +100,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
             Step::Forged { spoofed, kind, rest } => {
                 arriving = Some((spoofed, [&header(kind, true, now.unix_micros), rest].concat()));
             }
-            Step::Sealed { spoofed, kind, same_network, coarse, fine, full, body } => {
+            Step::Sealed { spoofed, kind, same_network, coarse, fine, full, detour, body } => {
                 let stamp = now.unix_micros.wrapping_add_signed(i64::from(coarse) * 20_000 + i64::from(fine));
                 let (mut clear, mut body) = (header(kind, same_network, stamp), body.to_vec());
                 if clear[0] == HELLO {
@@ -98,9 +116,11 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 } else if full {
                     body.resize(1200, b'x');
                 }
-                let secret =
-                    cipher.encrypt(clear[4..16].try_into().unwrap(), Payload { msg: &body, aad: &clear });
-                sealed.push([clear, secret.unwrap()].concat());
+                sealed.push(seal(clear, &body));
+                if let Some([to, from]) = detour.map(|ends| ends.map(|end| keys[usize::from(end % 3)].0)) {
+                    let part = [&[0, 1], &to[..8], &from[..8], sealed.last().unwrap()].concat();
+                    sealed.push(seal(header(DETOUR - 0x10, true, stamp + 1), &part));
+                }
                 arriving = sealed.last().map(|packet| (spoofed, packet.clone()));
             }
             Step::Replay { spoofed, which } => {
@@ -110,9 +130,15 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
                 now.steady += Duration::from_millis(millis.into());
                 now.unix_micros += u64::from(millis) * 1000;
             }
-            Step::Roster { has_peer } => {
-                let member = has_peer.then_some(Listed { node: NodeId(0), key, address: Some(honest) });
-                endpoint.set_roster(now, member.as_slice());
+            Step::Roster { has } => {
+                has_been_listed |= has[0];
+                let listed =
+                    |at: usize| Listed { node: NodeId(at as u32), key: keys[at], address: Some(honest) };
+                endpoint.set_roster(now, &Vec::from_iter((0..3).filter(|at| has[*at]).map(listed)));
+            }
+            Step::Detour { node, guest } => {
+                let guest = guest.map(|guest| Peer::Guest(FIRST_STRANGER + u32::from(guest % 2)));
+                endpoint.set_detour(now, NodeId(node.into()), guest);
             }
             Step::Judge { is_good } => {
                 if let Some(application) = endpoint.next_application() {
@@ -143,7 +169,15 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
         endpoint.transmit(now, &mut datagrams);
         for (to, datagram) in datagrams.iter() {
             assert!(datagram.len() <= MAX_DATAGRAM);
-            if to == victim {
+            if to == victim && datagram[0] == MOVED {
+                // Only a roster node can cause one, and four in a second at most.
+                assert!(has_been_listed && datagram.len() == 48);
+                assert!(
+                    told_moved
+                        .replace(now.steady)
+                        .is_none_or(|at| now.steady - at >= Duration::from_millis(250))
+                );
+            } else if to == victim {
                 assert_eq!(datagram[0], CHALLENGE);
                 owed_to_victim = owed_to_victim.checked_sub(datagram.len()).expect("traffic was amplified");
             } else if datagram[0] == CHALLENGE {
