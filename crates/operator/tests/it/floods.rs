@@ -2,7 +2,7 @@
 //!
 //! These tests go by CPU time, which a busy machine does not add to.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -167,4 +167,25 @@ fn questions_about_who_has_voted_keep_a_node_under_its_ceiling_of_datagrams() {
     Vec::from_iter((8..40).map(ask)).into_iter().for_each(|asking| drop(asking.join().unwrap()));
     let sent = sent().unwrap() - before;
     assert!((256.0..CEILING).contains(&sent), "{sent} datagrams");
+}
+
+/// Their events come to seven times the strangers' share of the uplink.
+#[test]
+#[should_panic(expected = "slots behind")]
+fn known_issue_726_many_streams_without_the_token_keep_up() {
+    let mut net = Testnet::new(Shape { nodes: 1, validators: 128, committees: 64, ..Shape::default() });
+    with_token(&mut net);
+    let url = net.url(0, "/sealcast/v1/events");
+    net.configs[0].api.listen.set_ip([0; 4].into());
+    net.start(0);
+    wait_for("a slot", || net.logged(0, "slot ended").pop());
+    let mut streams = Vec::from_iter((0..48).map(|_| http().get(&url).timeout(24 * FLOOD).send().unwrap()));
+    let mut slots = io::BufReader::new(&mut streams[0]).lines().filter_map(|line| {
+        let event: serde_json::Value = serde_json::from_str(line.unwrap().strip_prefix("data:")?).unwrap();
+        event["data"]["slot"].as_str()?.parse::<u64>().ok()
+    });
+    let first = slots.next().unwrap().max(net.slot());
+    let slot = slots.find(|slot| *slot > first + 1).unwrap();
+    let lag = net.slot() - slot;
+    assert!(lag <= 1, "a stream is {lag} slots behind");
 }
