@@ -9,7 +9,7 @@ Each ran for 601 s by the clock, with debug assertions and no sanitizer. They ha
 | --- | --- |
 | `credential` | 314,821 |
 | `admission` | 60,866, and 27,499 after [bug 644](bugs/644-false-credentials-used-up-the-checks.md) was mended |
-| `datagram` | 623,602 |
+| `datagram` | 623,602, and 1,327,206 with the packets `0x1f` and `0x20` |
 | `signed_record` | 375,717 |
 | `boot` | 152,141 |
 | `certificate` | 407,734 |
@@ -23,3 +23,6 @@ Two assertions of the targets were themselves too strict:
 
 - `certificate` stopped in its first run. Where a proof lists the signers, `signers` still verifies with more zeros at its end. It names the same validators and stake, so the target now compares those. A certificate's bytes are therefore no identifier for it.
 - `inquiry` demanded that a question encodes to all of its bytes, though a later release may add some.
+
+`datagram` at first made no `0x20`, no detour with a true packet inside, and never put its endpoint on the roster. Once it did, it found that *moved*, which has 48 bytes, can be 16 longer than the payload that causes it.
+Only a roster node can cause one, four times a second, so the target now checks that in place of the size.

@@ -15,7 +15,8 @@ use serde_json::{Value, json};
 use tokio::sync::oneshot;
 use types::{PublicKeyBytes, SingleAttestation, Slot, ValidatorIndex};
 
-use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, post_slot, tell};
+use crate::api::batch_in;
+use crate::own_chain::{CHAIN, TOKEN, fed_from_outside, post_slot, tell, tell_epochs};
 use crate::signer::{held, is_prepared, without_keys};
 use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
@@ -635,4 +636,29 @@ fn a_lone_node_that_restarts_serves_its_signers_votes_without_that_signer_and_de
     net.start(0);
     net.wait_until_ready(0);
     assert_eq!(net.post(0, "/eth/v1/validator/liveness/0", None, &json!(["1"])).unwrap().0, 503);
+}
+
+#[test]
+fn votes_that_come_just_before_their_slot_is_prepared_are_counted() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 1, builders: 0, validators: 8, committees: 1, slot_ms: 2000 });
+    net.configs[0].signer.interop_keys = Default::default();
+    net.network.development = CHAIN;
+    net.start(0);
+    net.wait_for_slot(0);
+    wait_for("a single and a batch that wait for their epoch", || {
+        // That tells all epochs before the slot's.
+        let slot = net.slot() + 3;
+        (0..=slot - 3).for_each(|slot| tell_epochs(&net, &[0], Some(slot), &[]));
+        net.wait_for_slot(slot);
+        let batch = http().post(net.url(0, "/sealcast/v1/batches")).json(&batch_in(&net, slot, &[1, 2]));
+        let statuses = std::thread::scope(|scope| {
+            let single = scope.spawn(|| Some(post_vote(&net, 0, 0, slot)?.0));
+            let batch = scope.spawn(|| Some(batch.send().ok()?.status().as_u16()));
+            std::thread::sleep(Duration::from_millis(400));
+            tell(&net, &[0], Some(slot), &[]);
+            [single, batch].map(|it| it.join().unwrap())
+        });
+        (statuses == [Some(200); 2]).then_some(())
+    });
 }
