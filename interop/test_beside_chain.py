@@ -145,6 +145,8 @@ def story(tmp_path_factory):
         single = {"committee_index": "0", "attester_index": "4"} | chain.attestation(SIGNER_DIES, {4})
         seen.not_taken = a.post("/eth/v2/beacon/pool/attestations", [single])
         chain.sleep_until(CHAIN_DIES + 0.1)
+        # This waits until the node has heard its peer on the last slot, and only then are its duties counted.
+        b.get(f"/sealcast/v1/aggregates/{CHAIN_DIES - 1}")
         seen.metrics = [node.get("/metrics").text for node in (a, b)]
         seen.votes = {(slot, it["validator"]): it for node, ids in [(a, "0,1"), (b, "2,3")] for slot in range(CHAIN_DIES) for it in node.data(f"/sealcast/v1/votes/{slot}", id=ids)}
         seen.no_signer, seen.censored = doctor_of_b(), doctor(folder, "a", a, "--identity", "a.key")

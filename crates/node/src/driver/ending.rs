@@ -54,11 +54,11 @@ impl Ending {
         let may_vote_apart = |it| elsewhere.contains(&it) || history.doubts.contains(it, view.slot);
         node.0.ledger.doubt(view.slot, held.is_some_and(|it| it.estranged.is_some()), may_vote_apart);
         let record = node.0.ledger.close(view.slot, end, aggregates);
-        drop(history);
-
         let (why, left_out) = record.commonest(Fate::may_be_left_out).unwrap_or((Fate::SignerLate, 0));
         node.metrics().missed_duties.inc_by(record.fates().filter(Fate::is_missed_duty).count() as u64);
         node.metrics().own_votes_left_out.inc_by((left_out + too_late) as u64);
+        drop(history);
+
         let summary = SlotSummary {
             own_votes_left_out: Some((why, left_out + too_late)).filter(|(_, votes)| *votes > 0),
             missed: record.commonest(Fate::got_none_from_a_client),
