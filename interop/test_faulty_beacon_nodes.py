@@ -3017,17 +3017,26 @@ def a_first_that_missed_the_upgrade(rig):
     return first, spare
 
 
-@story
-def test_846_a_key_that_votes_off_the_roster_under_the_last_fork_is_not_called_idle(rig):
-    upgraded, old = rig.beacon_nodes("main", "old rules")
-    upgraded.forks, upgraded.fault = fulu_at(1), calling_live(lambda *_: False)
-    rig.network(old)
+def assert_a_member_on_another_fork_is_not_called_idle(rig, rosters_forks, members_forks):
+    rosters, members = rig.beacon_nodes("main", "other")
+    rig.network(rosters)
+    rosters.forks, members.forks, rosters.fault = rosters_forks, members_forks, calling_live(lambda *_: False)
     sealcast("identity", "new", rig.folder / "m.key")
-    node = rig.node(upgraded, keys="4-31")
-    rig.node(old, name="m", keys="0-3")
+    node = rig.node(rosters, keys="4-31")
+    rig.node(members, name="m", keys="0-3")
     rig.until(13.5)
     reply = node.post("/eth/v1/validator/liveness/2", ["0"])
-    assert old.votes(8) and (reply.status_code == 503 or reply.json()["data"][0]["is_live"])
+    assert members.votes(8) and (reply.status_code == 503 or reply.json()["data"][0]["is_live"])
+
+
+@story
+def test_846_a_key_that_votes_off_the_roster_under_the_last_fork_is_not_called_idle(rig):
+    assert_a_member_on_another_fork_is_not_called_idle(rig, fulu_at(1), {})
+
+
+@story
+def test_846_nor_under_one_that_the_roster_has_never_heard_of(rig):
+    assert_a_member_on_another_fork_is_not_called_idle(rig, {}, fulu_at(1))
 
 
 @story

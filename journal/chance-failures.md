@@ -30,6 +30,7 @@ Left out are runs that our own loop spoilt, by a binary that was missing or olde
 | `datagrams_are_delayed_cut_off_...` | 1 of 19; none of 105 since | The core | Bug 69 |
 | the story of `test_signing_api.py` | 11 of 77, most in three bursts that hit all copies at once | Its slots last 1 s, and its client asks for three blocks and up to eight votes in each. Starved, it got a 400 for its vote, or the signer had voted for another head. The replies were not kept; the logs' times suggest that the slot was over | None. **It is the first to fail on a crowded machine** |
 | `test_36_without_events_...` and `test_66_...` | 1 of 23 each | Each fell in the same second as a failure of that story. In the second, the node also took 0.7 s to follow its beacon node again, which leaves little room | Each judges a real deadline, with 0.7 to 1 s to spare (measured for the second in eight runs, calculated for the first), and a vote's sync lies within that. For a while they kept their folders in memory, and they are back on disk. With 400 ms added to each sync both pass, and with 1 s, a third of their slot, both fail (measured). No vote may leave before its sync, so there was nothing to mend |
+| `test_a_dead_signers_duties_are_missed` | none of 12; 2 of 3 with the peer paused for 150 ms, and none of 12 so since | It read the metrics 100 ms after a slot's end. Duties are counted only once the peers have answered about that slot | It first asks for the slot, which waits for them. The node now counts before it lets such a reader go on |
 
 CI now also calls `sync` between its builds and its tests, so that no vote waits for gigabytes of builds to reach the disk. That is a precaution: no failure was traced to it.
 

@@ -6,12 +6,12 @@
 
 **Cause.** The member sent proofs, but those were checked only under the roster node's own fork.
 
-**Fix.** A proof that fails is also tried under the fork before, and under later ones that the node knows or has known, four in all at most.
+**Fix.** A proof is tried under the fork that its sender has named among its constants, under ours, under the one before, and under later ones that the node has known, four in all at most. The wire is unchanged.
 
-**Test.** `test_846_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
+**Test.** Both `test_846_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
 **Cost.** A false proof takes a pairing for each fork, within the same share of CPU.
 
 **A wrong guess.** We had just argued that one fork is enough, since a vote under another is in no block and no slashing. But its signer is running, and votes under ours as soon as its beacon node is upgraded.
 
-**What is left.** A proof does not name its fork. So one under a fork that the node has never had, or left before the last, still proves nothing.
+**Why a sender's word is safe.** Whatever the version, only the key can sign that slot's value for this chain's genesis.

@@ -12,6 +12,6 @@
 
 **Cost.** Up to 30 headers from each, for which that node's value waits an eighth of a slot at most. With no rival, nothing.
 
-**What is left.** Until both have been heard twice, a node that starts goes by their heads alone. So a remote signer's votes of that one slot can go to the smaller side.
+**What is left.** Until both have been heard twice, a node that starts goes by their heads alone. So a remote signer's votes of that one slot can go to the smaller side. `known_issue_851_` is expected to fail. To wait for a spare at each start would cost votes whenever one hangs.
 
 **Not chosen.** To ignore the slots that either has missed would let one block of a wrong spare win after each of its outages.

@@ -7,7 +7,7 @@ use bls::Signature;
 use chain::{PeerId, RosterNode};
 pub use net::Inquiry;
 use protocol::{Input, Peer};
-use types::{NodeId, Slot};
+use types::{ForkVersion, NodeId, Slot};
 
 /// How to reach one active node of the roster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,6 +62,11 @@ pub trait Transport: Send {
 
     /// The next such proof that has come. They come while inputs are polled for.
     fn take_proof(&mut self) -> Option<(Peer, Vec<u8>)> {
+        None
+    }
+
+    /// The fork that a peer has lately said it is on, where that was not ours.
+    fn other_fork_of(&self, _peer: Peer) -> Option<ForkVersion> {
         None
     }
 

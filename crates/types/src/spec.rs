@@ -241,13 +241,17 @@ impl Spec {
         self.signing_root(data.tree_hash_root(), Domain::BeaconAttester, data.target.epoch)
     }
 
-    /// The same, and then what it signs beside a beacon node that has missed the last fork, or has one that was put off.
-    pub fn vote_roots_of_near_forks(&self, data: &AttestationData) -> Vec<Hash256> {
+    /// The same, under the fork that its sender has `told`, under ours, and then under those of a beacon node that has missed
+    /// the last fork or has one that was put off.
+    pub fn vote_roots_of_near_forks(
+        &self,
+        data: &AttestationData,
+        told: Option<ForkVersion>,
+    ) -> Vec<Hash256> {
         let began = self.forks.at(data.target.epoch).map_or(0, |fork| fork.epoch);
         let later = self.forks.ever().into_iter().filter(|it| it.epoch > began).map(|it| it.version);
-        let mut roots = Vec::new();
-        for version in [began, began.saturating_sub(1)].map(|it| self.version_at(it)).into_iter().chain(later)
-        {
+        let (begun, mut roots) = ([began, began.saturating_sub(1)].map(|it| self.version_at(it)), Vec::new());
+        for version in told.into_iter().chain(begun).chain(later) {
             let domain = compute_domain(Domain::BeaconAttester, version, &self.genesis_validators_root);
             let root = hash_pair(&data.tree_hash_root(), &domain);
             if !roots.contains(&root) {

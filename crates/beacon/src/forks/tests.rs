@@ -217,3 +217,11 @@ fn a_rivals_recalled_blocks_count_only_beside_those_of_the_first_node() {
         assert_eq!(has_fork(&mut all, &spec, words[0]), wins);
     }
 }
+
+#[test]
+#[should_panic(expected = "the smaller side has the slot")]
+fn known_issue_851_a_node_that_starts_stays_on_the_side_that_it_heard_first_until_blocks_are_recalled() {
+    let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
+    assert!(has_fork(&mut all, &spec, (172, 1, 171, false)));
+    assert!(has_fork(&mut all, &spec, (172, 0, 172, false)), "the smaller side has the slot");
+}

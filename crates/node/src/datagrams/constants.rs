@@ -8,12 +8,19 @@ use std::time::Duration;
 
 use anyhow::Context;
 use chain::{Network, RosterChange};
-use net::Constants;
+use net::{Constants, Difference};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use types::{Epoch, FeedKind, ForkVersion, Slot, Spec};
 
 use crate::{Handle, upgrade};
+
+const FORK: &str = "chain.fork";
+
+/// A peer's fork, if that is among its differences from us.
+pub(super) fn fork_among(differences: &[Difference]) -> Option<ForkVersion> {
+    differences.iter().find(|it| it.name == FORK)?.theirs.as_ref()?.parse().ok()
+}
 
 /// The constants in `epoch`. `spec` is the network's, with the forks that the chain has told of since.
 pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch, wire: u8) -> anyhow::Result<Constants> {
@@ -28,7 +35,7 @@ pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch, wire: u8) 
     let others = [
         ("version", wire.to_string()),
         // In place of the whole list.
-        ("chain.fork", spec.version_at(epoch).to_string()),
+        (FORK, spec.version_at(epoch).to_string()),
         ("protocol.row_size", grid.row_size.to_string()),
         ("protocol.mergers", grid.mergers.to_string()),
         ("protocol.max_rows", grid.max_rows.to_string()),

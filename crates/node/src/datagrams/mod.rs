@@ -33,7 +33,7 @@ use protocol::wire::{Frame, Item};
 use protocol::{Input, Peer, Time};
 use rustc_hash::FxHashMap;
 use tracing::warn;
-use types::{NodeId, Slot};
+use types::{ForkVersion, NodeId, Slot};
 
 use self::addresses::Addresses;
 use self::constants::Follower;
@@ -79,6 +79,8 @@ pub struct Datagrams {
     payloads: Batch<Origin>,
     inputs: VecDeque<Input<Signature>>,
     proofs: VecDeque<(Peer, Vec<u8>)>,
+    /// The last peers to say that they are on another fork, the latest first.
+    other_forks: VecDeque<(Peer, ForkVersion)>,
     inquiries: VecDeque<(Peer, Inquiry)>,
     metrics: DatagramMetrics,
 }
@@ -109,6 +111,7 @@ impl Datagrams {
             payloads: Batch::default(),
             inputs: VecDeque::new(),
             proofs: VecDeque::new(),
+            other_forks: VecDeque::new(),
             inquiries: VecDeque::new(),
             metrics,
         })
@@ -176,7 +179,15 @@ impl Datagrams {
                 }
             }
             Event::Refused(node, why) => self.credentials.iter().for_each(|it| it.refused(node, why)),
-            Event::ConstantsDiffer(peer, differences) => self.metrics.disagrees(from_net(peer), &differences),
+            Event::ConstantsDiffer(peer, differences) => {
+                let peer = from_net(peer);
+                self.metrics.disagrees(peer, &differences);
+                if let Some(fork) = constants::fork_among(&differences) {
+                    self.other_forks.retain(|(other, _)| *other != peer);
+                    self.other_forks.push_front((peer, fork));
+                    self.other_forks.truncate(MOST_PROOFS);
+                }
+            }
             Event::ClocksDiffer { peer: net::Peer::Node(node), ahead_micros } => {
                 self.heard.untimely(node, ahead_micros)
             }
@@ -296,6 +307,10 @@ impl Transport for Datagrams {
 
     fn take_proof(&mut self) -> Option<(Peer, Vec<u8>)> {
         self.proofs.pop_front()
+    }
+
+    fn other_fork_of(&self, peer: Peer) -> Option<ForkVersion> {
+        self.other_forks.iter().find(|(other, _)| *other == peer).map(|(_, fork)| *fork)
     }
 
     fn send_inquiry(&mut self, peer: Peer, inquiry: Inquiry) {

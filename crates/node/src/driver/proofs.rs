@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::{Decode, Encode};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
-use types::{AttestationData, NodeId, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
 
 use super::proof_pieces::{Begun, cut};
 use crate::inquiry::Signed;
@@ -191,7 +191,7 @@ impl Proof {
     pub(super) fn check(
         self,
         counted: Option<&Counted>,
-        spec: &Spec,
+        (spec, senders_fork): (&Spec, Option<ForkVersion>),
         registry: &Registry,
     ) -> Option<Vec<ValidatorIndex>> {
         let mut new = FxHashSet::from_iter(self.new);
@@ -220,8 +220,10 @@ impl Proof {
         for signature in Signature::from_bytes_each(&signatures) {
             sum = sum.plus(&signature.ok()?);
         }
-        let (mut roots, key) =
-            (spec.vote_roots_of_near_forks(&self.data).into_iter().take(FORKS_TRIED), KeySum::of(keys));
+        let (mut roots, key) = (
+            spec.vote_roots_of_near_forks(&self.data, senders_fork).into_iter().take(FORKS_TRIED),
+            KeySum::of(keys),
+        );
         roots.any(|root| sum.verify(&bls::Message::hash(root), key)).then(|| new.into_iter().collect())
     }
 }
@@ -291,7 +293,7 @@ mod tests {
             let Message { value, seats, .. } = (*original(0, 0..counted, a)).clone();
             let counted = (view.clone(), vec![Aggregate { committee: 0, value, seats, point: a }]);
             let proof = Proof::decode(&encode(&view, originals)[0]).unwrap();
-            proof.check(Some(&counted), &spec, &registry).map(|proven| proven.len())
+            proof.check(Some(&counted), (&spec, None), &registry).map(|proven| proven.len())
         };
         let honest = [original(0, 0..1, a), original(0, 1..3, b.plus(&c))];
         assert_eq!([0, 1].map(|counted| check(&honest, counted)), [Some(3), Some(2)]);
