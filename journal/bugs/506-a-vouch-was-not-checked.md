@@ -17,6 +17,6 @@ If the note is over a minute ahead, the export is refused. At first it was not, 
 **What failed.** A node that has restarted has only the names of those who voted through it, so an old record is still vouched for (measured). We had such a name refuse the vouch too.
 That refused a true one (measured), since a key is also named when an old vote of its is sent again, or one with a false signature. Nothing overrides a refusal, so it was undone.
 
-**Still open.** A vouch is taken if no node can show a later vote, as the test `known_issue_506_` shows. [Bug 730](730-a-client-hid-a-lost-vote.md) mended the cases in which one could.
+**Still open.** A vouch is taken if neither a node nor [the keystores](833-only-the-record-knew-the-last-vote.md) can show a later vote, as the test `known_issue_506_` shows. [Bug 730](730-a-client-hid-a-lost-vote.md) mended the cases in which one could.
 Nothing closes it. A current disk, and an old one whose later votes no living node has seen, look the same, and a vouch exists to let the first vote.
 Nor does anything correct a slow clock in an export if the signer has not run since the boot.

@@ -147,6 +147,8 @@ pub(crate) struct Horizon {
     /// The highest floors that the clock and the feed have implied.
     floor_by_clock: Slot,
     floor_by_feed: Slot,
+    /// Slots that the record lacks. An earlier life is known to have voted in the first.
+    lost: Option<Range<Slot>>,
     /// The feeds' present bounds on the time. Their floor falls as they become tighter.
     bounds: Vec<Latest>,
     /// What each node's peers now say. Only they can take it back, so one wrong clock bars nothing for good.
@@ -176,6 +178,7 @@ impl Horizon {
             monotonic,
             floor_by_clock: Slot(0),
             floor_by_feed: Slot(0),
+            lost: None,
             bounds: Vec::new(),
             peers: Vec::new(),
             awaits_peers: false,
@@ -279,8 +282,16 @@ impl Horizon {
         self.floor_by_clock = self.floor_by_clock.max(by_clock);
         let first = self.floor_by_clock.min(by_clock.saturating_add(SLOTS_OF_DOUBT)).max(self.floor_by_feed);
         let first = first.max(self.slot_after_start(latest, at));
+        // A vote from this floor on shows that one of the two lives has had a wrong time.
+        let first = self.lost.as_ref().filter(|lost| lost.start >= first).map_or(first, |lost| lost.end);
         let first_vote = self.resumes_at.filter(|slot| *slot == first).unwrap_or(self.with_a_new_duty(first));
         (self.first_slot, self.first_vote) = (first, first_vote);
+    }
+
+    /// Takes note that an earlier life [had come to these slots](crate::LastVote::lost_in), though the record lacks them.
+    pub(crate) fn hear_of_lost(&mut self, slots: Range<Slot>) {
+        self.lost = Some(slots);
+        self.read_clock();
     }
 
     /// Lets votes begin with `slot` for as long as all readings say that this life began in the one before.

@@ -16,8 +16,8 @@ use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
 use crate::{
-    Ballot, Bls, Clock, Duty, Key, Latest, Observer, PeersWord, Progress, Record, RecordError, Refusal,
-    Scheme, Statement, Step, Store,
+    Ballot, Bls, Clock, Duty, Key, LastVote, Latest, Observer, PeersWord, Progress, Record, RecordError,
+    Refusal, Scheme, Statement, Step, Store,
 };
 
 /// The previous slot for late votes, the current one, the next, and one to spare.
@@ -75,6 +75,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) vouched_ahead: KeySet,
     /// The keys that a [note](crate::stop) may name, which therefore cast nothing new before its `next_slot`.
     pub(crate) noted: Stop,
+    /// What the keystores say of the last life.
+    pub(crate) earlier_vote: Option<LastVote>,
     /// Whether keys have come or gone since the host was last told.
     pub(crate) keys_changed: bool,
     /// Whether the feed may know of a later time than it has told. Only for the length of a client's request.
@@ -127,6 +129,7 @@ impl<S: Scheme> Signer<S> {
             vouched: KeySet::new(),
             vouched_ahead: KeySet::new(),
             noted: Stop::default(),
+            earlier_vote: None,
             keys_changed: false,
             is_feed_silent: false,
             plans: BTreeMap::new(),
@@ -183,6 +186,7 @@ impl<S: Scheme> Signer<S> {
 
     fn take_up_record(&mut self) {
         self.keyring.enrol(&mut self.record);
+        self.heed_earlier_vote();
         self.resume();
         for (slot, duties) in self.unplanned.take().unwrap_or_default() {
             self.assign(slot, duties);

@@ -2,7 +2,7 @@
 //!
 //! After a start, a signer votes only from a source that no forgotten vote can exceed (see `horizon.rs`). A chain that
 //! is not justifying never offers one, and needs its validators most. The operator may then vouch for the record, which
-//! alone decides what would surround. The signer refuses that if its nodes know of a recent vote which the record lacks.
+//! alone decides what would surround. The signer refuses that if its nodes or keystores know of a vote which the record lacks.
 //! A beacon node's word that a key was live counts as one, unless the record has a block or an aggregate of that very epoch.
 //!
 //! A vouch is given to the running signer, and lives only in its memory. A flag could be left in a unit file, and
@@ -22,9 +22,10 @@ use tokio::task::spawn_blocking;
 use tracing::warn;
 use types::{Epoch, PublicKeyBytes};
 
-use crate::lookout::{Lookout, Seen};
+use crate::lookout::{Lookout, Seen, Sign};
+use crate::record::KeySet;
 use crate::service::Mailbox;
-use crate::{RecordError, Scheme, Signer, record_dir};
+use crate::{LastVote, RecordError, Scheme, Signer, record_dir};
 
 const REQUEST_FILE: &str = "vouch";
 const ANSWER_FILE: &str = "vouch-answer";
@@ -76,7 +77,7 @@ impl<S: Scheme> Signer<S> {
         watched: &[PublicKeyBytes],
     ) -> Result<Vec<(Epoch, Vec<PublicKeyBytes>)>, RecordError> {
         self.load()?;
-        let keys = (self.keyring.ids() | self.ids_of(watched)) & self.record.vouchable();
+        let keys = self.to_vouch_for(watched);
         let now = self.spec.slot_at(self.horizon.time().latest).unwrap_or_default();
         let kept = self.spec.epoch_of(now.saturating_sub(SLOTS_KEPT))..=self.spec.epoch_of(now);
         let ends = self.horizon.earlier_lives().map(|it| it.target).into_iter().chain([*kept.end()]);
@@ -90,8 +91,20 @@ impl<S: Scheme> Signer<S> {
         Ok(silent.filter(|(_, keys)| !keys.is_empty()).collect())
     }
 
-    /// The last of these epochs in which a key seems to have cast a vote that the record lacks, and that key.
-    fn lost_vote(&self, signs: &[(Epoch, Vec<Seen>)]) -> Option<(Epoch, PublicKeyBytes)> {
+    fn to_vouch_for(&self, watched: &[PublicKeyBytes]) -> KeySet {
+        (self.keyring.ids() | self.ids_of(watched)) & self.record.vouchable()
+    }
+
+    /// An epoch in which a key seems to have cast a vote that the record lacks, and that key.
+    fn lost_vote(
+        &self,
+        mut signs: Vec<(Epoch, Vec<Seen>)>,
+        watched: &[PublicKeyBytes],
+    ) -> Option<(Epoch, PublicKeyBytes)> {
+        if let Some(LastVote { slot, key, .. }) = self.earlier_vote {
+            let keys = self.names_of(&(self.ids_of(&[key]) & self.to_vouch_for(watched)));
+            signs.push((self.spec.epoch_of(slot), vec![Seen { sign: Sign::Voted, keys }]));
+        }
         let mut signs = signs.iter().rev().flat_map(|(epoch, seen)| seen.iter().map(|it| (*epoch, it)));
         signs.find_map(|(epoch, seen)| Some((epoch, self.unexplained(seen.sign, epoch, &seen.keys).pop()?)))
     }
@@ -172,8 +185,8 @@ async fn take(signer: &Mailbox, watched: Vec<PublicKeyBytes>, lookout: &impl Loo
     for (epoch, keys) in &silent {
         asking.push(async move { (*epoch, lookout.signs(*epoch, keys).await) });
     }
-    let signs = join_all(asking).await;
-    if let Some((epoch, key)) = signer.ask(move |signer| signer.lost_vote(&signs)).await? {
+    let (signs, keys) = (join_all(asking).await, watched.clone());
+    if let Some((epoch, key)) = signer.ask(move |signer| signer.lost_vote(signs, &keys)).await? {
         let why = format!(
             "the key {key} voted in epoch {epoch}, and the record lacks that vote, so it cannot be vouched for; stop any \
              other signer of these keys, and wait for the chain to justify or import their current history"

@@ -304,3 +304,49 @@ fn a_node_whose_clock_is_far_out_reports_that_though_too_few_peers_send_it_packe
         );
     }
 }
+
+/// A lone node and its remote signer, whose keystores have noted their votes on a machine that was so many slots behind.
+fn alone_after_a_life(slots_behind: i64) -> (Testnet, Votes, signer::Settings) {
+    let (mut net, votes) = (network_of(1), Votes::default());
+    let remote = keystores(&mut net);
+    let is_noted = |(settings, key): (&signer::Settings, ValidatorIndex)| {
+        let note = signer::LastVote::read(settings.keystores.as_ref().unwrap(), &net.network.spec);
+        votes.of(key).last().is_some_and(|last| json!(note)["slot"] == json!(last.slot))
+    };
+    let life = Life { net: &net, votes: &votes, remote: &remote, head: 0, slots_behind };
+    run(&life, |_| [&net.configs[0].signer, &remote].into_iter().zip(KEYS).all(is_noted));
+    (net, votes, remote)
+}
+
+#[test]
+fn keystores_with_no_peer_vote_once_on_an_empty_disk_whichever_life_had_the_wrong_time() {
+    for [first, slots_behind] in [[-3 * SLOTS_BEHIND, 0], [0, 3 * SLOTS_BEHIND]] {
+        let (net, votes, remote) = &alone_after_a_life(first);
+        Life { net, votes, remote, head: 1, slots_behind }.votes_in(1);
+        votes.assert_one_a_slot();
+    }
+}
+
+#[test]
+fn an_export_from_an_old_record_covers_what_the_keystores_signed_under_a_fast_clock() {
+    let (net, votes, remote) = &alone_after_a_life(0);
+    Life { net, votes, remote, head: 1, slots_behind: -1000 }.votes_in(3);
+    let export = || {
+        let mut command = sealcast();
+        command.current_dir(net.path("")).args([
+            "keys",
+            "export-history",
+            "out.json",
+            "--data-dir",
+            "remote-0",
+        ]);
+        command.arg("--network").arg(&net.configs[0].network).arg("--keystores").args(&remote.keystores);
+        command
+    };
+    refuses(export().arg("--vouch"), &["lacks the last vote"]);
+    assert!(export().output().unwrap().status.success());
+    let history: serde_json::Value =
+        serde_json::from_slice(&fs::read(net.path("out.json")).unwrap()).unwrap();
+    let target = history["data"][0]["signed_attestations"][0]["target_epoch"].as_str().unwrap();
+    assert!(target.parse::<u64>().unwrap() > net.slot() + 500);
+}

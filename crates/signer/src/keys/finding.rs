@@ -13,6 +13,7 @@ use super::deletion::{DELETED, is_a_mark, is_deleted};
 use super::error::{KeyError, blame};
 use super::history::GUARD_FILE;
 use crate::keystore::Keystore;
+use crate::last_vote::LAST_VOTE_FILE;
 
 /// A keystore has under a thousand, and a database beside it may have gigabytes, in thousands of files.
 const MAX_KEYSTORE_BYTES: u64 = 1 << 16;
@@ -111,7 +112,7 @@ pub(super) fn entries_of(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     let unreadable =
         |error| format!("{error}; name a folder of keystores, or make one with `sealcast keys new`");
     let mut paths: Vec<PathBuf> = entries.map_err(unreadable).map_err(blame(dir))?;
-    paths.retain(|path| !path.ends_with(GUARD_FILE) && !is_a_mark(path));
+    paths.retain(|path| !path.ends_with(GUARD_FILE) && !path.ends_with(LAST_VOTE_FILE) && !is_a_mark(path));
     paths.sort();
     Ok(paths)
 }

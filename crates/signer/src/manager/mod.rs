@@ -8,7 +8,7 @@ mod tests;
 mod watch;
 
 use std::convert::Infallible;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ use crate::keys::{
 pub use crate::lookout::{Blind, LOOK_FOR, Lookout, Seen, Sign};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
-use crate::{Clock, Floors, Key, Settings, Signer, record_dir};
+use crate::{Clock, Floors, Key, LastVote, Settings, Signer, record_dir};
 
 /// A signer that starts on the same folder signs nothing for longer than this.
 const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_millis(250);
@@ -40,6 +40,9 @@ pub struct KeyManager {
     ready: Vec<Key>,
     /// What is kept for development keys, outside an open folder of keystores.
     fixed_floors: Floors,
+    /// The folder of keystores, if it is open, and the vote that was noted there.
+    keystores: Option<PathBuf>,
+    last_vote: Option<LastVote>,
     server: Option<Server>,
     watch: Watch,
     vouches: Inbox,
@@ -84,6 +87,8 @@ impl KeyManager {
             fixed_floors = history.floors(spec.genesis_validators_root);
             histories.push(history);
         }
+        let keystores = folder.is_some().then(|| dir.to_owned());
+        let last_vote = keystores.as_deref().and_then(|dir| LastVote::read(dir, spec));
         let (keys, ready) = HeldKeys::new(
             (settings.interop_keys.keys(registry), &histories),
             folder,
@@ -91,7 +96,10 @@ impl KeyManager {
             &data_folder,
             watch.begin(),
         );
-        Ok((KeyManager { keys, ready, fixed_floors, server, watch, vouches }, lock.flatten()))
+        Ok((
+            KeyManager { keys, ready, fixed_floors, keystores, last_vote, server, watch, vouches },
+            lock.flatten(),
+        ))
     }
 
     /// The keys to start the signer with: all of them, unless they are to be watched for first.
@@ -107,6 +115,11 @@ impl KeyManager {
     /// The history that the signer must be [held to](crate::Signer::held_to).
     pub fn floors(&self) -> Floors {
         self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
+    }
+
+    /// The vote that the signer comes [after](crate::Signer::after).
+    pub fn last_vote(&self) -> Option<LastVote> {
+        self.last_vote
     }
 
     /// How many keys are in each state, as a metric.
@@ -131,6 +144,7 @@ impl KeyManager {
             serve,
             copy_history(&keys, &signer),
             hold_folder(&keys, &signer),
+            note_votes(self.keystores, &signer),
             self.watch.keep(&keys, &signer, &lookout),
             self.vouches.serve(&signer, || async { keys.lock().await.watched(|_| true) }, &lookout)
         );
@@ -162,6 +176,19 @@ async fn hold_folder(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
     while keys.lock().await.folder().is_some() {
         tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
         let _ = aside(keys, signer, HeldKeys::hold_folder).await;
+    }
+}
+
+async fn note_votes(keystores: Option<PathBuf>, signer: &Mailbox) {
+    let mut noted = None;
+    while let Some(dir) = keystores.clone() {
+        tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
+        if let Ok(Some(vote)) = signer.ask(|signer| signer.last_vote()).await
+            && noted.replace(vote) != Some(vote)
+        {
+            // The keystores may be read-only.
+            let _ = tokio::task::spawn_blocking(move || vote.write(&dir)).await;
+        }
     }
 }
 

@@ -239,6 +239,12 @@ impl Record {
         self.history.votes.get(&slot).into_iter().flatten().map(|votes| (&votes.value[..], &votes.keys))
     }
 
+    /// The last slot whose votes are on the disk, and a key that cast one.
+    pub(crate) fn last_durable_vote(&self) -> Option<(Slot, PublicKeyBytes)> {
+        let slot = *self.history.votes.keys().rfind(|slot| !self.unsynced.contains(&Row::Votes(**slot)))?;
+        Some((slot, self.name_of(self.votes(slot).find_map(|(_, keys)| keys.min())?)?))
+    }
+
     /// Notes that these keys have cast no vote yet, so that they can be vouched for before their first. The caller must
     /// know that from the chain: that the record lacks their votes shows nothing.
     pub fn begin(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {

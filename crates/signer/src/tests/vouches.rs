@@ -186,12 +186,16 @@ impl manager::Lookout for SawIn {
 /// The record ends with a vote in slot 10. Vouches through the folder while the only key is watched for, and then adds it.
 /// Returns the answer, and whether the key is vouched for.
 async fn vouch_during_a_watch(lookout: SawIn) -> (anyhow::Result<Vouched>, bool) {
+    vouch_after(None, lookout).await
+}
+
+async fn vouch_after(noted: Option<LastVote>, lookout: SawIn) -> (anyhow::Result<Vouched>, bool) {
     let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)));
     assert_eq!(rig.refused(&mut rig.start_in(Slot(8), 0), Slot(10), &ALL), []);
     rig.set_clock(Slot(13), 0);
     let (routine, (told, _heard)) =
         (worker::Routine { batches: false, script: None }, std::sync::mpsc::channel());
-    let service = crate::service::Service::start(rig.open_with(&[]).unwrap(), routine, |_| {
+    let service = crate::service::Service::start(rig.open_with(&[]).unwrap().after(noted), routine, |_| {
         service::Elsewhen(Slot(13), told)
     })
     .unwrap();
@@ -216,6 +220,16 @@ async fn a_vouch_covers_a_key_that_is_still_watched_for() {
 async fn a_vouch_is_refused_if_a_node_has_seen_a_vote_that_the_record_lacks() {
     let (answer, is_vouched) = vouch_during_a_watch(SawIn(12)).await;
     assert!(answer.unwrap_err().to_string().contains("voted in epoch 12") && !is_vouched);
+}
+
+#[tokio::test]
+async fn a_vouch_is_refused_if_the_keystores_have_noted_a_vote_that_the_record_lacks() {
+    for (slot, is_taken) in [(10, true), (11, false)] {
+        let rig = Rig::on(FeedKind::Beacon, 1);
+        let mut signer = rig.start_in(Slot(8), 0);
+        assert_eq!(rig.refused(&mut signer, Slot(slot), &ALL), []);
+        assert_eq!(vouch_after(signer.last_vote(), SawIn(10)).await.1, is_taken);
+    }
 }
 
 #[test]

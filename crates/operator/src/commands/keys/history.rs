@@ -9,7 +9,7 @@ use chain::Network;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
 use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in};
-use signer::{RECORD_FILE, Record, record_dir};
+use signer::{LastVote, RECORD_FILE, Record, record_dir};
 use types::{PublicKeyBytes, Spec};
 
 use super::unfinished::{self, Export, UnderWay};
@@ -132,7 +132,18 @@ impl History {
             self.data_dir().display()
         );
         ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let history = record.export_at(&spec, time_of_export(self.data_dir())?, is_vouched);
+        let (now, lost) = (
+            time_of_export(self.data_dir())?,
+            LastVote::read(keystores, &spec).and_then(|it| it.lost_in(&record, &spec)),
+        );
+        ensure!(
+            !is_vouched || lost.is_none(),
+            "the record in {} lacks the last vote of these keystores; give their signer's --data-dir, or export without --vouch",
+            self.data_dir().display()
+        );
+        let ahead = lost.filter(|lost| spec.slot_start(lost.start) > now);
+        let history =
+            record.export_at(&spec, ahead.map_or(now, |lost| spec.slot_start(lost.end - 1)), is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
         let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));
