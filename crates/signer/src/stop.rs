@@ -24,12 +24,14 @@ impl<S: Scheme> Signer<S> {
         }
     }
 
-    /// Claims the note with a slot's own vote, in case of a crash. It leaves out the keys with a duty that is not done,
-    /// since a client may still ask for that. Returns whether there is a note to sync.
+    /// Claims the note with a slot's own vote, in case of a crash. It leaves out the keys with a duty that is neither
+    /// done nor barred, since a client may still ask for that. Returns whether there is a note to sync.
     pub(crate) fn note_voted(&mut self, slot: Slot) -> bool {
         let mut yet_to_vote = KeySet::new();
-        for (at, plan) in self.plans.range(..=slot) {
-            yet_to_vote |= self.record.votes(*at).fold(plan.on_duty.clone(), |open, (_, voted)| open - voted);
+        for (at, plan) in self.plans.range(..=slot).filter(|(at, _)| **at >= self.horizon.first_vote()) {
+            let barred = self.arrivals.lots().filter(|(_, it)| *at < it.first_vote()).map(|(lot, _)| lot);
+            let settled = self.record.votes(*at).map(|(_, voted)| voted).chain(barred);
+            yet_to_vote |= settled.fold(plan.on_duty.clone(), |open, keys| open - keys);
         }
         self.horizon.current() == Some(slot) && self.note(slot, &yet_to_vote)
     }

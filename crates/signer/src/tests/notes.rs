@@ -18,6 +18,25 @@ fn a_crash_after_the_slots_vote_and_a_start_in_that_slot_cost_no_later_vote() {
     }
 }
 
+#[test]
+fn a_duty_that_was_barred_in_the_last_epoch_does_not_make_a_crash_cost_this_ones() {
+    for were_added in [false, true] {
+        let rig = Rig::on(FeedKind::Beacon, 4);
+        let mut signer = rig.start_in(Slot(if were_added { 1 } else { 6 }), 0);
+        if were_added {
+            let keys = ALL.map(|it| Key::from(SecretKey::interop(it.0)));
+            rig.reach(&mut signer, Slot(6), 0);
+            signer.drop_keys(&keys.each_ref().map(Key::name));
+            signer.add_keys(keys.into()).unwrap();
+            identify(&mut signer);
+        }
+        assert_eq!(rig.refused(&mut signer, Slot(7), &ALL[4..]), [(Refusal::Barred { first: Slot(8) }, 4)]);
+        assert_eq!(rig.refused(&mut signer, Slot(8), &ALL[..4]), []);
+        rig.kill(signer);
+        assert_eq!(rig.refused(&mut rig.start_in(Slot(8), 2000), Slot(9), &ALL[4..]), []);
+    }
+}
+
 /// There is another past that leaves the same disk, in which a reorg had these keys vote in slot 5.
 #[test]
 #[should_panic(expected = "the rest of the epoch is barred")]
