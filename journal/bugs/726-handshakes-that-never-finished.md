@@ -15,3 +15,8 @@
 **Cost.** Strangers can take a tenth of a core, where they had a twentieth. Under a flood from its own address, a signer's first connection may still take several tries.
 
 **What is left.** A signer at the readers' own address connected at once in one run, and after three slots in another. The readers get about 45 answers in 12 s, which is their share on a busy machine, and their other 70 tries time out (measured). The tester's case wants most answered, and still fails.
+
+**Streams** without the token fall behind for the same reason. Off loopback, with 64 committees in 1 s slots, 16 of them were 12 slots behind after 30 s, and 48 were 25 behind. On loopback 48 kept up (measured).
+Their events come to about two and seven times the strangers' eighth of the uplink. `known_issue_726_many_streams_without_the_token_keep_up` shows it.
+
+**No fix.** The promises give all strangers together a fixed share, so some number of them cannot all be served. To send the newest slot first would still miss each deadline, and skip slots. To refuse the later readers would let one squatter keep out all others.

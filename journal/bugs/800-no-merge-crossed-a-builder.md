@@ -30,5 +30,5 @@ The simulator still holds them for that round trip, where a real guest now loses
 
 **What is left.**
 - A node can ask only guests that are calling it. On a large roster, a very small side may have none: `known_issue_800_a_lone_node_finds_a_builder_that_has_not_called_it`.
-- A packet passes one guest, not two in turn. A node that is heard directly but cannot hear gets no copies.
+- A packet passes one guest, not two in turn.
 - Hostile roster nodes can take a guest's few places, and strangers can empty the pool that an unnamed builder's detours are paid from.

@@ -184,6 +184,11 @@ fn known_issue_801_members_and_unnamed_builders_that_are_cut_off_share_their_vot
 }
 
 #[test]
+fn votes_cross_a_builder_against_a_one_way_cut() {
+    assert_keeps(Delivered, (1..=3).map(|seed| Scenario { seed, ..case!("861-one-way-beside-a-builder") }));
+}
+
+#[test]
 fn a_merge_crosses_a_builder() {
     assert_keeps(Delivered, [case!("54-merge-behind-a-builder")]);
 }

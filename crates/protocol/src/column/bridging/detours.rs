@@ -10,6 +10,7 @@ use types::NodeId;
 
 use crate::column::duty::Duty;
 use crate::column::io::Io;
+use crate::column::network::ways::Client;
 use crate::column::outbox::Turn;
 use crate::column::quotas::spend;
 use crate::column::scene::Scene;
@@ -37,12 +38,13 @@ pub(crate) struct Detours {
     /// How often we have asked each guest.
     asked: FxHashMap<Peer, usize>,
     /// As a guest: whom each peer has last named, and when. None are left once it has had its offer.
-    requests: BTreeMap<Peer, (Vec<NodeId>, Time)>,
+    requests: BTreeMap<Peer, (Vec<NodeId>, Time, Client)>,
     tests: usize,
 }
 
 impl Detours {
     /// A peer cannot reach these nodes, and probes show whether we can. If it names none, it makes an offer.
+    /// A node that names itself hears some of them.
     pub(crate) fn take<P>(&mut self, peer: Peer, nodes: &[NodeId], scene: &Scene, io: &mut Io<P>) {
         if nodes.is_empty() {
             if self.asked.contains_key(&peer) {
@@ -51,19 +53,26 @@ impl Detours {
             }
             return;
         }
+        let client = match peer {
+            Peer::Node(node) if nodes.contains(&node) => Client::UnheardNode,
+            Peer::Node(_) => Client::Node,
+            Peer::Guest(_) => Client::Guest,
+        };
+        let client = io.ways.clients.get(&peer).map_or(client, |(served_as, _)| *served_as);
+        if !has_place_for(peer, client, scene, io) {
+            return check_on_clients(scene, io);
+        }
         let is_first = !self.requests.contains_key(&peer) && self.requests.len() < TESTS_PER_SLOT;
-        if scene.place.me.is_some()
-            || !has_place_for(peer, scene, io)
-            || !(is_first || spend(&mut self.tests, TESTS_PER_SLOT))
-        {
+        if scene.place.me.is_some() || !(is_first || spend(&mut self.tests, TESTS_PER_SLOT)) {
             return;
         }
         let is_listed = |node: &NodeId| scene.place.topology.row_of(*node).is_some();
-        let named = Vec::from_iter(nodes.iter().copied().take(NAMED).filter(is_listed));
+        let others = nodes.iter().copied().filter(|node| Peer::Node(*node) != peer);
+        let named = Vec::from_iter(others.take(NAMED).filter(is_listed));
         for node in named.iter().copied().chain(node_of(peer).filter(is_listed)) {
             io.probe(node, scene.slot(), Turn::Request);
         }
-        self.requests.insert(peer, (named, io.now));
+        self.requests.insert(peer, (named, io.now, client));
     }
 
     /// Returns when it is next due.
@@ -104,15 +113,17 @@ impl Detours {
     }
 
     /// Makes an offer to each peer that has answered since its request, if a node that it named has too.
+    /// Only a direct answer counts, since no packet passes two guests.
     fn offer<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
-        for (peer, (named, at)) in &mut self.requests {
-            let has_answered = |node: NodeId| io.peers.has_answered_since(node, *at);
+        for (peer, (named, at, client)) in &mut self.requests {
+            let has_answered =
+                |node: NodeId| io.peers.has_answered_since(node, *at) && !io.ways.is_behind_any(node);
             if named.iter().copied().any(has_answered)
                 && node_of(*peer).is_none_or(has_answered)
-                && has_place_for(*peer, scene, io)
+                && has_place_for(*peer, *client, scene, io)
             {
                 named.clear();
-                io.ways.clients.insert(*peer, scene.slot());
+                io.ways.clients.insert(*peer, (*client, scene.slot()));
                 io.outbox.put(*peer, scene.slot(), &Item::Detour(Vec::new()), Turn::Request);
             }
         }
@@ -132,13 +143,19 @@ impl Detours {
         guests.sort_by_key(|guest| (self.asked.get(guest).copied(), guest.is_stranger()));
         guests.truncate(ASKED_AT_ONCE);
         guests.extend(io.ways.offers.iter().filter(|it| *it.1 != scene.slot()).map(|it| *it.0));
+        let unheard = scene.place.me.filter(|_| lost.iter().any(|node| io.ways.deaf.contains(node)));
         let mut has_asked = false;
         for guest in guests {
             let unreached = Vec::from_iter(io.ways.behind(guest).chain(lost.iter().copied()));
             if !unreached.is_empty() {
                 let times = self.asked.entry(guest).or_default();
                 let named = unreached.iter().cycle().skip(*times * NAMED).take(NAMED.min(unreached.len()));
-                io.outbox.put(guest, scene.slot(), &Item::Detour(named.copied().collect()), Turn::Bulk);
+                io.outbox.put(
+                    guest,
+                    scene.slot(),
+                    &Item::Detour(named.copied().chain(unheard).collect()),
+                    Turn::Bulk,
+                );
                 (*times, has_asked) = (*times + 1, true);
             }
         }
@@ -170,10 +187,22 @@ fn node_of(peer: Peer) -> Option<NodeId> {
     if let Peer::Node(node) = peer { Some(node) } else { None }
 }
 
-/// Roster nodes and guests have places apart.
-fn has_place_for<P>(peer: Peer, scene: &Scene, io: &Io<P>) -> bool {
-    let is_node = |peer: &Peer| matches!(peer, Peer::Node(_));
-    let places =
-        if is_node(&peer) { (PAIRS / scene.place.roster.len().max(1)).max(2) } else { GUEST_CLIENTS };
-    io.ways.clients.keys().filter(|it| **it != peer && is_node(it) == is_node(&peer)).count() < places
+fn has_place_for<P>(peer: Peer, client: Client, scene: &Scene, io: &Io<P>) -> bool {
+    let places = if client == Client::Guest {
+        GUEST_CLIENTS
+    } else {
+        (PAIRS / scene.place.roster.len().max(1)).max(2)
+    };
+    let alike = io.ways.clients.iter().filter(|(other, (its, _))| **other != peer && *its == client);
+    alike.filter(|(other, _)| node_of(**other).is_none_or(|node| !io.peers.is_silent(node))).count() < places
+}
+
+/// One that has died must not keep its place from those who ask.
+fn check_on_clients<P>(scene: &Scene, io: &mut Io<P>) {
+    let lately = io.now - scene.view.length / ASKS_PER_SLOT;
+    for node in Vec::from_iter(io.ways.clients.keys().copied().filter_map(node_of)) {
+        if !io.peers.is_probed(node) && !io.peers.has_answered_since(node, lately) {
+            io.probe(node, scene.slot(), Turn::Request);
+        }
+    }
 }

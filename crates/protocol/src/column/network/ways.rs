@@ -9,6 +9,15 @@ use types::{NodeId, Slot};
 
 use crate::Peer;
 
+/// A guest has places apart for each of these. A node that is heard but does not hear gains nothing by one, since it is
+/// answered directly. So it must not take those of the nodes that it cannot hear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Client {
+    Node,
+    UnheardNode,
+    Guest,
+}
+
 /// Each slot in it is the last in which its entry was renewed. The entry lasts for one more.
 #[derive(Debug, Default)]
 pub(crate) struct Ways {
@@ -16,7 +25,7 @@ pub(crate) struct Ways {
     /// The guests that have offered to pass our frames on.
     pub(crate) offers: BTreeMap<Peer, Slot>,
     /// As a guest: those to whom we have offered that.
-    pub(crate) clients: BTreeMap<Peer, Slot>,
+    pub(crate) clients: BTreeMap<Peer, (Client, Slot)>,
     /// The nodes whose last frame came through a guest.
     through: BTreeMap<NodeId, (Peer, Slot)>,
     /// Those of them that are new, and may have missed what we pushed before.
@@ -26,6 +35,8 @@ pub(crate) struct Ways {
     arriving: Option<NodeId>,
     /// The nodes whose last frame came directly, while we have had an offer.
     direct: FxHashSet<NodeId>,
+    /// The nodes that have been heard directly in this slot while they were lost.
+    pub(crate) deaf: FxHashSet<NodeId>,
     /// The guests that have been tried for each lost node in this slot, the latest last.
     tried: FxHashMap<NodeId, Vec<Peer>>,
     /// What the driver goes by.
@@ -38,9 +49,10 @@ impl Ways {
         let lasts = |renewed: Slot| renewed.0.abs_diff(slot.0) <= 1;
         self.slot = slot;
         self.offers.retain(|_, renewed| lasts(*renewed));
-        self.clients.retain(|_, renewed| lasts(*renewed));
+        self.clients.retain(|_, (_, renewed)| lasts(*renewed));
         self.through.retain(|_, (_, renewed)| lasts(*renewed));
         self.tried.clear();
+        self.deaf.clear();
         if self.offers.is_empty() {
             self.direct.clear();
         }
@@ -59,8 +71,9 @@ impl Ways {
     }
 
     /// A frame has come from it.
-    pub(crate) fn heard(&mut self, node: NodeId) {
+    pub(crate) fn heard(&mut self, node: NodeId, is_lost: bool) {
         if self.arriving.take() != Some(node) {
+            self.deaf.extend(is_lost.then_some(node));
             self.through.remove(&node);
             self.direct.extend((!self.offers.is_empty()).then_some(node));
         }
@@ -69,6 +82,11 @@ impl Ways {
     /// The nodes that we hear only through this guest.
     pub(crate) fn behind(&self, guest: Peer) -> impl Iterator<Item = NodeId> + '_ {
         self.through.iter().filter(move |(_, (it, _))| *it == guest).map(|(node, _)| *node)
+    }
+
+    /// Whether its last frame came through a guest.
+    pub(crate) fn is_behind_any(&self, node: NodeId) -> bool {
+        self.through.contains_key(&node)
     }
 
     /// Turns to a guest that has not yet been tried for a lost node. Returns whether there is one.

@@ -14,6 +14,7 @@ mod digests;
 mod doubt;
 mod fellows;
 mod forwards;
+mod guests;
 mod holding;
 mod hostile;
 mod lag;

@@ -1,0 +1,24 @@
+# 861. Beside a builder, a one-way cut kept half of the votes from half of the roster
+
+**Found by** a model that tested counting and delivery, on real processes.
+
+**How it showed.** Of 24 nodes, 12 could not hear the others, and a builder reached all. In 3 of 6 such cuts they never got the others' votes.
+
+**Cause.** A builder has few places for [detours](800-no-merge-crossed-a-builder.md). A node that cannot hear gains nothing by one: its frames also arrive directly, and so are answered directly, into the cut. If that side asked first, it took all places.
+
+**Fix.** A node that still hears one which it has lost says so in its request, and such nodes have places of their own.
+
+| 60 drawn cuts of 20 to 96 nodes that only builders bridge (simulated) | runs with a miss | misses |
+| --- | --- | --- |
+| one way | 13, now 0 | 3,056, now 0 |
+| both ways | 1, as before | 40, now 26 |
+
+Two more ways to waste a detour were read from the code, and shown only by tests:
+- A node that had died kept its place until the next slot's end. A guest with no place left now probes those that it serves.
+- A builder that reached the roster only through another made offers too, though no packet passes two guests. The one between would count those as `malformed`, which may be what an earlier tester saw. Two tries on real processes counted none.
+
+**Tests.** `votes_cross_a_builder_against_a_one_way_cut`, `nodes_that_have_died_give_up_their_places_at_a_guest` and `a_guest_offers_no_detour_to_a_node_that_it_reaches_only_through_another`. The tester's case now passes.
+
+**Cost.** In a one-way cut, or as a split heals, a guest can serve twice as many nodes from the same share. While it has no place left, it sends each client up to 16 probes a slot.
+
+**Not chosen.** To answer by the way of a frame's second copy would mean opening replays. And a guest cannot tell that a node is of the previous release, which drops its detours as `malformed`. That wastes only the share: no sender is blamed, and builders still carry originals.
