@@ -11,6 +11,7 @@
 **Tests.** `an_operator_that_has_restarted_bears_out_a_denial_only_for_the_duties_since`, on real processes, and `a_node_that_has_restarted_speaks_only_for_the_slots_that_it_has_run_since`.
 
 **Cost.** After any restart of its operator, or of a third of the roster, an idle key whose duty came before that gets a 503 for the running epoch. It got one anyway from the restarted node, and from all once the epoch had ended.
+With over 64 slots an epoch, a sixty-fourth of it after the restart can be refused too.
 A restarted node of the last release counts for no duty of that epoch. Nothing changes where votes are handed over to a beacon chain.
 
 **What failed.** We first tried to tell a current disk from an old one, to spare a healthy restart those 503s. Testers or readers beat each form:

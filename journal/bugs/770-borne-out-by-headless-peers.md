@@ -15,7 +15,8 @@
 **Not chosen.** To count each such peer as out of reach: one headless node of three would then stop `liveness` at the others. To take a member's word for votes that nobody can check: one key could then put all others in doubt.
 
 **The first such slot** was still called witnessed while it ran, since it went by the slot before. Asking in mid-slot would cost every slot 32 datagrams.
-Instead, a roster node that has no vote by one third [lists the values that it knows](../../docs/frames.md#the-values-that-a-node-knows) in the frames that it sends anyway. That costs 6 bytes a frame until its first vote, and older nodes pass over it.
-The test is `a_running_slot_is_not_witnessed_once_most_of_the_roster_has_lost_its_head`. Where most heads come after one third, a running slot can say `false` until those peers are heard again.
+Instead, from one third on a roster node [lists the values that it knows](../../docs/frames.md#the-values-that-a-node-knows) in a frame that it sends anyway. That costs about 6 bytes a peer and slot, and older nodes pass over it. A peer whose list is lost counts as knowing the head.
+At first only nodes with no vote did so. A model that attacked this found that one vote for the empty slot's value then turned it off.
+The tests are `a_running_slot_is_not_witnessed_once_most_of_the_roster_has_lost_its_head` and `..._knows_only_another_head`. Where most heads come after one third, a running slot can say `false` until those peers are heard again.
 
 The same reading found that a comparison left out the values which a node knew before the slot was prepared, but for its own head. It now has them all.

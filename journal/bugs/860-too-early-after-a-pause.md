@@ -11,3 +11,6 @@
 **Test.** `votes_that_come_just_before_their_slot_is_prepared_are_counted`. The tester's case now passes too.
 
 **Cost.** A node that lacks the epoch says `too_early` 750 ms later.
+
+**What it broke.** If the client gave up during the wait, its vote was never named to those who ask, and was denied. A model that attacked the fix found that.
+Votes are now named before any wait, that for a reorg's committees too (`a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied`).

@@ -11,7 +11,7 @@ use types::{Epoch, NodeId, Slot, ValidatorIndex};
 use crate::Handle;
 use crate::handle::Request;
 use crate::history::room;
-use crate::inquiry::{Demand, Doubt, Replies, Subject};
+use crate::inquiry::{Demand, Doubt, Replies, Subject, slots_per_step};
 
 /// Longer than a round takes in which half of 2,500 nodes do not answer.
 const PATIENCE: Duration = Duration::from_secs(6);
@@ -83,7 +83,7 @@ impl Testimony {
             let Some(age) = committees.assignment(validator).and_then(|duty| slot.since(duty.slot)) else {
                 return Ok(());
             };
-            demand = Demand::LastSlots(age + 1);
+            demand = Demand::LastSlots((age + 1).div_ceil(slots_per_step(chain.spec())));
         }
         if node.beacon_chain().is_some_and(|chain| chain.hands_over) {
             demand = Demand::AnyAnswer;

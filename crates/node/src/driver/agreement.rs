@@ -57,20 +57,17 @@ impl Agreement {
     }
 }
 
-/// The frame with the extension, and then with the `other` that its slot calls for, as far as one datagram has room.
+/// The frame with the extension, unless that would take another datagram. Then comes the `other` for its slot and the room left.
 pub(super) fn extended<'a>(
     frame: &'a [u8],
     slots: &Slots,
-    other: impl FnOnce(Slot) -> Option<Vec<u8>>,
+    other: impl FnOnce(Slot, usize) -> Option<Vec<u8>>,
 ) -> Cow<'a, [u8]> {
     let Ok((slot, items)) = decode::u64(frame) else { return frame.into() };
-    let told = slots.told_in(Slot(slot)).map(|it| [&HEAD[..], &it.keys, &it.stakes, &it.roster].concat());
-    let mut added = Vec::new();
-    for extension in told.into_iter().chain(other(Slot(slot))) {
-        if frame.len() + added.len() + extension.len() <= MAX_PAYLOAD {
-            added.extend(extension);
-        }
-    }
+    let room = MAX_PAYLOAD.saturating_sub(frame.len());
+    let told = slots.told_in(Slot(slot)).filter(|_| BYTES <= room);
+    let mut added = told.map(|it| [&HEAD[..], &it.keys, &it.stakes, &it.roster].concat()).unwrap_or_default();
+    added.extend(other(Slot(slot), room - added.len()).into_iter().flatten());
     if added.is_empty() {
         return frame.into();
     }

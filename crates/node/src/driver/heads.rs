@@ -1,10 +1,12 @@
 //! Notices, while a slot runs, that most of the roster does not know our head, and so can count no vote for it.
 //!
-//! Such peers agree with a node that has no vote. So from one-third slot on, a roster node that has counted none lists in
-//! each frame the values that it knows. One that has counted some shows their values by sending them.
+//! Such peers agree with a node that lacks those votes. So from one-third slot on, a roster node lists the values that
+//! it knows in its first frame to each peer, and again whenever it has learnt one.
 
 use std::collections::VecDeque;
 
+use protocol::Peer;
+use rustc_hash::{FxHashMap, FxHashSet};
 use types::{NodeId, Slot};
 
 use crate::inquiry::closing::ValueTag;
@@ -21,36 +23,50 @@ pub(super) fn extension(known: impl Iterator<Item = ValueTag>) -> Vec<u8> {
     [&HEAD[..], &[tags.len() as u8], &tags].concat()
 }
 
-/// What roster peers have last listed in one slot, if anything.
+/// The lists of one slot.
 #[derive(Default)]
 pub(super) struct Heads {
     slot: Slot,
+    /// Each roster peer's last.
+    lists: FxHashMap<NodeId, Vec<ValueTag>>,
     /// Newest first.
-    lists: VecDeque<(NodeId, Option<Vec<ValueTag>>)>,
+    heard: VecDeque<NodeId>,
+    /// How many values ours has, and who has been sent it.
+    told: (usize, FxHashSet<Peer>),
 }
 
 impl Heads {
+    fn turn_to(&mut self, slot: Slot) {
+        if self.slot != slot {
+            *self = Self { slot, ..Self::default() };
+        }
+    }
+
+    /// Those who have been sent our list of so many `values`.
+    pub(super) fn told(&mut self, slot: Slot, values: usize) -> &mut FxHashSet<Peer> {
+        self.turn_to(slot);
+        if std::mem::replace(&mut self.told.0, values) != values {
+            self.told.1.clear();
+        }
+        &mut self.told.1
+    }
+
     /// Takes the `items` of a frame, from where the extension would be.
     pub(super) fn note(&mut self, from: NodeId, slot: Slot, items: &[u8]) {
-        let is_same_slot = std::mem::replace(&mut self.slot, slot) == slot;
-        self.lists.retain(|(node, _)| is_same_slot && *node != from);
-        self.lists.truncate(PEERS - 1);
+        self.turn_to(slot);
+        self.heard.retain(|node| *node != from);
+        self.heard.truncate(PEERS - 1);
+        self.heard.push_front(from);
         let rest = items.strip_prefix(&HEAD).and_then(<[u8]>::split_first);
         let tags = rest.and_then(|(length, rest)| rest.get(..usize::from(*length)));
-        self.lists.push_front((from, tags.map(|it| it.as_chunks().0.to_vec())));
+        self.lists.extend(tags.map(|it| (from, it.as_chunks().0.to_vec())));
     }
 
     /// Whether most do not know this `head`. A roster node counts itself.
-    pub(super) fn is_rare(
-        &self,
-        slot: Slot,
-        head: impl FnOnce() -> Option<ValueTag>,
-        us: Option<NodeId>,
-    ) -> bool {
-        let lists = || self.lists.iter().filter_map(|(_, list)| list.as_ref()).filter(|_| slot == self.slot);
-        let are_most = |peers: usize| 2 * peers > self.lists.len() + usize::from(us.is_some());
-        are_most(lists().count())
-            && head().is_some_and(|head| are_most(lists().filter(|it| !it.contains(&head)).count()))
+    pub(super) fn is_rare(&self, slot: Slot, head: ValueTag, us: Option<NodeId>) -> bool {
+        let lists = self.heard.iter().filter_map(|node| self.lists.get(node));
+        let without_it = lists.filter(|list| !list.contains(&head)).count();
+        slot == self.slot && 2 * without_it > self.heard.len() + usize::from(us.is_some())
     }
 }
 
@@ -63,11 +79,11 @@ mod tests {
         let (mut heads, [ours, other]) = (Heads::default(), [[1; 3], [2; 3]]);
         let mut hear = |node, slot, items: &[u8]| {
             heads.note(NodeId(node), Slot(slot), items);
-            heads.is_rare(Slot(slot), || Some(ours), Some(NodeId(0)))
+            heads.is_rare(Slot(slot), ours, Some(NodeId(0)))
         };
         let list = |tags: &[ValueTag]| extension(tags.iter().copied());
         assert!(!hear(1, 7, &list(&[])) && !hear(1, 7, &list(&[])));
-        assert!(hear(2, 7, &list(&[other])));
+        assert!(hear(2, 7, &list(&[other])) && hear(2, 7, &[]));
         assert!(!hear(2, 7, &list(&[other, ours])) && !hear(2, 7, &[]));
         assert!(hear(2, 7, &list(&[])) && !hear(2, 8, &list(&[])));
         assert!(!hear(1, 8, &list(&[other])[..5]));

@@ -248,15 +248,6 @@ impl Publisher {
         self.handle.0.grew(now, slot, committee);
     }
 
-    pub(super) fn has_no_vote(&self, slot: Slot) -> bool {
-        self.running.get(&slot).is_some_and(|running| running.last_growth.is_none())
-    }
-
-    /// That of the value which our signers vote for.
-    pub(super) fn root_of_head(&self, slot: Slot) -> Option<Hash256> {
-        self.handle.chain().feed().first_head(slot).map(|it| Value::new(it).root)
-    }
-
     pub(super) fn sent_unchecked(&mut self, slot: Slot, committee: CommitteeIndex, seats: &Seats) {
         if let Some(running) = self.running.get_mut(&slot) {
             running.unchecked.entry(committee).or_default().add(seats);
@@ -652,7 +643,7 @@ impl Publisher {
         let returned = reach.returned.clone();
         let ending = Ending { view: view.clone(), aggregates, lacking, coverage, reach, end, mark, summary };
         self.ending.insert(view.slot, ending);
-        let voted_for = self.root_of_head(view.slot);
+        let voted_for = self.handle.chain().feed().first_head(view.slot).map(|it| Value::new(it).root);
         let roots = Vec::from_iter(voted_for.into_iter().chain(running.values.keys().copied()));
         closing.ended(view, &union(served, &running.unchecked), &roots);
         if is_witnessed && expects_receipts {

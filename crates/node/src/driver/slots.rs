@@ -98,6 +98,12 @@ impl Slots {
         self.held.get(&slot).into_iter().flat_map(|held| &held.values).map(|value| &value.root)
     }
 
+    /// The one of them that our signers vote for.
+    pub(super) fn root_of_head(&self, slot: Slot, feed: &dyn Feed) -> Option<&Hash256> {
+        let head = feed.first_head(slot)?;
+        self.held.get(&slot)?.values.iter().find(|value| value.data == head).map(|value| &value.root)
+    }
+
     /// Oldest first.
     pub(super) fn views(&self) -> Vec<Arc<SlotView>> {
         self.held.values().map(|held| held.prepared.view.clone()).collect()

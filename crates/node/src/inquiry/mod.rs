@@ -25,4 +25,4 @@ pub(crate) use replies::{Demand, Doubt, Replies};
 pub(crate) use share::{Room, Share};
 pub(crate) use signed::Signed;
 pub(crate) use wire::{Answer, Question, Route};
-pub(crate) use witness::{Witness, sure_uptime};
+pub(crate) use witness::{Witness, slots_per_step, sure_uptime};

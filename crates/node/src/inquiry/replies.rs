@@ -52,7 +52,7 @@ impl Doubt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
     AnyAnswer,
-    /// Its sender has run through so many slots, up to the one that was asked about.
+    /// Its sender has run through so many [steps](super::slots_per_step) of slots, up to the one that was asked about.
     LastSlots(u64),
     /// Its sender has run since the epoch began.
     WholeEpoch,

@@ -219,6 +219,17 @@ fn a_node_that_has_restarted_speaks_only_for_the_slots_that_it_has_run_since() {
 }
 
 #[test]
+fn in_a_long_epoch_an_answer_covers_nearly_all_slots_that_were_run_and_no_other() {
+    let spec = Spec { slots_per_epoch: 256, ..spec() };
+    let (question, now) = (Question { slot: Slot(250), from: 0 }, spec.slot_start(Slot(251)));
+    for run in 0..250 {
+        let answer = Witness::new(&spec, 64).answer(question, (now, run * spec.slot_duration()), None);
+        let covered = u64::from(answer.unwrap().slots_run) * slots_per_step(&spec);
+        assert!((covered..covered + 4).contains(&run.into()), "{covered} of {run}");
+    }
+}
+
+#[test]
 fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
     let mut net = Network::new(100, 0);
     (net.loss, net.nodes[0].is_reachable) = (0.1, false);

@@ -75,7 +75,7 @@ pub(crate) struct Answer {
     pub(crate) question: Question,
     /// Whether its sender has run since the epoch began. If not, an earlier process may have taken other votes.
     pub(crate) is_whole: bool,
-    /// If not, how many slots it has run through, up to the question's. It is [`MOST_SLOTS_RUN`] at most.
+    /// If not, how many slots it has run through, up to the question's, in [steps](super::slots_per_step). It is [`MOST_SLOTS_RUN`] at most.
     pub(crate) slots_run: u8,
     /// A roster node that its sender knows to run with another network file, release or committees.
     pub(crate) estranged: Option<NodeId>,

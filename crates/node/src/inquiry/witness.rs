@@ -19,6 +19,11 @@ pub(crate) fn sure_uptime(now: Duration, uptime: Duration, peers: PeersTime) -> 
     uptime.saturating_sub(behind.saturating_add(CLOCK_MARGIN))
 }
 
+/// In how many slots at a time an answer counts those that its sender has run. It is 1 unless epochs are very long.
+pub(crate) fn slots_per_step(spec: &Spec) -> u64 {
+    spec.slots_per_epoch.div_ceil(u64::from(MOST_SLOTS_RUN) + 1)
+}
+
 pub(crate) struct Witness {
     spec: Spec,
     /// How many epochs are kept.
@@ -111,7 +116,8 @@ impl Witness {
             || self.epochs.len() < self.room
             || self.epochs.front().is_some_and(|(oldest, _)| *oldest < epoch);
         let is_whole = has_run(&self.spec.first_slot(epoch)) && is_kept;
-        let last_slots = (0..MOST_SLOTS_RUN).filter_map(|back| question.slot.checked_sub(back.into()));
+        let last_slots = (1..=u64::from(MOST_SLOTS_RUN))
+            .filter_map(|steps| question.slot.checked_sub(steps * slots_per_step(&self.spec) - 1));
         let named = named.map(|(_, named)| named);
         let with_earlier =
             self.earlier.get(&epoch).map(|it| named.map_or_else(|| it.clone(), |named| named | it));

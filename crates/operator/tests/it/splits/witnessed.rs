@@ -5,9 +5,10 @@ use serde_json::{Value, json};
 use types::{AttestationData, Hash256, Slot, ValidatorIndex};
 
 use crate::answers::{has_voted, post_vote};
+use crate::api::batch_in;
 use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell, tell_epochs};
 use crate::signer::{held, without_keys};
-use crate::support::{unix_time, wait_for};
+use crate::support::{http, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 /// Node 1's status and body.
@@ -245,6 +246,50 @@ fn a_running_slot_is_not_witnessed_once_most_of_the_roster_has_lost_its_head() {
         Some(net.slot() + 1).filter(|slot| is_witnessed_if_told(*slot, &[0, 1]))
     });
     assert!(!is_witnessed_if_told(slot + 1, &[1]));
+}
+
+#[test]
+fn a_running_slot_is_not_witnessed_once_most_of_the_roster_knows_only_another_head() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 3, builders: 0, validators: 9, committees: 1, slot_ms: 2000 });
+    net.configs[1].signer.interop_keys = Default::default();
+    (0..3).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    let slot = wait_for("a witnessed slot", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1, 2], Some(slot), &[]);
+        wait_until(&net, slot, 0.7);
+        (is_witnessed(&net, slot) && held(&net, 1, slot) == Some(6)).then_some(slot + 1)
+    });
+    net.wait_for_slot(slot);
+    let theirs = CHAIN.value(&net.network.spec, Slot(slot), 0);
+    let ours = AttestationData { beacon_block_root: Hash256::repeat_byte(1), ..theirs.clone() };
+    post_slot(&net, 1, &json!({"slot": slot.to_string(), "values": [ours, theirs]}));
+    tell(&net, &[0, 2], Some(slot), &[]);
+    wait_until(&net, slot, 0.7);
+    assert!(!is_witnessed(&net, slot));
+}
+
+#[test]
+fn a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 4, builders: 0, validators: 8, committees: 1, slot_ms: 2000 });
+    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
+    (0..4).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    tell(&net, &[0, 1, 2, 3], Some(0), &[]);
+    wait_for("a doubt of the batcher alone", || {
+        let slot = net.slot() + 1;
+        (0..slot).for_each(|slot| tell_epochs(&net, &[0, 1, 2], Some(slot), &[]));
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1, 2], Some(slot), &[]);
+        // Node 3 has been told no later epoch.
+        (slot > 2).then_some(())?;
+        let post = http().post(net.url(3, "/sealcast/v1/batches")).json(&batch_in(&net, slot, &[0, 1]));
+        post.timeout(std::time::Duration::from_millis(300)).send().err()?;
+        ([0, 2].map(|it| has_voted(&net, slot, it)) == [[None; 3], [Some(false); 3]]).then_some(())
+    });
 }
 
 /// The operator is killed, and its folder is left as it is. That is just what a snapshot of that moment restores, whatever
