@@ -40,6 +40,6 @@ fn nodes_that_have_died_give_up_their_places_at_a_guest() {
         answer(node, &mut io);
         items.contains(&(node, Item::Detour(Vec::new())))
     };
-    assert_eq!([1, 2, 3, 4].map(|node| is_offered(node, 100 * u64::from(node))), [true, true, true, false]);
+    assert_eq!([1, 2, 3, 4].map(|node| is_offered(node, 100)), [true, true, true, false]);
     assert_eq!([1000, 2000].map(|millis| is_offered(4, millis)), [false, true]);
 }
