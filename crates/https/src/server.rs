@@ -11,7 +11,8 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::http::header::CONNECTION;
-use axum::http::{HeaderMap, HeaderValue, Request};
+use axum::http::{HeaderMap, HeaderValue, Request, StatusCode};
+use axum::response::IntoResponse;
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -79,15 +80,18 @@ impl Server {
         is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
         routes: Router,
     ) {
-        self.serve_apart(is_trusted, routes.clone(), routes).await;
+        self.serve_apart(is_trusted, routes.clone(), routes, &[]).await;
     }
 
     /// Serves until the future is dropped, which closes its connections too.
+    ///
+    /// A trusted request for one of the paths `to_finish` is worked on to its end, even if its client has gone.
     pub async fn serve_apart(
         self,
         is_trusted: impl Fn(&HeaderMap) -> bool + Send + Sync + 'static,
         for_trusted: Router,
         for_strangers: Router,
+        to_finish: &'static [&'static str],
     ) {
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
@@ -100,6 +104,7 @@ impl Server {
             is_trusted,
             for_trusted,
             for_strangers,
+            to_finish,
         });
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let mut connections = Connections::new((files / FILES_DIVISOR).clamp(1, self.places as u64) as usize);
@@ -129,6 +134,7 @@ struct Site<T> {
     is_trusted: T,
     for_trusted: TowerToHyperService<Router>,
     for_strangers: TowerToHyperService<Router>,
+    to_finish: &'static [&'static str],
 }
 
 impl<T: Fn(&HeaderMap) -> bool> Site<T> {
@@ -161,7 +167,17 @@ impl<T: Fn(&HeaderMap) -> bool> Site<T> {
                 free_steps.store(u64::MAX, Relaxed);
             }
             request.extensions_mut().insert(Trust { is_granted, connection: place.connection.clone() });
+            let must_finish = is_granted && self.to_finish.contains(&request.uri().path());
             let reply = if is_granted { &self.for_trusted } else { &self.for_strangers }.call(request);
+            // Here, since a request that comes together with its connection's end is never polled.
+            let reply = match must_finish {
+                true => tokio::spawn(reply)
+                    .map(|done| {
+                        done.unwrap_or_else(|_| Ok(StatusCode::INTERNAL_SERVER_ERROR.into_response()))
+                    })
+                    .left_future(),
+                false => reply.right_future(),
+            };
             let unanswered = (!is_granted).then(|| of_strangers.clone());
             async move {
                 // A step is all a stranger's or not at all, and answers one such request at most.
@@ -220,7 +236,12 @@ mod tests {
         let for_trusted = Router::new().fallback(async move || seen.load(Relaxed).to_string());
         let for_strangers = Router::new().fallback(async move || _ = counter.fetch_add(1, Relaxed));
         let server = Server { listener, tls: None, places: 128 };
-        tokio::spawn(server.serve_apart(|headers| headers.contains_key("token"), for_trusted, for_strangers));
+        tokio::spawn(server.serve_apart(
+            |headers| headers.contains_key("token"),
+            for_trusted,
+            for_strangers,
+            &[],
+        ));
 
         let mut sockets = Vec::new();
         for _ in 0..=100 {

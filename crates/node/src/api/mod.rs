@@ -160,7 +160,7 @@ impl Server {
         let is_trusted =
             move |headers: &HeaderMap| [&writers, &chain].iter().any(|it| it.admit(headers).is_ok());
         https::Server { listener, tls, places: CONNECTIONS }
-            .serve_apart(is_trusted, for_trusted, for_strangers)
+            .serve_apart(is_trusted, for_trusted, for_strangers, &[SINGLES, BATCHES])
             .await;
     }
 }
@@ -172,12 +172,16 @@ async fn divert_signers(State(mut for_signers): State<Router>, request: Request,
     }
 }
 
+/// A vote that is posted here has reached the node, whether or not its client waits for the reply.
+const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
+const BATCHES: &str = "/sealcast/v1/batches";
+
 /// What a validator's client needs in order to vote.
 fn voters_routes(writers: Writers) -> Router<Api> {
     let writes = Router::new()
-        .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
+        .route(SINGLES, post(submit::singles))
         .route("/sealcast/v1/beacon", get(relay::status))
-        .route("/sealcast/v1/batches", post(submit::batches))
+        .route(BATCHES, post(submit::batches))
         .route("/sealcast/v1/credential", get(credential::need).post(credential::take))
         .route("/sealcast/v1/memberships", post(submit::memberships))
         .route("/sealcast/v1/signer/vote", post(signing::vote))

@@ -230,6 +230,15 @@ fn in_a_long_epoch_an_answer_covers_nearly_all_slots_that_were_run_and_no_other(
 }
 
 #[test]
+fn a_late_vote_of_an_epoch_that_its_node_slept_through_is_not_denied() {
+    let mut net = Network::new(4, 0);
+    net.nodes[0].witness.note(Slot(9), []);
+    net.nodes[0].witness.note_untimely(SLOT, SLOT + 1, &[ValidatorIndex(7)]);
+    let replies = net.ask();
+    assert_eq!([7, 8].map(|validator| clear(&replies, validator, 0).is_ok()), [false, true]);
+}
+
+#[test]
 fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
     let mut net = Network::new(100, 0);
     (net.loss, net.nodes[0].is_reachable) = (0.1, false);

@@ -32,7 +32,7 @@ pub(crate) struct Witness {
     epochs: VecDeque<(Epoch, RoaringBitmap)>,
     /// Those of them that have yet to be given to the disk.
     unwritten: BTreeMap<Epoch, RoaringBitmap>,
-    /// Whom earlier lives wrote down. These say nothing of which epochs are kept whole.
+    /// Whom earlier lives wrote down, and those of epochs that this one slept through. These say nothing of which epochs are kept whole.
     earlier: BTreeMap<Epoch, RoaringBitmap>,
 }
 
@@ -88,14 +88,34 @@ impl Witness {
     /// that epoch, and the keys are running now, so the running epoch names them too.
     pub(crate) fn note_untimely(&mut self, slot: Slot, now: Slot, validators: &[ValidatorIndex]) {
         self.note(now, validators.iter().copied());
-        if self.may_note(slot, now) {
-            self.note(slot, validators.iter().copied());
+        self.note_for_its_epoch(slot, now, validators.iter().copied());
+    }
+
+    /// The same without the running epoch. One that is not kept, running or next must not push out one that was run, nor
+    /// pass for one that is kept whole.
+    pub(crate) fn note_for_its_epoch(
+        &mut self,
+        slot: Slot,
+        now: Slot,
+        validators: impl Iterator<Item = ValidatorIndex>,
+    ) {
+        if self.has_place_for(slot, now) {
+            self.note(slot, validators);
+        } else if self.may_note(slot, now) {
+            self.earlier.entry(self.spec.epoch_of(slot)).or_default().extend(validators.map(|it| it.0));
+            if self.earlier.len() > 2 * self.room {
+                self.earlier.pop_first();
+            }
         }
     }
 
-    /// Whether the slot's epoch is kept, running or next. Any other would push out one that was run, and pass for one
-    /// that is kept whole.
+    /// Whether anybody may still ask about the slot's epoch.
     pub(crate) fn may_note(&self, slot: Slot, now: Slot) -> bool {
+        let kept_slots = self.room as u64 * self.spec.slots_per_epoch;
+        self.has_place_for(slot, now) || now.since(slot).is_some_and(|age| age < kept_slots)
+    }
+
+    fn has_place_for(&self, slot: Slot, now: Slot) -> bool {
         let [epoch, running] = [slot, now].map(|it| self.spec.epoch_of(it));
         [running, running + 1].contains(&epoch) || self.epochs.iter().any(|(kept, _)| *kept == epoch)
     }

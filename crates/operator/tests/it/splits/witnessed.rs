@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::{AttestationData, Hash256, Slot, ValidatorIndex};
 
-use crate::answers::{has_voted, post_vote};
+use crate::answers::{has_voted, in_a_long_slot, post_vote, vote};
 use crate::api::batch_in;
 use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell, tell_epochs};
 use crate::signer::{held, without_keys};
@@ -290,6 +290,18 @@ fn a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied() {
         post.timeout(std::time::Duration::from_millis(300)).send().err()?;
         ([0, 2].map(|it| has_voted(&net, slot, it)) == [[None; 3], [Some(false); 3]]).then_some(())
     });
+}
+
+#[test]
+fn a_vote_counts_though_its_client_gives_up_while_the_node_stands_still() {
+    let mut net = in_a_long_slot(1);
+    net.start(0);
+    vote(&net, 0, 0);
+    net.signal(0, Signal::STOP);
+    let post = http().post(net.url(0, "/sealcast/v1/batches")).json(&batch_in(&net, net.slot(), &[1, 2]));
+    let _ = post.timeout(std::time::Duration::from_secs(3)).send();
+    net.signal(0, Signal::CONT);
+    wait_for("the batch", || held(&net, 0, net.slot()).filter(|votes| *votes == 3));
 }
 
 /// The operator is killed, and its folder is left as it is. That is just what a snapshot of that moment restores, whatever
