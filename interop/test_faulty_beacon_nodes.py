@@ -3097,6 +3097,41 @@ def test_850_a_forks_first_block_is_made_and_published_at_the_only_node_that_has
     wait_for("a block to decide against the spare", lambda: statuses() == [400, 400])
 
 
+@story
+def test_850_so_it_is_if_the_first_hangs_or_the_client_asks_for_a_check_of_equivocation(rig):
+    first, spare = a_first_that_missed_the_upgrade(rig)
+    first.fault = lambda path, *_: "/blocks/8" in path and rig.until(20) or path.endswith("/blocks") and refuse(400)
+    spare.empty, node = set(range(8, 99)), rig.node(first, spare, keys=None)
+    rig.until(8)
+    wait_for("the parting", lambda: usable(node) == [True, False])
+    assert node.get("/eth/v3/validator/blocks/8").ok and rig.now() < 10
+    assert node.post("/eth/v2/beacon/blocks?broadcast_validation=consensus_and_equivocation", {}).ok
+
+
+@story
+def test_853_a_client_that_votes_under_the_last_fork_is_not_called_idle_and_a_forger_names_nobody(rig):
+    [only] = rig.beacon_nodes("main")
+    only.forks, only.fault = fulu_at(1), calling_live(lambda *_: False)
+    node = rig.node(only, keys="4-31")
+    rig.until(8.3)
+    vote = signed_vote(0, only.value(8))
+    assert not any(node.post(SINGLES, [it]).ok for it in (vote, vote | {"attester_index": "1"}))
+    rig.until(13.5)
+    assert [node.post("/eth/v1/validator/liveness/2", [it]).status_code for it in "01"] == [503, 200]
+
+
+@story
+def test_849_nor_are_those_lost_that_come_after_a_slot_at_which_the_stream_waits(rig):
+    first, spare = a_first_that_missed_the_upgrade(rig)
+    spare.empty, node = {8}, rig.node(first, spare)
+    rig.until(13.2)
+    first.fault = lambda *_: refuse(503)
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    rig.start("a", *rig.started["a"].args)
+    assert {10, 11} & set(wait_for("the quorums", lambda: quorums_after(node, 7, until=11)))
+
+
 def two_sides_of_a_fork(rig):
     """From slot 4 on, the one that has missed the upgrade gets every fourth block, and the other the rest."""
     old, upgraded = rig.beacon_nodes("old rules", "main")

@@ -26,3 +26,5 @@ Two `test_562_` stories fail without this, and three more guard the missed upgra
 **Its cost.** After a missed upgrade, the last resort is cast for as long as the stuck beacon node calls itself synced, as beside any stuck one.
 
 **Attacked** by a model that did not write the fix, on real processes. While Gloas was in doubt, a client's vote with index 1 was refused. A signer with no value of its own now believes the client in that too. The doubt also led to [bug 756](756-a-turn-within-a-slot.md).
+
+**The third fix was attacked** too. Each restart doubted again a fork that had had blocks for epochs, until the good spare answered, which cost a slot's votes. After a fork's first epoch, the doubt now begins only four slots after the start. `blocks_tell_a_missed_upgrade_...` had demanded that, and we had wrongly changed it.

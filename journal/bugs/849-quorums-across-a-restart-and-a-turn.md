@@ -6,8 +6,10 @@
 
 **Cause.** That of [759](759-true-aggregates-dropped-under-a-wrong-fork.md): a stored slot's fork was not known.
 
-**Fix.** A stored quorum is announced only while its slot's fork is the chain's. Otherwise the stream waits at that slot, for as long as the slot's stakes can be read, and at least for four slots after the start.
+**Fix.** A stored quorum is announced only while its slot's fork is the chain's. Otherwise the stream waits at that slot, for four slots after the start, and then while a beacon node is unheard and the slot's stakes can be read.
 
-**Tests.** The two `test_849_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
+**Tests.** The three `test_849_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
-**Cost.** After a restart, a reader that resumes before a slot of a lost fork waits until the end of the epoch after that slot's. Slots that an earlier release has stored have no fork, and are treated as before.
+**Cost.** After a restart, a reader that resumes before a slot of a lost fork waits so long: beside a dead beacon node, until the end of the epoch after that slot's. Slots that an earlier release has stored have no fork, and are treated as before.
+
+**Attacked** by a model that did not write the fix, on real processes. The first form waited that long always, and weighed no later slot meanwhile, so their stakes were gone when it went on. They are now weighed during the wait.

@@ -15,3 +15,5 @@
 **What is left.** Until both have been heard twice, a node that starts goes by their heads alone. So a remote signer's votes of that one slot can go to the smaller side. `known_issue_851_` is expected to fail. To wait for a spare at each start would cost votes whenever one hangs.
 
 **Not chosen.** To ignore the slots that either has missed would let one block of a wrong spare win after each of its outages.
+
+**Attacked** by a model that did not write the fix, on real processes. Each walk began at the head, so a distant spare's never got far, and eight slots were lost. A walk now goes on where the last one ended, at the next look.

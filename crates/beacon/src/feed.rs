@@ -86,6 +86,7 @@ struct State {
     /// The beacon nodes that are being asked.
     open_questions: BTreeSet<usize>,
     knows_forks: bool,
+    knows_all_forks: bool,
     /// Whether the chain may have taken a fork that all of them lack.
     doubts_fork: bool,
     /// Those with another schedule of forks, which may yet be the chain's.
@@ -204,9 +205,15 @@ impl BeaconFeed {
         self.state.read().knows_forks
     }
 
-    pub(crate) fn hear_of_forks(&self, is_any_doubted: bool, unrefuted: Vec<usize>) {
+    /// Whether every beacon node has lately had its say on them.
+    pub fn knows_all_forks(&self) -> bool {
+        self.state.read().knows_all_forks
+    }
+
+    pub(crate) fn hear_of_forks(&self, is_from_all: bool, is_any_doubted: bool, unrefuted: Vec<usize>) {
         let mut state = self.state.write();
         (state.knows_forks, state.doubts_fork, state.unrefuted) = (true, is_any_doubted, unrefuted);
+        state.knows_all_forks = is_from_all;
     }
 
     pub(crate) fn is_unrefuted(&self, rank: usize) -> bool {

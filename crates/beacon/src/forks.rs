@@ -16,10 +16,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::{info, warn};
-use types::{Fork, ForkVersion, KNOWN_FORKS, Slot, Spec};
+use types::{Fork, ForkVersion, Hash256, KNOWN_FORKS, Slot, Spec};
 
 /// The slots whose blocks count. So a side whose blocks have ended loses within 16.
 const LATELY: u64 = 30;
+
+/// For so long after a start, a fork of an earlier epoch is not doubted: the node that has its blocks may be about to answer.
+const SLOTS_TO_HEAR_ALL: u64 = 4;
 
 /// What a beacon node that is synced says.
 pub(crate) struct Schedule {
@@ -39,6 +42,8 @@ struct Word {
     /// The slots of their ancestors, and when those were last asked for.
     recalled: BTreeSet<Slot>,
     recalled_in: Option<Slot>,
+    /// The oldest that was then found, and its parent.
+    recalled_to: Option<(Slot, Hash256)>,
 }
 
 impl Word {
@@ -103,7 +108,9 @@ pub(crate) struct Schedules {
     listed: BTreeSet<(usize, ForkVersion)>,
     /// The forks under which any has ever had a block.
     with_blocks: BTreeSet<ForkVersion>,
-    /// None until a node has been heard.
+    /// The slot in which a node was first heard.
+    began: Option<Slot>,
+    /// None until then.
     expected: Option<Vec<Fork>>,
     doubted: Option<Fork>,
 }
@@ -114,6 +121,7 @@ impl Schedules {
         self.synced.retain(|_, word| word.heard.0.abs_diff(now.0) <= spec.slots_per_epoch);
         let reached = schedule.forks.iter().filter(|fork| fork.epoch <= spec.epoch_of(schedule.head_slot));
         self.with_blocks.extend(reached.map(|fork| fork.version));
+        self.began = Some(self.began.map_or(now, |began| began.min(now)));
         self.note(now, rank, schedule);
         let ours = spec.forks.to_vec();
         let before = self.expected.as_ref().unwrap_or(&ours).clone();
@@ -147,6 +155,11 @@ impl Schedules {
         self.listed.iter().any(|(_, version)| *version == spec.version_at(spec.epoch_of(now)))
     }
 
+    /// The nodes whose word stands.
+    pub(crate) fn count(&self) -> usize {
+        self.synced.len()
+    }
+
     /// The fork that is left out only for want of a block that shows whether the chain has it.
     pub(crate) fn doubted(&self) -> Option<&Fork> {
         self.doubted.as_ref()
@@ -161,17 +174,23 @@ impl Schedules {
         self.synced.iter().filter(|(_, word)| parted(word) > last_block).map(|(rank, _)| *rank).collect()
     }
 
-    /// The slot back to which this node's blocks should be recalled. That is done once a slot, and only if it has a rival.
-    pub(crate) fn to_recall(&self, spec: &Spec, now: Slot, rank: usize) -> Option<Slot> {
-        let word = self.synced.get(&rank).filter(|word| word.recalled_in != Some(now))?;
+    /// The slot back to which this node's blocks should be recalled if it has a rival, and the block to begin with unless
+    /// that is its head. A try that found none is the last in its slot.
+    pub(crate) fn to_recall(&self, spec: &Spec, now: Slot, rank: usize) -> Option<(Slot, Option<Hash256>)> {
+        let word = self
+            .synced
+            .get(&rank)
+            .filter(|word| word.recalled_in != Some(now) || word.recalled_to.is_some())?;
         let parted = |other: &Word| parting(spec, now, &word.schedule.forks, &other.schedule.forks);
-        word.first_unwatched(self.synced.values().filter_map(parted).min()?, now)
+        let first = word.first_unwatched(self.synced.values().filter_map(parted).min()?, now)?;
+        let unbroken = word.recalled_to.filter(|(oldest, _)| word.first_unwatched(*oldest, now).is_none());
+        Some((first, unbroken.map(|(_, parent)| parent)))
     }
 
-    /// Takes the slots of a node's head and its ancestors, the latest first. They count from the next word on.
-    pub(crate) fn recall(&mut self, now: Slot, rank: usize, blocks: &[Slot]) {
+    /// Takes the slots that were found, the latest first, and the last one's parent. They count from the next word on.
+    pub(crate) fn recall(&mut self, now: Slot, rank: usize, blocks: &[Slot], parent: Option<Hash256>) {
         let Some(word) = self.synced.get_mut(&rank) else { return };
-        word.recalled_in = Some(now);
+        (word.recalled_in, word.recalled_to) = (Some(now), blocks.last().copied().zip(parent));
         word.recalled.extend(blocks);
         word.watched.extend(blocks.last().into_iter().flat_map(|oldest| lately_since(*oldest, now)));
     }
@@ -181,15 +200,16 @@ impl Schedules {
         let before = self.synced.remove(&rank).filter(|word| word.schedule.forks == schedule.forks);
         // A turn can move the time at which votes are due.
         schedule.is_last |= before.as_ref().is_some_and(|word| word.heard == now && word.schedule.is_last);
-        let (mut blocks, mut watched, mut recalled, recalled_in) = before
-            .map(|word| (word.blocks, word.watched, word.recalled, word.recalled_in))
+        let (mut blocks, mut watched, mut recalled, recalled_in, recalled_to) = before
+            .map(|word| (word.blocks, word.watched, word.recalled, word.recalled_in, word.recalled_to))
             .unwrap_or_default();
         blocks.insert(schedule.head_slot);
         watched.extend(lately_since(schedule.head_slot, now));
         for slots in [&mut blocks, &mut watched, &mut recalled] {
             slots.retain(|slot| is_recent(*slot, now));
         }
-        self.synced.insert(rank, Word { schedule, heard: now, blocks, watched, recalled, recalled_in });
+        self.synced
+            .insert(rank, Word { schedule, heard: now, blocks, watched, recalled, recalled_in, recalled_to });
     }
 
     fn is_withdrawn(&self, fork: &Fork) -> bool {
@@ -224,6 +244,8 @@ impl Schedules {
             return (&winner.schedule.forks, None);
         }
         let running = expected.iter().rfind(|fork| fork.epoch <= spec.epoch_of(now));
+        let has_waited = self.began.is_some_and(|began| began.saturating_add(SLOTS_TO_HEAR_ALL) <= now);
+        let running = running.filter(|fork| has_waited || fork.epoch == spec.epoch_of(now));
         let new = running.filter(|fork| backers.is_empty() && !self.with_blocks.contains(&fork.version));
         rivals
             .next()

@@ -50,7 +50,7 @@ fn the_first_synced_node_adds_and_moves_forks_and_a_spare_does_not() {
 #[test]
 fn blocks_tell_a_missed_upgrade_from_a_fork_that_was_called_off() {
     assert_eq!(learnt(&[0, 20], &[(&[0], 10)]), [0, 20]);
-    assert_eq!(learnt(&[0, 5], &[(&[0], 4), (&[0, 5], 4)]), [0, 5]);
+    assert_eq!(learnt(&[0, 5], &[(&[0], 4)]), [0, 5]);
     assert_eq!(learnt(&[0], &[(&[0], 4), (&[0, 5], 10)]), [0, 5]);
     assert_eq!(learnt(&[0, 5], &[(&[0], 10)]), [0]);
     assert_eq!(learnt(&[0, 5], &[(&[0], 10), (&[0, 5], 4)]), [0]);
@@ -210,10 +210,10 @@ fn a_rivals_recalled_blocks_count_only_beside_those_of_the_first_node() {
         let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
         let (now, words) = (Slot(172), [(172, 0, 170, true), (172, 1, 172, true)]);
         assert_eq!(words.map(|word| has_fork(&mut all, &spec, word)), [false; 2]);
-        all.recall(now, 1, &[172, 171, 159].map(Slot));
-        assert_eq!([0, 1].map(|rank| all.to_recall(&spec, now, rank)), [Some(Slot(160)), None]);
+        all.recall(now, 1, &[172, 171, 159].map(Slot), None);
+        assert_eq!([0, 1].map(|rank| all.to_recall(&spec, now, rank)), [Some((Slot(160), None)), None]);
         assert!(!has_fork(&mut all, &spec, words[1]));
-        all.recall(now, 0, &Vec::from_iter(firsts.iter().copied().map(Slot)));
+        all.recall(now, 0, &Vec::from_iter(firsts.iter().copied().map(Slot)), None);
         assert_eq!(has_fork(&mut all, &spec, words[0]), wins);
     }
 }
@@ -224,4 +224,14 @@ fn known_issue_851_a_node_that_starts_stays_on_the_side_that_it_heard_first_unti
     let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
     assert!(has_fork(&mut all, &spec, (172, 1, 171, false)));
     assert!(has_fork(&mut all, &spec, (172, 0, 172, false)), "the smaller side has the slot");
+}
+
+#[test]
+fn a_recall_that_was_cut_short_goes_on_where_it_ended_unless_the_node_has_been_away_since() {
+    let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
+    _ = [(172, 0, 170, true), (172, 1, 172, true)].map(|word| has_fork(&mut all, &spec, word));
+    let parent = Some(Hash256::repeat_byte(1));
+    all.recall(Slot(172), 1, &[172, 171].map(Slot), parent);
+    let next = [172, 173, 175].map(|now| all.to_recall(&spec, Slot(now), 1).unwrap().1);
+    assert_eq!(next, [parent, parent, None]);
 }

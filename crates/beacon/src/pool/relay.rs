@@ -1,14 +1,17 @@
 //! Passes another program's request on to the beacon nodes, and says for each route when the next of them is asked.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use chain::ranking::Standing::Unusable;
+use futures::future::maybe_done;
 use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
 use reqwest::{Method, StatusCode};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use types::Slot;
 
@@ -23,6 +26,8 @@ use crate::via::Via;
 const PUBLISHING_PATIENCE: f64 = 0.375;
 /// The same for a question, whose answer from a spare may be of another fork. A spare's block still comes before the votes.
 const QUESTION_PATIENCE: f64 = 0.6;
+/// The same for a block that only a node with another schedule of forks could make instead.
+const LAST_CHANCE: f64 = 0.8;
 
 /// Another program's request.
 #[derive(Clone, Copy)]
@@ -149,13 +154,40 @@ impl Pool {
             }?;
             Ok(Relayed { reply, is_firsthand: self.is_preferred(node), rank: self.rank_of(node) })
         });
-        let error = match relayed.await {
-            Ok(relayed) => return Ok(relayed),
-            Err(error) => error,
+        // A spare's block must not beat that of a followed node which is only slow. A second copy does no harm.
+        let share = if kind == Kind::Duty { LAST_CHANCE } else { PUBLISHING_PATIENCE };
+        let failed = Notify::new();
+        let mut elsewhere = pin!(maybe_done(async {
+            _ = timeout(votes_due.mul_f64(share), failed.notified()).await;
+            self.propose_on_other_fork(feed, errand, kind).await
+        }));
+        let taken = async {
+            elsewhere.as_mut().await;
+            elsewhere.as_mut().output_mut()?.take()
         };
-        let secondhand = |(rank, reply)| Relayed { reply, is_firsthand: false, rank };
-        // Only a block can show that another node's schedule of forks is the chain's, so its proposer must get through.
-        let is_proposal = matches!(kind, Kind::Duty | Kind::Publication)
+        let relayed = tokio::select! {
+            biased;
+            relayed = relayed => relayed,
+            Some(taken) = taken => return Ok(taken),
+        };
+        if !relayed.as_ref().is_ok_and(|it| it.reply.status.is_success()) {
+            failed.notify_one();
+            elsewhere.as_mut().await;
+        }
+        let refusal = |(rank, reply)| Relayed { reply, is_firsthand: false, rank };
+        let relayed = elsewhere.take_output().flatten().map_or(relayed, Ok);
+        relayed.or_else(|error| refusals.lock().pop_first().map(refusal).ok_or(error))
+    }
+
+    /// Only a block can show that another node's schedule of forks is the chain's, so its proposer must get through.
+    async fn propose_on_other_fork(
+        &self,
+        feed: &BeaconFeed,
+        errand: Errand<'_>,
+        kind: Kind,
+    ) -> Option<Relayed> {
+        let Errand { method, path, headers, body, votes_due } = errand;
+        let is_proposal = kind != Kind::Reading
             && matches!(
                 segments(path)[..],
                 [_, "blocks" | "blinded_blocks" | "execution_payload_envelopes", ..]
@@ -165,10 +197,10 @@ impl Pool {
             if let Ok(Ok(reply)) = timeout(votes_due, asking).await
                 && reply.status.is_success()
             {
-                return Ok(secondhand((Some(rank), reply)));
+                return Some(Relayed { reply, is_firsthand: false, rank: Some(rank) });
             }
         }
-        refusals.lock().pop_first().map(secondhand).ok_or(error)
+        None
     }
 
     /// Posts what one node has `taken` to those that gossip has not brought it to after `wait`, and again for two slots

@@ -1,7 +1,9 @@
 //! A single or a batch in terms that need no committees, as a proof carries it.
 
+use bls::{KeySum, Signature};
+use chain::Registry;
 use protocol::{Message, SignatureBytes, SlotView};
-use types::{AttestationData, ValidatorIndex};
+use types::{AttestationData, Spec, ValidatorIndex};
 
 /// Its signature may be unchecked.
 pub(crate) struct Signed {
@@ -16,5 +18,16 @@ impl Signed {
         let validators =
             original.seats.iter().filter_map(|seat| members.get(seat.index()).copied()).collect();
         Some(Self { data: original.value.data.clone(), signature: original.signature, validators })
+    }
+
+    /// Whether its keys have signed it, under whichever fork is near to ours.
+    pub(crate) fn is_genuine(&self, spec: &Spec, registry: &Registry) -> bool {
+        let keys = self.validators.iter().map(|it| registry.key(*it)).collect::<Option<Vec<_>>>();
+        keys.map(KeySum::of).zip(Signature::from_bytes(&self.signature).ok()).is_some_and(
+            |(key, signature)| {
+                let mut roots = spec.vote_roots_of_near_forks(&self.data, None).into_iter();
+                roots.any(|root| signature.verify(&bls::Message::hash(root), key))
+            },
+        )
     }
 }

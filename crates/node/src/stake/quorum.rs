@@ -121,8 +121,10 @@ impl Handle {
                 }
             }
         }
-        // This has the stakes of the later slots read meanwhile.
-        slots.for_each(|slot| _ = self.source(slot));
+        // The later slots' stakes are read meanwhile, and may be gone by the end of the wait.
+        for slot in slots.filter(|slot| self.source(*slot).is_some() && *slot < now) {
+            _ = self.look_at(slot).await;
+        }
         sleep(REST).await;
         _ = timeout(LOOK_EVERY, async { while growth.recv().await.is_ok_and(|(slot, _)| slot < from) {} })
             .await;
@@ -161,18 +163,21 @@ impl Handle {
 
     /// Whether it holds votes of the slot that it may yet be able to weigh.
     fn awaits_stakes(&self, slot: Slot) -> bool {
-        self.may_learn_stakes(slot) && {
+        self.may_learn_stakes(slot) && !self.beacon_chain().is_some_and(|it| it.has_other_fork(slot)) && {
             let history = self.0.history.lock();
             history.get(slot).is_some_and(|it| !it.aggregates.is_empty())
                 || history.earlier(slot).is_some_and(|it| !it.aggregates.is_empty())
         }
     }
 
-    /// Whether it was run under another fork than the chain's, so soon after a start that the schedule may yet turn back.
+    /// Whether it was run under another fork than the chain's, and the schedule may yet turn back: soon after a start, or
+    /// while a beacon node is unheard and the slot can be weighed.
     fn awaits_fork(&self, slot: Slot) -> bool {
         let settled = self.0.history.lock().began_in + SLOTS_TO_SETTLE;
         self.beacon_chain().is_some_and(|chain| {
-            chain.has_other_fork(slot) && (!chain.feed.knows_forks() || self.current_slot() < Some(settled))
+            let is_young = !chain.feed.knows_forks() || self.current_slot() < Some(settled);
+            chain.has_other_fork(slot)
+                && (is_young || (!chain.feed.knows_all_forks() && self.may_learn_stakes(slot)))
         })
     }
 
