@@ -60,8 +60,8 @@ pub(crate) const EARLY_PER_NODE: usize = 128;
 pub(crate) const HELD_PER_SLOT: usize = 4096;
 pub(crate) const HELD_PER_SENDER: usize = 256;
 
-/// Checks for one duty of what cuts across our own batch, and so would prove that its keys are shared.
-pub(crate) const PROOFS_PER_DUTY: usize = 4;
+/// How often one of our own batches is split. Until then, what cuts across it is checked as proof that its keys are shared.
+pub(crate) const SPLITS_PER_BATCH: usize = 4;
 
 /// Offers and memberships from one peer for one duty.
 pub(crate) const NOTES_PER_DUTY: usize = 32;
@@ -77,9 +77,9 @@ pub(crate) const COMPLAINTS_PER_SLOT: usize = 48;
 /// Digests from one peer that get a reply: one in each round.
 pub(crate) const DIGESTS_PER_SLOT: usize = 32;
 
-/// Rival memberships for one duty that are sent to one peer, and that are checked for one sender. Each of two signers
-/// makes two batches at most.
-pub(crate) const RIVALS_PER_DUTY: usize = 4;
+/// Rival memberships that a peer is sent for each of its batches, and that are checked for one sender: for each of ours,
+/// or for a duty in which we have none. A signer makes two batches at most, but clients make any number.
+pub(crate) const RIVALS_PER_BATCH: usize = 4;
 
 /// Checks in one slot of rivals that touch none of our own keys.
 pub(crate) const RIVALS_PER_SLOT: usize = 24;

@@ -63,6 +63,36 @@ fn hundreds_of_singles_inside_such_a_batch_reach_everyone_though_each_is_sent_tw
     }
 }
 
+/// Two nodes are given so many batches each, and each batch shares a key with one of the other's. These clients split
+/// what they are asked to. Returns the most votes that any node lacks when they are `due`.
+fn lacking_of_pairs(pairs: usize, sources: [usize; 2], [millis, due]: [u64; 2]) -> usize {
+    let shape = Shape { row_size: 3, mergers: 2 };
+    let mut world = World::new(Plan { validators: 5400, committees: 1, shape, ..Plan::default() });
+    let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let seats = Vec::from_iter(world.own_seats(3, &view, 0)[0].iter().take(3 * pairs));
+    world.run_until(world.at(1, millis));
+    for (at, batch) in seats.chunks(3).flat_map(|three| sources.into_iter().zip(three.windows(2))) {
+        world.submit(at, world.keys.original(&view, 0, &value, batch.iter().copied().collect()), false);
+    }
+    world.run_until(world.at(1, due));
+    let all = Seats::from_iter(seats);
+    (0..9).map(|at| all.difference(&world.held(at, view.slot, 0)).len()).max().unwrap()
+}
+
+#[test]
+fn any_number_of_overlapping_batches_is_split_and_delivered() {
+    let mut lost = Vec::new();
+    for sources in [[0, 1], [2, 5], [3, 4], [3, 5], [4, 8], [6, 3]] {
+        for (pairs, times) in
+            [(20, [1000, 2666]), (80, [1000, 2666]), (200, [1300, 2666]), (80, [2800, 3990])]
+        {
+            let lacking = lacking_of_pairs(pairs, sources, times);
+            lost.extend((lacking > 0).then_some((sources, pairs, times[0], lacking)));
+        }
+    }
+    assert_eq!(lost, [], "the sources, their batches, when those were sent, and how many votes a node lacks");
+}
+
 /// Clients send overlapping batches to drawn nodes, and singles of some after them. If the network `is_split`, one node
 /// is left between two sides from a quarter of the slot on. Returns whether any node lacks a single at the deadline.
 fn misses(seed: u64, nodes: usize, row_size: usize, is_split: bool) -> bool {

@@ -25,7 +25,10 @@ impl<P: Point> SlotState<P> {
         io.screen_signatures(from, None, &form)?;
         let duty = &mut self.duties[usize::from(membership.committee)];
         if let Source::Peer(peer) = from {
-            quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
+            quota(
+                &mut duty.used.entry(peer).or_default().notes,
+                NOTES_PER_DUTY.max(duty.rivals.most_checked()),
+            )?;
         }
         if from == Source::Signer || duty.rivals.holds(&membership) {
             self.take_good_membership(from, &membership, io);

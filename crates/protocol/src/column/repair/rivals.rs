@@ -12,7 +12,7 @@ use types::Seats;
 
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
-use crate::column::quotas::{RIVALS_PER_DUTY, spend};
+use crate::column::quotas::{RIVALS_PER_BATCH, spend};
 use crate::column::scene::Scene;
 use crate::wire::Item;
 use crate::{Membership, Output, Peer, Source};
@@ -32,7 +32,7 @@ pub(crate) struct Rivals {
     seats: Seats,
     /// Whether any two of them are rivals.
     pub(crate) is_any: bool,
-    sent: FxHashMap<Source, usize>,
+
     checked: FxHashMap<Source, usize>,
 }
 
@@ -80,9 +80,15 @@ impl Rivals {
         self.held.iter().map(|held| &held.membership.seats).filter(|held| !held.is_disjoint(seats))
     }
 
+    /// How many of one sender's rivals are checked.
+    pub(crate) fn most_checked(&self) -> usize {
+        RIVALS_PER_BATCH * self.held.iter().filter(|held| held.came_from.iter().any(is_own)).count().max(1)
+    }
+
     /// Uses up one of the checks that a sender's rivals get.
     pub(crate) fn spend_check(&mut self, sender: Source) -> bool {
-        spend(self.checked.entry(sender).or_default(), RIVALS_PER_DUTY)
+        let most = self.most_checked();
+        spend(self.checked.entry(sender).or_default(), most)
     }
 
     /// Keeps a verified membership, and lets its source and each rival's hear of the other.
@@ -104,7 +110,7 @@ impl Rivals {
             self.held.len() - 1
         });
         let came_from = &mut self.held[index].came_from;
-        if came_from.contains(&from) || came_from.len() >= RIVALS_PER_DUTY {
+        if came_from.contains(&from) || came_from.len() >= RIVALS_PER_BATCH {
             return;
         }
         came_from.push(from);
@@ -136,9 +142,9 @@ impl Rivals {
         io: &mut Io<P>,
     ) {
         let Source::Peer(peer) = to else { return };
-        for held in self.held.iter_mut().filter(|held| are_rivals(&held.membership, membership)) {
-            let has_it = held.came_from.contains(&to) || held.sent_to.contains(&to);
-            if !has_it && spend(self.sent.entry(to).or_default(), RIVALS_PER_DUTY) {
+        let rivals = self.held.iter_mut().filter(|held| are_rivals(&held.membership, membership));
+        for held in rivals.filter(|held| !held.came_from.contains(&to)).take(RIVALS_PER_BATCH) {
+            if !held.sent_to.contains(&to) {
                 held.sent_to.push(to);
                 io.outbox.put(peer, scene.slot(), &Item::Membership(held.membership.clone()), Turn::Bulk);
             }

@@ -8,33 +8,40 @@ use std::sync::Arc;
 use types::Seats;
 
 use crate::column::io::Io;
-use crate::column::quotas::{PROOFS_PER_DUTY, spend};
+use crate::column::quotas::SPLITS_PER_BATCH;
 use crate::{Message, Output};
 
 /// One duty's own batches.
 #[derive(Debug, Default)]
 pub(crate) struct Splits {
-    batches: Vec<Arc<Message>>,
+    /// Each, with how often it has been split.
+    batches: Vec<(Arc<Message>, usize)>,
     split: Seats,
-    proofs: usize,
 }
 
 impl Splits {
     pub(crate) fn note(&mut self, batch: &Arc<Message>) {
-        self.batches.push(batch.clone());
+        self.batches.push((batch.clone(), 0));
     }
 
-    /// Our batches that these seats cut across, each with the seats in both that are not singles yet.
-    fn crossed<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = (&'a Arc<Message>, Seats)> {
-        let crossed =
-            self.batches.iter().filter(|it| !it.seats.is_subset(seats) && !seats.is_subset(&it.seats));
-        let shared = crossed.map(|batch| (batch, batch.seats.intersection(seats).difference(&self.split)));
+    /// The places of our batches that these seats cut across, each with the seats in both that are not singles yet.
+    fn crossed<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = (usize, Seats)> + 'a {
+        self.parts(seats).filter(|(at, _)| !seats.is_subset(&self.batches[*at].0.seats))
+    }
+
+    /// The same for all of which they hold only a part, and that may still be split.
+    fn parts<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = (usize, Seats)> + 'a {
+        let open = self.batches.iter().enumerate().filter(|(_, (batch, times))| {
+            *times < SPLITS_PER_BATCH && !batch.seats.is_disjoint(seats) && !batch.seats.is_subset(seats)
+        });
+        let shared =
+            open.map(|(at, (batch, _))| (at, batch.seats.intersection(seats).difference(&self.split)));
         shared.filter(|(_, shared)| !shared.is_empty())
     }
 
     /// Whether something with these seats would be proof, if it were valid.
     pub(crate) fn is_crossed_by(&self, seats: &Seats) -> bool {
-        self.proofs < PROOFS_PER_DUTY && self.crossed(seats).next().is_some()
+        self.crossed(seats).next().is_some()
     }
 
     /// Whether our signer or client has been asked to send these seats apart.
@@ -44,25 +51,21 @@ impl Splits {
 
     /// Something with these seats has been verified.
     pub(crate) fn split_along<P>(&mut self, seats: &Seats, io: &mut Io<P>) {
-        for (batch, shared) in
-            self.crossed(seats).map(|(batch, shared)| (batch.clone(), shared)).collect::<Vec<_>>()
-        {
-            self.split(&batch, shared, io);
+        for (at, shared) in Vec::from_iter(self.crossed(seats)) {
+            self.split(at, shared, io);
         }
     }
 
     /// A peer needs just these seats.
     pub(crate) fn split_out<P>(&mut self, seats: &Seats, io: &mut Io<P>) {
-        for batch in self.batches.clone().iter().filter(|it| !it.seats.is_subset(seats)) {
-            let part = batch.seats.intersection(seats).difference(&self.split);
-            if !part.is_empty() && self.proofs < PROOFS_PER_DUTY {
-                self.split(batch, part, io);
-            }
+        for (at, part) in Vec::from_iter(self.parts(seats)) {
+            self.split(at, part, io);
         }
     }
 
-    fn split<P>(&mut self, batch: &Message, part: Seats, io: &mut Io<P>) {
-        spend(&mut self.proofs, PROOFS_PER_DUTY);
+    fn split<P>(&mut self, at: usize, part: Seats, io: &mut Io<P>) {
+        let (batch, times) = &mut self.batches[at];
+        *times += 1;
         self.split.add(&part);
         io.emit(Output::Split(batch.committee, batch.value.clone(), part));
     }

@@ -1,6 +1,6 @@
 use super::*;
 use crate::Output;
-use crate::column::quotas::PROOFS_PER_DUTY;
+use crate::column::quotas::SPLITS_PER_BATCH;
 use crate::column::repair::splits::Splits;
 
 /// Our one batch has the seats from 10 to 99.
@@ -43,5 +43,5 @@ fn peers_can_ask_for_only_a_few_parts_and_never_the_whole() {
     splits.split_out(&seats(0..SEATS), &mut io);
     assert_eq!(singles(&mut io), []);
     (10..100).for_each(|seat| splits.split_out(&seats(seat..seat + 1), &mut io));
-    assert_eq!(singles(&mut io).len(), PROOFS_PER_DUTY);
+    assert_eq!(singles(&mut io).len(), SPLITS_PER_BATCH);
 }
