@@ -281,6 +281,9 @@ impl<P: Point> SlotState<P> {
         let duty = &mut self.duties[usize::from(committee)];
         if let Peer::Node(node) = peer {
             duty.shown.note(node, &message.seats, route == Route::Column);
+            if duty.carrier.release(&message.seats, is_late) {
+                duty.carry_at = io.now;
+            }
         }
         // Rule 10: a new merger's cell comes as an answer.
         if let Some(row) = self.scene.place.merger_for(peer, committee)

@@ -113,6 +113,8 @@ pub(crate) struct Carrier {
     unconfirmed: Seats,
     /// The seats of our own late ones that wait for their wave. Nobody is told of them, since that would start repair.
     held_back: Seats,
+    /// Those of them that a sum has shown meanwhile.
+    shown_ahead: Seats,
     /// The seats of others' originals that no sum has shown, and when one last showed any.
     others: Seats,
     others_shown_at: Time,
@@ -169,6 +171,22 @@ impl Carrier {
         }
     }
 
+    /// A peer has sent these votes too, so they are no news, and to hold ours back would only keep them from our column and
+    /// our followers. Returns whether any now leaves sooner.
+    pub(crate) fn release(&mut self, seats: &Seats, is_late: bool) -> bool {
+        let seats = seats.intersection(&self.held_back);
+        for parcel in self
+            .parcels
+            .iter_mut()
+            .take_while(|_| !seats.is_empty())
+            .filter(|it| !it.message.seats.is_disjoint(&seats))
+        {
+            (parcel.waits_until, parcel.is_for_wave) = (Time(0), false);
+            parcel.is_late &= is_late;
+        }
+        !seats.is_empty()
+    }
+
     /// The slot has yet to begin, so peers refused what was sent. All is sent anew at its `start`.
     pub(crate) fn begin_again(&mut self, start: Time) {
         for parcel in &mut self.parcels {
@@ -220,6 +238,9 @@ impl Carrier {
 
     /// A peer has sent a sum of these seats.
     pub(crate) fn shown(&mut self, seats: &Seats) {
+        if !self.held_back.is_disjoint(seats) {
+            self.shown_ahead.add(&self.held_back.intersection(seats));
+        }
         self.unshown.remove(seats);
     }
 
@@ -376,6 +397,8 @@ impl Carrier {
                 [&mut self.loose, &mut self.unshown, &mut self.unconfirmed]
                     .into_iter()
                     .for_each(|it| it.add(seats));
+                self.unshown.remove(&self.shown_ahead);
+                self.shown_ahead.remove(seats);
             }
             if scene.is_forearmed
                 && parcel.is_own
