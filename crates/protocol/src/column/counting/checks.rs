@@ -220,9 +220,12 @@ impl<P: Point> SlotState<P> {
         match (fit, from, waiting.route) {
             // Our signer sends singles in its place.
             (Fit::Crosses, Source::Signer, _) => {}
-            // An honest source has few that overlap.
+            // Others are asked to make room for only a few. Its source, which is sent the rivals, can give the rest apart.
             (Fit::Crosses, Source::Peer(peer), Route::Carried(_))
-                if !spend(&mut duty.used.entry(peer).or_default().overlaps, OVERLAPS_PER_DUTY) => {}
+                if !spend(&mut duty.used.entry(peer).or_default().overlaps, OVERLAPS_PER_DUTY) =>
+            {
+                duty.requests.plan(Ask::Shown, peer, &message.seats, io.now + SLACK)
+            }
             (Fit::Crosses, ..) => duty.set_aside(waiting, scene, io),
             (Fit::Cuts, Source::Api, _) if duty.shelf.may_need_apart(&message, &duty.pool) => {
                 duty.shelf.put_needed(waiting, scene.committee(message.committee).size());
