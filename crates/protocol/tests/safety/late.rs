@@ -52,3 +52,27 @@ fn late_votes_outlive_a_split_that_begins_with_their_wave() {
     };
     assert_eq!([0, 1, 2, 3].map(misses_with), [0; 4]);
 }
+
+/// A vote is cast in time, and its client later posts it to a merger too. Returns how many nodes lack it before the
+/// first late wave.
+fn lacking_a_vote_that_is_also_posted_late(is_home: bool) -> usize {
+    let mut world = World::new(Plan { slot: 2000 * MS, delay: 100 * MS, ..large(1) });
+    let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
+    let merger = |row, rank| view.topology().ranking(row, 0).nth(rank).unwrap().index();
+    let (source, twin, second) = (merger(0, 5), merger(0, 1), merger(if is_home { 0 } else { 7 }, 0));
+    let seats = world.own_seats(source, &view, 0).remove(0);
+    world.nodes[twin].is_mute = true;
+    world.run_until(world.at(1, 300));
+    (0..NODES).filter(|at| *at != source).for_each(|at| world.vote(at));
+    world.run_until(world.at(1, 660));
+    world.vote(source);
+    world.run_until(world.at(1, 730));
+    world.submit(second, world.keys.original(&view, 0, &value, seats.clone()), false);
+    world.run_until(world.at(1, 1200));
+    (0..NODES).filter(|at| *at != twin && !seats.is_subset(&world.held(*at, view.slot, 0))).count()
+}
+
+#[test]
+fn a_late_copy_at_a_merger_does_not_hold_up_an_owed_vote() {
+    assert_eq!([true, false].map(lacking_a_vote_that_is_also_posted_late), [0; 2]);
+}
