@@ -359,7 +359,11 @@ impl Bridge {
     fn reaches_what_others_cannot<P>(&mut self, scene: &Scene, io: &Io<P>) -> bool {
         let mut is_news = false;
         for it in self.complaints.iter_mut().filter(|it| !it.is_upheld && io.now <= it.until) {
-            it.is_upheld = [it.by, it.of].iter().all(|node| io.peers.has_answered_since(*node, it.at));
+            // Both sides of a split complain. A node does not complain of one that it has banned.
+            it.is_upheld = [it.by, it.of].iter().all(|node| io.peers.has_answered_since(*node, it.at))
+                && (self.complainers.contains_key(&it.of)
+                    || !scene.effort.has_few_rows
+                    || !io.peers.are_forgers_about());
             is_news |= it.is_upheld;
         }
         let enough = (1 + scene.place.roster.len() / 64).min(scene.effort.complaints);

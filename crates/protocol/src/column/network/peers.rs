@@ -434,6 +434,11 @@ impl Peers {
         self.banned.insert(peer, until).is_none()
     }
 
+    /// Whether several roster nodes have lately been caught, so that others may be which we have not caught.
+    pub(crate) fn are_forgers_about(&self) -> bool {
+        self.banned.keys().filter(|it| matches!(it, Peer::Node(_))).nth(FEW / 2 - 1).is_some()
+    }
+
     pub(crate) fn is_banned(&self, peer: Peer) -> bool {
         self.banned.contains_key(&peer)
     }
