@@ -16,4 +16,5 @@ Only hellos to nodes that had never answered were spaced. On 2,500 nodes that an
 
 **What failed.** It cannot show on one machine: on 73 real nodes, a sixth of them stalled, none passed 5% of its ceiling. The simulator charges nothing for hellos.
 
-**Left.** The first two hellos are not limited. With the probe they are three datagrams for each node, which is over the ceiling from about 6,000 roster nodes on (calculated).
+**Larger rosters.** The first two hellos and the probe are still three datagrams for each node, which is over the ceiling from about 6,000 on (calculated). But only a node that answers costs more than one, and if many do, the others need no call.
+So a node with no inbound port calls 2,560 at a time, and the next lot 400 ms later only if peers are still scarce (`a_guest_calls_all_of_a_huge_roster_only_if_few_answer`). On such a roster it can find a lone peer that much later.

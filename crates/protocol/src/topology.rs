@@ -128,6 +128,12 @@ impl Topology {
         &self.members(row)[..self.reachable[usize::from(row)].min(self.drawn.unwrap_or(usize::MAX))]
     }
 
+    /// Whether the grid takes it to have an inbound port.
+    pub(crate) fn is_reachable(&self, node: NodeId) -> bool {
+        self.row_of(node)
+            .is_some_and(|row| self.members(row)[..self.reachable[usize::from(row)]].contains(&node))
+    }
+
     /// The members of each row, in position order.
     pub fn rows(&self) -> &[Vec<NodeId>] {
         &self.rows

@@ -14,7 +14,7 @@ use types::NodeId;
 use crate::column::io::Io;
 use crate::column::outbox::Turn;
 use crate::column::scene::Scene;
-use crate::column::times::NEVER;
+use crate::column::times::{LONGEST_TRIP, NEVER};
 use crate::wire::Item;
 use crate::{CommitteeIndex, Peer, Time};
 
@@ -22,6 +22,9 @@ use crate::{CommitteeIndex, Peer, Time};
 const SAMPLE: usize = 32;
 /// How many silent peers are tried again in each round, to notice when a partition heals.
 const RETRIES: usize = 4;
+/// A node with no inbound port also says a few hellos to each that answers. So that they fit its ceiling, it calls so
+/// many at a time, and more only if few have answered.
+const LOT: usize = 2560;
 /// How many peers a pulse probes.
 pub(crate) const PULSE: usize = 8;
 /// So many missing acks of a pulse alert a node, and so many alert nodes of its row.
@@ -43,6 +46,8 @@ pub(crate) struct RollCall {
     is_rearmed: bool,
     /// The change of the network after which everyone was last called. An answer from before one says nothing.
     called_for: Option<Time>,
+    /// When the next lot of them is due, if any is left.
+    lot_at: Option<Time>,
     retry_at: Time,
 }
 
@@ -80,7 +85,12 @@ impl RollCall {
         }
         let change = io.peers.changed_at();
         if io.peers.is_scarce() && self.called_for.replace(change) != Some(change) {
-            call(usize::MAX, scene, io);
+            self.lot_at.get_or_insert(io.now);
+        }
+        if self.lot_at.take_if(|at| *at <= io.now && io.peers.is_scarce()).is_some() {
+            let is_reachable = scene.place.me.is_some_and(|me| scene.place.topology.is_reachable(me));
+            let lot = if is_reachable { usize::MAX } else { LOT };
+            self.lot_at = (call(lot, scene, io) == lot).then_some(io.now + LONGEST_TRIP);
         }
         if self.retry_at <= io.now {
             self.retry_at = io.now + scene.times.round();
@@ -157,10 +167,11 @@ pub(crate) fn sample<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
     }
 }
 
-fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
+/// Returns how many there were.
+fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> usize {
     let unknown =
         scene.place.anyone(io.rng.random::<u32>() as usize).filter(|node| io.peers.is_unknown(*node));
-    for node in unknown.take(count).collect::<Vec<_>>() {
-        io.probe(node, scene.slot(), Turn::Bulk);
-    }
+    let called = Vec::from_iter(unknown.take(count));
+    called.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Bulk));
+    called.len()
 }

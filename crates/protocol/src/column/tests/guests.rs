@@ -1,7 +1,8 @@
-//! What a guest does on the roster's behalf.
+//! What a guest does on the roster's behalf, and how much of the roster it calls.
 
 use super::*;
 use crate::column::bridging::detours::Detours;
+use crate::column::network::roll_call::RollCall;
 
 const GUEST: u32 = 100_000;
 
@@ -42,4 +43,35 @@ fn nodes_that_have_died_give_up_their_places_at_a_guest() {
     };
     assert_eq!([1, 2, 3, 4].map(|node| is_offered(node, 100)), [true, true, true, false]);
     assert_eq!([1000, 2000].map(|millis| is_offered(4, millis)), [false, true]);
+}
+
+#[test]
+fn a_guest_calls_all_of_a_huge_roster_only_if_few_answer() {
+    const ROSTER: u32 = 8000;
+    let called = |do_all_answer: bool| {
+        let shape = Shape { row_size: 64, mergers: 2 };
+        let topology = Arc::new(Topology::new(NodeId::all(ROSTER).map(|node| (node, None)), shape));
+        let homes = Arc::new(Homes::new(topology.clone(), vec![None]));
+        let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(12), homes, [[ValidatorIndex(0)]]);
+        let (mut io, mut roll_call, mut called) = (Io::new(1000.0, 1), RollCall::default(), 0);
+        io.peers.begin_slot(ROSTER as usize, at(0));
+        let place = Place::new(&topology, &Role::Member(NodeId(GUEST)), 0);
+        let scene = Scene::new(view.into(), place.into(), &mut io);
+        silence(0..100, &mut io);
+        for millis in (2000..4000).step_by(2) {
+            io.now = at(millis);
+            roll_call.tend(&scene, &mut io);
+            while let Some((Peer::Node(node), ..)) = io.outbox.next(&mut io.limiter, io.now) {
+                io.peers.probed(node, 0, io.now);
+                called += 1;
+                if do_all_answer {
+                    answer(node.0, &mut io);
+                }
+            }
+        }
+        called
+    };
+    // Each that answers is also sent up to four hellos.
+    assert!(5 * called(true) < 12_288 + ROSTER);
+    assert!(called(false) >= ROSTER - 100);
 }
