@@ -1,0 +1,62 @@
+//! More [known issues](super::known_issues), with no attacker. Each first shows that it takes its cause to miss.
+
+use check::Clause::{self, Delivered, LateSpread};
+use scenario::{Overrides, Scenario};
+
+use super::suites::Trial;
+use super::{Costs, Machines, Options};
+
+/// Whether the case misses with these keys changed. If anything else is wrong, it fails with other words than a test expects.
+fn misses(options: &Options, case: &str, changes: &[&str]) -> bool {
+    let set = changes.iter().map(ToString::to_string).collect();
+    let case = Scenario::parse(case).unwrap().with(&Overrides { set, ..Overrides::default() }).unwrap();
+    let trial = Trial::run(case, options);
+    println!("{changes:?}: {trial}");
+    let allowed = [&Clause::KNOWN_ISSUES[..], &[Delivered, LateSpread]].concat();
+    assert!(trial.passed_but_for(&allowed), "this is not the known issue");
+    trial.broken().contains(&Delivered)
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_880_machines_that_lose_half_their_time_miss_nothing() {
+    let losing = |stolen| Options {
+        machines: Some(Machines { count: 8, cores: 8.0 }),
+        costs: Costs { stolen, ..Costs::named("busy-cluster").unwrap() },
+        ..Options::default()
+    };
+    let case = include_str!("../cases/880-stalled-machines.toml");
+    assert!(!misses(&losing(0.0), case, &[]));
+    assert!(!misses(&losing(0.5), case, &[]), "`delivered` is broken");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_880_a_lost_frame_is_repaired_in_a_slot_of_two_seconds() {
+    let (options, case) = (Options::default(), include_str!("../../scorecard/cases/day-2s.toml"));
+    for seed in ["seed=81270101", "seed=81270102", "seed=81270103"] {
+        let misses_by_loss =
+            misses(&options, case, &[seed]) && !misses(&options, case, &[seed, "network.loss=0"]);
+        assert!(!misses_by_loss, "`delivered` is broken");
+    }
+}
+
+#[test]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_800_many_builders_behind_one_get_the_votes() {
+    let (options, case) = (Options::default(), include_str!("../cases/800-many-behind-a-builder.toml"));
+    assert!(!misses(&options, case, &["fault.0.nodes.ids=[33]"]));
+    assert!(!misses(&options, case, &[]), "`delivered` is broken");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`delivered` is broken")]
+fn known_issue_802_votes_cross_builders_as_a_large_roster_splits() {
+    let (options, case) =
+        (Options::default(), include_str!("../cases/802-only-builders-bridge-a-large-roster.toml"));
+    assert!(!misses(&options, case, &["operators.nodes=128"]));
+    assert!(!misses(&options, case, &[]), "`delivered` is broken");
+}
