@@ -19,9 +19,12 @@ With them it writes `snapshot.json`, which has the validators and roster that th
 | the first start on that folder | 964 | 9 |
 | later starts | 263, 260, 268 | 7 |
 
-**Tests.** The three in `chain`'s `external/tests/long_logs.rs` fail if nothing is put away. One fails if the snapshot is not read, and one if it is not held against the log or the network file.
+**Tests.** The first three in `chain`'s `external/tests/long_logs.rs` fail if nothing is put away. One fails if the snapshot is not read, and one if it is not held against the log or the network file.
 
 **Cost.** 160 more bytes of disk for each change. A repeat of an old epoch, or a question about an old boot hash, reads the disk, and gets a 503 if that fails. So `ExternalFeed::manifest` now returns a `Result`.
+
+**Attacked** by a model that tested the fix. At first a new index was written over the old one. So a second start under an edited network file, which then failed on its port, made the running node disown 82 of 100 boot hashes (measured).
+A new index is now a new file. The test is `an_index_under_another_network_file_makes_no_running_feed_disown_a_boot_hash`, which failed before.
 
 **Not chosen.** A start still hashes the whole log, so it still grows, at a quarter of the rate. Without that, a node would count damaged changes as saved, and hand them to newcomers.
 

@@ -59,7 +59,8 @@ impl Index {
     /// The file's first `count` entries, if they have this [digest](Self::digest).
     pub(super) fn open(folder: &Path, count: usize, digest: Hash256) -> Option<Self> {
         let (mut index, mut entry) = (Self::empty(folder), Entry::default());
-        let mut file = BufReader::new(index.file().ok()?);
+        let file = Arc::new(File::options().read(true).write(true).open(&index.path).ok()?);
+        let mut file = BufReader::new(index.file.insert(file).clone());
         for _ in 0..count {
             file.read_exact(entry.as_flattened_mut()).ok()?;
             index.pass(&entry);
@@ -110,6 +111,9 @@ impl Index {
             if mark.boot_hash == boot_hash {
                 return Ok(Some(mark));
             }
+            if bucket(mark.boot_hash) != bucket(boot_hash) {
+                return Err(self.damaged());
+            }
             link = earlier;
         }
         Ok(None)
@@ -118,8 +122,11 @@ impl Index {
     fn read(&self, number: usize) -> io::Result<(Mark, u64)> {
         let mut entry = Entry::default();
         self.file.iter().try_for_each(|it| it.read_exact_at(entry.as_flattened_mut(), offset(number)))?;
-        let damaged = || io::Error::other(format!("{} is damaged; restart the node", self.path.display()));
-        Some(decode(&entry)).filter(|(mark, link)| encode(mark, *link) == entry).ok_or_else(damaged)
+        Some(decode(&entry)).filter(|(mark, link)| encode(mark, *link) == entry).ok_or_else(|| self.damaged())
+    }
+
+    fn damaged(&self) -> io::Error {
+        io::Error::other(format!("{} is damaged; restart the node", self.path.display()))
     }
 
     fn pass(&mut self, entry: &Entry) {
@@ -130,8 +137,12 @@ impl Index {
         self.last = Some(mark);
     }
 
+    /// A new index is a new file, since another process may still be reading the old one.
     fn file(&mut self) -> io::Result<Arc<File>> {
-        let open = || File::options().read(true).write(true).create(true).truncate(false).open(&self.path);
+        let open = || {
+            _ = std::fs::remove_file(&self.path);
+            File::create_new(&self.path)
+        };
         let file = self.file.take().map_or_else(|| open().map(Arc::new), Ok)?;
         Ok(self.file.insert(file).clone())
     }

@@ -139,3 +139,17 @@ fn a_snapshot_stands_for_no_other_log_or_network_file() {
     rig.network.spec.homes = types::Homes::Index;
     assert_eq!(rig.open().status().changes, 1, "the second names an operator");
 }
+
+#[test]
+fn an_index_under_another_network_file_makes_no_running_feed_disown_a_boot_hash() {
+    let mut rig = Rig::new();
+    let early = feed_with(&rig, 0..1, true).status().boot_hash;
+    let running = feed_with(&rig, 1..LONG, true);
+    let path = running.log_file().with_file_name("changes-1.index");
+    let mut its_index = fs::File::options().write(true).open(&path).unwrap();
+    rig.network.name = "edited".into();
+    rig.open();
+    assert!(running.manifest(early).unwrap().is_some(), "after a second start");
+    std::io::copy(&mut fs::File::open(path).unwrap(), &mut its_index).unwrap();
+    running.manifest(early).expect_err("after a restore in place");
+}
