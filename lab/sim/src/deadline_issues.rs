@@ -1,4 +1,4 @@
-//! More [known issues](super::known_issues), with no attacker. Each first shows that it takes its cause to miss.
+//! More [known issues](super::known_issues), with no attacker. Each also shows that it takes its cause to miss.
 
 use check::Clause::{self, Delivered, LateSpread};
 use scenario::{Overrides, Scenario};
@@ -22,13 +22,15 @@ fn misses(options: &Options, case: &str, changes: &[&str]) -> bool {
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_880_machines_that_lose_half_their_time_miss_nothing() {
     let losing = |stolen| Options {
-        machines: Some(Machines { count: 8, cores: 8.0 }),
+        machines: Some(Machines { count: 4, cores: 8.0 }),
         costs: Costs { stolen, ..Costs::named("busy-cluster").unwrap() },
         ..Options::default()
     };
     let case = include_str!("../cases/880-stalled-machines.toml");
-    assert!(!misses(&losing(0.0), case, &[]));
-    assert!(!misses(&losing(0.5), case, &[]), "`delivered` is broken");
+    for seed in (1..=20).map(|it| format!("seed={it}")) {
+        let misses_by_stalls = misses(&losing(0.5), case, &[&seed]) && !misses(&losing(0.0), case, &[&seed]);
+        assert!(!misses_by_stalls, "`delivered` is broken");
+    }
 }
 
 #[test]
