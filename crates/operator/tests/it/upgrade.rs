@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use types::{AttestationData, Checkpoint, Epoch, Slot};
 
+use crate::answers::post_vote;
 use crate::own_chain::{CHAIN, fed_from_outside, post_slot, tell_epochs};
 use crate::signer::{held, start_signer};
 use crate::support::{sealcast, unix_time, wait_for};
@@ -174,4 +175,7 @@ fn a_node_that_is_not_upgraded_says_so_beforehand_and_then_answers_nothing_of_th
     }
     let liveness = net.post(0, &format!("/eth/v1/validator/liveness/{epoch}"), None, &Value::from(["30"]));
     assert_eq!(liveness.unwrap().0, 503);
+    wait_for("a refusal within the vote's slot", || {
+        post_vote(&net, 0, 0, net.slot()).filter(|(_, reply)| reply.contains("too_early"))
+    });
 }
