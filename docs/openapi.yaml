@@ -219,7 +219,7 @@ paths:
     get:
       tags: [Aggregates]
       summary: The root that a slot's certificates are checked against
-      description: Up to two epochs ahead, as far as the chain has decided. Beside a beacon chain, for the current epoch and the previous one. Else a 503.
+      description: Up to two epochs ahead, as far as the chain has decided. Beside a beacon chain, for the current epoch and the previous one. Further ahead it is a 400, and else a 503.
       parameters: [*slot]
       responses:
         "200":

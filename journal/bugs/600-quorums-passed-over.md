@@ -20,3 +20,4 @@ Beside a beacon chain the node goes on weighing for 64 slots after its last subs
 
 A second quorum, of stake that signed twice, is certified if the node holds it (`where_it_holds_two_quorums_it_certifies_both`). It mostly does not, since the promise of forwarding lets it accept only messages with a validator that it has seen under no value.
 A review proposed one tally for each value. There is one already, so that would change nothing.
+After a restart, two sums of one committee that overlap in part may hold a quorum only together. It is not announced, since no one signature could prove it.

@@ -7,7 +7,16 @@
 | the benchmark's: 4 of 2,500 nodes run, with 400,000 validators | 1.2 to 2.4 s in five restarts, and over 2 s in two |
 | 5 of 5 nodes run, with 640 validators | 0.4 to 1.4 s, at ten points of the slot |
 
-**Likely cause,** which was read and not traced. A node is ready once peers agree with it and, past the first round of repair, two rounds have found nothing amiss. In the benchmark nearly all whom it polls are down, so it waits out their 800 ms.
-So are nearly all mergers, which keeps repair busy, and then only the next slot's start makes it ready.
+**Cause** (traced). The slow restarts are those in a slot's first moments. Peers show the node within 0.5 s that they hold more, but nearly all mergers are down, so nobody supplies those votes.
+They come by repair, which begins after one-third slot, and two calm rounds must follow. Later in the slot it took 0.4 to 1.3 s, of which 0.8 s are the wait for polled peers that are down.
 
-**Why the rule stays.** Those peers look just like slow ones that hold other votes. To be ready sooner is to serve a slot that may lack them, which is [bug 10](10-readiness.md).
+**What failed.** We let a node that is catching up take a round of repair with each of its early digests. It then had 459 of 480 votes after 0.8 s, but the rest still came only after one third.
+
+| restarts at a slot's start (measured) | as a rule | worst |
+| --- | --- | --- |
+| 5 without it | 1.8 to 2.4 s | 4.0 s |
+| 13 with it | 1.8 to 2.0 s | 4.0 s |
+
+Those two worst waited for the next slot, and were not traced. The change was dropped. To be ready sooner without the votes is to serve a slot that is known to lack them, which is [bug 10](10-readiness.md).
+
+**Test.** `known_issue_774_a_node_whose_mergers_are_down_is_ready_2_s_after_a_restart`.

@@ -10,7 +10,7 @@ use bls::{Message, SecretKey};
 use node::{Clock, Hooks};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use types::{AttestationData, Bitlist, SignatureBytes, Slot, ValidatorIndex};
+use types::{AttestationData, Bitlist, NodeId, SignatureBytes, Slot, ValidatorIndex};
 
 use crate::answers::{in_a_long_slot, post_vote, with_hooks};
 use crate::api::batch_in;
@@ -349,4 +349,27 @@ fn a_rival_keeps_out_no_confirmed_batch_however_slowly_the_disk_is_read() {
     }
     fs::write(pipe, "").unwrap();
     assert_every_outlet_has(&net, &[0, 1, 2], &[]);
+}
+
+/// Its peers show it votes that no merger supplies, and repair begins only at one-third slot.
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "it was ready only after")]
+fn known_issue_774_a_node_whose_mergers_are_down_is_ready_2_s_after_a_restart() {
+    let shape = Shape { nodes: 200, validators: 20_000, committees: 32, slot_ms: 12_000, builders: 0 };
+    let mut net = Testnet::new(shape);
+    net.begin_in(3);
+    let nodes = NodeId::all(shape.nodes).map(|node| (node, None));
+    let grid = protocol::Topology::new(nodes, protocol::Settings::default().shape());
+    let row = Vec::from_iter(grid.members(0).iter().take(4).map(|node| node.index()));
+    row.iter().for_each(|node| net.start(*node));
+    for slot in 2..6 {
+        net.wait_for_slot(slot);
+        std::thread::sleep(Duration::from_secs(1));
+        restart(&mut net, row[0]);
+        let began = Instant::now();
+        net.wait_until_ready(row[0]);
+        let took = began.elapsed();
+        assert!(took <= Duration::from_secs(2), "it was ready only after {took:?}");
+    }
 }
