@@ -3132,6 +3132,27 @@ def test_849_nor_are_those_lost_that_come_after_a_slot_at_which_the_stream_waits
     assert {10, 11} & set(wait_for("the quorums", lambda: quorums_after(node, 7, until=11)))
 
 
+@story
+def test_854_a_beacon_node_with_no_block_for_an_epoch_calls_no_key_idle(rig):
+    [only] = rig.beacon_nodes("main")
+    only.empty, only.fault = set(range(8, 14)), calling_live(lambda *_: False)
+    node = rig.node(only, keys="4-31")
+    rig.until(12.9)
+    assert node.post("/eth/v1/validator/liveness/2", ["0"]).status_code == 503
+    wait_for("a block to bear it out", lambda: node.post("/eth/v1/validator/liveness/2", ["0"]))
+
+
+@story
+def test_854_nor_does_one_that_lacks_a_fork_which_is_in_doubt(rig):
+    [only] = rig.beacon_nodes("main")
+    only.forks, only.empty, only.fault = fulu_at(2), set(range(8, 99)), calling_live(lambda *_: False)
+    rig.network(only)
+    only.forks = {}
+    node = rig.node(only, keys="4-31")
+    rig.until(10.9)
+    assert node.post("/eth/v1/validator/liveness/2", ["0"]).status_code == 503
+
+
 def two_sides_of_a_fork(rig):
     """From slot 4 on, the one that has missed the upgrade gets every fourth block, and the other the rest."""
     old, upgraded = rig.beacon_nodes("old rules", "main")

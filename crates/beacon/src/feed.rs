@@ -216,6 +216,10 @@ impl BeaconFeed {
         state.knows_all_forks = is_from_all;
     }
 
+    pub(crate) fn doubts_fork(&self) -> bool {
+        self.state.read().doubts_fork
+    }
+
     pub(crate) fn is_unrefuted(&self, rank: usize) -> bool {
         self.state.read().unrefuted.contains(&rank)
     }

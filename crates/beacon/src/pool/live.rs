@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use chain::ranking::Standing::{Slow, Unknown};
 use futures::future::join_all;
 use reqwest::StatusCode;
@@ -11,6 +11,7 @@ use tracing::warn;
 use types::{Epoch, ValidatorIndex};
 
 use super::{NONE_USABLE, Pool};
+use crate::BeaconFeed;
 use crate::client::PartlyListed;
 use crate::constants::check_same_chain;
 use crate::refusal::{Refused, is_busy};
@@ -72,6 +73,21 @@ impl Pool {
             }
         }
         live
+    }
+
+    /// Fails if the nodes may all be cut off from the chain, though they call themselves synced. Their "not live" in `epoch`
+    /// then means nothing. A new chain gets its first block only once some client has been told that.
+    pub fn check_in_touch(&self, feed: &BeaconFeed, epoch: Epoch) -> Result<()> {
+        ensure!(!feed.doubts_fork(), "the beacon nodes lack a fork that the chain may be on; upgrade them");
+        let synced = self.onward().filter(|rank| self.standing(*rank) >= Slow);
+        let head = synced.map(|rank| *self.heads[rank].borrow()).max().unwrap_or_default();
+        let last_ended =
+            self.spec.epoch_of(self.spec.slot_at(feed.now()).unwrap_or_default()).saturating_sub(1);
+        ensure!(
+            head.0 == 0 || self.spec.epoch_of(head) >= epoch.min(last_ended),
+            "no beacon node has got a block since slot {head}, so they may have missed votes too; check their peers"
+        );
+        Ok(())
     }
 
     /// One node's answer, and whether it is syncing. None if it is on another chain, or is no beacon node.

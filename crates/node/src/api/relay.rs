@@ -217,7 +217,9 @@ async fn live_anywhere(api: Api, pool: &Pool, epoch: Epoch, body: format::Body) 
     duties::check_length(asked.len())?;
     let validator = |index: &Quoted| ValidatorIndex::try_from(index.0).ok();
     let distinct = Vec::from_iter(BTreeSet::from_iter(asked.iter().filter_map(validator)));
-    let live = pool.live(epoch, &distinct).await;
+    let mut live = pool.live(epoch, &distinct).await;
+    let cut_off = api.node.beacon_chain().and_then(|chain| pool.check_in_touch(&chain.feed, epoch).err());
+    live.unheard = live.unheard.or(cut_off);
     let entry = |index| json!({ "index": index, "is_live": validator(index).is_some_and(|it| live.seen.contains(&it)) });
     let answer = json!({ "data": Vec::from_iter(asked.iter().map(entry)) }).to_string();
     let reply = liveness::with_own(api, epoch, answer.into()).await;
