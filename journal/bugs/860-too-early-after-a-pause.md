@@ -15,3 +15,4 @@
 **What it broke.** If the client gave up during the wait, its vote was never named to those who ask, and was denied. A model that attacked the fix found that.
 Votes are now named before any wait, that for a reorg's committees too (`a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied`).
 And a node whose release lacks the wire that is due held each vote to the slot's end. It refuses at once again.
+A list with votes of two slots also waited for the later, and lost the earlier (`a_vote_does_not_wait_for_another_in_its_list_whose_slot_is_yet_to_be_prepared`).

@@ -662,3 +662,25 @@ fn votes_that_come_just_before_their_slot_is_prepared_are_counted() {
         (statuses == [Some(200); 2]).then_some(())
     });
 }
+
+#[test]
+fn a_vote_does_not_wait_for_another_in_its_list_whose_slot_is_yet_to_be_prepared() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 1, builders: 0, validators: 8, committees: 1, slot_ms: 2000 });
+    net.configs[0].signer.interop_keys = Default::default();
+    net.network.development = CHAIN;
+    net.start(0);
+    net.wait_for_slot(1);
+    wait_for("the running slot's batch", || {
+        let (slot, spec) = (net.slot() + 1, &net.network.spec);
+        (0..=slot - 2).for_each(|slot| tell_epochs(&net, &[0], Some(slot), &[]));
+        let list = [slot, slot + 1].map(|slot| json!(batch_in(&net, slot, &[1, 2]))[0].clone());
+        let post = http().post(net.url(0, "/sealcast/v1/batches")).json(&list);
+        net.wait_for_slot(slot);
+        post_slot(&net, 0, &json!({"slot": slot.to_string(), "values": [CHAIN.value(spec, Slot(slot), 0)]}));
+        let late = spec.slot_start(Slot(slot + 1)) - Duration::from_millis(450);
+        std::thread::sleep(late.saturating_sub(unix_time()));
+        post.send().ok()?;
+        held(&net, 0, slot).filter(|votes| *votes == 2)
+    });
+}
