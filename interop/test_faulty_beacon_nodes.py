@@ -3048,16 +3048,36 @@ def test_847_a_client_that_waits_for_a_value_gets_it_though_the_schedule_turns_m
     assert node.get(f"{VALUE}?slot=8&committee_index=0").ok
 
 
-@story
-def test_848_votes_of_a_forks_empty_first_slot_are_signed_again_once_a_block_shows_the_fork(rig):
+def assert_votes_are_signed_again(rig, flags=()):
     first, spare = a_first_that_missed_the_upgrade(rig)
     spare.empty = {8}
-    rig.signer(rig.node(first, spare, keys="0-3"), keys="4-7")
+    rig.signer(rig.node(first, spare, keys="0-3", more=flags), keys="4-7", flags=flags)
     rig.until(9)
     message = vote_root(spare.value(8), "0x06000009")
     owed = {"0x" + bytes(bls.Sign(secret_key(it), message)).hex() for it in spare.members(8)}
     wait_for("the votes", lambda: owed <= {it["signature"] for it in spare.votes(8)})
     assert all(it["data"] == spare.value(8) for it in spare.votes(8))
+
+
+@story
+def test_848_votes_of_a_forks_empty_first_slot_are_signed_again_once_a_block_shows_the_fork(rig):
+    assert_votes_are_signed_again(rig)
+
+
+@story
+def test_848_though_they_were_batched(rig):
+    assert_votes_are_signed_again(rig, ["--batches"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only singles are signed again, and none is handed over")
+@story
+def test_known_issue_848_and_are_aggregated_again_where_no_vote_is_handed_over(rig):
+    first, spare = a_first_that_missed_the_upgrade(rig)
+    spare.empty = {8}
+    rig.node(first, spare, keys="0", more=["--no-hand-over"])
+    rig.until(12)
+    owed = "0x" + bytes(bls.Sign(secret_key(0), vote_root(spare.value(8), "0x06000009"))).hex()
+    assert owed in [it["signature"] for it in spare.votes(8) + [it["aggregate"] for it in spare.aggregates]]
 
 
 @story

@@ -8,6 +8,8 @@
 
 **Fix.** When the fork of this epoch or the last changes, a signer repeats the votes in its record, as it does [after a restart](504-votes-died-with-their-node.md). The values are the same, so no slashing can be made of them.
 
-**Test.** `test_848_` in `interop/test_faulty_beacon_nodes.py`, for both kinds of signer, failed without the fix.
+**Test.** The two `test_848_` in `interop/test_faulty_beacon_nodes.py`, each for both kinds of signer, failed without the fix.
 
-**Cost.** About 8,192 signatures for a turn. The votes are late, so a block gets them only if an aggregator or a proposer's own beacon node still takes them. Batched votes are not repeated, and nor is anything under `--no-hand-over`.
+**Cost.** About 8,192 signatures for a turn. The votes are late, so a block gets them only if an aggregator or a proposer's own beacon node still takes them. Batched votes go as singles.
+
+**What is left.** Under `--no-hand-over` nothing is repeated, since no aggregate is made again. `test_known_issue_848_` is expected to fail, and no fix was built. A stock client's votes cannot be signed again, and are lost as they would be beside that beacon node.

@@ -367,17 +367,20 @@ impl<S: Scheme> Signer<S> {
 }
 
 impl Signer {
-    /// The recorded votes of these duties, but for those that went in a batch, which only aggregators may publish.
+    /// The recorded votes of these duties, but for those that went in a batch, which only aggregators may publish,
+    /// unless that `is_void`.
     pub(crate) fn recorded_singles(
         &mut self,
         data: &AttestationData,
         mut duties: Vec<Duty>,
+        is_void: bool,
     ) -> Vec<SingleAttestation> {
         let value = data.as_ssz_bytes();
         let voted = self.record.votes(data.slot).find(|(held, _)| *held == value).map(|(_, keys)| keys);
         let is_single = |duty: &Duty| {
             let (key, voted) = (self.keyring.any_id(duty.validator)?, voted?);
-            let mut sealed = self.record.seals(data.slot, duty.committee).map(|(_, keys)| keys);
+            let mut sealed =
+                self.record.seals(data.slot, duty.committee).map(|(_, keys)| keys).filter(|_| !is_void);
             Some(
                 voted.contains(key)
                     && !sealed.any(|keys| keys.contains(key) && keys.len() > 1 && keys.is_subset(voted)),
