@@ -34,13 +34,17 @@ pub(super) fn remove(path: &Path) -> io::Result<()> {
 /// As [`remove`], but keeps the file as `NAME.deleted`, or with a number if that holds something else.
 pub(super) fn set_aside(path: &Path) -> io::Result<()> {
     if path.symlink_metadata().is_ok() {
-        let content = fs::read(path).ok();
-        let is_free = |name: &PathBuf| {
-            name.symlink_metadata().is_err() || content.is_some() && fs::read(name).ok() == content
-        };
-        fs::rename(path, aside_names(path).find(is_free).ok_or(io::ErrorKind::AlreadyExists)?)?;
+        fs::rename(path, next_aside_name(path)?)?;
     }
     remove(path)
+}
+
+pub(super) fn next_aside_name(path: &Path) -> io::Result<PathBuf> {
+    let content = fs::read(path).ok();
+    let is_free = |name: &PathBuf| {
+        name.symlink_metadata().is_err() || content.is_some() && fs::read(name).ok() == content
+    };
+    aside_names(path).find(is_free).ok_or(io::ErrorKind::AlreadyExists.into())
 }
 
 /// The names under which a file is set aside, in the order in which they are used.

@@ -11,7 +11,7 @@ use types::PublicKeyBytes;
 use super::cache::CACHE_FILE;
 use super::deletion::{DELETED, is_a_mark, is_deleted};
 use super::error::{KeyError, blame};
-use super::history::GUARD_FILE;
+use super::history::{ADDED_FILE, GUARD_FILE, HISTORY_FILE};
 use crate::keystore::Keystore;
 use crate::last_vote::LAST_VOTE_FILE;
 
@@ -107,12 +107,18 @@ fn other_than_a_keystore(json: &Value) -> Option<&'static str> {
     }
 }
 
+/// Whether it is one of the files that we keep beside keystores.
+pub(super) fn is_a_signers_note(path: &Path) -> bool {
+    [HISTORY_FILE, GUARD_FILE, ADDED_FILE, LAST_VOTE_FILE].iter().any(|name| path.ends_with(name))
+        || is_a_mark(path)
+}
+
 pub(super) fn entries_of(dir: &Path) -> Result<Vec<PathBuf>, KeyError> {
     let entries = fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     let unreadable =
         |error| format!("{error}; name a folder of keystores, or make one with `sealcast keys new`");
     let mut paths: Vec<PathBuf> = entries.map_err(unreadable).map_err(blame(dir))?;
-    paths.retain(|path| !path.ends_with(GUARD_FILE) && !path.ends_with(LAST_VOTE_FILE) && !is_a_mark(path));
+    paths.retain(|path| !is_a_signers_note(path));
     paths.sort();
     Ok(paths)
 }

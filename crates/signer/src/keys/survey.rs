@@ -90,6 +90,6 @@ pub fn retired_at_a_start(settings: &Settings, data_dir: &Path, network: Hash256
     let keystores = settings.keystores.iter().flat_map(|dir| keystores_in(dir)).flatten();
     let stored = FxHashSet::from_iter(keystores.filter_map(|(_, it)| it.public_key()));
     let mut kept = KeptHistory::read(dir)?;
-    kept.reconcile(&mut beside_record, &[], &folder);
+    kept.reconcile_for_a_start(&mut beside_record, &[], &folder);
     Ok(kept.retired(network, &folder).iter().filter(|key| stored.contains(key)).count())
 }

@@ -73,7 +73,7 @@ impl KeyManager {
         if let Some(folder) = &mut folder {
             let stored = Vec::from_iter(folder.opened().iter().map(|it| it.key.name()));
             folder.history.follow(&mut data_folder);
-            folder.history.reconcile(&mut beside_record, &stored, &data_folder);
+            folder.history.reconcile_for_a_start(&mut beside_record, &stored, &data_folder);
             // The keystores may be read-only.
             let _ = (beside_record.save(), folder.save_history());
             folder.history.do_without_saving();

@@ -170,6 +170,19 @@ fn a_deleted_key_whose_keystore_is_put_back_signs_only_after_an_import() {
 }
 
 #[test]
+fn a_key_that_was_deleted_twice_signs_once_its_last_keystore_is_renamed_back() {
+    let machine = Machine::new();
+    let (mut life, file) = (machine.start("data").unwrap(), machine.folder().join("mine.json"));
+    for ending in ["", "\n"] {
+        fs::write(&file, machine.keystore.clone() + ending).unwrap();
+        assert_eq!(machine.delete(&mut life).0, Status::Deleted);
+    }
+    drop(life);
+    fs::rename(file.with_added_extension("deleted-2"), &file).unwrap();
+    assert_eq!(machine.start("data").unwrap().holds(), (1, 1));
+}
+
+#[test]
 fn a_start_puts_its_keys_in_the_record_although_it_signs_nothing() {
     let machine = Machine::new();
     fs::create_dir(machine.folder()).unwrap();

@@ -260,8 +260,8 @@ impl History {
         // A keystore that is broken, or states no key, may be of any.
         let stored = stored.unwrap_or_else(|_| history.data.iter().map(|it| it.pubkey).collect());
         let once_stored = Vec::from_iter(folder.iter().flat_map(|(kept, ..)| kept.once_stored()));
-        let take_back = |kept: &mut KeptHistory| {
-            kept.take_back((&history, seals.as_ref()), (&spec, now), &data_folder, (&stored, &once_stored))
+        let take_back = |kept: &mut KeptHistory, history: &Interchange| {
+            kept.take_back((history, seals.as_ref()), (&spec, now), &data_folder, (&stored, &once_stored))
         };
         let mut reach =
             "it protects only a signer with that --data-dir, until that has started and copied it \
@@ -272,17 +272,21 @@ impl History {
             kept.reconcile(&mut beside_record, &stored, &data_folder);
             kept.note_path(&data_folder);
             kept.raise(network, &floors);
-            returns = take_back(kept);
+            returns = take_back(kept, &history);
             kept.save().context(
                 "cannot keep the history with the keys; make their folder writable, and try again",
             )?;
             reach = format!("it is also kept with the keys in {}", std::path::absolute(dir)?.display());
         }
-        // Only their own folder can let those sign.
-        let stored_elsewhere = HashSet::<PublicKeyBytes>::from_iter(beside_record.once_stored());
-        let mut without_keystores = take_back(&mut beside_record);
-        let Returns { back, retired, .. } = &mut without_keystores;
-        retired.extend(back.extract_if(.., |key| stored_elsewhere.contains(key)));
+        // Keys that had keystores come back only together with those.
+        let staying =
+            HashSet::<_>::from_iter(beside_record.once_stored().into_iter().filter(|_| folder.is_none()));
+        let mut rest = history.clone();
+        rest.data.retain(|it| !staying.contains(&it.pubkey));
+        let mut without_keystores = take_back(&mut beside_record, &rest);
+        let barred = HashSet::<_>::from_iter(beside_record.retired(network, &data_folder));
+        let named = history.data.iter().map(|it| it.pubkey);
+        without_keystores.retired.extend(named.filter(|key| staying.contains(key) && barred.contains(key)));
         beside_record.save()?;
         println!(
             "imported the history of {} keys, {} seals, into {} record in {}; {reach}",

@@ -74,6 +74,7 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         let encrypt = || Keystore::encrypt(key.secret(), password, Stretch::default());
         (keystore.cloned().unwrap_or_else(encrypt), password.clone())
     })?;
+    KeptHistory::read(&folder.keystores)?.note_added(coming);
     eprintln!(
         "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."
     );

@@ -461,11 +461,47 @@ fn a_deleted_keys_restored_keystore_neither_moves_on_nor_comes_back_with_the_oth
     let (live, keystore) = (desk.new_key("keystores"), format!("keystores/{deleted}.json"));
     desk.write(&format!("{keystore}.deleted"), fs::read(desk.dir.path().join(&keystore)).unwrap());
     assert_eq!(desk.signing(STORED), 2, "so an earlier release left a key that it had taken back");
-    desk.write(&format!("keystores/.{deleted}.gone"), "");
+    desk.write(&format!("keystores/sealcast-gone-{deleted}"), format!("{deleted}.json.deleted"));
     assert_eq!(desk.run(&import("keystores", "next")).trim(), live);
     let both = import(&format!("{keystore} keystores/{live}.json"), "keystores");
     refuses(&mut desk.command(&both), &[&deleted, "alone"]);
     assert_eq!(desk.signing(STORED), 1);
     desk.run(&import(&keystore, "keystores"));
     assert_eq!(desk.signing(STORED), 2);
+}
+
+#[test]
+fn exported_keys_that_are_imported_into_a_wiped_folder_come_back_unless_others_come_too() {
+    for (from, signing) in [("originals", 2), ("originals fresh", 1)] {
+        let (desk, _) = Desk::used();
+        ["keystores", "fresh"].into_iter().for_each(|folder| drop(desk.new_key(folder)));
+        desk.run(&import("keystores", "originals"));
+        desk.run("keys export-history out.json");
+        desk.rename("keystores", "wiped");
+        desk.run(&import(from, "keystores"));
+        assert_eq!(desk.signing(STORED), signing);
+    }
+}
+
+#[test]
+fn a_start_on_the_folder_that_restored_keystores_have_left_does_not_bar_them_from_the_next() {
+    let (desk, _) = Desk::used();
+    let backup = fs::read(desk.dir.path().join("keystores/sealcast-history")).unwrap();
+    desk.run("keys export-history out.json");
+    desk.run("keys import-history out.json --data-dir new");
+    desk.write("keystores/sealcast-history", backup);
+    assert_eq!([desk.signing(STORED), desk.signing(STORED)], [0, 0]);
+    assert_eq!(desk.signing(&format!("{STORED} --data-dir new")), 1);
+}
+
+#[test]
+fn a_history_that_is_imported_without_the_keystores_leaves_their_keys_retired_on_the_data_folder() {
+    let (desk, _) = Desk::used();
+    let backup = fs::read(desk.dir.path().join("keystores/sealcast-history")).unwrap();
+    desk.run("keys export-history out.json");
+    desk.rename("keystores", "away");
+    desk.run("keys import-history out.json");
+    desk.rename("away", "keystores");
+    desk.write("keystores/sealcast-history", backup);
+    assert_eq!(desk.signing(STORED), 0);
 }

@@ -20,13 +20,13 @@ use self::stopped::{Surroundings, has_a_live_name, is_a_set_aside_folder, is_off
 use super::deletion::is_deleted;
 use super::error::{KeyError, blame};
 use super::files::aside_names;
-use super::finding::{A_CACHE, Content, Found, content_of, is_hidden, name_of, read_keystore};
-use super::history::{GUARD_FILE, HISTORY_FILE};
+use super::finding::{
+    A_CACHE, Content, Found, content_of, is_a_signers_note, is_hidden, name_of, read_keystore,
+};
 use super::passwords::Passwords;
 use super::returning::Stop;
 use super::unlock::{Key, stretch_each};
 use crate::keystore::{Contents, Keystore, KeystoreError, Password};
-use crate::last_vote::LAST_VOTE_FILE;
 
 const SET_ASIDE: &str = "its name says that it was set aside; name it, to import it";
 const DELETED: &str = "its key was deleted in that folder; name it alone, to import it";
@@ -238,7 +238,7 @@ fn walk(dir: &Path, found: &mut Found, lists: &mut Vec<PathBuf>) -> Result<(), K
             found.add(path, Content::Other(why));
         } else if name_of(&path) == DEFINITIONS_FILE {
             lists.push(path);
-        } else if !is_dir && ![HISTORY_FILE, GUARD_FILE, LAST_VOTE_FILE].contains(&name_of(&path).as_str()) {
+        } else if !is_dir && !is_a_signers_note(&path) {
             let content = match content_of(&path) {
                 Ok(Content::Keystore(_)) | Err(_) if !has_a_live_name(&path) => Content::Other(SET_ASIDE),
                 content => content?,

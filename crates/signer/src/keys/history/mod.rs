@@ -6,6 +6,7 @@
 //! Change it only under the folder's [lock](super::KeystoresLock). A signing record
 //! can be replaced by an empty one and this cannot, so a file that is damaged is refused and never set aside.
 
+mod added;
 mod retired;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use types::{Hash256, PublicKeyBytes};
 
+pub(super) use self::added::ADDED_FILE;
 use super::error::{KeyError, blame};
 use super::files;
 use super::retirement::Retirement;
@@ -41,6 +43,9 @@ pub struct KeptHistory {
     exports: BTreeSet<Hash256>,
     /// For each key, the Unix time in microseconds up to which it accounts for exports.
     heard: BTreeMap<[u8; 48], u64>,
+    added: added::Added,
+    /// The keys that have left the data folder of a starting signer, each with the time. It is not stored.
+    left_folder: BTreeMap<[u8; 48], u64>,
     /// Whether the file may lack a change.
     is_changed: bool,
 }
@@ -117,6 +122,8 @@ impl KeptHistory {
             entries: keys.into_iter().map(keyed).collect(),
             exports,
             heard,
+            added: added::read(dir),
+            left_folder: BTreeMap::new(),
             is_changed: false,
         })
     }

@@ -14,6 +14,16 @@ use crate::keys::retirement::{DataFolder, Retirement, Standing};
 use crate::keys::returning::{Returns, Shown, Stop};
 use crate::record::Floors;
 
+impl Entry {
+    fn bars(&self, folder: &DataFolder) -> bool {
+        self.exported.as_ref().is_some_and(|it| it.bars(folder))
+    }
+
+    fn had_keystore(&self) -> bool {
+        self.exported.as_ref().is_some_and(Retirement::had_keystore)
+    }
+}
+
 impl KeptHistory {
     /// Notes that these keys leave the signer on `folder`, with the history `exported`. [Stamp](DataFolder::stamp) it first.
     pub fn retire(
@@ -44,8 +54,11 @@ impl KeptHistory {
 
     /// The keys that a signer on `folder` must not sign with.
     pub fn retired(&self, network: Hash256, folder: &DataFolder) -> Vec<PublicKeyBytes> {
-        let is_barred = |entry: &&Entry| entry.exported.as_ref().is_some_and(|it| it.bars(folder));
-        self.on(network).filter(is_barred).map(|it| it.pubkey).collect()
+        let barred = self.on(network).filter(|it| it.bars(folder)).map(|it| it.pubkey.0);
+        BTreeSet::from_iter(barred.chain(self.left_folder.keys().copied()))
+            .into_iter()
+            .map(PublicKeyBytes)
+            .collect()
     }
 
     /// Why each key that no signer on these keystores has does not sign, unless its export took it to one of the `sources`.
@@ -80,8 +93,7 @@ impl KeptHistory {
 
     /// The exported keys that have had a keystore in its folder.
     pub fn once_stored(&self) -> Vec<PublicKeyBytes> {
-        let stored =
-            self.entries.values().filter(|it| it.exported.as_ref().is_some_and(Retirement::had_keystore));
+        let stored = self.entries.values().filter(|it| it.had_keystore());
         stored.map(|it| it.pubkey).collect()
     }
 
@@ -183,13 +195,18 @@ impl KeptHistory {
         let back = self.entries.values_mut().filter(|entry| is_back(&entry.pubkey));
         let count = back.filter_map(|entry| entry.exported.take()).count();
         self.is_changed |= count > 0;
+        for (key, time) in
+            Vec::from_iter(self.left_folder.extract_if(.., |key, _| is_back(&PublicKeyBytes(*key))))
+        {
+            self.hear(&[PublicKeyBytes(key)], time);
+        }
         count
     }
 
     /// A time to [hear](Self::hear) of: the present, and later than all that it has heard of.
     pub fn next_time(&self) -> u64 {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        self.heard.values().map(|time| time.saturating_add(1)).fold(now, Ord::max)
+        self.heard.values().chain(self.added.values()).map(|time| time.saturating_add(1)).fold(now, Ord::max)
     }
 
     /// Notes that it accounts for every export of these keys up to that time, so no data folder knows better.
@@ -204,10 +221,42 @@ impl KeptHistory {
     /// Takes over from the history `beside` a record the retirements that it has missed, since it was restored or their export
     /// was given other keystores. That one forgets those of the `stored` keys that have ended here.
     pub fn reconcile(&mut self, beside: &mut KeptHistory, stored: &[PublicKeyBytes], folder: &DataFolder) {
-        let bars = |entry: &Entry| entry.exported.as_ref().is_some_and(|it| it.bars(folder));
-        let is_missed =
-            |it: &&Entry| bars(it) && beside.heard.get(&it.pubkey.0) > self.heard.get(&it.pubkey.0);
-        let missed = Vec::from_iter(beside.entries.values().filter(is_missed));
+        self.take_over(self.missed(beside, folder), beside, stored, folder);
+    }
+
+    /// The same for a signer that starts on `folder`. An export that had the keystores bars these only from that folder,
+    /// since they have lost word of where the keys went next.
+    pub(crate) fn reconcile_for_a_start(
+        &mut self,
+        beside: &mut KeptHistory,
+        stored: &[PublicKeyBytes],
+        folder: &DataFolder,
+    ) {
+        let mut missed = self.missed(beside, folder);
+        let left = missed.extract_if(.., |it| it.had_keystore());
+        self.left_folder = left.map(|it| (it.pubkey.0, beside.heard[&it.pubkey.0])).collect();
+        self.take_over(missed, beside, stored, folder);
+    }
+
+    /// It has not missed the export of keys that have since been added by a command that was for no others.
+    fn missed(&self, beside: &KeptHistory, folder: &DataFolder) -> Vec<Entry> {
+        let left = || beside.entries.values().filter(|it| it.bars(folder));
+        let names = FxHashSet::from_iter(left().map(|it| it.pubkey));
+        let mixed = FxHashSet::from_iter(self.added.iter().filter(|it| !names.contains(it.0)).map(|it| it.1));
+        let is_missed = |it: &&Entry| {
+            let added = self.added.get(&it.pubkey).filter(|time| it.had_keystore() && !mixed.contains(time));
+            beside.heard.get(&it.pubkey.0) > self.heard.get(&it.pubkey.0).max(added)
+        };
+        left().filter(is_missed).cloned().collect()
+    }
+
+    fn take_over(
+        &mut self,
+        missed: Vec<Entry>,
+        beside: &mut KeptHistory,
+        stored: &[PublicKeyBytes],
+        folder: &DataFolder,
+    ) {
         if !missed.is_empty() {
             self.set_apart(stored, folder);
             self.exports.extend(&beside.exports);
@@ -215,13 +264,14 @@ impl KeptHistory {
         for theirs in missed {
             self.hear(&[theirs.pubkey], beside.heard[&theirs.pubkey.0]);
             let ours = &mut self.entry(theirs.genesis_validators_root, theirs.pubkey).exported;
-            *ours = ours.take().into_iter().chain(theirs.exported.clone()).reduce(Retirement::followed_by);
+            *ours = ours.take().into_iter().chain(theirs.exported).reduce(Retirement::followed_by);
         }
         self.note_stored(stored);
         let stored = FxHashSet::from_iter(stored);
         for (key, theirs) in beside.entries.iter_mut().filter(|(_, it)| stored.contains(&it.pubkey)) {
-            beside.is_changed |=
-                theirs.exported.take_if(|_| !self.entries.get(key).is_some_and(bars)).is_some();
+            let is_barred = self.left_folder.contains_key(&key.1)
+                || self.entries.get(key).is_some_and(|it| it.bars(folder));
+            beside.is_changed |= theirs.exported.take_if(|_| !is_barred).is_some();
         }
     }
 

@@ -1,0 +1,34 @@
+//! When `keys import` last brought each key to a folder. That tells a folder which was filled again on purpose, after its
+//! keys' export, from a restored one.
+//!
+//! It is apart from the history, so that it needs no lock and stops no earlier release. Its loss lets no key sign.
+
+use std::path::Path;
+
+use rustc_hash::FxHashMap;
+use types::PublicKeyBytes;
+
+use super::KeptHistory;
+use crate::keys::files;
+
+pub(in crate::keys) const ADDED_FILE: &str = ".sealcast-added";
+
+/// In Unix microseconds. The keys of one command have one time.
+pub(super) type Added = FxHashMap<PublicKeyBytes, u64>;
+
+pub(super) fn read(dir: &Path) -> Added {
+    text::read(&dir.join(ADDED_FILE))
+        .ok()
+        .and_then(|json| serde_json::from_str(&json).ok())
+        .unwrap_or_default()
+}
+
+impl KeptHistory {
+    /// Notes that one command has just brought these keys, if the folder can be written.
+    pub fn note_added(mut self, keys: impl IntoIterator<Item = PublicKeyBytes>) {
+        let time = self.next_time();
+        self.added.extend(keys.into_iter().map(|key| (key, time)));
+        let json = serde_json::to_vec(&self.added).expect("it is plain data");
+        let _ = files::replace_readable(&self.path.with_file_name(ADDED_FILE), &json);
+    }
+}
