@@ -46,20 +46,25 @@ pub(super) fn is_deleted(path: &Path, keystore: &Keystore) -> bool {
     text::read(&mark_of(dir, keystore)).is_ok_and(|aside| dir.join(aside.trim_end_matches('\0')).exists())
 }
 
-/// Call it before this keystore is added to `dir`. Copies that have come since the deletion are set aside, as they may
-/// need another password.
-pub fn undelete(dir: &Path, keystore: &Keystore) -> Result<(), KeyError> {
+/// Has `write` add this keystore to `dir`, and then ends any deletion of its key. Copies that have come since that are
+/// set aside, as they may need another password.
+pub fn undelete<E: From<KeyError>>(
+    dir: &Path,
+    keystore: &Keystore,
+    write: impl FnOnce() -> Result<(), E>,
+) -> Result<(), E> {
     let (mark, id) = (mark_of(dir, keystore), id_of(keystore));
     // Not to read all others for each of thousands that return.
     let is_anothers =
         |name: String| name.starts_with("0x") && name.len() > id.len() && !name.starts_with(&id);
     let is_a_copy =
         |path: &&PathBuf| !is_anothers(name_of(path)) && read_keystore(path).is_ok_and(|it| id_of(&it) == id);
-    if mark.exists() {
-        for copy in keystore_paths(dir)?.iter().filter(is_a_copy) {
-            files::set_aside(copy).map_err(blame(copy))?;
-        }
-        files::remove(&mark).map_err(blame(&mark))?;
+    if !mark.exists() {
+        return write();
     }
-    Ok(())
+    for copy in keystore_paths(dir)?.iter().filter(is_a_copy) {
+        files::set_aside(copy).map_err(blame(copy))?;
+    }
+    write()?;
+    Ok(files::remove(&mark).map_err(blame(&mark))?)
 }

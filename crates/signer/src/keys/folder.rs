@@ -233,7 +233,6 @@ impl Folder {
     pub(crate) fn add(&mut self, Newcomer { keystore, password, key }: Newcomer) -> Result<(), NotAdded> {
         let (path, password_file) =
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
-        deletion::undelete(&self.dir, &keystore).map_err(NotAdded::Absent)?;
         let was_there = path.exists() || self.names.contains(&key.name());
         let ready = self.sync_surroundings().and_then(|()| self.passwords.keep(&key.name(), &password));
         ready.map_err(NotAdded::Absent)?;
@@ -242,7 +241,7 @@ impl Folder {
             files::replace(&path, &json).map_err(blame(&path))
         };
         // A failure may come after the file has got its name. One that we did not bring is not ours to take back.
-        let outcome = match write() {
+        let outcome = match deletion::undelete(&self.dir, &keystore, write) {
             Err(error)
                 if !was_there && (matches!(path.try_exists(), Ok(false)) || files::remove(&path).is_ok()) =>
             {

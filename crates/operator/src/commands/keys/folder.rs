@@ -103,10 +103,9 @@ impl Folder {
         let own_passwords = self.own_passwords()?;
         for (nth, (keystore, password)) in stretch_each(items, lock).enumerate() {
             let public = keystore.public_key().expect("only keystores that state their key are kept");
-            undelete(&self.keystores, &keystore)?;
             own_passwords.iter().try_for_each(|it| it.keep(&public, &password))?;
             let path = self.keystores.join(format!("{public}.json"));
-            write_new(&path, &keystore)?;
+            undelete(&self.keystores, &keystore, || write_new(&path, &keystore))?;
             if nth == 0 && self.was_empty.get() == Some(&true) {
                 self.yield_to_another_password(&path, &password)?;
             }

@@ -49,7 +49,7 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     if is_a_return && !coming.iter().any(|key| stops.contains_key(key)) {
         refuse_to_revive(&foreign.departed)?;
     }
-    let _lock = bring_history(&folder.keystores, &sources, &coming, is_a_return)?;
+    let _lock = bring_history(&folder.keystores, &sources, &coming)?;
 
     let (mut new, own_passwords) = (Vec::new(), folder.own_passwords()?);
     for incoming in keys {
@@ -74,7 +74,11 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         let encrypt = || Keystore::encrypt(key.secret(), password, Stretch::default());
         (keystore.cloned().unwrap_or_else(encrypt), password.clone())
     })?;
-    KeptHistory::read(&folder.keystores)?.note_added(coming);
+    // Only the data folder may know of their export, and then a return has no other effect.
+    let noted = KeptHistory::read(&folder.keystores)?.note_added(coming);
+    if is_a_return {
+        noted?;
+    }
     eprintln!(
         "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."
     );
@@ -98,16 +102,11 @@ fn bring_history(
     dir: &Path,
     sources: &[KeptHistory],
     coming: &HashSet<PublicKeyBytes>,
-    is_a_return: bool,
 ) -> Result<Option<KeystoresLock>> {
     let changed = || {
         let mut history = KeptHistory::read(dir)?;
         sources.iter().for_each(|source| history.take_along(source, |key| coming.contains(key)));
         let back = history.reinstate(|key| coming.contains(key));
-        if is_a_return {
-            // Their export may have been given other keystores, so that only the data folder knows of it.
-            history.hear(&Vec::from_iter(coming.iter().copied()), history.next_time());
-        }
         let needs_lock = history.is_changed();
         sources.iter().for_each(|source| history.hear_along(source, |key| coming.contains(key)));
         anyhow::Ok((history, back, needs_lock))

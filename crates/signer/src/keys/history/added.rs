@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use types::PublicKeyBytes;
 
 use super::KeptHistory;
-use crate::keys::files;
+use crate::keys::{KeyError, blame, files};
 
 pub(in crate::keys) const ADDED_FILE: &str = ".sealcast-added";
 
@@ -24,11 +24,12 @@ pub(super) fn read(dir: &Path) -> Added {
 }
 
 impl KeptHistory {
-    /// Notes that one command has just brought these keys, if the folder can be written.
-    pub fn note_added(mut self, keys: impl IntoIterator<Item = PublicKeyBytes>) {
+    /// Notes that one command has just brought these keys.
+    pub fn note_added(mut self, keys: impl IntoIterator<Item = PublicKeyBytes>) -> Result<(), KeyError> {
         let time = self.next_time();
         self.added.extend(keys.into_iter().map(|key| (key, time)));
         let json = serde_json::to_vec(&self.added).expect("it is plain data");
-        let _ = files::replace_readable(&self.path.with_file_name(ADDED_FILE), &json);
+        let path = self.path.with_file_name(ADDED_FILE);
+        files::replace_readable(&path, &json).map_err(blame(&path))
     }
 }

@@ -244,7 +244,7 @@ impl KeptHistory {
         let names = FxHashSet::from_iter(left().map(|it| it.pubkey));
         let mixed = FxHashSet::from_iter(self.added.iter().filter(|it| !names.contains(it.0)).map(|it| it.1));
         let is_missed = |it: &&Entry| {
-            let added = self.added.get(&it.pubkey).filter(|time| it.had_keystore() && !mixed.contains(time));
+            let added = self.added.get(&it.pubkey).filter(|time| !mixed.contains(time));
             beside.heard.get(&it.pubkey.0) > self.heard.get(&it.pubkey.0).max(added)
         };
         left().filter(is_missed).cloned().collect()
