@@ -6,8 +6,20 @@
 
 **Cause.** The data folder kept the retirement only of keys for which the export had found no keystore.
 
-**Fix.** It keeps all. Restored keystores have then missed an export, as those of [bug 530](530-keys-came-back-with-others.md) had, and the same rule retires them.
+**Fix.** It keeps all. Restored keystores have then missed an export, as those of [bug 530](530-keys-came-back-with-others.md) had, and a start on that data folder withholds their keys.
 
-**Test.** `keystores_that_are_restored_to_before_their_export_stay_retired_on_its_data_folder`.
+**Tests.** `keystores_that_are_restored_to_before_their_export_stay_retired_on_its_data_folder`, and the last three in `keys/returns.rs`.
 
-**Cost.** A fresh copy of exported keystores needs their history, or `keys import` of itself, to sign on the old data folder. A folder that gets exported keys now has a `sealcast-history` of version 2, which the previous release refuses.
+**Cost.** Exported keystores that are copied in by hand need their history, or `keys import`, to sign on the old data folder. A folder that gets exported keys now has a `sealcast-history` of version 2, which the previous release refuses.
+
+**Attacked** by a model that had not written it, on real processes.
+
+| what it found | now |
+| --- | --- |
+| Keys that were imported into a wiped folder stayed silent | `keys import` notes its keys and the time in `.sealcast-added`. They are back if that command was for no other key |
+| `keys import` of restored keystores into themselves revived one key along with the others | The same rule has replaced that command's own |
+| One start on the old data folder barred restored keystores from the new one too | A start no longer writes such a retirement into the keystores |
+| `import-history` without the keystores cleared the data folder's copy | It leaves keys that had a keystore alone |
+
+**What is left.** An export by the previous release is not in its data folder. To copy it there at a start would need a time in `sealcast-history`, which that release could then not read.
+And the next signer's keystores sign if they are copied back, since they look like a folder that was filled on purpose. Both are [another copy of the keystores](../../docs/limits.md#keys).

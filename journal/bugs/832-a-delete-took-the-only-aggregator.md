@@ -2,12 +2,14 @@
 
 **Who found it.** A tester's lead, followed by the model that mended it.
 
-**How it showed.** With `--no-hand-over`, keys were deleted between their votes and the slot's aggregate. No beacon node got those votes.
+**How it showed.** With `--no-hand-over`, keys were deleted between their votes and the slot's aggregate. No beacon node got those votes (measured).
 
-**Cause.** The wait of [bug 738](738-a-delete-before-the-aggregate.md) was only for slots with batches, and ended with the slot even if the aggregators were still at work.
+**Cause.** The wait of [bug 738](738-a-delete-before-the-aggregate.md) was only for slots with batches.
 
-**Fix.** A removal waits while one of the keys has a vote, in this slot or the last, whose aggregates have not left.
+**Fix.** A removal waits while one of the keys has a vote in the running slot whose aggregates have not left, or one of the last life that has not been [repeated](504-votes-died-with-their-node.md).
 
-**Test.** `on_a_beacon_chain_a_removal_waits_for_singles_to_be_aggregated_even_after_their_slot`.
+**Tests.** `on_a_beacon_chain_a_removal_waits_for_...`.
 
-**Cost.** A `DELETE` just after the key's vote takes about a third of a slot longer, and still no more than a slot.
+**Cost.** A `DELETE` just after the key's vote takes about a third of a slot longer, and in all no more than two slots.
+
+**What failed.** The first form waited into the next slot too. A model that attacked it showed that after a slow or refused aggregate, the keys then voted once more, and the wait ran out before that vote's aggregate (measured). It also found the last life's votes.

@@ -138,7 +138,8 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// Whether removing these keys now would turn many votes that are sealed, and yet to be cast, into singles.
-    /// That is so from the sealing of a slot until its vote. On a beacon chain, the votes then need their aggregators too.
+    /// That is so from the sealing of a slot until its vote. On a beacon chain, votes then need their aggregators too,
+    /// and those of the last life their repeat.
     pub fn removal_is_costly(&self, keys: &[PublicKeyBytes]) -> bool {
         let (leaving, current) = (self.ids_of(keys), self.spec.slot_at((self.clock)()).unwrap_or_default());
         let singles = self.plans.range(current..).flat_map(|(slot, plan)| {
@@ -147,12 +148,27 @@ impl<S: Scheme> Signer<S> {
             let broken = batches.filter(|batch| !batch.is_disjoint(&leaving));
             broken.filter(move |batch| !is_cast(batch)).map(|batch| batch.difference_len(&leaving))
         });
-        let has_voted = |slot: Slot| {
-            slot.saturating_add(1) >= current
-                && self.record.votes(slot).any(|(_, keys)| !keys.is_disjoint(&leaving))
-        };
+        let mut earlier = Slot::range(
+            current.saturating_sub(self.spec.slots_per_epoch)
+                ..self.horizon.first_slot().min(current.saturating_add(1)),
+        );
         singles.sum::<u64>() > FEW_SINGLES as u64
-            || self.spec.feed == FeedKind::Beacon && self.unaggregated().into_iter().any(has_voted)
+            || self.awaits_aggregate(keys)
+            || self.spec.feed == FeedKind::Beacon
+                && !self.has_repeated
+                && earlier.any(|slot| self.has_voted(slot, &leaving))
+    }
+
+    /// Whether one of these keys has a vote in the running slot that is yet to be aggregated for a beacon chain.
+    pub(crate) fn awaits_aggregate(&self, keys: &[PublicKeyBytes]) -> bool {
+        let current = self.spec.slot_at((self.clock)()).unwrap_or_default();
+        self.spec.feed == FeedKind::Beacon
+            && self.unaggregated().contains(&current)
+            && self.has_voted(current, &self.ids_of(keys))
+    }
+
+    fn has_voted(&self, slot: Slot, any: &KeySet) -> bool {
+        self.record.votes(slot).any(|(_, keys)| !keys.is_disjoint(any))
     }
 
     /// Those of these keys that it holds, and that have not voted from this epoch on.

@@ -77,6 +77,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) noted: Stop,
     /// What the keystores say of the last life.
     pub(crate) earlier_vote: Option<LastVote>,
+    /// Whether a beacon chain has been offered the last life's votes again.
+    pub(crate) has_repeated: bool,
     /// Whether keys have come or gone since the host was last told.
     pub(crate) keys_changed: bool,
     /// Whether the feed may know of a later time than it has told. Only for the length of a client's request.
@@ -130,6 +132,7 @@ impl<S: Scheme> Signer<S> {
             vouched_ahead: KeySet::new(),
             noted: Stop::default(),
             earlier_vote: None,
+            has_repeated: false,
             keys_changed: false,
             is_feed_silent: false,
             plans: BTreeMap::new(),

@@ -411,13 +411,14 @@ fn may_stay(error: &KeyError) -> String {
 }
 
 /// Waits up to a slot for a moment at which that costs the other keys nothing, and for a signer that has just started
-/// to hear from the chain. Returns the keys' history.
+/// to hear from the chain. A vote that they cast meanwhile has the rest of its slot to be aggregated. Returns the keys' history.
 fn stop_signing(signer: &Mailbox, keys: Arc<[PublicKeyBytes]>) -> Result<Interchange, Failure> {
     let began = Instant::now();
     loop {
         let keys = keys.clone();
         let removed = signer.call(move |signer| {
-            let may_wait = began.elapsed() < signer.spec.slot_duration();
+            let slots = 1 + u32::from(signer.awaits_aggregate(&keys));
+            let may_wait = began.elapsed() < slots * signer.spec.slot_duration();
             let removed = (!may_wait || !signer.removal_is_costly(&keys)).then(|| signer.remove_keys(&keys));
             removed.filter(|removed| !may_wait || !matches!(removed, Err(RemovalError::NotCaughtUp)))
         })?;

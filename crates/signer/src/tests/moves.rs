@@ -251,15 +251,25 @@ fn a_key_can_leave_long_before_genesis() {
 
 /// A node that hands no votes over leaves singles to the aggregators too.
 #[test]
-fn on_a_beacon_chain_a_removal_waits_for_singles_to_be_aggregated_even_after_their_slot() {
+fn on_a_beacon_chain_a_removal_waits_for_singles_to_be_aggregated_but_not_into_the_next_slot() {
     let rig = Rig::on(FeedKind::Beacon, 1);
     let mut signer = rig.start();
     rig.enter(&mut signer, Slot(5));
     assert_eq!(shape(&rig.cast(&mut signer, Slot(5), &[])), singles());
-    for (slot, waits) in [(5, true), (6, true), (7, false)] {
+    for (slot, waits) in [(5, true), (6, false)] {
         rig.set_clock(Slot(slot), 0);
         assert_eq!(signer.removal_is_costly(&names(&ALL[..1])), waits, "in slot {slot}");
     }
+}
+
+#[test]
+fn on_a_beacon_chain_a_removal_waits_for_the_last_lifes_votes_to_be_repeated() {
+    let rig = Rig::on(FeedKind::Beacon, 1);
+    rig.cast(&mut rig.sealed_for(Slot(5)), Slot(5), &[ALL[7]]);
+    let mut signer = rig.start_in(Slot(6), 0);
+    assert_eq!([0, 7].map(|at| signer.removal_is_costly(&names(&[ALL[at]]))), [true, false]);
+    signer.has_repeated = true;
+    assert!(!signer.removal_is_costly(&names(&ALL)));
 }
 
 #[test]
