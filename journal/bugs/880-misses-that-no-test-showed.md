@@ -6,14 +6,14 @@ Each test plays a control too, so that it fails only for its stated cause. The f
 | case | it misses | it does not |
 | --- | --- | --- |
 | stalled machines: 160 nodes with a fifth of a core each | if they lose half their time on average: 3 misses on seed 1, and none on seed 2 | if they lose none |
-| the scorecard's `day-2s` | with its loss of 0.3%, on seed 81270102 | with no loss |
+| the scorecard's `day-2s`, on 160 nodes | with a loss of 1%: on seed 2, and not on seed 1 | with no loss |
 | [builders behind one builder](800-no-merge-crossed-a-builder.md), with 12 Mbit/s and three heads | with sixteen: 109 misses, all at builders | with one, or with 25 Mbit/s |
 | [halves that only four builders bridge](802-detours-held-up-large-splits.md) | with 520 nodes: 2,086 of 2,096 | with 128 or 256 |
 | [a stranger's 4,500 singles](240-a-strangers-many-singles.md), cast at 1,300 ms | 150 ms away: about 400 are late | 2 ms away, or if cast at 100 ms |
 
 **What we had wrong.**
 - Halves that only builders bridge do not miss just in the first slot, nor just with over 512 nodes. With 520, the second and third slots had 1,929 and 2,089 misses, and with 512 the first had 2,061. That was not traced.
-- Seed 81270101 of `day-2s` misses with no loss too, so lost frames are not the only cause there.
+- At 800 nodes and `951993b7`, seed 81270101 of `day-2s` missed with no loss too, so lost frames were not the only cause there.
 - With 0.4 core for each node, six seeds had no miss on machines that lose a fifth of their time.
 
 ## Older tests, now seen to fail

@@ -38,9 +38,10 @@ fn known_issue_880_machines_that_lose_half_their_time_miss_nothing() {
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_880_a_lost_frame_is_repaired_in_a_slot_of_two_seconds() {
     let (options, case) = (Options::default(), include_str!("../../scorecard/cases/day-2s.toml"));
-    for seed in ["seed=81270101", "seed=81270102", "seed=81270103"] {
-        let misses_by_loss =
-            misses(&options, case, &[seed]) && !misses(&options, case, &[seed, "network.loss=0"]);
+    for seed in (1..=20).map(|it| format!("seed={it}")) {
+        let with =
+            |loss| misses(&options, case, &["operators.nodes=160", "chain.validators=25600", &seed, loss]);
+        let misses_by_loss = with("network.loss=0.01") && !with("network.loss=0");
         assert!(!misses_by_loss, "`delivered` is broken");
     }
 }
