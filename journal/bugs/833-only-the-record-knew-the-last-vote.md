@@ -2,13 +2,13 @@
 
 **Who found it.** A model that checked the arguments by which bugs [313](313-a-clients-vote-by-an-old-time.md), [500](500-a-clock-that-was-ahead-signed-twice.md) and [506](506-a-vouch-was-not-checked.md) have no fix.
 
-**How it showed.** A lone signer on an empty data folder voted twice if its last life's clock had been ahead, or its own was behind. A vouch for a restored data folder was taken if no node had a later vote, and `export-history --vouch` always was.
+**How it showed,** in tests. A lone signer on an empty data folder voted twice if its last life's clock had been ahead, or its own was behind. A vouch for a restored data folder was taken if no node had a later vote, and `export-history --vouch` always was.
 
 **Cause.** Those arguments hold if nothing outlives the record. As a rule the keystores do.
 
 **Fix.** Four times a second, a signer notes the slot of its last durable vote and one of its keys in `.sealcast-last-vote`, beside the keystores. If a later life's record lacks that vote:
 
-- a vouch that would cover that key is refused, and so is `export-history --vouch`;
+- a vouch is refused while the signer has that key, and so is `export-history --vouch`;
 - if that slot had not come when this life began, it signs nothing until the epoch after it has ended, and an export reaches as far. That covers blocks and seals up to the keys' next votes, and a note that is a slot late.
 
 With right clocks, or a current record, the note bars no slot.
@@ -17,6 +17,8 @@ With right clocks, or a current record, the note bars no slot.
 
 **Cost.** One small write for each slot with a vote, which nothing waits for. Keys that have voted a day ahead stay silent for that day on an empty data folder too, as they do on their own.
 
-**What is left.** Development keys, and keystores that are read-only, as under the systemd unit, or are lost or restored with the record. The note is not synced, so after a power cut it can be half a minute old. The expected failures of those three bugs still show the rest.
+**Attacked** by a model that had not written it, on real processes. At first the noted key had to be in the old record, so one that came after the backup refused no vouch. That is mended (`a_vouch_is_refused_if_the_noted_vote_...`).
+
+**What is left.** Development keys, and keystores that are read-only, as under the systemd unit, or are lost or restored with the record. Nor does `keys import` take the note along to a new folder; that could be done, and was not tried. The note is not synced, so after a power cut it can be half a minute old. The expected failures of those three bugs still show the rest.
 
 **Not taken.** To sync the note before each vote would put a second disk in every vote's way, and let a failure of that disk silence the signer.

@@ -101,8 +101,11 @@ impl<S: Scheme> Signer<S> {
         mut signs: Vec<(Epoch, Vec<Seen>)>,
         watched: &[PublicKeyBytes],
     ) -> Option<(Epoch, PublicKeyBytes)> {
-        if let Some(LastVote { slot, key, .. }) = self.earlier_vote {
-            let keys = self.names_of(&(self.ids_of(&[key]) & self.to_vouch_for(watched)));
+        if let Some(LastVote { slot, key, .. }) = self.earlier_vote
+            && !self.to_vouch_for(watched).is_empty()
+        {
+            // A record from before that key came is old for the others too.
+            let keys = self.names_of(&(self.ids_of(&[key]) & (self.keyring.ids() | self.ids_of(watched))));
             signs.push((self.spec.epoch_of(slot), vec![Seen { sign: Sign::Voted, keys }]));
         }
         let mut signs = signs.iter().rev().flat_map(|(epoch, seen)| seen.iter().map(|it| (*epoch, it)));

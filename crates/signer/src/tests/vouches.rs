@@ -11,6 +11,8 @@ use crate::vouch::{Inbox, Vouched};
 
 /// The last epoch that the chain justifies.
 const JUSTIFIED: u64 = 4;
+/// Its key came after the record was backed up.
+const NEWCOMER: ValidatorIndex = ValidatorIndex(8);
 
 /// Starts in `slot`, and follows the stalled chain into the next.
 fn restart(rig: &Rig, slot: Slot) -> Signer {
@@ -195,9 +197,11 @@ async fn vouch_after(noted: Option<LastVote>, lookout: SawIn) -> (anyhow::Result
     rig.set_clock(Slot(13), 0);
     let (routine, (told, _heard)) =
         (worker::Routine { batches: false, script: None }, std::sync::mpsc::channel());
-    let service = crate::service::Service::start(rig.open_with(&[]).unwrap().after(noted), routine, |_| {
-        service::Elsewhen(Slot(13), told)
-    })
+    let service = crate::service::Service::start(
+        rig.open_with(&[NEWCOMER][..noted.iter().len()]).unwrap().after(noted),
+        routine,
+        |_| service::Elsewhen(Slot(13), told),
+    )
     .unwrap();
     let (dir, name) = (rig.dir.path().to_owned(), key.name());
     std::fs::create_dir(record_dir(&dir)).unwrap();
@@ -230,6 +234,16 @@ async fn a_vouch_is_refused_if_the_keystores_have_noted_a_vote_that_the_record_l
         assert_eq!(rig.refused(&mut signer, Slot(slot), &ALL), []);
         assert_eq!(vouch_after(signer.last_vote(), SawIn(10)).await.1, is_taken);
     }
+}
+
+#[tokio::test]
+async fn a_vouch_is_refused_if_the_noted_vote_is_of_a_key_that_came_after_the_backup() {
+    let rig = Rig::on(FeedKind::Beacon, 1);
+    let mut signer = rig.start_in(Slot(8), 0);
+    assert_eq!(rig.refused(&mut signer, Slot(11), &ALL), []);
+    let mut noted = signer.last_vote().unwrap();
+    noted.key = SecretKey::interop(NEWCOMER.0).public_key().into();
+    assert!(!vouch_after(Some(noted), SawIn(10)).await.1);
 }
 
 #[test]
