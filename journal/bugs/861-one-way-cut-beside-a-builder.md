@@ -22,3 +22,8 @@ Two more ways to waste a detour were read from the code, and shown only by tests
 **Cost.** In a one-way cut, or as a split heals, a guest can serve twice as many nodes from the same share. While it has no place left, it sends each client up to 16 probes a slot.
 
 **Not chosen.** To answer by the way of a frame's second copy would mean opening replays. And a guest cannot tell that a node is of the previous release, which drops its detours as `malformed`. That wastes only the share: no sender is blamed, and builders still carry originals.
+
+**What it broke.** At first a node kept its kind of place for as long as it renewed it. A model that attacked the fix turned the cut round, and the newly unheard side then found none.
+Each request now counts as what it says (`when_a_one_way_cut_turns_round_the_other_side_gets_the_places_of_the_unheard`).
+
+**Left.** If under a quarter of the nodes are deaf, the others have lost too few to ask for a detour. No fix was tried yet: `known_issue_861_votes_cross_a_builder_to_a_few_nodes_that_hear_no_others`. Try asking whenever a lost node is still heard.

@@ -58,7 +58,6 @@ impl Detours {
             Peer::Node(_) => Client::Node,
             Peer::Guest(_) => Client::Guest,
         };
-        let client = io.ways.clients.get(&peer).map_or(client, |(served_as, _)| *served_as);
         if !has_place_for(peer, client, scene, io) {
             return check_on_clients(scene, io);
         }

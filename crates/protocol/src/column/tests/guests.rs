@@ -26,6 +26,22 @@ fn a_guest_offers_no_detour_to_a_node_that_it_reaches_only_through_another() {
 }
 
 #[test]
+fn when_a_one_way_cut_turns_round_the_other_side_gets_the_places_of_the_unheard() {
+    let ((scene, mut io), mut detours) = (scene(GUEST), Detours::default());
+    let mut is_offered = |node: u32, is_unheard: bool| {
+        let named = Vec::from_iter([NodeId(40)].into_iter().chain(is_unheard.then_some(NodeId(node))));
+        detours.take(peer(node), &named, &scene, &mut io);
+        sent(&mut io);
+        [node, 40].into_iter().for_each(|node| answer(node, &mut io));
+        detours.tend(true, false, &[], &scene, &mut io);
+        sent(&mut io).contains(&(node, Item::Detour(Vec::new())))
+    };
+    assert_eq!([1, 2, 3, 4].map(|node| is_offered(node, true)), [true, true, true, false]);
+    assert!(is_offered(1, false));
+    assert!(is_offered(4, true));
+}
+
+#[test]
 fn nodes_that_have_died_give_up_their_places_at_a_guest() {
     let ((scene, mut io), mut detours) = (scene(GUEST), Detours::default());
     let mut is_offered = |node: u32, millis| {
