@@ -22,7 +22,7 @@ use tokio::task::spawn_blocking;
 use tracing::warn;
 use types::{Epoch, PublicKeyBytes};
 
-use crate::lookout::{Lookout, Seen, Sign};
+use crate::lookout::{Lookout, Seen};
 use crate::record::KeySet;
 use crate::service::Mailbox;
 use crate::{LastVote, RecordError, Scheme, Signer, record_dir};
@@ -98,15 +98,16 @@ impl<S: Scheme> Signer<S> {
     /// An epoch in which a key seems to have cast a vote that the record lacks, and that key.
     fn lost_vote(
         &self,
-        mut signs: Vec<(Epoch, Vec<Seen>)>,
+        signs: &[(Epoch, Vec<Seen>)],
         watched: &[PublicKeyBytes],
     ) -> Option<(Epoch, PublicKeyBytes)> {
-        if let Some(LastVote { slot, key, .. }) = self.earlier_vote
+        // A record from before that key came is old for the others too.
+        if let Some(vote @ LastVote { slot, key, .. }) = self.earlier_vote
+            && vote.lost_in(&self.record, &self.spec).is_some()
+            && (watched.contains(&key) || !self.ids_of(&[key]).is_disjoint(&self.keyring.ids()))
             && !self.to_vouch_for(watched).is_empty()
         {
-            // A record from before that key came is old for the others too.
-            let keys = self.names_of(&(self.ids_of(&[key]) & (self.keyring.ids() | self.ids_of(watched))));
-            signs.push((self.spec.epoch_of(slot), vec![Seen { sign: Sign::Voted, keys }]));
+            return Some((self.spec.epoch_of(slot), key));
         }
         let mut signs = signs.iter().rev().flat_map(|(epoch, seen)| seen.iter().map(|it| (*epoch, it)));
         signs.find_map(|(epoch, seen)| Some((epoch, self.unexplained(seen.sign, epoch, &seen.keys).pop()?)))
@@ -189,7 +190,7 @@ async fn take(signer: &Mailbox, watched: Vec<PublicKeyBytes>, lookout: &impl Loo
         asking.push(async move { (*epoch, lookout.signs(*epoch, keys).await) });
     }
     let (signs, keys) = (join_all(asking).await, watched.clone());
-    if let Some((epoch, key)) = signer.ask(move |signer| signer.lost_vote(signs, &keys)).await? {
+    if let Some((epoch, key)) = signer.ask(move |signer| signer.lost_vote(&signs, &keys)).await? {
         let why = format!(
             "the key {key} voted in epoch {epoch}, and the record lacks that vote, so it cannot be vouched for; stop any \
              other signer of these keys, and wait for the chain to justify or import their current history"
