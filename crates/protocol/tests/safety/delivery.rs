@@ -82,15 +82,27 @@ fn a_stranger_delivers_more_singles_than_its_share_holds() {
     assert_eq!(held, [10_000; 3], "the strangers' share is too small");
 }
 
-/// At each of three nodes, at two-thirds slot.
+#[test]
+#[should_panic(expected = "a far stranger's singles are late")]
+fn known_issue_240_a_far_stranger_delivers_thousands_of_singles_cast_at_one_third_slot() {
+    let held = |delay| held_of_singles_cast_at(1300, 4500, Plan { delay, ..Plan::default() });
+    assert_eq!(held(2 * MS), [4500; 3], "from nearby");
+    assert_eq!(held(150 * MS), [4500; 3], "a far stranger's singles are late");
+}
+
 fn held_of_a_strangers_singles(singles: u32) -> [usize; 3] {
+    held_of_singles_cast_at(100, singles, Plan::default())
+}
+
+/// At each of three nodes, at two-thirds slot. The share is only a model here, and `net`'s tests show the real one.
+fn held_of_singles_cast_at(cast_ms: u64, singles: u32, plan: Plan) -> [usize; 3] {
     // The strangers' pool, as the transport keeps it: bytes a second, and what the work for one vote counts as.
     const POOL: i64 = 128 << 10;
     const WORK: usize = 65;
     // What the stranger earns with each vote that is counted, and how much of that it may save.
     const EARNED: i64 = 512;
     const MOST_SAVED: i64 = 256 << 10;
-    let plan = Plan { nodes: 3, builders: 1, are_builders_named: false, committees: 64, ..Plan::default() };
+    let plan = Plan { nodes: 3, builders: 1, are_builders_named: false, committees: 64, ..plan };
     let mut world = World::new(Plan { validators: singles, ..plan });
     let pools = Rc::new(RefCell::new([(POOL, 0); 3]));
     let left = pools.clone();
@@ -110,7 +122,7 @@ fn held_of_a_strangers_singles(singles: u32) -> [usize; 3] {
             *pool = POOL.min(*pool + POOL / 100);
             *earned = MOST_SAVED.min(*earned + EARNED * std::mem::take(&mut node.from_strangers) as i64);
         }
-        for (committee, members) in (0..).zip(&view.committees).filter(|_| millis == 100) {
+        for (committee, members) in (0..).zip(&view.committees).filter(|_| millis == cast_ms) {
             for seat in members.all().iter() {
                 world.submit(3, world.keys.original(&view, committee, &value, Seats::one(seat)), true);
             }
