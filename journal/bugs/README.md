@@ -51,6 +51,11 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 770 to 799 | when a slot is witnessed or a vote left out, and restarts |
 | 800 to 809 | builders as the only link |
 | 810 to 819 | stalls, and checks that could not fail |
+| 820 to 829 | delivery: overlapping batches, late copies, and attacks |
+| 830 to 844 | restored keystores and deleted keys; most are risks of slashing |
+| 845 to 859 | beacon nodes that differ on a fork |
+| 860 to 879 | paused nodes, and one-way cuts |
+| 880 to 889 | misses that no test showed |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.

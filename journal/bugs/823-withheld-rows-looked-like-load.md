@@ -1,0 +1,21 @@
+# 823. A source took withheld rows for a slow network
+
+**Fixed,** as a cause of [bug 59](59-slow-repair.md), which stays open. Found by a model that counted the misses of `box-128-day-attacks` by cause. Figures are simulated: each attack's first slot alone, on seeds 1 to 12.
+
+**How it showed.** Under `withhold`, nearly every missed vote first came to an honest merger over 660 ms after one-third slot. Both mergers of its home were hostile, and its source sent no copy until the last call.
+
+**Cause.** A source put its copies off while most totals were thin, so as not to add to a load. But withheld rows make totals thin too.
+
+**Fix.** Thin totals put copies off only if the network reports a lag, or originals have streamed in.
+
+| misses | `withhold` | `forge` | `censor` | frames with no attack |
+| --- | --- | --- | --- | --- |
+| before | 369 | 743 | 1,793 | 584 |
+| after | 35 | | | |
+| copies to two more gatherers at once, who check them only once the home's cell is overdue | 4 | 1,171 | 1,631 | 659 |
+
+The copies were tried for homes by index, which have no audit. They cost `forge` more than they saved, and are in `experiments/repair/attacks-and-bridges.patch`.
+
+**Test.** `a_source_does_not_take_withheld_rows_for_a_slow_network`. Its case had 344 misses before the fix and has 19, where the test allows 119.
+
+**What is left.** Under `censor`, a script put about a third of the misses down to two hostile home mergers, a quarter to a column whose cells crossed, and the rest to followers whose column had the vote. In the cases that we read, the cells crossed on keys that an attacker shares with an honest signer.
