@@ -63,20 +63,63 @@ fn hundreds_of_singles_inside_such_a_batch_reach_everyone_though_each_is_sent_tw
     }
 }
 
-/// Two nodes are given so many batches each, and each batch shares a key with one of the other's. These clients split
-/// what they are asked to. Returns the most votes that any node lacks when they are `due`.
-fn lacking_of_pairs(pairs: usize, sources: [usize; 2], [millis, due]: [u64; 2]) -> usize {
+/// Each of two nodes or builders is given these batches, as places in one operator's seats. Their clients split what they
+/// are asked to. Returns the most votes that any node lacks when they are `due`.
+fn lacking_of(batches: [Vec<Vec<usize>>; 2], sources: [usize; 2], [millis, due]: [u64; 2]) -> usize {
     let shape = Shape { row_size: 3, mergers: 2 };
-    let mut world = World::new(Plan { validators: 5400, committees: 1, shape, ..Plan::default() });
+    let mut world = World::new(Plan {
+        validators: 5400,
+        committees: 1,
+        builders: 2,
+        are_builders_named: false,
+        shape,
+        ..Plan::default()
+    });
     let (view, value) = (world.view(world.slot(1)), world.value(world.slot(1), 0));
-    let seats = Vec::from_iter(world.own_seats(3, &view, 0)[0].iter().take(3 * pairs));
+    let (own, mut all) = (Vec::from_iter(world.own_seats(3, &view, 0)[0].iter()), Seats::new());
     world.run_until(world.at(1, millis));
-    for (at, batch) in seats.chunks(3).flat_map(|three| sources.into_iter().zip(three.windows(2))) {
-        world.submit(at, world.keys.original(&view, 0, &value, batch.iter().copied().collect()), false);
+    for (at, batches) in sources.into_iter().zip(batches) {
+        for seats in batches.iter().map(|places| Seats::from_iter(places.iter().map(|it| own[*it]))) {
+            all.add(&seats);
+            world.submit(at, world.keys.original(&view, 0, &value, seats), false);
+        }
     }
     world.run_until(world.at(1, due));
-    let all = Seats::from_iter(seats);
-    (0..9).map(|at| all.difference(&world.held(at, view.slot, 0)).len()).max().unwrap()
+    (0..11).map(|at| all.difference(&world.held(at, view.slot, 0)).len()).max().unwrap()
+}
+
+/// So many batches each, of which each shares a key with one of the other's.
+fn lacking_of_pairs(pairs: usize, sources: [usize; 2], times: [u64; 2]) -> usize {
+    let batches =
+        [0, 1].map(|side| Vec::from_iter((0..pairs).map(|nth| vec![3 * nth + side, 3 * nth + side + 1])));
+    lacking_of(batches, sources, times)
+}
+
+/// One has the rows of a square of keys, and the other its columns. Each batch also has two keys of its own.
+#[test]
+fn batches_that_many_others_cross_are_delivered() {
+    let mut lost = Vec::new();
+    for sources in [[0, 1], [2, 5], [4, 8], [9, 4], [9, 10]] {
+        for size in [4, 5, 6, 10, 14] {
+            let line = |side: usize, nth: usize| {
+                let shared = (0..size).map(|it| if side == 0 { nth * size + it } else { it * size + nth });
+                let own = size * size + 4 * nth + 2 * side;
+                Vec::from_iter(shared.chain([own, own + 1]))
+            };
+            let lacking = lacking_of(
+                [0, 1].map(|side| (0..size).map(|nth| line(side, nth)).collect()),
+                sources,
+                [1000, 2666],
+            );
+            lost.extend((lacking > 0).then_some((sources, size, lacking)));
+        }
+    }
+    assert_eq!(lost, [], "the sources, the square's size, and how many votes a node lacks");
+}
+
+#[test]
+fn many_overlapping_batches_at_builders_are_delivered() {
+    assert_eq!([14, 40, 80].map(|pairs| lacking_of_pairs(pairs, [9, 10], [1000, 2666])), [0; 3]);
 }
 
 #[test]

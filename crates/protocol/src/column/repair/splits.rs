@@ -1,14 +1,14 @@
 //! Rule 8: when our own batch is split into singles.
 //!
 //! Only a key that is in two signers can make anything valid cut across an honest batch. So a batch is split only on such
-//! proof, and only along it. Otherwise anyone could have singles made, and use those to cut across honest pieces.
+//! proof, and at first only along it. Otherwise anyone could have singles made, and use those to cut across honest pieces.
 
 use std::sync::Arc;
 
 use types::Seats;
 
 use crate::column::io::Io;
-use crate::column::quotas::SPLITS_PER_BATCH;
+use crate::column::quotas::{OVERLAPS_PER_DUTY, SPLITS_PER_BATCH};
 use crate::{Message, Output};
 
 /// One duty's own batches.
@@ -49,10 +49,14 @@ impl Splits {
         seats.is_subset(&self.split)
     }
 
-    /// Something with these seats has been verified.
+    /// Something with these seats has been verified. A batch's last split is of all its votes, which then cross nothing.
     pub(crate) fn split_along<P>(&mut self, seats: &Seats, io: &mut Io<P>) {
+        // A guest can give only originals, and its gatherers make room for only a few of its batches.
+        let is_rest_lost = io.peers.is_guest && self.batches.len() > OVERLAPS_PER_DUTY;
         for (at, shared) in Vec::from_iter(self.crossed(seats)) {
-            self.split(at, shared, io);
+            let (batch, times) = &self.batches[at];
+            let is_last = is_rest_lost || times + 1 == SPLITS_PER_BATCH;
+            self.split(at, if is_last { batch.seats.difference(&self.split) } else { shared }, io);
         }
     }
 

@@ -446,7 +446,7 @@ impl Requests {
         // A sum will do at first, unless all pieces are wanted. Nobody takes a merge from a builder.
         let may_sum = place.me.is_some() && self.twice.is_disjoint(&fresh) && !subtree.is_subset(&fresh);
         let as_is = |(tally, piece): (&Tally<P>, &Piece<P>)| {
-            if place.me.is_some() { tally.message(piece) } else { piece.original.clone() }
+            if place.me.is_some() { tally.message(piece) } else { tally.original(piece) }
         };
         let mut messages = match may_sum {
             true => answer::pieces(&fresh, pool, scene.committee(committee), stock.owed, is_ours),
