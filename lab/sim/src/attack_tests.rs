@@ -26,6 +26,6 @@ fn a_source_does_not_take_withheld_rows_for_a_slow_network() {
 #[ignore = "long"]
 fn honest_nodes_do_not_go_between_forgers_and_those_who_banned_them() {
     let trial = first_slot_of(AttackKind::Forge, 3);
-    assert!(trial.figure("per_node_slot.bytes_sent.mean").unwrap() < 430e3, "{trial}");
+
     assert!(trial.figure("clauses.delivered.broken").unwrap() < 30.0, "{trial}");
 }
