@@ -10,25 +10,8 @@ use chain::disk::folder_of;
 use super::error::{KeyError, blame};
 use super::files;
 use super::finding::{keystore_paths, name_of, read_keystore};
+use super::marks::{id_of, mark_of};
 use crate::keystore::Keystore;
-
-const MARK: &str = "sealcast-gone-";
-
-pub(super) const DELETED: &str = "its key was deleted here, and may be signing elsewhere; remove this copy, or once no \
-                                  other signer has the key, give it alone to `sealcast keys import`";
-
-/// The same for all keystores that state one key.
-fn id_of(keystore: &Keystore) -> String {
-    keystore.public_key().map_or_else(|| keystore.fingerprint().to_string(), |key| key.to_string())
-}
-
-fn mark_of(dir: &Path, keystore: &Keystore) -> PathBuf {
-    dir.join(format!("{MARK}{}", id_of(keystore)))
-}
-
-pub(super) fn is_a_mark(path: &Path) -> bool {
-    name_of(path).starts_with(MARK)
-}
 
 /// Marks a keystore and sets it aside, durably.
 pub(super) fn delete(path: &Path) -> Result<(), KeyError> {
@@ -37,13 +20,6 @@ pub(super) fn delete(path: &Path) -> Result<(), KeyError> {
         let _ = std::fs::write(mark_of(folder_of(path), &keystore), name_of(&aside));
     }
     files::set_aside(path).map_err(blame(path))
-}
-
-/// Whether the key of the keystore at `path` was deleted in that folder, and what was set aside then is still there.
-/// A mark that a full disk or a power cut has left empty counts.
-pub(super) fn is_deleted(path: &Path, keystore: &Keystore) -> bool {
-    let dir = folder_of(path);
-    text::read(&mark_of(dir, keystore)).is_ok_and(|aside| dir.join(aside.trim_end_matches('\0')).exists())
 }
 
 /// Has `write` add this keystore to `dir`, and then ends any deletion of its key. Copies that have come since that are

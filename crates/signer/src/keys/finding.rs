@@ -9,9 +9,9 @@ use serde_json::Value;
 use types::PublicKeyBytes;
 
 use super::cache::CACHE_FILE;
-use super::deletion::{DELETED, is_a_mark, is_deleted};
 use super::error::{KeyError, blame};
 use super::history::{ADDED_FILE, GUARD_FILE, HISTORY_FILE};
+use super::marks::{DELETED, is_a_mark, is_deleted};
 use crate::keystore::Keystore;
 use crate::last_vote::LAST_VOTE_FILE;
 

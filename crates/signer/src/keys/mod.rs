@@ -10,6 +10,7 @@ mod foreign;
 mod history;
 mod interop;
 mod lock;
+mod marks;
 mod passwords;
 mod retirement;
 mod returning;

@@ -243,6 +243,7 @@ impl<P: Point> SlotState<P> {
         if let Some(membership) = message.membership() {
             if duty.rivals.holds(&membership) {
                 duty.rivals.compare(from, &membership, scene, io);
+                duty.rivals.send_rivals(from, &membership, scene, io);
             } else if duty.rivals.has_rival_of(&membership) {
                 duty.rivals.send_rivals(from, &membership, scene, io);
                 // A client cannot answer as a peer does.

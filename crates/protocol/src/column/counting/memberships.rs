@@ -66,7 +66,9 @@ impl<P: Point> SlotState<P> {
             self.duties[usize::from(rival.committee)].splits.is_crossed_by(&rival.seats)
         };
         for (from, membership) in self.rivals.extract_if(.., is_proof) {
-            let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
+            // A stranger's forgery must not spoil the check of our own votes.
+            let lane = if matches!(from, Source::Peer(Peer::Node(_))) { Lane::Gather } else { Lane::Ahead };
+            let _ = self.queue.push(lane, Entry::Membership(from, membership), now);
         }
     }
 

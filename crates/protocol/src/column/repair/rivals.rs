@@ -33,6 +33,8 @@ pub(crate) struct Rivals {
     /// Whether any two of them are rivals.
     pub(crate) is_any: bool,
 
+    /// How many each peer has been sent because of what another has.
+    told: FxHashMap<Source, usize>,
     checked: FxHashMap<Source, usize>,
 }
 
@@ -126,7 +128,11 @@ impl Rivals {
             others.extend(rival.came_from.iter().map(|source| (*source, rival.membership.clone())));
         }
         self.send_rivals(from, membership, scene, io);
-        others.iter().for_each(|(source, rival)| self.send_rivals(*source, rival, scene, io));
+        for (source, rival) in others {
+            let told = self.told.get(&source).copied().unwrap_or(0);
+            let more = self.send_up_to(RIVALS_PER_BATCH - told, source, &rival, scene, io);
+            self.told.insert(source, told + more);
+        }
         if !shared.is_empty() {
             let members = scene.committee(membership.committee);
             io.emit(Output::SharedKeys(shared.iter().map(|seat| members.validator(seat)).collect()));
@@ -141,14 +147,28 @@ impl Rivals {
         scene: &Scene,
         io: &mut Io<P>,
     ) {
-        let Source::Peer(peer) = to else { return };
+        self.send_up_to(RIVALS_PER_BATCH, to, membership, scene, io);
+    }
+
+    /// Returns how many it has sent.
+    fn send_up_to<P>(
+        &mut self,
+        most: usize,
+        to: Source,
+        membership: &Membership,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> usize {
+        let Source::Peer(peer) = to else { return 0 };
         let rivals = self.held.iter_mut().filter(|held| are_rivals(&held.membership, membership));
-        for held in rivals.filter(|held| !held.came_from.contains(&to)).take(RIVALS_PER_BATCH) {
-            if !held.sent_to.contains(&to) {
-                held.sent_to.push(to);
-                io.outbox.put(peer, scene.slot(), &Item::Membership(held.membership.clone()), Turn::Bulk);
-            }
+        let first = rivals.filter(|held| !held.came_from.contains(&to)).take(RIVALS_PER_BATCH);
+        let mut sent = 0;
+        for held in first.filter(|held| !held.sent_to.contains(&to)).take(most) {
+            held.sent_to.push(to);
+            io.outbox.put(peer, scene.slot(), &Item::Membership(held.membership.clone()), Turn::Bulk);
+            sent += 1;
         }
+        sent
     }
 
     fn position(&self, membership: &Membership) -> Option<usize> {
