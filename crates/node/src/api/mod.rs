@@ -179,9 +179,9 @@ const BATCHES: &str = "/sealcast/v1/batches";
 /// What a validator's client needs in order to vote.
 fn voters_routes(writers: Writers) -> Router<Api> {
     let writes = Router::new()
-        .route(SINGLES, post(submit::singles))
+        .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
         .route("/sealcast/v1/beacon", get(relay::status))
-        .route(BATCHES, post(submit::batches))
+        .route("/sealcast/v1/batches", post(submit::batches))
         .route("/sealcast/v1/credential", get(credential::need).post(credential::take))
         .route("/sealcast/v1/memberships", post(submit::memberships))
         .route("/sealcast/v1/signer/vote", post(signing::vote))

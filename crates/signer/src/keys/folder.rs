@@ -74,7 +74,7 @@ impl Folder {
         // An earlier release wrote none. The folder may be read-only.
         let _ = history.guard();
         for (path, why) in passed_over {
-            if why == deletion::DELETED {
+            if why == super::marks::DELETED {
                 warn!(path = %path.display(), why, "this keystore does not sign");
             } else {
                 info!(path = %path.display(), why, "passed over among the keystores");

@@ -17,12 +17,12 @@ use walkdir::WalkDir;
 use self::lighthouse::{DEFINITIONS_FILE, Definition};
 pub use self::stopped::set_aside_in;
 use self::stopped::{Surroundings, has_a_live_name, is_a_set_aside_folder, is_off_in_nimbus};
-use super::deletion::is_deleted;
 use super::error::{KeyError, blame};
 use super::files::aside_names;
 use super::finding::{
     A_CACHE, Content, Found, content_of, is_a_signers_note, is_hidden, name_of, read_keystore,
 };
+use super::marks::is_deleted;
 use super::passwords::Passwords;
 use super::returning::Stop;
 use super::unlock::{Key, stretch_each};
