@@ -31,3 +31,15 @@ On 300 fresh ones, with 723 to 725 too, 3 did.
 | at once | 24 | 6,200 |
 
 The usual wave also gave `half-split/short` 19,336 misses, where other seeds had 1,000 to 2,000. Owed votes come first, so we kept none of these.
+
+After [bug 820](820-a-late-copy-held-up-an-owed-vote.md) we tried again, on seed 81270102, and only for sources that know a go-between and see no lag:
+
+| | late votes lost | misses |
+| --- | --- | --- |
+| as it is | 35,547 | 22 |
+| they leave 400 ms after their usual wave | 3,334 | 180 |
+| 250 ms after it | 39 | 315 |
+| at their usual wave | 18 | 442 |
+| late sums stay apart after the deadline, go-betweens answer less often then, and late repair waits | 36,583 | 14 |
+
+In two traces, late votes reached their own side and were sent to a go-between, but never crossed. Each earlier wave adds misses, so we kept none. They are in `experiments/repair/attacks-and-bridges.patch`.

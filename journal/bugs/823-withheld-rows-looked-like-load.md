@@ -18,4 +18,7 @@ The copies were tried for homes by index, which have no audit. They cost `forge`
 
 **Test.** `a_source_does_not_take_withheld_rows_for_a_slow_network`. Its case had 344 misses before the fix and has 19, where the test allows 119.
 
+**A saved seed flipped.** Seed 1 of `a_realistic_day_is_delivered_while_a_fifth_withholds` got one miss, of 8 ms. Two batches with a shared key met only at their witnesses, and the busy source did not split its own in time.
+A proof of shared keys waited in the last lane of checks. One from the roster now goes in the first, and the seed passes. Its shape still misses on five of seeds 3 to 8, so the margin is thin, and the pass may owe something to chance.
+
 **What is left.** Under `censor`, a script put about a third of the misses down to two hostile home mergers, a quarter to a column whose cells crossed, and the rest to followers whose column had the vote. In the cases that we read, the cells crossed on keys that an attacker shares with an honest signer.
