@@ -15,7 +15,7 @@ The column's cell brought them as owed, but every total still left them out. At 
 | `half-split/ample`, the same | 40 | 0 |
 | `day-2s/ample`, four seeds from that on | 27, 4, 3 and 5 in two slots | none in the first slot |
 
-Those runs also have the fixes of bugs 821 to 823. [Fresh seeds](../cost-of-the-fixes.md#after-bugs-820-to-880) are with the costs.
+Those runs also have the fixes of bugs 821 to 823. [Fresh seeds](../cost-of-the-fixes.md) are with the costs.
 
 **Test.** `a_late_copy_at_a_merger_does_not_hold_up_an_owed_vote`. Without the rule, 89 and 3 nodes lack the vote in its two cases.
 
