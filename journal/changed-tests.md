@@ -731,3 +731,18 @@ By a model that wrote none of these changes, and ran none.
 | safety/world.rs, scripted.rs, net's test network | as strict | They model the new detours, or add options that are off by default. I did not audit the simulator's model of detours. |
 
 Changed after that reading: the new test of a container's empty disk became the expected failure of [bug 732](bugs/732-read-only-keystores-failed-open.md), since its fix was undone.
+
+## From `49c3eb68` to `1f647a6f`
+
+A short reading by a model that wrote none of these. It read only the hunks that remove an assertion, a wait or a test, and ran nothing.
+
+| test | verdict | note |
+| --- | --- | --- |
+| Expected failure 776 made plain | as strict | |
+| Expected failure 562 made plain | mixed | It now verifies the signatures, but takes votes of slot 13 or 14, where it demanded 13. |
+| `test_674_`, `wait_until_served`, `a_vote_that_comes_to_a_node_off_the_roster_` | stricter | |
+| The tests of which disks bear out a denial, and `known_issue_592_` | replaced | Their rule is gone. The new test lets a node speak only for slots that it has run. |
+| `a_stranger_that_proves_counted_votes_` | looser with cause | The old demand was bug 585. |
+| `a_fork_that_no_node_has_is_in_doubt_` | changed with cause | The old demand was the rest of bug 562. |
+| `peers_can_ask_for_only_a_few_parts_` | changed with its rule | The bound is now for each batch, and not for each duty. |
+| `test_757_`, keys/model.rs, `a_node_that_is_not_upgraded_`, `every_boot_hash_that_a_feed_has_had_` | not judged | The last is the reader's own change: it unwraps a new `Result`. |

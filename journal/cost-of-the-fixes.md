@@ -80,3 +80,48 @@ All but the 2 s slots were [bug 802](bugs/802-detours-held-up-large-splits.md), 
 | `random` | 1, 1, 1 → 0, 0, 0 | 224, 224, 224 → 143, 143, 143 | 242, 242, 242 → 320, 320, 320 | A 757, 757, 757 → 414, 414, 414 |
 
 A is `delivered_from_attackers`, B `complete`, C `late_accepted`, D `late_spread`, E `votes_when_asked`.
+
+### From `49c3eb68` to `0a67dd1f`
+
+Simulated once on each of the fresh seeds 173400521, 463517524 and 753634527, without the rows of headroom. Later changes to the core are not in these figures.
+The rows that are not listed have no miss and lose no late vote, before or after. A healthy slot's frames are about the same.
+**`overlap/short` loses more late votes on every seed. `bridges/ample` and `day-2s/stalled` are much worse on one seed each, and three small random misses are new.** None of that is traced.
+
+| row | misses | late |
+| --- | --- | --- |
+| `day-2s/ample` | 3, 2, 0 → 0, 0, 0 | 0 |
+| `day-2s/short` | 98513, 96666, 98567 → 98056, 98484, 97664 | all |
+| `day-2s/stalled` | 207, 1069, 3258 → 128, 509, 8049 | 77, 316, 6998 → 44, 384, 11086 |
+| `small-side/stalled` | 0, 0, 20 → 0, 1, 0 | 0 |
+| `fifth-crash/short` | 0, 1, 8 → 0, 2, 11 | 4, 0, 0 → 0, 0, 0 |
+| `fifth-crash/stalled` | 0 | 0, 0, 0 → 1, 0, 0 |
+| `half-split/short` | 236, 3051, 638 → 109, 2235, 453 | 27, 254, 12 → 7, 45, 15 |
+| `half-split/stalled` | 0, 6, 423 → 1, 8, 34 | 0, 0, 110 → 0, 0, 1 |
+| `heal/short` | 51, 19, 6 → 3, 4, 2 | 0 |
+| `bridges/ample` | 745, 147, 109 → 2751, 231, 14 | 49968, 48722, 20386 → 48180, 49027, 40325 |
+| `bridges/short` | 49842, 49630, 48256 → 49740, 49773, 49038 | nearly all |
+| `overlap/ample` | 0 | 0, 0, 0 → 1, 0, 0 |
+| `overlap/short` | 1, 0, 0 → 0, 4, 0 | 84, 33, 24 → 177, 674, 53 |
+| `censor/ample` | 70, 449, 136 → 64, 509, 151 | 146, 641, 0 → 157, 640, 0 |
+| `censor/short` | 30458, 24361, 25094 → 30519, 25230, 25019 | about 80,000 |
+| `day-attacks/ample` | 348, 101, 220 → 312, 213, 208 | 636, 789, 428 → 881, 548, 941 |
+| `day-attacks/short` | 6910, 4547, 6729 → 7545, 4667, 5655 | 11380, 8149, 18889 → 8754, 7291, 18528 |
+| `random` | 1, 0, 0 → 0, 0, 3 | 110, 248, 92 → 124, 174, 75 |
+
+Measured at `0a67dd1f` on those seeds, `box-160-day` broke no clause. Its p99 was 937, 1,245 and 952 ms, with 496, 519 and 492 frames, 132, 137 and 131 kB, and 458, 455 and 435 ms of CPU.
+
+## Real processes under faults and attacks
+
+`a812170d` → `49c3eb68`, measured in turn on an idle machine of 32 cores, once each.
+
+| scenario | seed | misses | late | settle p99, ms | frames | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `box-128-faults` | 40917733 | 0 | 0 | 707 → 754 | 599 → 689 | 258 → 310 |
+| `box-128-burst` | 40917733 | 0 | 0 | 445 → 603 | 336 → 407 | 317 → 402 |
+| `box-128-thin` | 48572054 | 0 | 0 | 718 → 746 | 638 → 789 | 407 → 476 |
+| `box-128-open` | 48572054 | 0 | 0 | 462 → 461 | 503 → 629 | 216 → 264 |
+| `box-160-day` | 48572054 | 0 | 4 → 0 | 856 → 955 | 414 → 490 | 371 → 441 |
+| `box-128-attacks` | 56226375 | 0 | 5 → 102 | 899 → 932 | 982 → 1,120 | 349 → 402 |
+| `box-128-siege` | 56226375 | 1 → 5 | 17 → 89 | 750 → 792 | 1,433 → 1,497 | 269 → 321 |
+
+In the last two, attackers' own validators also had 8,438 → 8,942 and 3,570 → 3,767 misses, nearly all in the slots of `overlap`.

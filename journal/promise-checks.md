@@ -15,7 +15,44 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores. `SEALCAST` and `SEALCAST_LAB` name binaries that are built already. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
 
-## The last check, at `34f15ee4`
+## The last check, at `49c3eb68` and `ee5a4dc0`
+
+20 of the 45 runs were played on fresh seeds, and 16 passed. The model that played them also wrote the fix of bug 597. It had two cores of a busy machine, where `shared-keys` asks for five and `flood` for six.
+`upgraded`, `keys`, `quorums`, `members`, `newcomers`, `unseen`, `beacons`, `spares` and `rebooted` had `ee5a4dc0`, and the rest `49c3eb68`. **None had the last fixes.**
+
+- `hostile` (443499762) and `shared-keys` (661511147) first crashed, since the audit's peer could not pass over [a frame's extensions](../docs/frames.md#items). It was mended, and both were played again.
+- In `shared-keys`, one node got 11 votes of the two signers with common keys after the deadline, as one of them was killed. In `flood`, four nodes got one vote late, and one node left two probes and two digests unanswered. Neither is traced, and short CPU is not ruled out.
+- `together` fails by [bug 801](bugs/801-builders-never-met.md), and `spares` by [a limit](../docs/limits.md#clocks).
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| beacons | 542677088 | PASS |  |
+| bridges | 973057019 | PASS |  |
+| doubled | 23491794 | PASS |  |
+| flood | 281299441 | FAIL | `delivered_by_two_thirds` 4 and 40 of 4,508; `every_node_was_read` 1 and 0 of 1,073; `probes_are_acked` 2 and 0 of 784; `digests_are_as_documented` 2 and 0 of 796 |
+| hostile | 848114706 | PASS |  |
+| keys | 733106889 | PASS |  |
+| last-follower | 723801864 | PASS |  |
+| last-holder | 562626321 | PASS |  |
+| late | 227308018 | PASS |  |
+| members | 720860108 | PASS |  |
+| newcomers | 91324206 | PASS |  |
+| one-way | 184563801 | PASS |  |
+| overlaps | 923951625 | PASS |  |
+| quorums | 827014325 | PASS |  |
+| rebooted | 962727188 | PASS |  |
+| shared-keys | 261968455 | FAIL | `delivered_by_two_thirds` 1 and 0 of 4,484 |
+| spares | 870579260 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| starved | 517283748 | PASS |  |
+| together | 576071463 | FAIL | `delivered_by_two_thirds` 7 and 0 of 392; `late_votes_spread` 9 and 0 of 392 |
+| unseen | 617156296 | PASS |  |
+| upgraded | 857692987 | PASS |  |
+
+A tester's own checker of clients' records was also played at `ee5a4dc0`, under kills, pauses, cuts and faults of disks. Of its 200 promises, 26 held, 39 held in the part that it plays, 131 were not played, and 4 broke.
+One is [bug 624](bugs/624-forwards-across-a-restart.md). The other three are one limit: a vote that entered at an unreachable node other than its operator was denied, or called missed or not seen.
+Its case of a damaged line in a stored file gave no verdict, since a node refused the script's connection just after the start. Played alone, it held.
+
+## The check at `34f15ee4`
 
 A model that wrote none of the product played 34 of the 45 runs on fresh seeds, and 30 passed. It had two to five cores of a busy machine, and some runs shared theirs.
 It also [mended checks that could not fail](bugs/720-audit-checks-that-could-not-fail.md). **`plain`, `pauses`, `stops` and `crashes` had the earlier binary `38868352`.**
