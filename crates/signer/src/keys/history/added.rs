@@ -8,7 +8,6 @@ use std::path::Path;
 use rustc_hash::FxHashMap;
 use types::PublicKeyBytes;
 
-use super::KeptHistory;
 use crate::keys::{KeyError, blame, files};
 
 pub(in crate::keys) const ADDED_FILE: &str = ".sealcast-added";
@@ -23,13 +22,8 @@ pub(super) fn read(dir: &Path) -> Added {
         .unwrap_or_default()
 }
 
-impl KeptHistory {
-    /// Notes that one command has just brought these keys.
-    pub fn note_added(mut self, keys: impl IntoIterator<Item = PublicKeyBytes>) -> Result<(), KeyError> {
-        let time = self.next_time();
-        self.added.extend(keys.into_iter().map(|key| (key, time)));
-        let json = serde_json::to_vec(&self.added).expect("it is plain data");
-        let path = self.path.with_file_name(ADDED_FILE);
-        files::replace_readable(&path, &json).map_err(blame(&path))
-    }
+pub(super) fn write(added: &Added, beside: &Path) -> Result<(), KeyError> {
+    let json = serde_json::to_vec(added).expect("it is plain data");
+    let path = beside.with_file_name(ADDED_FILE);
+    files::replace_readable(&path, &json).map_err(blame(&path))
 }

@@ -223,4 +223,11 @@ impl KeptHistory {
         let blank = Entry { genesis_validators_root, pubkey, imported: Floor::default(), exported: None };
         self.entries.entry((genesis_validators_root.0, pubkey.0)).or_insert(blank)
     }
+
+    /// Notes that one command has just brought these keys.
+    pub fn note_added(mut self, keys: impl IntoIterator<Item = PublicKeyBytes>) -> Result<(), KeyError> {
+        let time = self.next_time();
+        self.added.extend(keys.into_iter().map(|key| (key, time)));
+        added::write(&self.added, &self.path)
+    }
 }
