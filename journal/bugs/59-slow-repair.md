@@ -63,3 +63,5 @@ All are simulated. `.ci/run boxes` runs the real nodes. It needs 32 quiet cores 
 
 **With [the lag](../lag.md),** three saved cases pass and are plain tests: `box-128-attacks`, seed 9 of `box-128-thin`, and seed 534 at the first round's prices. The last two are single seeds of shapes that still miss at times.
 `box-128-day-attacks` misses on every seed tried, and is the expected failure now.
+
+**After bugs 820 to 823,** two of 2,000 fresh small networks miss, and 17 lose a late vote; before, one and 19 did (simulated, from seed 9500000 on). Both have a partition and an attack. Seed 9500365 missed before, and 9501865 is new. Neither is traced.
