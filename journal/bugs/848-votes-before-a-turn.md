@@ -12,4 +12,6 @@
 
 **Cost.** About 8,192 signatures for a turn. The votes are late, so a block gets them only if an aggregator or a proposer's own beacon node still takes them. Batched votes go as singles.
 
-**What is left.** Under `--no-hand-over` nothing is repeated, since no aggregate is made again. `test_known_issue_848_` is expected to fail, and no fix was built. A stock client's votes cannot be signed again, and are lost as they would be beside that beacon node.
+**Under `--no-hand-over`** nothing was repeated at first. Now a vote of a slot whose fork has lost is handed over even there, and the signer's aggregators publish their own sums again. Two more `test_848_` stories failed without that.
+
+**What is left.** A stock client's votes cannot be signed again, and are lost as they would be beside that beacon node.

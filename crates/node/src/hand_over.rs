@@ -11,21 +11,25 @@ use crate::Handle;
 use crate::beacon_chain::BeaconChain;
 
 /// The slots whose votes are due, each with its view if the node has one whose committees are sure to be the chain's.
-pub(crate) struct Seats(Vec<(Slot, Option<Arc<SlotView>>)>);
+pub(crate) struct Seats<'a>(Vec<(Slot, Option<Arc<SlotView>>)>, &'a BeaconChain);
 
-impl Seats {
-    pub(crate) fn new(node: &Handle, chain: &BeaconChain) -> Self {
+impl<'a> Seats<'a> {
+    pub(crate) fn new(node: &Handle, chain: &'a BeaconChain) -> Self {
         let now = node.current_slot().unwrap_or_default();
         let due = [now].into_iter().chain(node.view(now + 1).map(|next| next.slot));
-        Self(due.map(|slot| (slot, node.view(slot).filter(|_| !chain.may_be_reshuffled(slot)))).collect())
+        Self(
+            due.map(|slot| (slot, node.view(slot).filter(|_| !chain.may_be_reshuffled(slot)))).collect(),
+            chain,
+        )
     }
 
-    /// Whether this vote is due, and no aggregate of the node that fits a block can be relied on to hold it. It is then
-    /// handed over even by a node that hands no others over.
+    /// Whether this vote is due or its slot's fork has lost, and no aggregate of the node that fits a block can be relied on to
+    /// hold it. It is then handed over even by a node that hands no others over.
     pub(crate) fn lack(&self, slot: Slot, committee: u64, validator: u64) -> bool {
         let seat =
             |view: &SlotView| view.committee(committee.try_into().ok()?)?.seat_of(validator.try_into().ok()?);
         self.0.iter().any(|(due, view)| *due == slot && view.as_deref().and_then(seat).is_none())
+            || self.1.has_other_fork(slot)
     }
 }
 

@@ -184,13 +184,14 @@ impl Signer {
         Some(seating)
     }
 
-    /// Aggregates of the votes that an earlier life cast in a slot which had ended when this one began.
+    /// Aggregates of its votes in a slot that has ended. One that still has a plan has its aggregators, unless their work `is_void`.
     pub(crate) fn aggregates_left_behind(
         &mut self,
         slot: Slot,
         now: &[Duty],
+        is_void: bool,
     ) -> Vec<SignedAggregateAndProof> {
-        if self.plans.contains_key(&slot) || slot >= self.horizon.first_slot() {
+        if self.plans.contains_key(&slot) && !is_void {
             return Vec::new();
         }
         let committees =

@@ -1,6 +1,5 @@
 //! The forks that follow a chain's genesis. Each changes the version that signatures are made under.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
 
 use alloy_primitives::FixedBytes;
@@ -37,9 +36,12 @@ pub struct Fork {
 #[serde(from = "Vec<Fork>", into = "Vec<Fork>")]
 pub struct Forks {
     list: Arc<RwLock<Vec<Fork>>>,
-    /// Those of all lists that it has replaced.
-    earlier: Arc<RwLock<BTreeMap<(Epoch, ForkVersion), Fork>>>,
+    /// Each list that it has replaced, the latest last.
+    earlier: Arc<RwLock<Vec<Replaced>>>,
 }
+
+/// A list, and the [edition](Forks::edition) that last had it.
+type Replaced = (Vec<Fork>, u64);
 
 impl Forks {
     /// The last fork that has begun by `epoch`.
@@ -68,24 +70,51 @@ impl Forks {
         let mut earlier = self.earlier.write().unwrap_or_else(PoisonError::into_inner);
         let before =
             std::mem::replace(&mut *self.list.write().unwrap_or_else(PoisonError::into_inner), forks);
-        earlier.extend(before.into_iter().map(|fork| ((fork.epoch, fork.version), fork)));
+        let edition = next_edition(&earlier);
+        earlier.retain(|(list, _)| *list != before);
+        earlier.push((before, edition));
+    }
+
+    /// How often it has been replaced.
+    pub fn edition(&self) -> u64 {
+        next_edition(&self.replaced())
+    }
+
+    /// Whether that edition or a later one gave `epoch` another version than it has now, however briefly.
+    pub fn has_turned_since(&self, edition: u64, epoch: Epoch) -> bool {
+        let version = |list: &[Fork]| list.iter().rfind(|fork| fork.epoch <= epoch).map(|fork| fork.version);
+        let replaced = self.replaced();
+        replaced.iter().any(|(list, last)| *last >= edition && version(list) != version(&self.read()))
     }
 
     /// The fork of this date and version, if an earlier schedule had it.
     pub fn earlier(&self, epoch: Epoch, version: ForkVersion) -> Option<Fork> {
-        self.earlier.read().unwrap_or_else(PoisonError::into_inner).get(&(epoch, version)).cloned()
+        let replaced = self.replaced();
+        replaced
+            .iter()
+            .flat_map(|(list, _)| list)
+            .rfind(|it| (it.epoch, it.version) == (epoch, version))
+            .cloned()
     }
 
     /// Those of this schedule, and then those of earlier ones.
     pub(crate) fn ever(&self) -> Vec<Fork> {
         let mut all = self.to_vec();
-        all.extend(self.earlier.read().unwrap_or_else(PoisonError::into_inner).values().cloned());
+        all.extend(self.replaced().iter().flat_map(|(list, _)| list).cloned());
         all
+    }
+
+    fn replaced(&self) -> RwLockReadGuard<'_, Vec<Replaced>> {
+        self.earlier.read().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn read(&self) -> RwLockReadGuard<'_, Vec<Fork>> {
         self.list.read().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn next_edition(replaced: &[Replaced]) -> u64 {
+    replaced.last().map_or(0, |(_, edition)| edition + 1)
 }
 
 impl From<Vec<Fork>> for Forks {

@@ -11,6 +11,7 @@ use types::{AttestationData, SignedAggregateAndProof, SingleAttestation, Slot, V
 
 use super::ballots::duty_in;
 use crate::beacon_chain::BeaconChain;
+use crate::hand_over::Seats;
 use crate::{Best, Handle, aggregate_choice};
 
 pub(super) struct NodeGateway {
@@ -64,10 +65,13 @@ impl Gateway for NodeGateway {
     }
 
     async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {
+        let seats = Seats::new(&self.node, &self.chain);
+        let is_for_chain = |it: &&SingleAttestation| {
+            self.chain.hands_over || seats.lack(it.data.slot, it.committee_index, it.attester_index)
+        };
+        let singles = Vec::from_iter(singles.iter().filter(is_for_chain).cloned());
         // The node goes on offering them by itself, and the chain may well have them already.
-        if self.chain.hands_over {
-            drop(self.chain.hand_over(singles).answer().await);
-        }
+        drop(self.chain.hand_over(&singles).answer().await);
         Ok(())
     }
 

@@ -1,6 +1,5 @@
 //! The signer's connection to one node: reading the chain from it, and giving it votes.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -29,6 +28,7 @@ use super::host::{Duties, Knowledge, Parcel, Question};
 use super::metrics::Metrics;
 use super::status::Status;
 use super::witness::{TIME_KEEPS, Witness};
+use crate::aggregator::Unfinished;
 use crate::service::Mailbox;
 use crate::{Aggregator, Clock, Progress, Reached, credentials};
 
@@ -86,7 +86,7 @@ impl Follower {
     }
 
     async fn keep_connected(&self, mut outbox: Receiver<Arc<Parcel>>) -> Infallible {
-        let (mut reported, mut aggregating) = (String::new(), BTreeSet::new());
+        let (mut reported, mut aggregating) = (String::new(), Unfinished::default());
         let _shown_from_the_start = self.metrics.refused_by(self.node.url.as_str());
         self.metrics.connected(self.node.url.as_str()).set(0);
         loop {
@@ -110,7 +110,7 @@ impl Follower {
         &self,
         outbox: &mut Receiver<Arc<Parcel>>,
         reported: &mut String,
-        aggregating: &mut BTreeSet<Slot>,
+        aggregating: &mut Unfinished,
     ) -> Result<Infallible> {
         self.node.greet(&self.spec).await?;
         // A node that leaves out the headers on the time never counts as connected.
