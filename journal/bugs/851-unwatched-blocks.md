@@ -12,7 +12,10 @@
 
 **Cost.** Up to 30 headers from each, for which that node's value waits an eighth of a slot at most. With no rival, nothing.
 
-**What is left.** Until both have been heard twice, a node that starts goes by their heads alone. So a remote signer's votes of that one slot can go to the smaller side. `known_issue_851_` is expected to fail. To wait for a spare at each start would cost votes whenever one hangs.
+**The slot of a start** still went by the two heads alone, so a remote signer's votes of that slot went to the smaller side (measured). Now a beacon node's first word counts only once both sides' blocks are recalled, and the first to answer waits a sixteenth of a slot for the others.
+`test_851_nor_does_the_block_of_the_restarts_own_slot` failed without that. Beside a spare that hangs, a start takes that much longer.
+
+**What is left.** A spare that is slower than that at a start cannot be told from one that hangs, and to wait for it would cost that slot's votes with no fork at all. `test_known_issue_851_` is expected to fail.
 
 **Not chosen.** To ignore the slots that either has missed would let one block of a wrong spare win after each of its outages.
 

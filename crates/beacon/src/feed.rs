@@ -187,6 +187,10 @@ impl BeaconFeed {
         Question(self, rank)
     }
 
+    pub(crate) fn is_being_asked(&self, rank: usize) -> bool {
+        self.state.read().open_questions.contains(&rank)
+    }
+
     /// Whether `slot` has no head yet, and beacon node `rank` may be about to give one.
     pub(crate) fn awaits_answer(&self, rank: usize, slot: Slot) -> bool {
         let (state, start) = (self.state.read(), self.spec.slot_start(slot));

@@ -150,6 +150,25 @@ impl Schedules {
         spec.forks.replace(chosen);
     }
 
+    /// Notes a node's first word, so that blocks can be recalled before it decides anything. False if it has one already.
+    pub(crate) fn introduce(&mut self, now: Slot, rank: usize, schedule: Schedule) -> bool {
+        let is_first = !self.has_word_of(rank);
+        if is_first {
+            self.note(now, rank, schedule);
+        }
+        is_first
+    }
+
+    pub(crate) fn has_word_of(&self, rank: usize) -> bool {
+        self.synced.contains_key(&rank)
+    }
+
+    /// The nodes that have a rival, and whose unwatched blocks have never been asked for.
+    pub(crate) fn never_recalled(&self, spec: &Spec, now: Slot) -> Vec<usize> {
+        let never = self.synced.iter().filter(|(_, word)| word.recalled_in.is_none()).map(|(rank, _)| *rank);
+        never.filter(|rank| self.to_recall(spec, now, *rank).is_some()).collect()
+    }
+
     /// Whether any beacon node has listed the fork that `spec` has in slot `now`.
     pub(crate) fn has_heard_of(&self, spec: &Spec, now: Slot) -> bool {
         self.listed.iter().any(|(_, version)| *version == spec.version_at(spec.epoch_of(now)))

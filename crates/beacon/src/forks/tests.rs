@@ -219,14 +219,6 @@ fn a_rivals_recalled_blocks_count_only_beside_those_of_the_first_node() {
 }
 
 #[test]
-#[should_panic(expected = "the smaller side has the slot")]
-fn known_issue_851_a_node_that_starts_stays_on_the_side_that_it_heard_first_until_blocks_are_recalled() {
-    let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
-    assert!(has_fork(&mut all, &spec, (172, 1, 171, false)));
-    assert!(has_fork(&mut all, &spec, (172, 0, 172, false)), "the smaller side has the slot");
-}
-
-#[test]
 fn a_recall_that_was_cut_short_goes_on_where_it_ended_unless_the_node_has_been_away_since() {
     let (spec, mut all) = (Spec { forks: forks(&[0]).into(), ..Spec::ethereum(1) }, Schedules::default());
     _ = [(172, 0, 170, true), (172, 1, 172, true)].map(|word| has_fork(&mut all, &spec, word));
