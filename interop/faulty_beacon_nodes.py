@@ -82,6 +82,8 @@ class BeaconNode(tap.Server):
         self.rig, self.branch, self.fault = rig, branch, lambda *_: None
         self.empty, self.forks, self.clock_ahead, self.is_syncing, self.silent_streams = set(), {}, 0, False, 0
         self.singles, self.aggregates, self.asked, self.streams = [], [], [], 0
+        # Event streams that were opened before this time end, as at a restart.
+        self.streams_from = 0
         self.shuffling, self.held_by = lambda epoch: 0, lambda slot: []
         # Whether `states/{slot}` is brought forward to a slot after the head's. Lighthouse gives the head's state.
         self.advances_states = True
@@ -178,11 +180,11 @@ class BeaconNode(tap.Server):
         return {}
 
     def send_heads(self, request):
-        self.streams += 1
+        self.streams, opened_at = self.streams + 1, time.time()
         topic = "head_v2" if "head_v2" in request.path else "head"
         is_silent, told = self.streams <= self.silent_streams, self.block(self.head())
         request.reply(200, {"Content-Type": tap.EVENT_STREAM})
-        while not self.rig.has_ended:
+        while not self.rig.has_ended and opened_at >= self.streams_from:
             time.sleep(0.015)
             if (block := self.block(slot := self.head())) != told and not is_silent:
                 names = ["current_epoch", "next_epoch"] if topic == "head_v2" else ["previous_duty", "current_duty"]

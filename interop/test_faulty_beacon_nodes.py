@@ -2894,6 +2894,25 @@ def test_known_issue_756_a_vote_under_the_fork_that_a_slot_has_turned_to_is_coun
     assert node.post(SINGLES, [signed_vote(7, value)]).ok
 
 
+@story
+def test_756_a_slot_that_is_prepared_and_has_not_begun_follows_a_turn(rig):
+    """Both nodes turn after the next slot is prepared and sealed. A busy machine may be too late for one slot, so it has eight."""
+    [only] = rig.beacon_nodes("main")
+    rig.network(only, "ab")
+    nodes = [rig.node(only, keys="0-3,8-11,16-19,24-27", more=["--batches"]), rig.node(only, name="b", keys=None)]
+    rig.signer(nodes[1], keys="4-7,12-15,20-23,28-31", flags=["--batches"])
+
+    def is_whole(slot, forks):
+        rig.until(slot - 0.29)
+        only.forks, only.streams_from = forks, time.time()
+        rig.until(slot + 1.2)
+        offered = [it.get(f"/sealcast/v1/attestations/{slot}").json().get("data", []) for it in nodes]
+        return all([it["aggregation_bits"] for it in each] == ["0xff01"] for each in offered)
+
+    assert any(map(is_whole, range(6, 22, 2), [fulu_at(1), {}] * 4))
+    assert all("sealcast_bans_total 0" in it.get("/metrics").text for it in nodes)
+
+
 def a_first_with_an_old_date(rig, keys=ALL):
     """Its schedule holds from slot 8 on, until the spare is given blocks."""
     first, spare = rig.beacon_nodes("main", "main")
@@ -3048,10 +3067,10 @@ def test_847_a_client_that_waits_for_a_value_gets_it_though_the_schedule_turns_m
     assert node.get(f"{VALUE}?slot=8&committee_index=0").ok
 
 
-def assert_votes_are_signed_again(rig, flags=()):
+def assert_votes_are_signed_again(rig, flags=(), nodes_flags=()):
     first, spare = a_first_that_missed_the_upgrade(rig)
     spare.empty = {8}
-    rig.signer(rig.node(first, spare, keys="0-3", more=flags), keys="4-7", flags=flags)
+    rig.signer(rig.node(first, spare, keys="0-3", more=[*flags, *nodes_flags]), keys="4-7", flags=flags)
     rig.until(9)
     message = vote_root(spare.value(8), "0x06000009")
     owed = {"0x" + bytes(bls.Sign(secret_key(it), message)).hex() for it in spare.members(8)}
@@ -3069,15 +3088,86 @@ def test_848_though_they_were_batched(rig):
     assert_votes_are_signed_again(rig, ["--batches"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only singles are signed again, and none is handed over")
 @story
-def test_known_issue_848_and_are_aggregated_again_where_no_vote_is_handed_over(rig):
+def test_848_though_no_others_are_handed_over(rig):
+    assert_votes_are_signed_again(rig, nodes_flags=["--no-hand-over"])
+
+
+def has_valid_aggregate(beacon_node, slot, version):
+    """With all eight votes."""
+    keys, message = [public_key(it) for it in beacon_node.members(slot)], vote_root(beacon_node.value(slot), version)
+    whole = [it["aggregate"] for it in beacon_node.aggregates if it["aggregate"]["data"] == beacon_node.value(slot)]
+    return any(bls.FastAggregateVerify(keys, message, bytes.fromhex(it["signature"][2:])) for it in whole)
+
+
+@story
+def test_848_and_they_are_aggregated_again(rig):
     first, spare = a_first_that_missed_the_upgrade(rig)
     spare.empty = {8}
-    rig.node(first, spare, keys="0", more=["--no-hand-over"])
-    rig.until(12)
-    owed = "0x" + bytes(bls.Sign(secret_key(0), vote_root(spare.value(8), "0x06000009"))).hex()
-    assert owed in [it["signature"] for it in spare.votes(8) + [it["aggregate"] for it in spare.aggregates]]
+    rig.node(first, spare, more=["--no-hand-over"])
+    rig.until(9)
+    wait_for("the aggregate", lambda: has_valid_aggregate(spare, 8, "0x06000009"))
+
+
+@story
+def test_920_votes_of_a_turn_that_is_undone_at_once_are_signed_again(rig):
+    """The only beacon node has a fork just for as long as it takes to vote. A busy machine can only make this pass."""
+    [only] = rig.beacon_nodes("main")
+    rig.node(only, keys="0-7")
+
+    def restart_with(forks):
+        only.forks = forks
+        only.streams_from = time.time()
+
+    only.empty = {4}
+    rig.until(4.2)
+    restart_with(fulu_at(1))
+    wait_for("the votes", lambda: only.votes(4))
+    restart_with({})
+    owed = {signed_vote(it, only.value(4))["signature"] for it in only.members(4)}
+    wait_for("valid ones", lambda: owed <= {it["signature"] for it in only.votes(4)})
+
+
+@story
+def test_921_batches_of_all_slots_of_an_outage_are_aggregated_again_after_a_crash(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path in (SINGLES, AGGREGATES) and refuse(503)
+    rig.node(only, more=["--batches"])
+    rig.until(7.5)
+    rig.started["a"].kill()
+    rig.started["a"].wait()
+    only.fault = lambda *_: None
+    rig.start("a", *rig.started["a"].args)
+    wait_for("the aggregates", lambda: all(has_valid_aggregate(only, slot, "0x05000009") for slot in (5, 6)))
+
+
+def restart_on_an_earlier_releases_folder(rig):
+    for kind in ("forks", "quorums"):
+        for file in rig.folder.glob(f"a/recent/*/{kind}-*"):
+            file.unlink()
+    rig.start("a", *rig.started["a"].args)
+
+
+@story
+def test_849_a_true_quorum_in_an_earlier_releases_folder_waits_for_the_spare(rig):
+    _, spare, node = a_first_with_an_old_date(rig)
+    spare.empty = set()
+    slot = stop_after_an_offered_slot(rig, node)
+    back_at = rig.now() + 1
+    spare.fault = lambda *_: rig.now() < back_at and refuse(503)
+    restart_on_an_earlier_releases_folder(rig)
+    assert slot in wait_for("the quorums", lambda: quorums_after(node, slot - 1, until=slot))
+
+
+@story
+def test_849_and_one_there_is_announced_no_more_once_its_fork_has_lost(rig):
+    _, spare, node = a_first_with_an_old_date(rig)
+    slot = stop_after_an_offered_slot(rig, node)
+    restart_on_an_earlier_releases_folder(rig)
+    assert slot in wait_for("the quorums", lambda: quorums_after(node, slot - 1, until=slot))
+    spare.empty = set()
+    wait_for("the turn", lambda: usable(node)[1])
+    assert slot not in quorums_after(node, slot - 1, until=slot)
 
 
 @story
@@ -3199,6 +3289,35 @@ def test_851_after_a_restart_three_blocks_do_not_bring_the_node_to_the_smaller_s
     rig.started["a"].wait()
     rig.start("a", *rig.started["a"].args)
     assert_valid_votes(rig, upgraded, range(13, 15), "0x06000009")
+
+
+def assert_a_restart_keeps_to_the_larger_side(rig, slots, spares_delay=0):
+    """The smaller side has the block of each of these slots. A busy machine may cost some, so one will do."""
+    old, upgraded = two_sides_of_a_fork(rig)
+    rig.signer(rig.node(old, upgraded, keys=None))
+
+    def is_kept(slot):
+        rig.until(slot - 0.2)
+        rig.started["a"].kill()
+        rig.started["a"].wait()
+        upgraded.fault = lambda *_: rig.until(slot + spares_delay)
+        rig.until(slot + 0.11)
+        rig.start("a", *rig.started["a"].args)
+        rig.until(slot + 1.5)
+        return any(it["data"] == upgraded.value(slot) for it in upgraded.votes(slot))
+
+    assert any(map(is_kept, slots))
+
+
+@story
+def test_851_nor_does_the_block_of_the_restarts_own_slot(rig):
+    assert_a_restart_keeps_to_the_larger_side(rig, (11, 15, 19))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spare that is slow at a start may as well be one that hangs")
+@story
+def test_known_issue_851_though_the_larger_side_answers_late(rig):
+    assert_a_restart_keeps_to_the_larger_side(rig, [7], spares_delay=1.2)
 
 
 @story

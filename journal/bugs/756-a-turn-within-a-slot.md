@@ -10,7 +10,10 @@
 
 **Test.** `test_756_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** Sealcast does not spread votes under the new fork in that slot, nor in the next if that is prepared already. A client is told that they do not verify, though they are handed over.
+**Cost.** Sealcast does not spread votes under the new fork in that slot. A client is told that they do not verify, though they are handed over.
 
 **Why the running slot cannot be mended.** A duty and value have one aggregate, which never loses a vote, and a value does not name its fork. So once a vote under the old fork is counted, one under the new can neither join that aggregate nor replace it.
-Peers that have not turned would also ban the node for it. `test_known_issue_756_` is expected to fail. The next slot could be prepared anew, with its links; that was not built.
+Peers that have not turned would also ban the node for it. `test_known_issue_756_` is expected to fail.
+
+**The next slot** used to keep its fork too, once it was prepared. It now follows a turn, with its links, until half a second before it begins, unless a client has announced a batch for it: by then a peer may be sending, or seals have been checked.
+Batches that were sealed before the turn go as singles. `test_756_a_slot_that_is_prepared_and_has_not_begun_follows_a_turn` failed without this.

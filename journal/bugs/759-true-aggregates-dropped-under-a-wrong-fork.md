@@ -21,5 +21,5 @@ Folders of earlier releases have no such files, and go by the first fix. Two mor
 
 | place | verdict |
 | --- | --- |
-| `add_to_earlier` | Wrong: after a turn it could add a signature under the new fork to a sum under the old. It now goes by the slot's. No test shows it, since it takes a restart, an overlap and a turn in one slot |
+| `add_to_earlier` | Wrong: after a turn it could add a signature under the new fork to a sum under the old. It now goes by the slot's. `beacon_lives/turns.rs` fails without that |
 | an aggregator's extra votes | Sound. They are added to a beacon node's aggregate, which is under the live fork, and ours is left out if its fork differs |

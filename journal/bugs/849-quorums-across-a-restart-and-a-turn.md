@@ -10,6 +10,8 @@
 
 **Tests.** The three `test_849_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
-**Cost.** After a restart, a reader that resumes before a slot of a lost fork waits so long: beside a dead beacon node, until the end of the epoch after that slot's. Slots that an earlier release has stored have no fork, and are treated as before.
+**Cost.** After a restart, a reader that resumes before a slot of a lost fork waits so long: beside a dead beacon node, until the end of the epoch after that slot's.
 
 **Attacked** by a model that did not write the fix, on real processes. The first form waited that long always, and weighed no later slot meanwhile, so their stakes were gone when it went on. They are now weighed during the wait.
+
+**Slots that an earlier release stored** have no fork, and showed both faults still (measured). Such a slot now gets the first fork that its aggregates verify under. Until then the stream waits at it by the same rule. Two more `test_849_` stories failed without that.

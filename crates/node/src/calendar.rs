@@ -86,6 +86,7 @@ impl Calendar {
             if last.replace(current) != Some(current) {
                 self.redraw(current);
             }
+            self.follow_turn(current + 1);
             let mut slot = current;
             while self.handle.view(slot).is_some() {
                 slot += 1;
@@ -128,6 +129,16 @@ impl Calendar {
                 self.handle.deliver(|pending| Request::Reshuffled(prepared, committees.clone(), pending));
                 self.own_validators.expect(&self.handle, &view, &committees);
             }
+        }
+    }
+
+    /// Moves a slot that has yet to begin to the chain's fork.
+    fn follow_turn(&self, next: Slot) {
+        if self.handle.view(next).is_some()
+            && self.handle.beacon_chain().is_some_and(|it| it.has_other_fork(next))
+        {
+            self.handle.deliver(|pending| Request::Turned(next, pending));
+            self.verifier.forget_values(next);
         }
     }
 

@@ -82,6 +82,8 @@ pub(crate) enum Request {
     Prepared(Prepared, oneshot::Sender<()>),
     /// The same, for a slot that was prepared before a reorg gave its epoch these committees.
     Reshuffled(Prepared, Arc<Committees>, oneshot::Sender<()>),
+    /// The schedule has given another fork to a slot that is prepared. The sender is dropped once that is dealt with.
+    Turned(Slot, oneshot::Sender<()>),
     Inquire(Subject, oneshot::Sender<Arc<Replies>>),
     /// Clients' votes that never got to the core.
     Refused(Vec<Signed>),

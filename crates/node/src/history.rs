@@ -252,6 +252,10 @@ impl History {
         self.earlier(slot).or_else(|| self.withheld.get(&slot)?.iter().flatten().cloned().reduce(Ended::and))
     }
 
+    pub(crate) fn is_withheld(&self, slot: Slot) -> bool {
+        self.withheld.contains_key(&slot)
+    }
+
     /// Takes back what was [withheld](Self::withhold_earlier) of a slot.
     pub(crate) fn release_earlier(&mut self, slot: Slot) {
         let [restored, served] = self.withheld.remove(&slot).unwrap_or_default();

@@ -1,4 +1,4 @@
-//! The forks that each slot is run under: those that the chain had when the slot was first prepared, in this life or an earlier one.
+//! The forks that each slot is run under: those that the chain had shortly before the slot began, in this life or an earlier one.
 //!
 //! Beside a beacon chain the schedule can *turn* at any moment. A slot's links, checks and sums still keep to one fork, or a sum
 //! would verify under none, and honest peers would be banned. Votes under the new fork go only to the beacon nodes until the next slot.
@@ -37,6 +37,14 @@ impl SlotForks {
         *self.inherited.lock() = Some(stored.into_iter().map(|(slot, forks)| (slot, with(forks))).collect());
     }
 
+    /// An earlier release's votes of this slot have verified under `spec`. Returns whether that is news.
+    pub(crate) fn infer(&self, slot: Slot, spec: &Spec) -> bool {
+        let (fixed, mut inherited) = (self.fixed.lock(), self.inherited.lock());
+        let unknown = inherited.as_mut().filter(|it| !it.contains_key(&slot));
+        fixed.iter().all(|(held, _)| *held != slot)
+            && unknown.is_some_and(|it| it.insert(slot, frozen(spec)).is_none())
+    }
+
     /// No slot should be fixed before this holds.
     pub(crate) fn has_inherited(&self) -> bool {
         self.inherited.lock().is_some()
@@ -53,6 +61,15 @@ impl SlotForks {
             fixed.pop_front();
         }
         forks
+    }
+
+    /// Moves the slot that was fixed last to the chain's forks, and gives them. None if an earlier life has run it.
+    pub(crate) fn fix_anew(&self, slot: Slot) -> Option<Vec<Fork>> {
+        let (mut fixed, inherited) = (self.fixed.lock(), self.inherited.lock());
+        let is_new = inherited.as_ref().is_some_and(|it| !it.contains_key(&slot));
+        let (_, spec) = fixed.back_mut().filter(|(last, _)| *last == slot && is_new)?;
+        *spec = frozen(&self.chains);
+        Some(spec.forks.to_vec())
     }
 
     /// The chain's own, for a slot that no life has fixed.

@@ -48,6 +48,9 @@ pub trait Transport: Send {
     /// Says that the core is about to be given this slot, with the fork and the roster that are known now.
     fn slot_prepared(&mut self, _slot: Slot) {}
 
+    /// Says that the slot which was prepared last, and has yet to begin, is to be run under another fork.
+    fn fork_changed(&mut self, _slot: Slot) {}
+
     /// Sees to it that this node can send to us: by a link, or by a return path if we need one.
     fn dial(&mut self, node: NodeId);
 

@@ -277,6 +277,10 @@ impl Transport for Datagrams {
         if let Some(fellows) = &mut self.fellows {
             fellows.save(&self.socket);
         }
+        self.fork_changed(slot);
+    }
+
+    fn fork_changed(&mut self, slot: Slot) {
         match self.follower.as_mut().map_or(Ok(None), |follower| follower.change_at(slot)) {
             Ok(Some((from, constants))) => self.socket.change_constants(from.as_micros() as u64, constants),
             Ok(None) => {}

@@ -374,6 +374,10 @@ impl Publisher {
         }
     }
 
+    pub(super) fn has_any_entered(&self, slot: Slot) -> bool {
+        self.running.get(&slot).is_some_and(|running| !running.entered.is_empty())
+    }
+
     pub(super) fn carries_on(&mut self, message: &Message) {
         if let Some(running) = self.running.get_mut(&message.slot()) {
             running.carried_on.entry(message.committee).or_default().add(&message.seats);

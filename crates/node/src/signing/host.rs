@@ -133,7 +133,7 @@ impl NodeHost {
         error!(
             slot = data.slot.0,
             ballots = spoilt.len(),
-            "our signer's signatures do not verify; check this machine's memory"
+            "our signer's signatures do not verify; unless the schedule of forks has just changed, check this machine's memory"
         );
         self.asked_again.retain(|(slot, _)| slot.0.abs_diff(data.slot.0) <= 2);
         let voters = spoilt.iter().flat_map(Ballot::voters).map(|duty| duty.validator);

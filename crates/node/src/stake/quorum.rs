@@ -133,9 +133,15 @@ impl Handle {
 
     async fn look_at(&self, slot: Slot) -> Result<Finding, Busy> {
         // Asked first, so that a vote which comes during the look is not missed.
-        let (may_grow, awaits_fork) = (self.may_grow(slot), self.awaits_fork(slot));
-        let (quorum, is_weighed) = match self.source(slot) {
-            Some(source) => (self.count(slot, source.clone()).await?, self.is_current(&source)),
+        let (may_grow, source) = (self.may_grow(slot), self.source(slot));
+        if source.is_some() {
+            self.verify_earlier(slot).await?;
+        }
+        let awaits_fork = self.awaits_fork(slot);
+        let (quorum, is_weighed) = match source {
+            Some(source) => {
+                (self.count(slot, source.clone()).await?, self.is_current(&source) && !awaits_fork)
+            }
             None => (self.found_before(slot), !self.awaits_stakes(slot) && !awaits_fork),
         };
         Ok(match quorum {
@@ -170,13 +176,13 @@ impl Handle {
         }
     }
 
-    /// Whether it was run under another fork than the chain's, and the schedule may yet turn back: soon after a start, or
+    /// Whether it may have been run under another fork than the chain's, and the schedule may yet turn back: soon after a start, or
     /// while a beacon node is unheard and the slot can be weighed.
     fn awaits_fork(&self, slot: Slot) -> bool {
         let settled = self.0.history.lock().began_in + SLOTS_TO_SETTLE;
         self.beacon_chain().is_some_and(|chain| {
             let is_young = !chain.feed.knows_forks() || self.current_slot() < Some(settled);
-            chain.has_other_fork(slot)
+            (chain.has_other_fork(slot) || self.0.history.lock().is_withheld(slot))
                 && (is_young || (!chain.feed.knows_all_forks() && self.may_learn_stakes(slot)))
         })
     }
@@ -192,8 +198,8 @@ impl Handle {
         let all = 0..self.chain().spec().committees_per_slot as CommitteeIndex;
         let grown = Vec::from_iter(all.filter(|it| tally.quorum.is_none() && !tally.weighed.contains(it)));
         if !grown.is_empty() {
-            // Nothing tells of the growth by what is read from the disk.
-            let is_lasting = !self.may_be_unread(slot);
+            // Nothing tells of the growth by what is read from the disk, or is no longer withheld.
+            let is_lasting = !self.may_be_unread(slot) && !self.0.history.lock().is_withheld(slot);
             let Some(held) = self.votes_of(&source, grown.clone()).await? else { return Ok(None) };
             tally.weighed.extend(grown.into_iter().filter(|_| is_lasting));
             if !held.aggregates.is_empty() {

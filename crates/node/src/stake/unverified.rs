@@ -2,7 +2,7 @@
 //!
 //! Stored aggregates have only a checksum. Verifying all at a start would take seconds of CPU from the votes, so a slot's
 //! are verified when it is first read. That takes its committees, and one whose epoch the chain has not given stays as it is.
-//! Earlier releases stored no fork with them, so such a verdict holds only until the schedule [turns](crate::slot_forks).
+//! Earlier releases stored no fork with them, so theirs is the first that they verify under as the schedule [turns](crate::slot_forks).
 
 use bls::{KeySum, Message, Signature, Statement, Verdict, check_jointly};
 use chain::EpochInfo;
@@ -42,6 +42,11 @@ impl Handle {
                 warn!(%slot, "a stored aggregate does not verify, so its slot is withheld; unless the beacon nodes differ on a fork, check who can write to data_dir");
                 node.0.history.lock().withhold_earlier(slot);
             } else {
+                if !earlier.aggregates.is_empty()
+                    && node.beacon_chain().is_some_and(|it| it.forks.infer(slot, &spec))
+                {
+                    node.recent().keep_forks(slot, spec.forks.to_vec());
+                }
                 node.0.history.lock().release_earlier(slot);
             }
             node.0.weighing.checked_under.lock().insert(slot, fork_in(&spec));

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use bls::{Message, Signature, Statement, Verdict};
 use chain::{Chain, Registry};
 use protocol::{Claim, Outcome, Peer, SealClaim, SlotView, Source, Value, VoteClaim};
-use types::{Bitlist, Hash256};
+use types::{Bitlist, Hash256, Slot};
 
 use self::key_sums::{CommitteeKeys, SlotKeys, Summands};
 pub use self::recipe::{Layout, Recipe};
@@ -34,7 +34,7 @@ pub struct Verifier {
     /// Dropped once nobody holds the view, or the slot after the next is prepared.
     slots: Mutex<Slots>,
     /// By the value's root, oldest first.
-    values: Mutex<VecDeque<(Hash256, Message)>>,
+    values: Mutex<VecDeque<(Hash256, Slot, Message)>>,
     tap: Option<Tap>,
 }
 
@@ -98,6 +98,11 @@ impl Verifier {
     /// Hashes a value to the curve ahead of its first vote.
     pub fn prepare_value(&self, value: &Value) {
         self.hashed(value);
+    }
+
+    /// The slot's fork may have changed since they were hashed.
+    pub(crate) fn forget_values(&self, slot: Slot) {
+        lock(&self.values).retain(|(_, of, _)| *of != slot);
     }
 
     /// One outcome for each claim, in order.
@@ -211,14 +216,14 @@ impl Verifier {
 
     fn hashed(&self, value: &Value) -> Message {
         let mut values = lock(&self.values);
-        if let Some((_, message)) = values.iter().rfind(|(root, _)| *root == value.root) {
+        if let Some((.., message)) = values.iter().rfind(|(root, ..)| *root == value.root) {
             return *message;
         }
         let message = Message::hash(self.forks.of(value.data.slot).vote_root(&value.data));
         if values.len() == HASHED_VALUES {
             values.pop_front();
         }
-        values.push_back((value.root, message));
+        values.push_back((value.root, value.data.slot, message));
         message
     }
 }

@@ -43,7 +43,7 @@ fn restart(net: &mut Testnet, node: usize) {
 }
 
 /// Node 0's folder of recent votes and slots.
-fn recent(net: &Testnet) -> PathBuf {
+pub(crate) fn recent(net: &Testnet) -> PathBuf {
     net.configs[0].data_dir.join("recent").read_dir().unwrap().next().unwrap().unwrap().path()
 }
 
@@ -60,13 +60,13 @@ fn wait_until_served(net: &Testnet, votes: u32) {
 }
 
 /// As if the votes had come from a peer that is gone too.
-fn restart_without_the_votes(net: &mut Testnet) {
+pub(crate) fn restart_without_the_votes(net: &mut Testnet) {
     net.stop(0, Signal::KILL);
     fs::remove_file(recent(net).join("votes-0")).unwrap();
     net.start(0);
 }
 
-fn read(net: &Testnet, node: usize, path: &str) -> Value {
+pub(crate) fn read(net: &Testnet, node: usize, path: &str) -> Value {
     let (_, body) = wait_for(path, || net.get(node, path).filter(|(status, _)| *status == 200));
     serde_json::from_str(&body).unwrap()
 }

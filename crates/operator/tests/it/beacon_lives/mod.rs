@@ -6,6 +6,7 @@ mod real_time;
 mod reorgs;
 mod spares;
 mod steps;
+mod turns;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
