@@ -87,6 +87,11 @@ not at its lockfile's versions, since `@chainsafe/enr` 5.0.1 could not be had. V
 
 Nothing was changed to keep the Lodestars from splitting, so `real_chain.py` can still stop by its guard.
 
+### Not run on the last code
+
+Neither `real_chain.py` nor `real_restarts.py` has been run since the rows above. No Lodestar that speaks Electra installs from packages, and in the last attempt its source could not be had: the copy of its repository is 2.1 GB, and our machine takes none over 1 GiB.
+Both scripts need it as their beacon node, so Vero alone was not built. The later changes to failover have met only made-up beacon nodes.
+
 ## Still open
 
 - `real_restarts.py` has [passed whole](bugs/755-real-restarts-overloaded-its-client.md) only with longer slots.
