@@ -19,3 +19,6 @@ A client that asked our node at one-third slot had its answer at 0.60. One that 
 `test_known_issue_365_a_client_that_asks_late_in_the_slot_still_gets_its_right_vote` in `interop/` shows it, and is expected to fail.
 
 **Outcome.** What is left is a limit in the manual. See [across-a-restart](../across-a-restart.md).
+
+**A later last resort was built, and failed** (measured, one run). At 0.95 of the slot the expected failure passed. But with no client the votes then came after aggregates were due, and the stories of bugs 562 and 571 that demand them in time failed.
+A client that asks later still would be refused as before, so the change only moves the loss.
