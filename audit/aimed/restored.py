@@ -186,7 +186,9 @@ def history_from_a_restored_node_covers_its_earlier_life(make: Callable) -> Verd
         end = last_target(reply["slashing_protection"]) if status == 200 else last
         yield None if end >= last else f"it voted in {last}, and its history ends at {end}"
         net.kill("node-0", "empty")
-        net.store(0)
+        # A deleted key's keystore that is only put back stays silent.
+        (net.folder / "again.json").write_text(keystore(0))
+        net.run("keys import again.json --keystores keystores --password-file password")
 
 
 def one_peers_clock_costs_no_vote(make: Callable) -> Verdicts:
