@@ -68,6 +68,19 @@ def test_757_votes_from_before_a_crash_reach_the_chain_though_their_keys_are_wat
         wait_for("the singles", lambda: sorted({int(it["attester_index"]) for it in only.votes(5)}) == only.members(5))
 
 
+def test_757_so_they_do_if_their_node_is_back_within_their_slot(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = lambda path, *_: path in (SINGLES, AGGREGATES) and refuse(503)
+    node = rig.node(only)
+    rig.until(5)
+    wait_for("the votes", lambda: "0xff01" in node.get("/sealcast/v1/aggregates/5").text)
+    rig.started["a"].kill()
+    rig.until(5.7)
+    only.fault = lambda *_: None
+    restart(rig, "a", more=["--watch-epochs", 1])
+    wait_for("the singles", lambda: sorted({int(it["attester_index"]) for it in only.votes(5)}) == only.members(5))
+
+
 @pytest.mark.parametrize("restarted", ["a", "signer"])
 def test_514_a_remote_signer_signs_blocks_though_it_or_its_node_restarts_while_the_beacon_node_is_down(rig, restarted):
     [only], api = rig.beacon_nodes("main"), Node(port := rig.ports.pop())

@@ -746,3 +746,35 @@ A short reading by a model that wrote none of these. It read only the hunks that
 | `a_fork_that_no_node_has_is_in_doubt_` | changed with cause | The old demand was the rest of bug 562. |
 | `peers_can_ask_for_only_a_few_parts_` | changed with its rule | The bound is now for each batch, and not for each duty. |
 | `test_757_`, keys/model.rs, `a_node_that_is_not_upgraded_`, `every_boot_hash_that_a_feed_has_had_` | not judged | The last is the reader's own change: it unwraps a new `Result`. |
+
+## The rest of those, and tests that had not been seen to fail
+
+By a model that wrote none of these changes. It read each whole.
+
+| test | verdict | note |
+| --- | --- | --- |
+| `a_stranger_that_proves_counted_votes_` | looser with cause | The old demand was bug 585. The new one can fail: it does once counted votes are not left out of a proof. |
+| `test_757_` | was mixed, and is now stricter | It demands all eight votes, of both kinds of signer. But it had lost the restart within the votes' own slot, with a watch of one epoch. That is back as a second test. |
+| keys/model.rs | stricter | The excuse ends with the first attempt at an import, and the guide's command must succeed. The draws and the last equality are the same. |
+| `a_node_that_is_not_upgraded_` | stricter | One more demand. |
+| `every_boot_hash_that_a_feed_has_had_` | as strict | An error now panics, and the values are the same. |
+| `held_of_a_strangers_singles` | as strict | Its old callers get the same plan and the same moment. |
+
+Each fix below was then undone by itself at `c305bc52`, in a build that was not kept. **Every test failed, and for its own reason.**
+
+| bug | what was undone | tests that failed |
+| --- | --- | --- |
+| 592 | the demand for the slots since a restart; the steps of a long epoch | `an_operator_that_has_restarted_`; `in_a_long_epoch_` |
+| 757 | the repeat; its limit to slots before the start | `watched_keys_send_` and two of `test_757_`; `watched_keys_repeat_nothing_` |
+| 770 | a rare head in the running slot; at its end | both `a_running_slot_is_not_witnessed_once_`; `peers_bear_out_nothing_` |
+| 822, 823 | each rule | each one's test |
+| 830 | the mark; its naming of one file | both `a_deleted_key`; `a_key_that_was_deleted_twice_` |
+| 831 | the data folder's word; the note of added keys; the bar for that folder alone | `keystores_that_are_restored_` and `a_history_that_is_imported_without_`; `exported_keys_that_are_imported_`; `a_start_on_the_folder_` |
+| 832 | the wait for singles; for the last life | each one's `on_a_beacon_chain_a_removal_` |
+| 833 | the lost vote; that of a newer key | the last two in `restored.rs` and `a_vouch_is_refused_if_the_keystores_`; `..._if_the_noted_vote_` |
+| 834 | each of its two bars | its test, both times |
+| 860 | the wait; its limit to the first slot | `votes_that_come_just_before_`; `a_vote_does_not_wait_` |
+| 861 | each of its four rules | each one's test |
+| 862, 863 | each rule | each one's test |
+
+One more test fails only if two fixes are undone together. `a_vote_whose_client_gives_up_before_` passes without 860's naming of votes that wait, since 862 lets the request run on.

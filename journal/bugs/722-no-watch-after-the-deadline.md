@@ -43,3 +43,5 @@ After [bug 820](820-a-late-copy-held-up-an-owed-vote.md) we tried again, on seed
 | late sums stay apart after the deadline, go-betweens answer less often then, and late repair waits | 36,583 | 14 |
 
 In two traces, late votes reached their own side and were sent to a go-between, but never crossed. Each earlier wave adds misses, so we kept none. They are in `experiments/repair/attacks-and-bridges.patch`.
+
+`known_issue_722_` is expected to fail. It has that case on 200 nodes, where 676 nodes and duties lost a late vote on seed 1.

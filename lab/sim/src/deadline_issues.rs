@@ -1,20 +1,24 @@
-//! More [known issues](super::known_issues), with no attacker. Each also shows that it takes its cause to miss.
+//! More [known issues](super::known_issues), with no attacker. Most also show that it takes its cause to miss.
 
-use check::Clause::{self, Delivered, LateSpread};
+use check::Clause::{self, Delivered, LateDelivered, LateSpread};
 use scenario::{Overrides, Scenario};
 
 use super::suites::Trial;
 use super::{Costs, Machines, Options};
 
-/// Whether the case misses with these keys changed. If anything else is wrong, it fails with other words than a test expects.
 fn misses(options: &Options, case: &str, changes: &[&str]) -> bool {
+    breaks(Delivered, options, case, changes)
+}
+
+/// Whether the case breaks it with these keys changed. If anything else is wrong, it fails with other words than a test expects.
+fn breaks(clause: Clause, options: &Options, case: &str, changes: &[&str]) -> bool {
     let set = changes.iter().map(ToString::to_string).collect();
     let case = Scenario::parse(case).unwrap().with(&Overrides { set, ..Overrides::default() }).unwrap();
     let trial = Trial::run(case, options);
     println!("{changes:?}: {trial}");
     let allowed = [&Clause::KNOWN_ISSUES[..], &[Delivered, LateSpread]].concat();
     assert!(trial.passed_but_for(&allowed), "this is not the known issue");
-    trial.broken().contains(&Delivered)
+    trial.broken().contains(&clause)
 }
 
 #[test]
@@ -62,4 +66,15 @@ fn known_issue_802_votes_cross_builders_as_a_large_roster_splits() {
         (Options::default(), include_str!("../cases/802-only-builders-bridge-a-large-roster.toml"));
     assert!(!misses(&options, case, &["operators.nodes=128"]));
     assert!(!misses(&options, case, &[]), "`delivered` is broken");
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "`late_delivered` is broken")]
+fn known_issue_722_late_votes_cross_the_bridges_of_a_large_roster() {
+    let (options, case) = (Options::default(), include_str!("../../scorecard/cases/bridges.toml"));
+    for seed in (1..=5).map(|it| format!("seed={it}")) {
+        let changes = ["operators.nodes=200", "chain.validators=32000", &seed];
+        assert!(!breaks(LateDelivered, &options, case, &changes), "`late_delivered` is broken");
+    }
 }
