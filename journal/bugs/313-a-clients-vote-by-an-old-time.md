@@ -41,5 +41,5 @@ But the tester found that a node which took over a quarter of a slot to answer c
 
 **Attacked** after the last mend, by a tester who did not write it (measured). The first case with its slow clocks, the cut link and a paused node were all refused, and a node that took 0.3 of a slot to answer cost no block. But an answer counts as fresh when it arrives, however long it was under way: with a round trip of 3.4 s in slots of 12 s, or the signer paused for 3.9 s, a client that asked 0.6 s after the node had learnt the time got a **second vote** (5 of 5, and 0 of 3 before the mend). It takes an earlier request whose question is still under way. The gap is older, since the program before the mend votes twice at 2.6 s, but the mend widens its limit from a quarter of a slot to a slot.
 
-**So that mend is undone too.** A slow node costs a client its blocks again, which `known_issue_313_a_node_that_is_slow_is_not_taken_for_silent` shows. The gap of up to a quarter of a slot has no test of its own beside that of the last 100 ms.
+**So that mend is undone too.** A slow node costs a client its blocks again, which an expected failure showed. That is now the plain test `a_node_that_takes_over_a_quarter_of_a_slot_is_not_taken_for_silent`. The gap of up to a quarter of a slot has no test of its own beside that of the last 100 ms.
 Left to try, for both: let a request share only an answer whose question left at most 100 ms before that request came. [Bug 505](505-a-remote-signer-signed-by-an-older-answer.md) has since done so.

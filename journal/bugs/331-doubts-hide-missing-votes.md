@@ -1,5 +1,7 @@
 # 331. Keys in doubt hid as many missing votes, which a node then denied
 
+**Fixed.** Word of unchecked votes has since been replaced by [asking the other nodes](../asking-who-voted.md), and the tests of that word went with it. The two tests under "Mended again" remain.
+
 **Found by** a tester of the fixes of bugs [93](93-votes-that-cannot-be-checked.md) and [180](180-denied-while-behind.md), on real processes.
 
 **How it showed.** Four keys were proven to vote through a stranger, and a roster node lost all long datagrams from mid-slot on. Its peers' digests showed one vote more than it held. It called the slot witnessed, and that

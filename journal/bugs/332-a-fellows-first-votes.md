@@ -8,7 +8,7 @@
 
 **Fix.** A builder is given votes by a guest only if that one is cut off, and nothing tells it whether they were all. So it has not witnessed a slot in which it counted one.
 
-**Test.** `a_builder_that_is_given_votes_by_a_fellow_denies_none_in_that_slot`, which fails without the fix. In the tester's case all 28 answers are now a 503, and with no cut all builders still answer (measured, one run each).
+**Test.** `a_builder_that_is_given_votes_by_a_fellow_denies_none_of_their_operators_in_that_slot`, which fails without the fix. In the tester's case all 28 answers are now a 503, and with no cut all builders still answer (measured, one run each).
 
 **Cost.** No traffic. Such a builder's aggregates say `"witnessed": false`, even if all votes did come. A stranger that brings a builder one valid vote first, in each slot, holds up the watches that ask only that builder. It cannot do that to a roster node.
 

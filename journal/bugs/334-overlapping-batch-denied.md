@@ -1,5 +1,7 @@
 # 334. With no fault, nodes denied a confirmed vote whose batch overlapped another
 
+**Mended** by [asking the other nodes](../asking-who-voted.md): no word is passed on any more, and its test went with it. What follows is from before that.
+
 **Found by** a tester of the node, on real processes.
 
 **How it showed.** Two batches that shared a key got a 200 at two nodes, and their clients sent no singles. One stayed out, which the delivery promise allows. But a validator that was only in that one was called not live: on 24 nodes by a builder in 8 of 8 slots, and by roster nodes in 2 (measured).

@@ -1,5 +1,7 @@
 # 359. After a restart, `finality_checkpoints` gave genesis for the last epoch's checkpoint
 
+**Mended** by [removing the endpoint](../api-answers.md#guesses). The test is `a_node_that_sees_no_blocks_gives_the_heads_root_and_makes_up_no_header_or_finality`. What follows is the earlier fix, whose code and test are gone.
+
 **Who found it.** A tester of clients, on real processes.
 
 **How it showed.** On an external chain `previous_justified` was epoch 1 before a restart, and epoch 0 after it, with a 200 (measured).

@@ -42,7 +42,7 @@ A tidy slot, crowded prices, a censor and whole scenarios were not run again at 
 | Followers took a second standing supplier as a fault began, and slow nodes drowned in double sums. | `when_a_fault_begins_a_near_supplier_is_left_only_if_it_is_lost` |
 | A merger on a small side pushed each orphan to about 75 silent mergers, and answered nobody for 600 ms. | `a_merger_on_a_small_side_pushes_nothing_to_the_lost` |
 | With 2 of 12 near mergers left, probing four at a time took three rounds. | `if_a_round_of_probes_finds_no_merger_all_near_ones_are_probed` |
-| A slow node spent 400 ms on late sums before it asked for what it was owed. | `a_follower_in_doubt_checks_no_late_sum_before_the_deadline` |
+| A slow node spent 400 ms on late sums before it asked for what it was owed. | `a_follower_in_doubt_puts_off_a_late_sum_but_counts_it_by_the_deadline` |
 | For a shared key, a busy home merger seemed silent and was not asked. | `the_homes_mergers_are_asked_for_a_shared_seat_even_if_they_seem_silent` |
 | Two signers' batches crossed over a heal, and the gatherer asked for the whole batch, which splits nothing. | `a_gatherer_names_the_shared_seats_to_the_source_of_a_batch_that_is_in_the_way` |
 

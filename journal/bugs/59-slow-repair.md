@@ -52,7 +52,7 @@ Seed 156's shape had no miss in 70 fresh seeds before these mends. In one (7055)
 **In 10,000 fresh small networks,** at `5d2422a`, six missed, and in five a vote never came (simulated). Seeds 4001483, 4002570 and 4003357 were [bug 404](404-a-lost-mergers-cells.md), and pass now. Seeds 4005000, 4008151 and 4009757 are not traced, and that sweep was not run again.
 
 **On thin links.** The whole of `box-128-thin`, whose clocks are skewed in its second half, misses on 2 of 16 seeds at `9857cb7`, and did on 4 at `a71e6dc` (simulated). In seed 9 one node has 62 totals up to 600 ms late as the skew begins. It merges 14 committees, and uses about 510 ms of CPU in a slot, so it is probably short of that.
-It is not traced further, and no fix was tried. `known_issue_59_128_nodes_deliver_on_thin_links` shows it.
+It is not traced further, and no fix was tried. That seed has since come to pass, and is the plain test `thin_links_deliver_on_seed_9`.
 
 **Saved seed 534** has one vote 132 ms late at one node, at the first round's prices, since the fixes of bugs 348 and 404. They only moved it: of 140 other seeds of its shape, 9 missed before them and 10 do.
 A follower had counted a sum of 25 votes from an attacker, and every honest piece with the missing vote cut across that. The witnesses that could cut it were hostile or cut off, and the one signer in reach that could was not the seat's operator.

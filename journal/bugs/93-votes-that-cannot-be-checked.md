@@ -1,6 +1,6 @@
 # 93. A node with another head, file or release denied votes that it knew it could not check
 
-**Partly open:** a stranger whose proofs do not arrive is still unseen. Rule 18's words, below, have been replaced by [asking the other nodes](../asking-who-voted.md).
+**Partly open:** a stranger whose proofs do not arrive is still unseen. Rule 18's words, below, have been replaced by [asking the other nodes](../asking-who-voted.md). Their tests, which are named below, gave way to `a_node_that_is_sent_no_vote_of_a_small_fork_learns_of_it_by_asking_and_again_after_a_restart` and `no_node_denies_a_vote_on_the_fork_of_a_node_that_it_never_deals_with`.
 
 **Found by** three testers apart from each other: of the core, of clients, and of the operator's tools.
 
