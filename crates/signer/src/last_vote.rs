@@ -3,17 +3,19 @@
 //! The horizon needs no such proof while any source of the time is right, nor a vouch that is true. This is for the rest.
 //! So no vote waits for the note, it is never synced, and its absence shows nothing.
 
+use std::cmp::Reverse;
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes, Slot, Spec};
 
 use crate::Record;
+use crate::keys::{CARRIED_FILE, LAST_VOTE_FILE, replace_readable};
 
-pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
 /// All notes are padded to this, so that one write replaces the last.
 const LENGTH: usize = 320;
 
@@ -31,11 +33,42 @@ pub(crate) fn genesis_of(spec: &Spec) -> (Hash256, u64) {
     (spec.genesis_validators_root, spec.genesis_time)
 }
 
+fn parse<T: DeserializeOwned>(file: &Path) -> Option<T> {
+    serde_json::from_str(&text::read(file).ok()?).ok()
+}
+
+fn carried_to(keystores: &Path) -> Vec<LastVote> {
+    parse(&keystores.join(CARRIED_FILE)).unwrap_or_default()
+}
+
 impl LastVote {
     /// The one in this folder, if it is whole and of this network.
     pub fn read(keystores: &Path, spec: &Spec) -> Option<Self> {
-        let noted: Self = serde_json::from_str(&text::read(&keystores.join(LAST_VOTE_FILE)).ok()?).ok()?;
-        (noted.genesis == genesis_of(spec)).then_some(noted)
+        parse::<Self>(&keystores.join(LAST_VOTE_FILE)).filter(|it| it.genesis == genesis_of(spec))
+    }
+
+    /// Those that have [come along](Self::carry) to this folder.
+    pub fn carried(keystores: &Path, spec: &Spec) -> Vec<Self> {
+        carried_to(keystores).into_iter().filter(|it| it.genesis == genesis_of(spec)).collect()
+    }
+
+    /// Durably gives a folder all that is noted in those that its new keystores come from.
+    pub fn carry<'a>(from: impl IntoIterator<Item = &'a Path>, to: &Path) -> std::io::Result<()> {
+        let had = carried_to(to);
+        let noted = |dir: &Path| carried_to(dir).into_iter().chain(parse(&dir.join(LAST_VOTE_FILE)));
+        let mut all = Vec::from_iter(from.into_iter().flat_map(noted).chain(had.iter().copied()));
+        all.sort_by_key(|it| (it.genesis, it.key.0, Reverse(it.slot)));
+        all.dedup_by_key(|it| (it.genesis, it.key));
+        if all == had {
+            return Ok(());
+        }
+        chain::disk::make_private_folder(to)?;
+        replace_readable(&to.join(CARRIED_FILE), &serde_json::to_vec(&all)?)
+    }
+
+    /// Whether it is the vote of one of these keys.
+    pub fn is_of(&self, keys: &[PublicKeyBytes]) -> bool {
+        keys.contains(&self.key)
     }
 
     /// If the record lacks it, the slots from its own in which that life may have signed: until its keys' next votes.

@@ -76,7 +76,7 @@ pub struct Signer<S: Scheme = Bls> {
     /// The keys that a [note](crate::stop) may name, which therefore cast nothing new before its `next_slot`.
     pub(crate) noted: Stop,
     /// What the keystores say of the last life.
-    pub(crate) earlier_vote: Option<LastVote>,
+    pub(crate) earlier_votes: Vec<LastVote>,
     /// Whether a beacon chain has been offered the last life's votes again.
     pub(crate) has_repeated: bool,
     /// Whether keys have come or gone since the host was last told.
@@ -131,7 +131,7 @@ impl<S: Scheme> Signer<S> {
             vouched: KeySet::new(),
             vouched_ahead: KeySet::new(),
             noted: Stop::default(),
-            earlier_vote: None,
+            earlier_votes: Vec::new(),
             has_repeated: false,
             keys_changed: false,
             is_feed_silent: false,

@@ -102,9 +102,11 @@ impl<S: Scheme> Signer<S> {
         watched: &[PublicKeyBytes],
     ) -> Option<(Epoch, PublicKeyBytes)> {
         // A record from before that key came is old for the others too.
-        if let Some(vote @ LastVote { slot, key, .. }) = self.earlier_vote
-            && vote.lost_in(&self.record, &self.spec).is_some()
-            && (watched.contains(&key) || !self.ids_of(&[key]).is_disjoint(&self.keyring.ids()))
+        let is_lost = |vote: &&LastVote| {
+            vote.lost_in(&self.record, &self.spec).is_some()
+                && (vote.is_of(watched) || !self.ids_of(&[vote.key]).is_disjoint(&self.keyring.ids()))
+        };
+        if let Some(&LastVote { slot, key, .. }) = self.earlier_votes.iter().find(is_lost)
             && !self.to_vouch_for(watched).is_empty()
         {
             return Some((self.spec.epoch_of(slot), key));

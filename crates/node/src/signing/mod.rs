@@ -95,7 +95,7 @@ impl Signing {
         let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options)
             .held_to(manager.floors())
             .watching(manager.watched())
-            .after(manager.last_vote());
+            .after(manager.last_votes());
 
         let (running, ended) = oneshot::channel();
         let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };

@@ -350,3 +350,16 @@ fn an_export_from_an_old_record_covers_what_the_keystores_signed_under_a_fast_cl
     let target = history["data"][0]["signed_attestations"][0]["target_epoch"].as_str().unwrap();
     assert!(target.parse::<u64>().unwrap() > net.slot() + 500);
 }
+
+#[test]
+fn keystores_that_are_imported_into_another_folder_and_on_from_there_vote_once_after_a_fast_clock() {
+    let (net, votes, remote) = &mut alone_after_a_life(-3 * SLOTS_BEHIND);
+    for next in ["second", "third"].map(|name| net.path(name)) {
+        let mut import = sealcast();
+        import.args(["keys", "import"]).args(remote.keystores.replace(next.clone()));
+        import.arg("--keystores").arg(next).arg("--password-file").args(&remote.password_file);
+        assert!(import.output().unwrap().status.success());
+    }
+    Life { net, votes, remote, head: 1, slots_behind: 0 }.votes_in(1);
+    votes.assert_one_a_slot();
+}

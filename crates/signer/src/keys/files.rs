@@ -11,7 +11,7 @@ pub(super) fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
 }
 
 /// The same for one that others may read too.
-pub(super) fn replace_readable(path: &Path, content: &[u8]) -> io::Result<()> {
+pub(crate) fn replace_readable(path: &Path, content: &[u8]) -> io::Result<()> {
     replace_with_mode(path, content, 0o644)
 }
 

@@ -40,9 +40,9 @@ pub struct KeyManager {
     ready: Vec<Key>,
     /// What is kept for development keys, outside an open folder of keystores.
     fixed_floors: Floors,
-    /// The folder of keystores, if it is open, and the vote that was noted there.
+    /// The folder of keystores, if it is open, and the votes that were noted there.
     keystores: Option<PathBuf>,
-    last_vote: Option<LastVote>,
+    last_votes: Vec<LastVote>,
     server: Option<Server>,
     watch: Watch,
     vouches: Inbox,
@@ -88,7 +88,8 @@ impl KeyManager {
             histories.push(history);
         }
         let keystores = folder.is_some().then(|| dir.to_owned());
-        let last_vote = keystores.as_deref().and_then(|dir| LastVote::read(dir, spec));
+        let noted = |dir| LastVote::carried(dir, spec).into_iter().chain(LastVote::read(dir, spec));
+        let last_votes = keystores.as_deref().into_iter().flat_map(noted).collect();
         let (keys, ready) = HeldKeys::new(
             (settings.interop_keys.keys(registry), &histories),
             folder,
@@ -97,7 +98,7 @@ impl KeyManager {
             watch.begin(),
         );
         Ok((
-            KeyManager { keys, ready, fixed_floors, keystores, last_vote, server, watch, vouches },
+            KeyManager { keys, ready, fixed_floors, keystores, last_votes, server, watch, vouches },
             lock.flatten(),
         ))
     }
@@ -117,9 +118,9 @@ impl KeyManager {
         self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
     }
 
-    /// The vote that the signer comes [after](crate::Signer::after).
-    pub fn last_vote(&self) -> Option<LastVote> {
-        self.last_vote
+    /// The votes that the signer comes [after](crate::Signer::after).
+    pub fn last_votes(&self) -> Vec<LastVote> {
+        self.last_votes.clone()
     }
 
     /// How many keys are in each state, as a metric.

@@ -174,7 +174,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let signer = Signer::unread(Bls, spec.clone(), keys, store, options)
         .held_to(manager.floors())
         .watching(manager.watched())
-        .after(manager.last_vote());
+        .after(manager.last_votes());
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
     let (running, ended) = oneshot::channel();

@@ -132,16 +132,16 @@ impl History {
             self.data_dir().display()
         );
         ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let (now, lost) = (
-            time_of_export(self.data_dir())?,
-            LastVote::read(keystores, &spec).and_then(|it| it.lost_in(&record, &spec)),
-        );
+        let (now, own, carried) =
+            (time_of_export(self.data_dir())?, LastVote::read(keystores, &spec), LastVote::carried(keystores, &spec));
+        let lost = |vote: &LastVote| vote.lost_in(&record, &spec);
         ensure!(
-            !is_vouched || lost.is_none(),
+            !is_vouched || carried.iter().filter(|it| it.is_of(&held)).chain(&own).all(|it| lost(it).is_none()),
             "the record in {} lacks the last vote of these keystores; give their signer's --data-dir, or export without --vouch",
             self.data_dir().display()
         );
-        let ahead = lost.filter(|lost| spec.slot_start(lost.start) > now);
+        let latest = carried.iter().chain(&own).filter_map(lost).max_by_key(|slots| slots.start);
+        let ahead = latest.filter(|lost| spec.slot_start(lost.start) > now);
         let history =
             record.export_at(&spec, ahead.map_or(now, |lost| spec.slot_start(lost.end - 1)), is_vouched);
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");

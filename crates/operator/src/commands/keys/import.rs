@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use signer::LastVote;
 use signer::keys::{Foreign, Found, Incoming, KeptHistory, KeystoresLock, Stop, carried_along, set_aside_in};
 use signer::keystore::{Keystore, Stretch};
 use types::PublicKeyBytes;
@@ -28,12 +29,12 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     let files = Vec::from_iter(
         keystores.iter().flat_map(|(path, _)| path.canonicalize().into_iter().chain([path.clone()])),
     );
-    let sources = HashSet::<&Path>::from_iter(files.iter().map(|path| chain::disk::folder_of(path)));
+    let folders = HashSet::<&Path>::from_iter(files.iter().map(|path| chain::disk::folder_of(path)));
     let is_ours = |source: &&Path| {
         source.canonicalize().is_ok_and(|it| folder.keystores.canonicalize().ok() == Some(it))
     };
-    let is_from_here = sources.iter().all(is_ours);
-    let sources = sources.into_iter().map(KeptHistory::read).collect::<Result<Vec<_>, _>>()?;
+    let is_from_here = folders.iter().all(is_ours);
+    let sources = folders.iter().copied().map(KeptHistory::read).collect::<Result<Vec<_>, _>>()?;
 
     let (mut held, mut imported) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
     for (path, keystore) in folder.held()? {
@@ -50,6 +51,8 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         refuse_to_revive(&foreign.departed)?;
     }
     let _lock = bring_history(&folder.keystores, &sources, &coming)?;
+    LastVote::carry(folders.iter().copied().filter(|it| !is_ours(it)), &folder.keystores)
+        .with_context(|| format!("cannot note these keys' last votes in {}", folder.keystores.display()))?;
 
     let (mut new, own_passwords) = (Vec::new(), folder.own_passwords()?);
     for incoming in keys {
