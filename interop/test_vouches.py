@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from faulty_beacon_nodes import EPOCH, KEYS, Rig
+from faulty_beacon_nodes import EPOCH, KEYS, Rig, refuse
 from made_up_chain import ELECTRA, root
 from network import SEALCAST, Node, free_ports, wait_for
 
@@ -108,20 +108,36 @@ def test_730_a_node_that_crashed_in_the_lost_votes_slot_still_shows_it(story):
     assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr
 
 
-class Taken(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Taken)
-@pytest.mark.parametrize("story", ["a"], indirect=True)
-def test_known_issue_730_a_lost_vote_that_only_a_block_holds_is_found_two_epochs_later(story):
+@pytest.mark.parametrize("story,epochs_down", [("a", 2), ("signer", 8)], indirect=["story"])
+def test_730_a_lost_vote_that_only_an_old_block_holds_is_found(story, epochs_down):
     lost = story.lose_a_vote()
     vote = {"aggregation_bits": "0x0101", "data": story.chain.value(lost), "signature": SIGNATURE, "committee_bits": "0x01" + "00" * 7}
-    story.chain.held_by = lambda slot: [vote] * (slot == lost + 1)
-    story.restart(lambda: shutil.rmtree(story.record.parent / "recent"))
-    story.rig.until(lost + 2 * EPOCH + 2)
-    if story.vouch().returncode == 0:
-        raise Taken
+
+    def blocks(path, *_):
+        if path.startswith("/eth/v2/beacon/blocks/") and (slot := path.split("/")[-2]).isdigit():
+            # The one just after it is empty, and the next cannot be read.
+            return {"data": [vote]} if int(slot) == lost + 3 else refuse(500 if int(slot) == lost + 2 else 404)
+        # It takes longer over an old state than a node waits for a recent epoch.
+        return "committees" in path and path.split("/")[-2] == str(lost) and time.sleep(3)
+
+    def meanwhile():
+        node = story.rig.started["a"]
+        node.kill()
+        node.wait()
+        shutil.rmtree(story.rig.folder / "a" / "recent")
+        story.rig.until(lost + epochs_down * EPOCH + 1)
+        if story.name != "a":
+            story.rig.start("a", *node.args)
+
+    story.chain.fault = blocks
+    story.restart(meanwhile)
+    assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr
+
+
+def test_730_a_true_vouch_is_taken_beside_a_beacon_node_that_hangs_over_old_states(story):
+    story.restart(lambda: story.rig.until(story.last + 3 * EPOCH))
+    story.chain.fault = lambda path, *_: "committees" in path and "/head/" not in path and time.sleep(30)
+    assert (answer := story.vouch()).returncode == 0, answer.stderr
 
 
 def test_512_a_clients_aggregate_explains_a_beacon_nodes_word_after_a_restart_but_only_in_its_epoch(story):

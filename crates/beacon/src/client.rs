@@ -408,8 +408,8 @@ impl BeaconNode {
         Ok(Header { slot: header.message.slot, root, parent: header.message.parent_root })
     }
 
-    /// The votes in a block.
-    pub async fn attestations(&self, block: Hash256) -> Result<Vec<Attestation>> {
+    /// The votes in the block with this root, or of this slot.
+    pub async fn attestations(&self, block: impl fmt::Display) -> Result<Vec<Attestation>> {
         self.get(&format!("/eth/v2/beacon/blocks/{block}/attestations"), SLOW).await.map(|List(all)| all)
     }
 

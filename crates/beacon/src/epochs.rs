@@ -245,7 +245,7 @@ fn by_duties(mut duties: Vec<Duty>) -> Result<Vec<Committee>> {
 }
 
 /// Checks a beacon node's list. Also gives the count of validators up to the last that is in it.
-fn assemble(spec: &Spec, epoch: Epoch, mut listed: Vec<Committee>) -> Result<(Committees, u32)> {
+pub(crate) fn assemble(spec: &Spec, epoch: Epoch, mut listed: Vec<Committee>) -> Result<(Committees, u32)> {
     listed.sort_unstable_by_key(|committee| (committee.slot, committee.index));
     let per_slot = listed.last().context("it lists no committees")?.index.saturating_add(1);
     ensure!(per_slot <= spec.committees_per_slot, "it lists {per_slot} committees in a slot");

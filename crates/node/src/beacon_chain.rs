@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::Result;
-use beacon::{Balances, BeaconFeed, BeaconNode, KeptBlocks, Pool, Sending};
+use beacon::{Balances, BeaconFeed, BeaconNode, KeptBlocks, OlderVotes, Pool, Sending};
 use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -47,6 +47,8 @@ pub(crate) struct BeaconChain {
     pub(crate) cannot_read_blocks: Arc<AtomicBool>,
     /// Those that a watch has had read.
     pub(crate) watched_blocks: Arc<KeptBlocks>,
+    /// What a vouch has had read.
+    pub(crate) older_votes: Arc<OlderVotes>,
     /// Oldest first.
     prepared: Arc<Mutex<VecDeque<Prepared>>>,
 }
@@ -79,6 +81,7 @@ impl BeaconChain {
             hands_over: config.hand_over_votes,
             cannot_read_blocks: Arc::default(),
             watched_blocks: Arc::default(),
+            older_votes: Arc::default(),
             prepared: Arc::default(),
         }))
     }

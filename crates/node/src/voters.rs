@@ -16,8 +16,9 @@ use beacon::attesters;
 use bls::ProvenKey;
 use chain::{Assignment, Committees, Registry};
 use rustc_hash::FxHashMap;
-use signer::manager::{Blind, LOOK_FOR, Lookout, Seen, Sign};
-use tokio::time::{Instant, timeout_at};
+use signer::manager::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign};
+use tokio::time::{Instant, timeout, timeout_at};
+use tracing::warn;
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
 use crate::beacon_chain::BeaconChain;
@@ -80,15 +81,18 @@ impl Lookout for Handle {
         let (node, keys) = (self.clone(), keys.to_vec());
         let prepared = tokio::task::spawn_blocking(move || {
             // A beacon chain's feed drops an epoch long before the node drops its aggregates. Validators keep their numbers.
-            let onward = epoch..=node.chain().spec().epoch_of(node.current_slot()?);
-            let info = onward.take(KEPT_SLOTS + 1).find_map(|it| node.chain().feed().epoch(it))?;
+            let running = node.chain().spec().epoch_of(node.current_slot()?);
+            let onward = epoch.max(running.saturating_sub(KEPT_SLOTS as u64))..=running;
+            let info = node.chain().feed().epoch(epoch).filter(|_| epoch <= running);
+            let info = info.or_else(|| onward.into_iter().find_map(|it| node.chain().feed().epoch(it)))?;
             Some((identify(&info.registry, keys), node.chain().committees(epoch)))
         });
         let Ok(Some((validators, committees))) = prepared.await else { return Vec::new() };
         let (asked, committees) = (Vec::from_iter(validators.keys().copied()), committees.as_ref());
         let until = Instant::now() + LOOK_FOR;
-        let (counted, blocks, live) = tokio::join!(
+        let (counted, older, blocks, live) = tokio::join!(
             counted(self, epoch, committees, &asked, until),
+            in_older_blocks(self, epoch, &asked),
             async {
                 timeout_at(until, in_blocks(self.beacon_chain()?, epoch, committees?, &asked))
                     .await
@@ -100,7 +104,8 @@ impl Lookout for Handle {
         let is_plain =
             |it: &ValidatorIndex| blocks.as_ref().is_some_and(|read| !read.carried_over.contains(it));
         let (live, unclear) = live.into_iter().flat_map(|it| it.seen).partition(is_plain);
-        let voted = counted.into_iter().chain(blocks.into_iter().flat_map(|it| it.voters)).collect();
+        let in_blocks = older.into_iter().flatten().chain(blocks.into_iter().flat_map(|it| it.voters));
+        let voted = counted.into_iter().chain(in_blocks).collect();
         let named = |(sign, seen): (Sign, BTreeSet<ValidatorIndex>)| {
             let keys = Vec::from_iter(seen.iter().filter_map(|it| validators.get(it)).copied());
             (!keys.is_empty()).then_some(Seen { sign, keys })
@@ -149,6 +154,22 @@ async fn counted(
         voters.extend(asked.iter().filter(|it| committees.assignment(**it).is_some_and(is_in)));
     }
     voters
+}
+
+/// The same by a beacon chain's blocks, for an epoch before the last.
+async fn in_older_blocks(
+    node: &Handle,
+    epoch: Epoch,
+    asked: &[ValidatorIndex],
+) -> Option<Vec<ValidatorIndex>> {
+    let (chain, spec) = (node.beacon_chain().filter(|_| !asked.is_empty())?, node.chain().spec());
+    node.current_slot().filter(|now| epoch < spec.epoch_of(*now).saturating_sub(1))?;
+    let read = timeout(LOOK_BACK_FOR, chain.older_votes.among(&chain.pool, spec, epoch, asked)).await;
+    let read = read.context("that takes too long").and_then(|it| it);
+    read.inspect_err(|error| {
+        warn!(epoch, error = format!("{error:#}"), "cannot check a vouch against this epoch's blocks");
+    })
+    .ok()
 }
 
 fn slots(spec: &Spec, epoch: Epoch) -> impl Iterator<Item = Slot> {

@@ -9,6 +9,8 @@ use types::{Epoch, PublicKeyBytes};
 
 /// How long a node looks for [signs](Lookout::signs). It then gives what it has.
 pub const LOOK_FOR: Duration = Duration::from_secs(2);
+/// The same for a beacon chain's epoch before the last, whose blocks and committees it must fetch.
+pub const LOOK_BACK_FOR: Duration = Duration::from_secs(12);
 
 /// What shows that a key was in use in an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

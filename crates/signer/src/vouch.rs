@@ -16,13 +16,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 use tracing::warn;
-use types::{Epoch, PublicKeyBytes};
+use types::{Epoch, FeedKind, PublicKeyBytes};
 
-use crate::lookout::{Lookout, Seen};
+use crate::lookout::{LOOK_BACK_FOR, Lookout, Seen};
 use crate::record::KeySet;
 use crate::service::Mailbox;
 use crate::{LastVote, RecordError, Scheme, Signer, record_dir};
@@ -30,8 +31,10 @@ use crate::{LastVote, RecordError, Scheme, Signer, record_dir};
 const REQUEST_FILE: &str = "vouch";
 const ANSWER_FILE: &str = "vouch-answer";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// For the signer to take a vouch. Its answer may take as much longer as its nodes look.
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// The nodes are asked about so many epochs up to the signer's start, and as many up to now.
+/// The nodes are asked about so many epochs up to the signer's start, and as many up to now. A beacon chain keeps
+/// all blocks, so there also about as many from the record's last vote, which is where a restored one stops.
 const EPOCHS_CHECKED: u64 = 8;
 /// They keep the aggregates of so many slots, which may be more epochs than that.
 const SLOTS_KEPT: u64 = 64;
@@ -81,8 +84,12 @@ impl<S: Scheme> Signer<S> {
         let now = self.spec.slot_at(self.horizon.time().latest).unwrap_or_default();
         let kept = self.spec.epoch_of(now.saturating_sub(SLOTS_KEPT))..=self.spec.epoch_of(now);
         let ends = self.horizon.earlier_lives().map(|it| it.target).into_iter().chain([*kept.end()]);
-        let in_full =
+        let mut in_full =
             BTreeSet::from_iter(ends.flat_map(|last| last.saturating_sub(EPOCHS_CHECKED - 1)..=last));
+        let last_voted = self.record.last_target_of(&keys).filter(|_| self.spec.feed == FeedKind::Beacon);
+        in_full.extend(
+            last_voted.into_iter().flat_map(|last| (last..=*kept.end()).take(EPOCHS_CHECKED as usize)),
+        );
         let silent = (&in_full | &kept.collect()).into_iter().map(|epoch| {
             let all = self.names_of(&(&keys - self.record.voted_since(epoch)));
             let step = if in_full.contains(&epoch) { 1 } else { 1 + all.len() / SAMPLE };
@@ -95,24 +102,20 @@ impl<S: Scheme> Signer<S> {
         (self.keyring.ids() | self.ids_of(watched)) & self.record.vouchable()
     }
 
-    /// An epoch in which a key seems to have cast a vote that the record lacks, and that key.
-    fn lost_vote(
-        &self,
-        signs: &[(Epoch, Vec<Seen>)],
-        watched: &[PublicKeyBytes],
-    ) -> Option<(Epoch, PublicKeyBytes)> {
-        // A record from before that key came is old for the others too.
+    /// The epoch and the key of a vote that is noted beside the keystores, and that the record lacks.
+    fn lost_by_the_keystores(&self, watched: &[PublicKeyBytes]) -> Option<(Epoch, PublicKeyBytes)> {
         let is_lost = |vote: &&LastVote| {
             vote.lost_in(&self.record, &self.spec).is_some()
                 && (vote.is_of(watched) || !self.ids_of(&[vote.key]).is_disjoint(&self.keyring.ids()))
         };
-        if let Some(&LastVote { slot, key, .. }) = self.earlier_votes.iter().find(is_lost)
-            && !self.to_vouch_for(watched).is_empty()
-        {
-            return Some((self.spec.epoch_of(slot), key));
-        }
-        let mut signs = signs.iter().rev().flat_map(|(epoch, seen)| seen.iter().map(|it| (*epoch, it)));
-        signs.find_map(|(epoch, seen)| Some((epoch, self.unexplained(seen.sign, epoch, &seen.keys).pop()?)))
+        let lost = self.earlier_votes.iter().find(is_lost)?;
+        // A record from before that key came is old for the others too.
+        (!self.to_vouch_for(watched).is_empty()).then(|| (self.spec.epoch_of(lost.slot), lost.key))
+    }
+
+    /// A key that seems to have cast a vote in this epoch which the record lacks.
+    fn lost_by(&self, signs: &[Seen], epoch: Epoch) -> Option<PublicKeyBytes> {
+        signs.iter().find_map(|seen| self.unexplained(seen.sign, epoch, &seen.keys).pop())
     }
 }
 
@@ -122,7 +125,7 @@ pub fn give(data_dir: &Path) -> Result<Vouched> {
     let asked = remove(&answer).and_then(|_| fs::write(&request, ""));
     asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
     let began = Instant::now();
-    while began.elapsed() < TIMEOUT {
+    while began.elapsed() < TIMEOUT + if request.exists() { Duration::ZERO } else { LOOK_BACK_FOR } {
         // It stays, for another command that may be waiting too.
         if let Some(Answer { vouched, refusal }) =
             fs::read(&answer).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok())
@@ -187,12 +190,20 @@ impl Inbox {
 async fn take(signer: &Mailbox, watched: Vec<PublicKeyBytes>, lookout: &impl Lookout) -> Result<Answer> {
     let keys = watched.clone();
     let silent = signer.ask(move |signer| signer.silent_by_the_record(&keys)).await??;
-    let mut asking = Vec::new();
+    let mut asking = FuturesUnordered::new();
     for (epoch, keys) in &silent {
         asking.push(async move { (*epoch, lookout.signs(*epoch, keys).await) });
     }
-    let (signs, keys) = (join_all(asking).await, watched.clone());
-    if let Some((epoch, key)) = signer.ask(move |signer| signer.lost_vote(&signs, &keys)).await? {
+    let keys = watched.clone();
+    let mut lost = signer.ask(move |signer| signer.lost_by_the_keystores(&keys)).await?;
+    while lost.is_none()
+        && let Some((epoch, signs)) = asking.next().await
+    {
+        if !signs.is_empty() {
+            lost = signer.ask(move |signer| signer.lost_by(&signs, epoch)).await?.map(|key| (epoch, key));
+        }
+    }
+    if let Some((epoch, key)) = lost {
         let why = format!(
             "the key {key} voted in epoch {epoch}, and the record lacks that vote, so it cannot be vouched for; stop any \
              other signer of these keys, and wait for the chain to justify or import their current history"

@@ -113,7 +113,9 @@ fn other_than_a_keystore(json: &Value) -> Option<&'static str> {
 
 /// Whether it is one of the files that we keep beside keystores.
 pub(super) fn is_a_signers_note(path: &Path) -> bool {
-    [HISTORY_FILE, GUARD_FILE, ADDED_FILE, LAST_VOTE_FILE, CARRIED_FILE].iter().any(|name| path.ends_with(name))
+    [HISTORY_FILE, GUARD_FILE, ADDED_FILE, LAST_VOTE_FILE, CARRIED_FILE]
+        .iter()
+        .any(|name| path.ends_with(name))
         || is_a_mark(path)
 }
 

@@ -39,8 +39,16 @@ impl Record {
 
     /// The keys with a vote for this target or a later one.
     pub(crate) fn voted_since(&self, epoch: Epoch) -> KeySet {
+        self.targets().filter(|(target, _)| *target >= epoch).fold(KeySet::new(), |all, (_, keys)| all | keys)
+    }
+
+    /// That of the latest vote of any of these keys.
+    pub(crate) fn last_target_of(&self, keys: &KeySet) -> Option<Epoch> {
+        self.targets().filter(|(_, voters)| !voters.is_disjoint(keys)).map(|(target, _)| target).max()
+    }
+
+    fn targets(&self) -> impl Iterator<Item = (Epoch, &KeySet)> {
         let kept = self.history.kept.votes.iter().map(|(span, keys)| (*span, keys));
-        let later = self.history.spans().chain(kept).filter(|(span, _)| span.target >= epoch);
-        later.fold(KeySet::new(), |all, (_, keys)| all | keys)
+        self.history.spans().chain(kept).map(|(span, keys)| (span.target, keys))
     }
 }

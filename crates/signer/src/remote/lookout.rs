@@ -3,10 +3,10 @@
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use tokio::time::timeout;
-use types::{Epoch, PublicKeyBytes, Spec};
+use types::{Epoch, FeedKind, PublicKeyBytes, Spec};
 
 use super::client::{ASKED_AT_ONCE, Client};
-use crate::lookout::{Blind, LOOK_FOR, Lookout, Seen};
+use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen};
 
 pub(super) struct Nodes {
     pub nodes: Vec<Client>,
@@ -37,11 +37,12 @@ impl Lookout for Nodes {
     }
 
     async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<Seen> {
+        let looks_for = if self.spec.feed == FeedKind::Beacon { LOOK_BACK_FOR } else { LOOK_FOR };
         let mut asking = Vec::new();
         for node in &self.nodes {
             for some in keys.chunks(ASKED_AT_ONCE) {
-                asking.push(timeout(LOOK_FOR * 3 / 2, async {
-                    node.check_network(&self.spec).await?;
+                asking.push(timeout(looks_for + LOOK_FOR / 2, async {
+                    timeout(LOOK_FOR * 3 / 2, node.check_network(&self.spec)).await??;
                     node.signs(epoch, some).await
                 }));
             }

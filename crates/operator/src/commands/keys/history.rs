@@ -132,11 +132,15 @@ impl History {
             self.data_dir().display()
         );
         ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let (now, own, carried) =
-            (time_of_export(self.data_dir())?, LastVote::read(keystores, &spec), LastVote::carried(keystores, &spec));
+        let (now, own, carried) = (
+            time_of_export(self.data_dir())?,
+            LastVote::read(keystores, &spec),
+            LastVote::carried(keystores, &spec),
+        );
         let lost = |vote: &LastVote| vote.lost_in(&record, &spec);
         ensure!(
-            !is_vouched || carried.iter().filter(|it| it.is_of(&held)).chain(&own).all(|it| lost(it).is_none()),
+            !is_vouched
+                || carried.iter().filter(|it| it.is_of(&held)).chain(&own).all(|it| lost(it).is_none()),
             "the record in {} lacks the last vote of these keystores; give their signer's --data-dir, or export without --vouch",
             self.data_dir().display()
         );
