@@ -468,7 +468,7 @@ paths:
     post:
       tags: [Signer]
       summary: What shows that any of these keys was in use in an epoch, for a signer that is being vouched for
-      description: The epoch may still be running. The node gives what it has found within 2 s and asks no peer, so an empty list proves nothing.
+      description: The epoch may still be running. The node gives what it has found within 2 s, or 12 s for a beacon chain's epoch before the last, and asks no peer, so an empty list proves nothing.
       security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}

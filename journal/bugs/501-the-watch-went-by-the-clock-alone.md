@@ -14,4 +14,5 @@ An epoch counts only once it has ended by the earliest time. A key that has pass
 
 **Cost.** No epoch counts before the chain and the peers have told the time. Each epoch in which passed keys still wait takes one more question to the node.
 
-**Not covered.** The question about the epoch that a key sits out is asked as the next begins, so a duty in that epoch's first slot can come before the answer.
+**Not covered.** The question about the epoch that a key sits out is asked as the next begins, so a duty in that epoch's first slot can come before the answer (`known_issue_501_...`).
+The key has had its quiet epochs by then. To wait would cost the first duties of every healthy key, and another signer can as well begin just after any answer.

@@ -15,3 +15,5 @@ Asking for a new credential at every `key_in_use` was the simpler option. Two no
 **Tests.** The last tests in `crates/operator/tests/it/members.rs` show the first three rows. The last two have `exited_keys_are_tried_in_turn_and_not_one_a_slot` and `a_validator_is_active_in_the_epoch_before_a_chain_first_lists_it`.
 
 **Cost.** One more check of a signature at each roster node when a signer connects, and one in each slot for a member's last two epochs if all its keys exit. A signer with many keys and no active one signs up to ten credentials a second.
+
+**Tried later,** with no fault found: a watched key that came by the Keymanager API, and a signer whose `--node` list was added to and reordered. Both are now tests in `members/places.rs`.

@@ -18,6 +18,6 @@ Beside a beacon chain, a node of the previous release cannot tell the two signs 
 
 **Attacked.** A model got a false vouch taken after the node had crashed in the lost vote's slot. The votes that it had confirmed or served there now count too.
 
-**What is left.** A beacon chain's blocks are read for this epoch and the last alone, since older committees would have to be fetched. Older votes are as a rule found only if the node has run since, as `test_known_issue_730_` shows. A node of the previous release shows none from before its restart.
+**What is left.** A node of the previous release shows no vote from before its restart. A beacon chain's older blocks [are now read too](901-a-vouch-read-no-old-block.md).
 
 **What was not taken.** To note the uses alone would leave that gap at every node. To refuse a waiting key's aggregates would leave it for blocks.

@@ -10,7 +10,7 @@
 
 **Test.** `nodes_that_give_no_limit_hold_keystores_to_the_earliest_of_their_times_until_another_gives_one`.
 
-**Cost.** If half of such a node's answering peers were slow when it started, its remote signer is as late, or silent with the reason `ahead_of_peers`. That node does not ask again, so this lasts until it is restarted or upgraded.
+**Cost.** If half of such a node's answering peers were slow when it started, its remote signer is as late, or silent with the reason `ahead_of_peers`. That node does not ask again, so this lasts until it is restarted or upgraded (`known_issue_731_...`). It says the same of slow peers as of a fast machine, so no rule of the signer's serves both.
 
 **What failed.** We first took the latest. A model that attacked that got a double vote: a right fallback's only peer was the fast machine itself.
 

@@ -10,11 +10,11 @@
 
 **Tests.** `a_deleted_key_whose_keystore_is_put_back_signs_only_after_an_import` and `a_deleted_keys_restored_keystore_...`.
 
-**Cost.** To copy `NAME.deleted` back by hand no longer brings a key back. To rename it still does. A key that was deleted under this release and posted again under the previous one needs another import after the upgrade.
+**Cost.** To copy `NAME.deleted` back by hand no longer brings a key back. To rename it still does. A deleted key that the previous release's `keys import` brings back [needs another import](903-deletions-across-releases.md) after the upgrade.
 
 **Not taken.** To go by `NAME.deleted` alone would silence, at the upgrade, every key that was deleted and posted again: earlier releases leave both files then. A note in `sealcast-history` or the record would be overwritten by the same restore.
 
 **Attacked** by a model that had not written it, on real processes. The first mark was empty and hidden, and was removed before the returning keystore was written.
 So a start with 2,000 such keys searched for 50 s, a key that had been deleted twice could not be renamed back, `cp keystores/*` lost the mark, and so did a failed import. All four cases now pass. The second has a test here, `a_key_that_was_deleted_twice_...`.
 
-**What is left.** A deletion by an earlier release has no mark. A folder that is replaced whole by its backup is [another copy of the keystores](../../docs/limits.md#keys).
+**What is left.** A deletion by an earlier release has no mark [until a start](903-deletions-across-releases.md). A folder that is replaced whole by its backup is [another copy of the keystores](../../docs/limits.md#keys).

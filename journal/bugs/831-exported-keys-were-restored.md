@@ -21,5 +21,4 @@
 | One start on the old data folder barred restored keystores from the new one too | A start no longer writes such a retirement into the keystores |
 | `import-history` without the keystores cleared the data folder's copy | It leaves keys that had a keystore alone |
 
-**What is left.** An export by the previous release is not in its data folder. To copy it there at a start would need a time in `sealcast-history`, which that release could then not read.
-And the next signer's keystores sign if they are copied back, since they look like a folder that was filled on purpose. Both are [another copy of the keystores](../../docs/limits.md#keys).
+**Since then,** [bug 902](902-exported-keys-came-back-with-a-copy.md) has mended exports by the previous release, and keystores that are copied back from their next signer.

@@ -4,6 +4,7 @@
 //! they were asked for, and each only once for all who ask.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -44,11 +45,12 @@ impl OlderVotes {
     ) -> Result<Vec<ValidatorIndex>> {
         let mut kept = self.0.lock().await;
         kept.retain(|_, it| it.is_whole && it.at.elapsed() < KEPT_FOR);
-        if !kept.contains_key(&epoch) {
-            let read = pool.ask_again_after(SLOW, |node| read(node, spec, epoch)).await?;
-            kept.insert(epoch, read);
-        }
-        let has_voted = &kept[&epoch].has_voted;
+        let Read { has_voted, .. } = match kept.entry(epoch) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => {
+                new.insert(pool.ask_again_after(SLOW, |node| read(node, spec, epoch)).await?)
+            }
+        };
         Ok(asked.iter().copied().filter(|it| has_voted.get(it.index()) == Some(&true)).collect())
     }
 }

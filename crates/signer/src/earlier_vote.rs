@@ -1,7 +1,6 @@
 //! What a signer does with the [`LastVote`] of an earlier life.
 
-use crate::keys::{CARRIED_FILE, LAST_VOTE_FILE};
-use crate::last_vote::genesis_of;
+use crate::last_vote::{CARRIED_FILE, LAST_VOTE_FILE, genesis_of};
 use crate::{LastVote, Scheme, Signer};
 
 impl<S: Scheme> Signer<S> {

@@ -9,13 +9,16 @@ use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 
+use chain::disk::{Draft, make_private_folder, sync_folder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes, Slot, Spec};
 
 use crate::Record;
-use crate::keys::{CARRIED_FILE, LAST_VOTE_FILE, replace_readable};
 
+pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
+/// The notes of the folders that keystores were imported from. They are apart, since a running signer writes over its own.
+pub(crate) const CARRIED_FILE: &str = ".sealcast-earlier-votes";
 /// All notes are padded to this, so that one write replaces the last.
 const LENGTH: usize = 320;
 
@@ -62,8 +65,11 @@ impl LastVote {
         if all == had {
             return Ok(());
         }
-        chain::disk::make_private_folder(to)?;
-        replace_readable(&to.join(CARRIED_FILE), &serde_json::to_vec(&all)?)
+        make_private_folder(to)?;
+        let file = to.join(CARRIED_FILE);
+        Draft::named(&file.with_added_extension("draft"), &file, 0o644)?
+            .with(&serde_json::to_vec(&all)?)?
+            .replace(sync_folder)
     }
 
     /// Whether it is the vote of one of these keys.

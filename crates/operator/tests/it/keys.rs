@@ -1,5 +1,6 @@
 //! `sealcast keys`.
 
+mod copies;
 mod model;
 mod retired;
 mod returns;

@@ -331,24 +331,23 @@ fn keystores_with_no_peer_vote_once_on_an_empty_disk_whichever_life_had_the_wron
 fn an_export_from_an_old_record_covers_what_the_keystores_signed_under_a_fast_clock() {
     let (net, votes, remote) = &alone_after_a_life(0);
     Life { net, votes, remote, head: 1, slots_behind: -1000 }.votes_in(3);
-    let export = || {
-        let mut command = sealcast();
-        command.current_dir(net.path("")).args([
-            "keys",
-            "export-history",
-            "out.json",
-            "--data-dir",
-            "remote-0",
-        ]);
-        command.arg("--network").arg(&net.configs[0].network).arg("--keystores").args(&remote.keystores);
-        command
-    };
-    refuses(export().arg("--vouch"), &["lacks the last vote"]);
-    assert!(export().output().unwrap().status.success());
+    refuses(export(net, remote).arg("--vouch"), &["lacks the last vote"]);
+    assert!(exported_target(net, remote) > net.slot() + 500);
+}
+
+/// From the disk of the remote signer's first life.
+fn export(net: &Testnet, remote: &signer::Settings) -> std::process::Command {
+    let mut command = sealcast();
+    command.current_dir(net.path("")).args(["keys", "export-history", "out.json", "--data-dir", "remote-0"]);
+    command.arg("--network").arg(&net.configs[0].network).arg("--keystores").args(&remote.keystores);
+    command
+}
+
+fn exported_target(net: &Testnet, remote: &signer::Settings) -> u64 {
+    assert!(export(net, remote).output().unwrap().status.success());
     let history: serde_json::Value =
         serde_json::from_slice(&fs::read(net.path("out.json")).unwrap()).unwrap();
-    let target = history["data"][0]["signed_attestations"][0]["target_epoch"].as_str().unwrap();
-    assert!(target.parse::<u64>().unwrap() > net.slot() + 500);
+    history["data"][0]["signed_attestations"][0]["target_epoch"].as_str().unwrap().parse().unwrap()
 }
 
 #[test]
@@ -362,4 +361,14 @@ fn keystores_that_are_imported_into_another_folder_and_on_from_there_vote_once_a
     }
     Life { net, votes, remote, head: 1, slots_behind: 0 }.votes_in(1);
     votes.assert_one_a_slot();
+}
+
+/// The same disks and clock are those of a signer whose last life was the first.
+#[test]
+#[should_panic(expected = "the export ends too early")]
+fn known_issue_506_an_export_from_an_old_record_under_a_slow_clock_covers_a_vote_that_nothing_has_noted() {
+    let (net, votes, remote) = &alone_after_a_life(0);
+    Life { net, votes, remote, head: 1, slots_behind: -1000 }.votes_in(1);
+    fs::remove_file(remote.keystores.as_ref().unwrap().join(".sealcast-last-vote")).unwrap();
+    assert!(exported_target(net, remote) > net.slot() + 500, "the export ends too early");
 }

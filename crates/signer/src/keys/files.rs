@@ -11,7 +11,7 @@ pub(super) fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
 }
 
 /// The same for one that others may read too.
-pub(crate) fn replace_readable(path: &Path, content: &[u8]) -> io::Result<()> {
+pub(super) fn replace_readable(path: &Path, content: &[u8]) -> io::Result<()> {
     replace_with_mode(path, content, 0o644)
 }
 
@@ -53,7 +53,12 @@ pub(super) fn aside_names(path: &Path) -> impl Iterator<Item = PathBuf> {
     ["deleted".into()].into_iter().chain(numbered).map(|it| path.with_added_extension(it))
 }
 
-fn draft_of(path: &Path) -> PathBuf {
+pub(super) fn is_an_aside_name(path: &Path) -> bool {
+    let ending = path.extension().unwrap_or_default().to_string_lossy();
+    ending == "deleted" || ending.strip_prefix("deleted-").is_some_and(|it| it.parse::<u32>().is_ok())
+}
+
+pub(super) fn draft_of(path: &Path) -> PathBuf {
     path.with_added_extension("draft")
 }
 

@@ -13,11 +13,7 @@ use super::error::{KeyError, blame};
 use super::history::{ADDED_FILE, GUARD_FILE, HISTORY_FILE};
 use super::marks::{DELETED, is_a_mark, is_deleted};
 use crate::keystore::Keystore;
-
-/// A signer's [last vote](crate::LastVote).
-pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
-/// Those of the folders that keystores were imported from. They are apart, since a running signer writes over its own.
-pub(crate) const CARRIED_FILE: &str = ".sealcast-earlier-votes";
+use crate::last_vote::{CARRIED_FILE, LAST_VOTE_FILE};
 
 /// A keystore has under a thousand, and a database beside it may have gigabytes, in thousands of files.
 const MAX_KEYSTORE_BYTES: u64 = 1 << 16;

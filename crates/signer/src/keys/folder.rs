@@ -10,6 +10,7 @@ use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
 use super::finding::{Found, drafts_in, find_own, keystore_paths, read_keystore};
+use super::foreign::set_aside_in;
 use super::history::KeptHistory;
 use super::lock::{KeystoresLock, WeakLock};
 use super::passwords::Passwords;
@@ -72,7 +73,7 @@ impl Folder {
         let (began, passwords) = (Instant::now(), Passwords::at(passwords)?);
         let (Found { keystores, passed_over }, history) = (find_own(dir)?, KeptHistory::read(dir)?);
         // An earlier release wrote none. The folder may be read-only.
-        let _ = history.guard();
+        let _ = (history.guard(), deletion::mark_all(dir, keystores.iter().map(|(_, it)| it)));
         for (path, why) in passed_over {
             if why == super::marks::DELETED {
                 warn!(path = %path.display(), why, "this keystore does not sign");
@@ -274,6 +275,11 @@ impl Folder {
         found.chain(self.opened.iter().map(|it| (it.key.name(), it.path.clone()))).collect()
     }
 
+    /// The keys that have a deleted or renamed keystore.
+    pub(crate) fn set_aside(&self) -> FxHashSet<PublicKeyBytes> {
+        set_aside_in(&self.dir)
+    }
+
     /// Sets aside these keys' keystores, those that were copied in by hand since the start too, and then their
     /// passwords: either may be the only copy. Removes their cached copies. Says for each whether it had any.
     pub(crate) fn remove(&mut self, keys: &[PublicKeyBytes]) -> Vec<Result<bool, KeyError>> {
@@ -292,6 +298,10 @@ impl Folder {
             self.names.retain(|key| !gone.contains(key));
             self.own_passwords.retain(|key, _| !gone.contains(key));
             self.refresh_cache();
+            let live = find_own(&self.dir).unwrap_or_default().keystores;
+            if let Err(error) = deletion::mark_all(&self.dir, live.iter().map(|(_, it)| it)) {
+                warn!(%error, "cannot mark the deleted keys, so until the next start a restore of their keystores may undo that");
+            }
         }
         for draft in drafts_in(&self.dir) {
             if read_keystore(&draft).is_ok_and(|it| it.public_key().is_some_and(|key| gone.contains(&key)))

@@ -24,9 +24,15 @@ pub(super) fn is_a_mark(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(MARK))
 }
 
-/// Whether the key of the keystore at `path` was deleted in that folder, and what was set aside then is still there.
-/// A mark that a full disk or a power cut has left empty counts.
+/// The files that the mark of this keystore's key names: what was set aside, and then perhaps a decoy. None unless all are
+/// still there. A mark that a full disk or a power cut has left empty counts.
+pub(super) fn named_by_mark(dir: &Path, keystore: &Keystore) -> Option<Vec<String>> {
+    let mark = text::read(&mark_of(dir, keystore)).ok()?;
+    let names = Vec::from_iter(mark.trim_end_matches('\0').lines().map(String::from));
+    names.iter().all(|name| dir.join(name).exists()).then_some(names)
+}
+
+/// Whether the key of the keystore at `path` was deleted in that folder, and has not been brought back.
 pub(super) fn is_deleted(path: &Path, keystore: &Keystore) -> bool {
-    let dir = folder_of(path);
-    text::read(&mark_of(dir, keystore)).is_ok_and(|aside| dir.join(aside.trim_end_matches('\0')).exists())
+    named_by_mark(folder_of(path), keystore).is_some()
 }

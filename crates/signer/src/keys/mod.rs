@@ -27,8 +27,6 @@ pub(crate) use error::blame;
 pub(crate) use files::FAILING_SYNCS;
 #[cfg(feature = "faulty-disk")]
 pub use files::on_folder_sync;
-pub(crate) use files::replace_readable;
-pub(crate) use finding::{CARRIED_FILE, LAST_VOTE_FILE};
 pub use finding::{Found, find_own, keystores_in, read_keystore};
 pub(crate) use folder::{Folder, Newcomer, NotAdded};
 pub use foreign::{Foreign, Incoming, set_aside_in};

@@ -192,6 +192,15 @@ impl Retirement {
         floor.target() == target && block.is_none_or(|it| floor.block == Some(it))
     }
 
+    pub(super) fn is_of_version_1(&self) -> bool {
+        self.details.is_none()
+    }
+
+    /// The digest of the export that stopped the key, if that is known.
+    pub(super) fn export(&self) -> Option<Hash256> {
+        self.details.as_ref()?.export
+    }
+
     /// Version 1 of the file beside the keystores has no other keys.
     pub(super) fn had_keystore(&self) -> bool {
         self.details.as_ref().is_none_or(|it| it.had_keystore)
@@ -254,8 +263,7 @@ impl Retirement {
 
     /// None if a signer on these keystores has the key.
     pub(super) fn stop(&self) -> Option<Stop> {
-        let export = self.details.as_ref().and_then(|it| it.export);
-        (!self.has_moved).then(|| export.map_or(Stop::ExportUntil(self.target), Stop::Export))
+        (!self.has_moved).then(|| self.export().map_or(Stop::ExportUntil(self.target), Stop::Export))
     }
 
     /// The target and the block that the export gave the key.
@@ -274,7 +282,7 @@ impl Retirement {
         (!self.from.is_empty()).then_some(Retirement { has_moved: true, ..self })
     }
 
-    fn has_left(&self, folder: &DataFolder) -> bool {
+    pub(super) fn has_left(&self, folder: &DataFolder) -> bool {
         self.from.contains(&folder.path) || self.has_stamped(folder)
     }
 

@@ -257,8 +257,8 @@ impl HeldKeys {
         };
         let mut statuses: Vec<_> =
             newcomers.into_iter().map(|it| it.and_then(&mut store).unwrap_or_else(Status::Error)).collect();
-        folder.history.reinstate(|key| stored.contains_key(&key.0));
-        if let Err(error) = folder.save_history() {
+        let back = folder.history.reinstate(|key| stored.contains_key(&key.0));
+        if let Err(error) = folder.save_history().and_then(|()| folder.history.note_added(&back)) {
             for (name, (_, derivation_path)) in std::mem::take(&mut stored) {
                 let state = State::Withheld;
                 self.held.insert(name, Held { state, is_fixed: false, is_in_doubt: true, derivation_path });
@@ -304,8 +304,15 @@ impl HeldKeys {
         folder.sync()?;
         // A key that is watched for, withheld or copied in by hand is not the signer's, and may be signing elsewhere.
         let stored: FxHashSet<_> = folder.keystores().into_iter().map(|(key, _)| key).collect();
-        let held: Vec<_> = leaving.iter().copied().filter(|key| stored.contains(key)).collect();
-        signer.call(move |signer| signer.enrol(&held))??;
+        let (mut held, mut absent): (Vec<_>, Vec<_>) = leaving.iter().partition(|key| stored.contains(key));
+        // The reply to an earlier life's deletion may have been lost together with its record.
+        let deleted = if absent.is_empty() { FxHashSet::default() } else { folder.set_aside() };
+        absent.retain(|key| deleted.contains(key));
+        signer.call(move |signer| {
+            signer.load()?;
+            held.extend(absent.into_iter().filter(|key| signer.record.id_of(key).is_none()));
+            signer.enrol(&held)
+        })??;
         let mut history = stop_signing(signer, leaving.as_slice().into())?;
 
         let known: FxHashSet<_> = history.keys().collect();
@@ -372,6 +379,15 @@ impl HeldKeys {
             self.count();
         }
         Ok(names)
+    }
+
+    /// Begins every watch again.
+    pub(super) fn forget_quiet(&mut self) {
+        for held in self.held.values_mut() {
+            if let State::Watching { quiet, .. } = &mut held.state {
+                quiet.clear();
+            }
+        }
     }
 
     /// Some watched keys voted. Whoever has those may have the others too, so no key that is waiting starts,

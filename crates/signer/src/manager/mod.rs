@@ -74,7 +74,8 @@ impl KeyManager {
             let stored = Vec::from_iter(folder.opened().iter().map(|it| it.key.name()));
             folder.history.follow(&mut data_folder);
             folder.history.reconcile_for_a_start(&mut beside_record, &stored, &data_folder);
-            // The keystores may be read-only.
+            // The keystores may be read-only, and the data folder full.
+            let _ = folder.history.share_exports(&mut beside_record, &stored, &data_folder);
             let _ = (beside_record.save(), folder.save_history());
             folder.history.do_without_saving();
         }

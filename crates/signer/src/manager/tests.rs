@@ -193,6 +193,16 @@ fn a_start_puts_its_keys_in_the_record_although_it_signs_nothing() {
 }
 
 #[test]
+fn a_deletion_that_is_repeated_on_an_empty_disk_gives_the_keys_history() {
+    let machine = Machine::new();
+    let mut life = machine.start("data").unwrap();
+    assert_eq!(machine.import(&mut life, false), Status::Imported);
+    assert_eq!(machine.delete(&mut life).0, Status::Deleted);
+    drop(life);
+    assert_eq!(machine.delete(&mut machine.start("empty").unwrap()), (Status::NotActive, Some(5)));
+}
+
+#[test]
 fn an_import_that_failed_is_not_there_at_the_next_start() {
     let machine = Machine::new();
     let mut life = machine.start("data").unwrap();

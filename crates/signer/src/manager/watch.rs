@@ -24,6 +24,11 @@ use crate::{CLOCK_MARGIN, Clock};
 /// The keys that have passed the watch, by the epoch in which they did, until they have voted.
 type Passed = BTreeMap<Epoch, Vec<PublicKeyBytes>>;
 
+/// A node may have had a sign of the keys. Were that only skipped, a key that votes could pass on the epochs that it missed.
+#[derive(Debug, thiserror::Error)]
+#[error("the keys may have voted, so their watch begins again")]
+struct Doubt;
+
 #[derive(Clone)]
 pub(super) struct Watch {
     pub(super) spec: Spec,
@@ -74,6 +79,9 @@ impl Watch {
                 looked = look().await;
             }
             if let Err(error) = looked {
+                if error.is::<Doubt>() {
+                    keys.lock().await.forget_quiet();
+                }
                 warn!(
                     epoch,
                     error = format!("{error:#}"),
@@ -106,7 +114,9 @@ impl Watch {
         if watched.is_empty() {
             return Ok(Vec::new());
         }
-        let seen = lookout.voters(epoch, &watched).await?;
+        let seen = lookout.voters(epoch, &watched).await.map_err(|error| {
+            if error.is::<Blind>() || https::is_not_listening(&error) { error } else { error.context(Doubt) }
+        })?;
         let earliest = time.earliest.context("the chain or the node's peers have not told the time yet")?;
         let (mut keys, signer, enough) = (keys.clone().lock_owned().await, signer.clone(), self.epochs);
         if !seen.is_empty() {

@@ -551,6 +551,17 @@ mod tests {
         assert_eq!(limits, [100, 90, 100, 110].map(Some));
     }
 
+    /// The time is 100. That node tells the same if it is 90, and this machine is fast.
+    #[test]
+    #[should_panic(expected = "the keystores are held back")]
+    fn known_issue_731_an_older_node_whose_peers_were_slow_holds_no_keystore_back() {
+        let knowledge = Knowledge::new(&[]).with_keystores(true);
+        let told = PeersClocks { earliest: Duration::MAX, ..clocks(90, Backing::Weak, None) };
+        knowledge.hear_peers(0, PeersTime::Told(told), at(10)..at(10));
+        let mut limits = knowledge.peers_time().unwrap().into_iter().filter_map(|it| it.earliest);
+        assert!(limits.all(|it| it.at(at(10)).as_secs() >= 100), "the keystores are held back");
+    }
+
     #[test]
     fn a_change_of_keys_drops_no_head_or_source_and_has_the_nodes_asked_again() {
         let knowledge = Knowledge::new(&[]);

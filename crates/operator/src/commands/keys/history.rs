@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
-use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in};
+use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in, set_aside_in};
 use signer::{LastVote, RECORD_FILE, Record, record_dir};
 use types::{PublicKeyBytes, Spec};
 
@@ -123,8 +123,11 @@ impl History {
         unfinished::clear(keystores, |killed| self.undo_export(killed, &spec, keystores))?;
         let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
-        let known = record.export().data.len();
-        record.include(&held);
+        let known = HashSet::<_>::from_iter(record.export().data.iter().map(|it| it.pubkey));
+        let knows_some = held.iter().any(|key| known.contains(key));
+        // A record that is old or empty may lack even a key that has since been deleted.
+        let deleted = set_aside_in(keystores).into_iter().filter(|key| !known.contains(key));
+        record.include(&Vec::from_iter(held.iter().copied().chain(deleted)));
         ensure!(
             !is_vouched || !record.has_only_imports(),
             "the record in {} holds no vote but imported ones, so it cannot show that they are the last; give the \
@@ -176,10 +179,17 @@ impl History {
             kept.note_stored(&once_stored);
         }
         let before = [KeptHistory::read(keystores)?, self.beside_record()?];
-        // Keystores of which the record knows some are its signer's, so their word is enough.
-        let noted = kept
-            .save()
-            .and_then(|()| beside_record.save().or_else(|it| (others.len() < known).then_some(()).ok_or(it)));
+        let noted = kept.save().and_then(|()| match beside_record.save() {
+            // Keystores of which the record knows some are its signer's, so their word is enough.
+            Err(error) if knows_some => {
+                eprintln!(
+                    "Cannot write {error}, so only the keystores say that these keys have left. Do not restore those \
+                     until a signer has started on both, with room on that disk."
+                );
+                Ok(())
+            }
+            saved => saved,
+        });
         let done = noted
             .context("cannot note that the keys have left")
             .and_then(|()| publish())
@@ -288,6 +298,8 @@ impl History {
         let mut rest = history.clone();
         rest.data.retain(|it| !staying.contains(&it.pubkey));
         let mut without_keystores = take_back(&mut beside_record, &rest);
+        let back = &HashSet::<_>::from_iter(&returns.back) & &stored.iter().collect();
+        beside_record.reinstate(|key| back.contains(key));
         let barred = HashSet::<_>::from_iter(beside_record.retired(network, &data_folder));
         let named = history.data.iter().map(|it| it.pubkey);
         without_keystores.retired.extend(named.filter(|key| staying.contains(key) && barred.contains(key)));

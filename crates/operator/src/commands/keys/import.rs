@@ -50,7 +50,7 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     if is_a_return && !coming.iter().any(|key| stops.contains_key(key)) {
         refuse_to_revive(&foreign.departed)?;
     }
-    let _lock = bring_history(&folder.keystores, &sources, &coming)?;
+    let (_lock, back) = bring_history(&folder.keystores, &sources, &coming)?;
     LastVote::carry(folders.iter().copied().filter(|it| !is_ours(it)), &folder.keystores)
         .with_context(|| format!("cannot note these keys' last votes in {}", folder.keystores.display()))?;
 
@@ -78,7 +78,8 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         (keystore.cloned().unwrap_or_else(encrypt), password.clone())
     })?;
     // Only the data folder may know of their export, and then a return has no other effect.
-    let noted = KeptHistory::read(&folder.keystores)?.note_added(coming);
+    let mut history = KeptHistory::read(&folder.keystores)?;
+    let noted = history.note_added(&Vec::from_iter(coming)).and_then(|()| history.note_added(&back));
     if is_a_return {
         noted?;
     }
@@ -99,13 +100,13 @@ fn refuse_to_revive(keys: &[(PublicKeyBytes, Stop)]) -> Result<()> {
     Ok(())
 }
 
-/// Gives the folder `dir` the history that the `sources` keep for these keys, and takes back those that had left it.
+/// Gives the folder `dir` the history that the `sources` keep for these keys, and takes back and returns those that had left it.
 /// Where there is neither, it needs no lock, so keys can be added beside a running signer.
 fn bring_history(
     dir: &Path,
     sources: &[KeptHistory],
     coming: &HashSet<PublicKeyBytes>,
-) -> Result<Option<KeystoresLock>> {
+) -> Result<(Option<KeystoresLock>, Vec<PublicKeyBytes>)> {
     let changed = || {
         let mut history = KeptHistory::read(dir)?;
         sources.iter().for_each(|source| history.take_along(source, |key| coming.contains(key)));
@@ -116,22 +117,23 @@ fn bring_history(
     };
     let (history, _, needs_lock) = changed()?;
     if !history.is_changed() {
-        return Ok(None);
+        return Ok((None, Vec::new()));
     }
     chain::disk::make_private_folder(dir).with_context(|| format!("cannot make folder {}", dir.display()))?;
     let lock = match KeystoresLock::take_alone(dir) {
         // A running signer has compared the folder with its record already.
-        Err(_) if !needs_lock => return Ok(None),
+        Err(_) if !needs_lock => return Ok((None, Vec::new())),
         lock => lock.context("cannot change these keys' history")?,
     };
     let (mut history, back, _) = changed()?;
     history.save()?;
-    if back > 0 {
+    if !back.is_empty() {
         eprintln!(
-            "{back} keys had left with an export, and may sign here again. No other signer may have them."
+            "{} keys had left with an export, and may sign here again. No other signer may have them.",
+            back.len()
         );
     }
-    Ok(lock)
+    Ok((lock, back))
 }
 
 /// Keeps a keystore that does not open under a name that no signer reads. It may only have another password.

@@ -1,7 +1,8 @@
 //! Which node has a validator's place, as keys and signers come and go.
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -104,23 +105,34 @@ fn each_of_a_signers_nodes_gets_a_key_that_has_not_exited() {
     });
 }
 
-#[test]
-fn an_import_changes_no_nodes_key() {
-    let (net, api) = (with_two_members(), free_address());
+fn with_keymanager(net: &Testnet, command: &mut Command) -> SocketAddr {
+    let api = free_address();
     std::fs::write(net.path("secret"), "sesame").unwrap();
-    let mut command = signer_command(&net, "41-47", &[1, 2]);
-    command.args(["--fail-over", "--keymanager-api", &api.to_string()]);
+    command.args(["--keymanager-api", &api.to_string()]);
     for (flag, name) in
         [("--keystores", "keys"), ("--password-file", "secret"), ("--keymanager-token-file", "secret")]
     {
         command.arg(flag).arg(net.path(name));
     }
+    api
+}
+
+fn post_key_40(api: SocketAddr) {
+    let keystore = Keystore::encrypt(&bls::SecretKey::interop(40), &Password::new("sesame"), Stretch::Pbkdf2);
+    let body = json!({"keystores": [json!(keystore).to_string()], "passwords": ["sesame"]});
+    let post = || http().post(format!("http://{api}/eth/v1/keystores")).bearer_auth("sesame").json(&body);
+    wait_for("the signer's API", || post().send().ok());
+}
+
+#[test]
+fn an_import_changes_no_nodes_key() {
+    let net = with_two_members();
+    let mut command = signer_command(&net, "41-47", &[1, 2]);
+    let api = with_keymanager(&net, command.arg("--fail-over"));
     let _signer = Apart(command.spawn().unwrap());
     (0..3).for_each(|node| _ = net.wait_for_votes(node, 0, 47));
     let before = checks(&net);
-    let keystore = Keystore::encrypt(&bls::SecretKey::interop(40), &Password::new("sesame"), Stretch::Pbkdf2);
-    let body = json!({"keystores": [json!(keystore).to_string()], "passwords": ["sesame"]});
-    http().post(format!("http://{api}/eth/v1/keystores")).bearer_auth("sesame").json(&body).send().unwrap();
+    post_key_40(api);
     net.wait_for_votes(0, net.slot() + 3, 48);
     assert_eq!(checks(&net), before);
 }
@@ -138,4 +150,27 @@ fn a_node_whose_second_signer_has_gone_turns_to_the_firsts_key_before_it_is_unse
     let _second = start_signer(&net, "40", &[2]);
     net.wait_for_votes(0, net.slot() + 1, 42);
     assert!(!was_unseated(&net, 1));
+}
+
+#[test]
+fn a_key_that_is_posted_to_a_watching_signer_makes_its_node_a_member_and_then_votes() {
+    let net = with_two_members();
+    let mut command = signer_command(&net, "", &[1]);
+    let api = with_keymanager(&net, command.args(["--watch-epochs", "1"]));
+    let _signer = Apart(command.spawn().unwrap());
+    net.wait_for_votes(0, 0, 40);
+    post_key_40(api);
+    net.wait_for_votes(0, 0, 41);
+}
+
+#[test]
+fn a_signer_whose_nodes_are_reordered_or_added_to_still_votes() {
+    for keys in ["40", "40-41"] {
+        let (net, votes) = (with_two_members(), 41 + u32::from(keys != "40"));
+        net.wait_for_votes(0, 0, 40);
+        for nodes in [&[1][..], &[2, 1], &[1, 2]] {
+            let _signer = Apart(signer_command(&net, keys, nodes).arg("--fail-over").spawn().unwrap());
+            net.wait_for_votes(0, net.slot() + 3, votes);
+        }
+    }
 }

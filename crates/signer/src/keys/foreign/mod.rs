@@ -22,7 +22,8 @@ use super::files::aside_names;
 use super::finding::{
     A_CACHE, Content, Found, content_of, is_a_signers_note, is_hidden, name_of, read_keystore,
 };
-use super::marks::is_deleted;
+use super::history::KeptHistory;
+use super::marks::{is_a_mark, is_deleted};
 use super::passwords::Passwords;
 use super::returning::Stop;
 use super::unlock::{Key, stretch_each};
@@ -42,6 +43,8 @@ pub struct Foreign {
     named: FxHashSet<PathBuf>,
     /// Why the keys of some of the keystores were stopped.
     stops: FxHashMap<PathBuf, Stop>,
+    /// The folders that were met in which a signer has deleted keys.
+    with_deletions: FxHashMap<PathBuf, KeptHistory>,
     /// The keys that were passed over because they had left their signer.
     pub departed: Vec<(PublicKeyBytes, Stop)>,
     /// What the user has named for their passwords.
@@ -69,13 +72,16 @@ impl Foreign {
             Some(path) => foreign.given = Some((path.into(), Passwords::at(path)?)),
             None => {}
         }
-        let (mut named, mut lists) = (Vec::new(), Vec::new());
+        let (mut named, mut lists, mut marked) = (Vec::new(), Vec::new(), FxHashSet::default());
         for path in from {
             match path {
-                _ if path.is_dir() => walk(path, &mut foreign.found, &mut lists)?,
+                _ if path.is_dir() => walk(path, &mut foreign.found, &mut lists, &mut marked)?,
                 _ if name_of(path) == DEFINITIONS_FILE => lists.push(path.clone()),
                 _ => named.push((path.clone(), read_keystore(path)?)),
             }
+        }
+        for folder in marked {
+            foreign.with_deletions.insert(folder.clone(), KeptHistory::read(&folder)?);
         }
         let mut surroundings = Surroundings::default();
         foreign.leave_out_departed(&mut surroundings)?;
@@ -150,6 +156,8 @@ impl Foreign {
         }
         for (path, keystore) in &self.found.keystores {
             let stop = keystore.public_key().and_then(|key| surroundings.departure_elsewhere(path, &key));
+            let is_deleted = || surroundings.is_deleted_elsewhere(path, keystore, &self.with_deletions);
+            let stop = stop.or_else(|| is_deleted().then_some(Stop::SetAside));
             self.stops.extend(stop.filter(|_| !self.stops.contains_key(path)).map(|it| (path.clone(), it)));
         }
         Ok(())
@@ -219,8 +227,14 @@ impl Foreign {
     }
 }
 
-/// Adds what is in `dir`, at any depth and under any name. Lighthouse's definitions go into `lists`.
-fn walk(dir: &Path, found: &mut Found, lists: &mut Vec<PathBuf>) -> Result<(), KeyError> {
+/// Adds what is in `dir`, at any depth and under any name. Lighthouse's definitions go into `lists`, and the folders that have a
+/// deletion's mark into `marked`.
+fn walk(
+    dir: &Path,
+    found: &mut Found,
+    lists: &mut Vec<PathBuf>,
+    marked: &mut FxHashSet<PathBuf>,
+) -> Result<(), KeyError> {
     let mut entries = WalkDir::new(dir).min_depth(1).follow_links(true).sort_by_file_name().into_iter();
     while let Some(entry) = entries.next() {
         let (is_dir, path) = match entry {
@@ -238,6 +252,8 @@ fn walk(dir: &Path, found: &mut Found, lists: &mut Vec<PathBuf>) -> Result<(), K
             found.add(path, Content::Other(why));
         } else if name_of(&path) == DEFINITIONS_FILE {
             lists.push(path);
+        } else if is_a_mark(&path) {
+            marked.insert(chain::disk::folder_of(&path).into());
         } else if !is_dir && !is_a_signers_note(&path) {
             let content = match content_of(&path) {
                 Ok(Content::Keystore(_)) | Err(_) if !has_a_live_name(&path) => Content::Other(SET_ASIDE),

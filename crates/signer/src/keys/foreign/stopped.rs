@@ -11,7 +11,9 @@ use super::lighthouse::{self, DEFINITIONS_FILE};
 use crate::keys::error::KeyError;
 use crate::keys::finding::{entries_of, is_hidden, keystore_paths, name_of, stated_key};
 use crate::keys::history::{HISTORY_FILE, KeptHistory};
+use crate::keys::marks::named_by_mark;
 use crate::keys::returning::Stop;
+use crate::keystore::Keystore;
 
 /// Endings by which people switch off a folder, or a file that had none.
 const SET_ASIDE_ENDINGS: [&str; 8] =
@@ -49,6 +51,19 @@ impl Surroundings {
             .1
             .get(key)
             .copied()
+    }
+
+    /// Whether its key was deleted in another of the `folders`, unless it went from there to `path` with its history.
+    pub(super) fn is_deleted_elsewhere(
+        &self,
+        path: &Path,
+        keystore: &Keystore,
+        folders: &FxHashMap<PathBuf, KeptHistory>,
+    ) -> bool {
+        let here =
+            signers_folder(path).and_then(|folder| self.signers.get(&folder)).zip(keystore.public_key());
+        let mut deleted_in = folders.iter().filter(|(folder, _)| named_by_mark(folder, keystore).is_some());
+        deleted_in.any(|(_, there)| here.is_none_or(|((here, _), key)| !here.has_more_of(&key, there)))
     }
 
     /// How the keystore at `path` is switched off, though the user has named it or its folder.

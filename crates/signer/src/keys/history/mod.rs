@@ -30,7 +30,7 @@ pub const HISTORY_FILE: &str = "sealcast-history";
 pub(super) const GUARD_FILE: &str = ".needs-a-newer-sealcast.json";
 const GUARD_TEXT: &str =
     "\"Sealcast 0.1.0 must not use these keystores: it would ignore sealcast-history.\"\n";
-/// The latest. A file that tells of no export is still written as version 1, which is the same.
+/// The latest. A file that tells of no export but an earlier release's is still written as version 1, which is the same.
 const VERSION: u64 = 2;
 const DAMAGED: &str = "it is damaged, and without it these keys could sign below their imported history or after \
                        their export; restore it from a backup, or else move it away and import their history again";
@@ -122,7 +122,7 @@ impl KeptHistory {
             entries: keys.into_iter().map(keyed).collect(),
             exports,
             heard,
-            added: added::read(dir),
+            added: added::Added::read(dir),
             left_folder: BTreeMap::new(),
             is_changed: false,
         })
@@ -165,7 +165,9 @@ impl KeptHistory {
     fn to_file(&self) -> File {
         let (keys, exports) = (Vec::from_iter(self.entries.values().cloned()), self.exports.clone());
         let heard = Vec::from_iter(self.heard.iter().map(|(key, time)| (PublicKeyBytes(*key), *time)));
-        let is_plain = exports.is_empty() && heard.is_empty() && keys.iter().all(|it| it.exported.is_none());
+        let is_plain = exports.is_empty()
+            && heard.is_empty()
+            && keys.iter().flat_map(|it| &it.exported).all(Retirement::is_of_version_1);
         let file =
             File { version: if is_plain { 1 } else { VERSION }, keys, exports, heard, ..File::default() };
         File { checksum: checksum(&file), ..file }
@@ -225,9 +227,7 @@ impl KeptHistory {
     }
 
     /// Notes that one command has just brought these keys.
-    pub fn note_added(mut self, keys: impl IntoIterator<Item = PublicKeyBytes>) -> Result<(), KeyError> {
-        let time = self.next_time();
-        self.added.extend(keys.into_iter().map(|key| (key, time)));
-        added::write(&self.added, &self.path)
+    pub fn note_added(&mut self, keys: &[PublicKeyBytes]) -> Result<(), KeyError> {
+        self.added.note(keys, self.next_time())
     }
 }

@@ -10,6 +10,7 @@ use types::{Epoch, Hash256, PublicKeyBytes, Spec};
 
 use super::{Entry, KeptHistory, digest};
 use crate::interchange::{Ending, Interchange, SealInterchange};
+use crate::keys::KeyError;
 use crate::keys::retirement::{DataFolder, Retirement, Standing};
 use crate::keys::returning::{Returns, Shown, Stop};
 use crate::record::Floors;
@@ -83,12 +84,25 @@ impl KeptHistory {
             None => Some((theirs.imported.target(), theirs.imported.block)) >= left_at(ours),
             end => end > left_at(ours),
         };
+        other
+            .entries_of(key)
+            .any(|(at, theirs)| self.entries.get(at).is_some_and(|ours| follows(ours, theirs)))
+    }
+
+    /// One for each network.
+    fn entries_of(&self, key: &PublicKeyBytes) -> impl Iterator<Item = (&([u8; 32], [u8; 48]), &Entry)> {
         let after =
-            |network: &[u8; 32]| other.entries.range((Excluded((*network, [u8::MAX; 48])), Unbounded)).next();
-        let networks = successors(other.entries.first_key_value(), |((network, _), _)| after(network));
-        let mut theirs =
-            networks.filter_map(|((network, _), _)| other.entries.get_key_value(&(*network, key.0)));
-        theirs.any(|(at, theirs)| self.entries.get(at).is_some_and(|ours| follows(ours, theirs)))
+            |network: &[u8; 32]| self.entries.range((Excluded((*network, [u8::MAX; 48])), Unbounded)).next();
+        let networks = successors(self.entries.first_key_value(), move |((network, _), _)| after(network));
+        networks.filter_map(|((network, _), _)| self.entries.get_key_value(&(*network, key.0)))
+    }
+
+    /// Whether it was given history for the key that the `other` folder lacks, as when the key has moved here from there.
+    pub(in crate::keys) fn has_more_of(&self, key: &PublicKeyBytes, other: &KeptHistory) -> bool {
+        self.entries_of(key).any(|(at, ours)| {
+            let theirs = other.entries.get(at).map(|it| it.imported).unwrap_or_default();
+            theirs.max_each(ours.imported) != theirs
+        })
     }
 
     /// The exported keys that have had a keystore in its folder.
@@ -190,23 +204,29 @@ impl KeptHistory {
         returns
     }
 
-    /// Lets any signer have the keys whose keystores are imported again. Returns how many had been retired.
-    pub fn reinstate(&mut self, is_back: impl Fn(&PublicKeyBytes) -> bool) -> usize {
+    /// Lets any signer have the keys whose keystores are imported again. Returns those that had been retired.
+    pub fn reinstate(&mut self, is_back: impl Fn(&PublicKeyBytes) -> bool) -> Vec<PublicKeyBytes> {
         let back = self.entries.values_mut().filter(|entry| is_back(&entry.pubkey));
-        let count = back.filter_map(|entry| entry.exported.take()).count();
-        self.is_changed |= count > 0;
+        let mut back = Vec::from_iter(back.filter_map(|entry| entry.exported.take().map(|_| entry.pubkey)));
+        self.is_changed |= !back.is_empty();
         for (key, time) in
             Vec::from_iter(self.left_folder.extract_if(.., |key, _| is_back(&PublicKeyBytes(*key))))
         {
             self.hear(&[PublicKeyBytes(key)], time);
+            back.push(PublicKeyBytes(key));
         }
-        count
+        back
     }
 
     /// A time to [hear](Self::hear) of: the present, and later than all that it has heard of.
     pub fn next_time(&self) -> u64 {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        self.heard.values().chain(self.added.values()).map(|time| time.saturating_add(1)).fold(now, Ord::max)
+        self.heard
+            .values()
+            .copied()
+            .chain(self.added.arrivals.iter().map(|it| it.time))
+            .map(|time| time.saturating_add(1))
+            .fold(now, Ord::max)
     }
 
     /// Notes that it accounts for every export of these keys up to that time, so no data folder knows better.
@@ -221,7 +241,22 @@ impl KeptHistory {
     /// Takes over from the history `beside` a record the retirements that it has missed, since it was restored or their export
     /// was given other keystores. That one forgets those of the `stored` keys that have ended here.
     pub fn reconcile(&mut self, beside: &mut KeptHistory, stored: &[PublicKeyBytes], folder: &DataFolder) {
+        self.note_partial_return(beside, folder);
         self.take_over(self.missed(beside, folder), beside, stored, folder);
+    }
+
+    /// If it was restored to before some keys came back to `folder`, sets apart those that have stayed away.
+    fn note_partial_return(&mut self, beside: &KeptHistory, folder: &DataFolder) {
+        let is_away = |key: &_| beside.entries.get(key).is_some_and(|it| it.bars(folder));
+        let has_returned = |(key, ours): (&([u8; 32], [u8; 48]), &Entry)| {
+            let left_at = self.heard.get(&key.1);
+            let is_same_export = left_at.is_some() && left_at == beside.heard.get(&key.1);
+            ours.had_keystore() && ours.bars(folder) && is_same_export && !is_away(key)
+        };
+        if self.entries.iter().any(has_returned) {
+            let away = self.entries.iter_mut().filter(|(key, it)| is_away(key) && it.bars(folder));
+            away.filter_map(|(_, it)| it.exported.as_mut()).for_each(Retirement::note_left_earlier);
+        }
     }
 
     /// The same for a signer that starts on `folder`. An export that had the keystores bars these only from that folder,
@@ -234,18 +269,66 @@ impl KeptHistory {
     ) {
         let mut missed = self.missed(beside, folder);
         let left = missed.extract_if(.., |it| it.had_keystore());
-        self.left_folder = left.map(|it| (it.pubkey.0, beside.heard[&it.pubkey.0])).collect();
+        self.left_folder = left.filter_map(|it| Some((it.pubkey.0, beside.left_at(&it.pubkey)?))).collect();
+        // What they heard elsewhere would count here, once they have taken over an export for other keys.
+        self.heard.retain(|key, _| !self.left_folder.contains_key(key));
         self.take_over(missed, beside, stored, folder);
     }
 
-    /// It has not missed the export of keys that have since been added by a command that was for no others.
+    /// Copies `beside` the record the exports from its `folder` that only the `stored` keys know of, and that a restore of
+    /// those would undo: its disk was full, or an earlier release made them. That one can still read them, and take them back.
+    pub(crate) fn share_exports(
+        &self,
+        beside: &mut KeptHistory,
+        stored: &[PublicKeyBytes],
+        folder: &DataFolder,
+    ) -> Result<(), KeyError> {
+        let stored = FxHashSet::from_iter(stored);
+        let unshared = Vec::from_iter(self.entries.iter().filter(|(key, it)| {
+            let is_shared = beside.left_at(&it.pubkey).is_some()
+                && beside.entries.get(key).is_some_and(|it| it.bars(folder));
+            let has_left = it.exported.as_ref().is_some_and(|it| it.has_left(folder));
+            has_left && it.bars(folder) && stored.contains(&it.pubkey) && !is_shared
+        }));
+        let undated = unshared.iter().map(|(_, it)| it.pubkey).filter(|key| !self.heard.contains_key(&key.0));
+        let time = self.next_time().max(beside.next_time());
+        beside.added.note(&Vec::from_iter(undated), time)?;
+        for (_, ours) in unshared {
+            beside.entry(ours.genesis_validators_root, ours.pubkey).exported.clone_from(&ours.exported);
+            beside.exports.extend(ours.exported.as_ref().and_then(Retirement::export));
+            self.heard.get(&ours.pubkey.0).inspect(|time| beside.hear(&[ours.pubkey], **time));
+        }
+        Ok(())
+    }
+
+    /// In the history beside a record, the time of a key's last export from that folder.
+    fn left_at(&self, key: &PublicKeyBytes) -> Option<u64> {
+        self.heard.get(&key.0).copied().max(self.added.of(key).map(|(time, _)| time))
+    }
+
+    /// It accounts for an export that it was told of, and for keys that have since been added to this very folder: by a
+    /// command that was only for keys which left together, or from one that was told. What their next signer's folder has heard shows nothing.
     fn missed(&self, beside: &KeptHistory, folder: &DataFolder) -> Vec<Entry> {
         let left = || beside.entries.values().filter(|it| it.bars(folder));
-        let names = FxHashSet::from_iter(left().map(|it| it.pubkey));
-        let mixed = FxHashSet::from_iter(self.added.iter().filter(|it| !names.contains(it.0)).map(|it| it.1));
+        let stops =
+            FxHashMap::from_iter(left().filter_map(|it| Some((it.pubkey, it.exported.as_ref()?.stop()))));
+        let is_mixed = |keys: &[PublicKeyBytes]| {
+            keys.iter().any(|key| !stops.contains_key(key) || stops.get(key) != stops.get(&keys[0]))
+        };
+        let mixed = self.added.arrivals.iter().filter(|it| is_mixed(&it.keys));
+        let mixed = FxHashSet::from_iter(mixed.map(|it| it.time));
+        let knows_all = beside.exports.is_subset(&self.exports);
         let is_missed = |it: &&Entry| {
-            let added = self.added.get(&it.pubkey).filter(|time| !mixed.contains(time));
-            beside.heard.get(&it.pubkey.0) > self.heard.get(&it.pubkey.0).max(added)
+            let Some((left_at, theirs)) = beside.left_at(&it.pubkey).zip(it.exported.as_ref()) else {
+                return false;
+            };
+            let ours = self.entries.get(&(it.genesis_validators_root.0, it.pubkey.0));
+            let has_heard = self.heard.get(&it.pubkey.0) >= Some(&left_at);
+            match self.added.of(&it.pubkey).filter(|(time, _)| *time > left_at) {
+                _ if theirs.is_of_version_1() && ours.is_some_and(|it| it.bars(folder)) => false,
+                Some((time, is_here)) => !is_here || mixed.contains(&time) && !has_heard,
+                None => !has_heard || !theirs.export().map_or(knows_all, |it| self.exports.contains(&it)),
+            }
         };
         left().filter(is_missed).cloned().collect()
     }
@@ -262,7 +345,7 @@ impl KeptHistory {
             self.exports.extend(&beside.exports);
         }
         for theirs in missed {
-            self.hear(&[theirs.pubkey], beside.heard[&theirs.pubkey.0]);
+            self.hear(&[theirs.pubkey], beside.left_at(&theirs.pubkey).unwrap_or_default());
             let ours = &mut self.entry(theirs.genesis_validators_root, theirs.pubkey).exported;
             *ours = ours.take().into_iter().chain(theirs.exported).reduce(Retirement::followed_by);
         }

@@ -105,3 +105,43 @@ async fn a_clock_that_was_far_ahead_does_not_hold_up_the_watch_for_as_long() {
 async fn a_key_that_has_passed_is_watched_for_until_it_has_signed() {
     assert!(!signs(0, &["withheld"], |_, counts| SeesLater(counts)).await);
 }
+
+/// A node that finds none in every fifth epoch, and fails so in the others. From the epoch `.0` on it sees the keys.
+struct SeldomSure(Epoch, fn() -> anyhow::Error);
+
+impl Lookout for SeldomSure {
+    async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        match epoch {
+            _ if epoch >= self.0 => Ok(keys.into()),
+            _ if epoch.is_multiple_of(5) => Ok(Vec::new()),
+            _ => Err(self.1()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_doubt_begins_the_watch_again_and_an_epoch_that_was_not_seen_does_not() {
+    assert!(
+        !signs(0, EITHER, |start, _| SeldomSure(start + 25, || anyhow::anyhow!("a peer had a vote"))).await
+    );
+    assert!(signs(0, EITHER, |_, _| SeldomSure(Epoch::MAX, || Blind("it was cut off".into()).into())).await);
+}
+
+/// A node that is still working out its answer about the first epoch after they have passed, as the next one runs.
+struct AnswersLate(KeyCounts);
+
+impl Lookout for AnswersLate {
+    async fn voters(&self, _: Epoch, _: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        if is_in(&self.0, "signing") {
+            self.0.get_or_create(&[("state", "asked")]).set(1);
+            std::future::pending::<()>().await;
+        }
+        Ok(Vec::new())
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the signer has the key")]
+async fn known_issue_501_a_key_that_has_passed_waits_for_the_answer_about_the_epoch_that_it_sat_out() {
+    assert!(!signs(0, &["asked"], |_, counts| AnswersLate(counts)).await, "the signer has the key");
+}

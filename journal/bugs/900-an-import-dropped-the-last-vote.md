@@ -1,0 +1,16 @@
+# 900. `keys import` left the note of the last vote behind
+
+**Who found it.** A model that attacked the fix of [bug 833](833-only-the-record-knew-the-last-vote.md), on real processes.
+
+**How it showed.** A lone signer ran 12 s fast, and voted in slots 13 to 16. Its keystores were imported into a new folder. With the right time and an empty data folder, they voted in those slots again.
+
+**Cause.** The import passed over the note, as over all of a signer's own files.
+
+**Fix.** Before it copies a keystore, it durably adds the notes of each source to `.sealcast-earlier-votes`. A start, a vouch and an export heed those as they do the folder's own.
+They have a file to themselves, since a running signer writes over its own note, and an import must not replace that either.
+
+**Test.** `keystores_that_are_imported_into_another_folder_and_on_from_there_vote_once_after_a_fast_clock`.
+
+**Cost.** A note that is ahead holds up all keys of the new folder, and not only those that came. A vouch is refused until the noted key's history has been imported, if that key is there.
+
+**Not taken.** To turn the note into imported history would bind only the keys that came. But the command has no network file, and so knows no epochs.

@@ -1,0 +1,16 @@
+# 901. A vouch was taken though an older block held the lost vote
+
+**Who found it.** It was left open by [bug 730](730-a-client-hid-a-lost-vote.md), with an expected failure.
+
+**How it showed.** A record was restored, and its node had lost its own aggregates. Two epochs later a vouch was taken, though the chain held a vote that the record lacked. That allows a surround vote.
+
+**Cause.** A node read blocks only for the epochs whose committees its feed still had. And the signer asked only about the epochs before its start and before now.
+
+**Fix.** For an epoch before the last, the node fetches the committees, and the blocks of that epoch and the next. It reads one epoch at a time, so that a beacon node replays one old state at a time.
+The signer also asks about eight epochs from its record's last vote, since that is where a restored record stops. It refuses as soon as any answer shows a lost vote.
+
+**Tests.** `test_730_a_lost_vote_that_only_an_old_block_holds_is_found`, which was the expected failure, and `test_730_a_true_vouch_is_taken_...`.
+
+**Cost.** A vouch for keys that have been silent for over two epochs can take 12 s longer, and asks the beacon node for up to 24 epochs. Nothing was measured beside a real one.
+
+**What is left.** An epoch that the beacon node cannot give within that time is not checked, and the node's log says so. To refuse then would let a slow or pruned beacon node silence a true vouch for good. That is [the rest of bug 506](506-a-vouch-was-not-checked.md).
