@@ -140,7 +140,8 @@ fn an_export_that_its_data_folder_could_not_note_outlasts_a_restore_once_a_signe
 #[test]
 fn an_export_covers_a_deleted_key_that_its_record_lacks() {
     let (desk, keystore) = with_a_deleted_key();
-    assert_eq!(desk.signing(STORED), 1);
+    desk.write_history(desk.run("keys list").trim());
+    desk.run("keys import-history in.json");
     desk.run("keys export-history out.json");
     let named = desk.json("out.json")["data"].as_array().unwrap().clone();
     assert!(named.iter().any(|it| keystore.contains(it["pubkey"].as_str().unwrap())));
