@@ -26,4 +26,5 @@ Two more ways to waste a detour were read from the code, and shown only by tests
 **What it broke.** At first a node kept its kind of place for as long as it renewed it. A model that attacked the fix turned the cut round, and the newly unheard side then found none.
 Each request now counts as what it says (`when_a_one_way_cut_turns_round_the_other_side_gets_the_places_of_the_unheard`).
 
-**Left.** If under a quarter of the nodes are deaf, the others have lost too few to ask for a detour. No fix was tried yet: `known_issue_861_votes_cross_a_builder_to_a_few_nodes_that_hear_no_others`. Try asking whenever a lost node is still heard.
+**A few deaf nodes.** If under a quarter were deaf, the others had lost too few to ask for a detour. Now a node also asks once it has heard a lost node for two rounds, which one that is merely back does not last.
+`votes_cross_a_builder_to_a_few_nodes_that_hear_no_others` was an expected failure. Its scenario missed on 12 seeds of 12, and now on none (simulated).

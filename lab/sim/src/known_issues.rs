@@ -189,8 +189,7 @@ fn votes_cross_a_builder_against_a_one_way_cut() {
 }
 
 #[test]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_861_votes_cross_a_builder_to_a_few_nodes_that_hear_no_others() {
+fn votes_cross_a_builder_to_a_few_nodes_that_hear_no_others() {
     assert_keeps(Delivered, [case!("861-few-deaf-nodes")]);
 }
 

@@ -35,6 +35,8 @@ const TESTS_PER_SLOT: usize = 32;
 #[derive(Debug, Default)]
 pub(crate) struct Detours {
     ask_at: Time,
+    /// Since when we have heard a node that is lost.
+    unheard_since: Option<Time>,
     /// How often we have asked each guest.
     asked: FxHashMap<Peer, usize>,
     /// As a guest: whom each peer has last named, and when. None are left once it has had its offer.
@@ -98,7 +100,13 @@ impl Detours {
                 }
             }
         }
-        if !io.peers.is_troubled() && io.ways.offers.values().all(|renewed| *renewed == scene.slot()) {
+        let has_guests = !io.memory.guests().is_empty() || !io.linked_guests.is_empty();
+        let may_be_unheard = has_guests && io.ways.deaf.iter().any(|node| io.peers.is_lost(*node));
+        self.unheard_since.take_if(|_| !may_be_unheard);
+        if !io.peers.is_troubled()
+            && !may_be_unheard
+            && io.ways.offers.values().all(|renewed| *renewed == scene.slot())
+        {
             return NEVER;
         }
         if self.ask_at <= io.now {
@@ -131,8 +139,12 @@ impl Detours {
     /// Asks the next guests if a side is lost and we `may_seek` a way, and else those that we still need for their offers again.
     fn ask<P>(&mut self, may_seek: bool, scene: &Scene, io: &mut Io<P>) -> bool {
         let (peers, lost) = (&io.peers, lost(io));
-        let has_lost_a_side =
-            peers.is_troubled() && !peers.are_busy() && 4 * lost.len() >= peers.tried().count();
+        // A node that is heard and answers nothing is not down, however few such there are. One that is back soon answers.
+        let hears_some = lost.iter().any(|node| io.ways.deaf.contains(node));
+        self.unheard_since = self.unheard_since.or(Some(io.now)).filter(|_| hears_some);
+        let are_some_deaf = self.unheard_since.is_some_and(|since| since + 2 * scene.times.round() <= io.now);
+        let are_many = peers.is_troubled() && 4 * lost.len() >= peers.tried().count();
+        let has_lost_a_side = (are_many || are_some_deaf) && !peers.are_busy();
         let lost = if has_lost_a_side && may_seek { lost } else { Vec::new() };
         let mut guests = match scene.place.me {
             Some(_) => io.memory.guests().to_vec(),
@@ -142,7 +154,7 @@ impl Detours {
         guests.sort_by_key(|guest| (self.asked.get(guest).copied(), guest.is_stranger()));
         guests.truncate(ASKED_AT_ONCE);
         guests.extend(io.ways.offers.iter().filter(|it| *it.1 != scene.slot()).map(|it| *it.0));
-        let unheard = scene.place.me.filter(|_| lost.iter().any(|node| io.ways.deaf.contains(node)));
+        let unheard = scene.place.me.filter(|_| hears_some && !lost.is_empty());
         let mut has_asked = false;
         for guest in guests {
             let unreached = Vec::from_iter(io.ways.behind(guest).chain(lost.iter().copied()));
