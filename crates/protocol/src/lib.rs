@@ -27,7 +27,7 @@ pub use claim::{Claim, Known, Outcome, Point, SealClaim, VoteClaim};
 pub use ended::EndedSlots;
 pub use event::{Event, Evidence, Purpose};
 pub use fair::FairQueue;
-pub use message::{BatchProof, Form, Membership, Message, SignatureBytes, Value, ValueName};
+pub use message::{BatchProof, Form, Forward, Membership, Message, SignatureBytes, Value, ValueName};
 pub use peer::{Peer, PeerHealth, PeerState, Source};
 pub use piece::Piece;
 pub use receipt::{Receipt, ReceiptKind};

@@ -83,6 +83,26 @@ pub struct Message {
     pub form: Form,
 }
 
+/// What tells one forward from another. Colluders whose keys cancel can give different seats one signature, and a batch
+/// has that of its merge.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Forward {
+    /// The committee.
+    pub committee: CommitteeIndex,
+    /// Who voted.
+    pub seats: Seats,
+    /// The sum of their signatures.
+    pub signature: SignatureBytes,
+    /// Whether it is a merge.
+    pub is_merge: bool,
+}
+
+impl From<&Message> for Forward {
+    fn from(&Message { committee, ref seats, signature, ref form, .. }: &Message) -> Self {
+        Self { committee, seats: seats.clone(), signature, is_merge: *form == Form::Merge }
+    }
+}
+
 impl Message {
     /// The slot that the votes are for.
     pub fn slot(&self) -> Slot {

@@ -27,6 +27,10 @@ impl Node {
         let Preparation::Drawing(table) = done else { return };
         self.set_timer(world.slot_start(table.view.slot), Timer::Slot(table.view.slot));
         self.give(Input::Slot(table.view.clone()));
+        self.forwards.retain(|slot, _| *slot + 1 >= table.view.slot);
+        if let Some(forwards) = self.forwards.get(&table.view.slot) {
+            self.give(Input::Forwarded(table.view.slot, forwards.clone()));
+        }
         self.show_signers(world, &table);
         self.call_mergers(world, &table);
         if world.options.costs.summing_share > 0.0 {

@@ -1,7 +1,7 @@
-//! A node that restarts within a slot knows nothing of what it took or sent before.
+//! A node that restarts within a slot knows nothing of what it took before, and of what it sent only what its disk says.
 
 use sealcast_protocol::wire::Item;
-use sealcast_protocol::{Message, Shape, Strategy};
+use sealcast_protocol::{Forward, Input, Message, Shape, Strategy};
 use types::Seats;
 
 use crate::world::{MS, Plan, World};
@@ -19,11 +19,18 @@ fn assert_each_forward_adds_a_vote(world: &World, node: usize) {
     assert!(!earlier.is_empty());
 }
 
+fn restart_on_its_own_disk(world: &mut World, node: usize) {
+    let (slot, own) = (world.slot(1), world.forwards.iter().filter(|(at, _)| *at == node));
+    let forwards = own.filter(|(_, it)| it.slot() == slot).map(|(_, it)| Forward::from(&**it)).collect();
+    world.restart(node);
+    world.turn(node, Some(Input::Forwarded(slot, forwards)));
+}
+
 /// A merger restarts after its first cell, and one more vote of its row comes. Gives the network at the deadline, and that
 /// merger. With one merger in a row, nobody else can speak for that row.
-fn restarts_of_a_merger() -> impl Iterator<Item = (World, usize)> {
+fn restarts_of_a_merger(restart: fn(&mut World, usize)) -> impl Iterator<Item = (World, usize)> {
     let cases = [1, 2].into_iter().flat_map(|it| [600, 1000, 1300].map(|millis| (it, millis)));
-    cases.map(|(mergers, millis)| {
+    cases.map(move |(mergers, millis)| {
         let shape = Shape { row_size: 4, mergers };
         let mut world = World::new(Plan { nodes: 12, shape, delay: 40 * MS, ..Plan::default() });
         let (slot, view) = (world.slot(1), world.view(world.slot(1)));
@@ -35,7 +42,7 @@ fn restarts_of_a_merger() -> impl Iterator<Item = (World, usize)> {
         (0..12).filter(|at| *at != last).for_each(|at| world.vote(at));
         world.submit(last, world.keys.original(&view, 0, &value, own.difference(&straggler)), true);
         world.run_until(world.at(1, millis));
-        world.restart(merger);
+        restart(&mut world, merger);
         if mergers > 1 {
             world.vote(merger);
         }
@@ -47,7 +54,8 @@ fn restarts_of_a_merger() -> impl Iterator<Item = (World, usize)> {
 
 #[test]
 fn a_restarted_mergers_row_is_delivered() {
-    for (case, (mut world, merger)) in restarts_of_a_merger().enumerate() {
+    let cases = [World::restart, restart_on_its_own_disk].into_iter().flat_map(restarts_of_a_merger);
+    for (case, (mut world, merger)) in cases.enumerate() {
         let view = world.view(world.slot(1));
         for at in (0..12).filter(|at| *at != merger) {
             assert_eq!(world.held(at, view.slot, 0), view.committees[0].all(), "node {at}, case {case}");
@@ -55,12 +63,44 @@ fn a_restarted_mergers_row_is_delivered() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a forward adds no vote to those of an earlier life")]
-fn known_issue_624_a_restarted_merger_pushes_no_part_of_its_earlier_cell() {
-    for (mut world, merger) in restarts_of_a_merger() {
+fn assert_no_merger_repeats_itself(restart: fn(&mut World, usize)) {
+    for (mut world, merger) in restarts_of_a_merger(restart) {
         world.run_until(world.at(2, 0));
         assert_each_forward_adds_a_vote(&world, merger);
+    }
+}
+
+#[test]
+fn a_merger_that_restarts_on_its_own_disk_pushes_no_part_of_its_earlier_cell() {
+    assert_no_merger_repeats_itself(restart_on_its_own_disk);
+}
+
+#[test]
+#[should_panic(expected = "a forward adds no vote to those of an earlier life")]
+fn known_issue_624_a_merger_that_restarts_on_an_empty_disk_pushes_no_part_of_its_earlier_cell() {
+    assert_no_merger_repeats_itself(World::restart);
+}
+
+/// Its column is offered what it may not push. Nobody else has those votes.
+#[test]
+fn votes_are_delivered_whose_cell_a_restarted_merger_had_written_down_and_never_sent() {
+    for (seed, millis) in (0..4).flat_map(|seed| [600, 1000, 1300].map(|millis| (seed, millis))) {
+        let shape = Shape { row_size: 4, mergers: 1 };
+        let mut world = World::new(Plan { seed, nodes: 12, shape, delay: 40 * MS, ..Plan::default() });
+        let (slot, view) = (world.slot(1), world.view(world.slot(1)));
+        let merger = view.topology().ranking(0, 0).next().unwrap().index();
+        world.run_until(world.at(1, 100));
+        (0..12).filter(|at| *at != merger).for_each(|at| world.vote(at));
+        world.run_until(world.at(1, millis));
+        world.restart(merger);
+        let seats = view.committees[0].all();
+        let lost = Forward { committee: 0, seats: seats.clone(), signature: [0; 96], is_merge: true };
+        world.turn(merger, Some(Input::Forwarded(slot, vec![lost])));
+        world.vote(merger);
+        world.run_until(world.at(1, 2666));
+        for at in (0..12).filter(|at| *at != merger) {
+            assert_eq!(world.held(at, slot, 0), seats, "node {at}, seed {seed}, {millis} ms");
+        }
     }
 }
 

@@ -129,6 +129,7 @@ impl<P: Point> Strategy<P> for Flat<P> {
             }
             Input::AggregatorsWait
             | Input::Detoured(..)
+            | Input::Forwarded(..)
             | Input::Leaving
             | Input::SentBeside { .. }
             | Input::Worked(_) => {}

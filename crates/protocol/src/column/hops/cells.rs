@@ -289,7 +289,7 @@ impl Cells {
             if is_merge && !wave.may_push_merges {
                 return self.for_askers.push(sum);
             }
-            if forwards.push(&sum, wave.to, how(&sum), io) {
+            if !forwards.repeats_an_earlier_life(&sum) && forwards.push(&sum, wave.to, how(&sum), io) {
                 return;
             }
         }

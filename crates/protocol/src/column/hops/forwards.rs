@@ -8,32 +8,41 @@ use types::{NodeId, Seats};
 use crate::column::io::{Io, votes};
 use crate::column::outbox::Turn;
 use crate::wire::Delivery;
-use crate::{Event, Form, Message, Peer, SignatureBytes};
-
-/// What tells messages apart: the signature, the seats, and whether it is a merge. Colluders whose keys cancel can give
-/// different seats one signature.
-type Name = (SignatureBytes, Seats, bool);
-
-fn name_of(message: &Message) -> Name {
-    (message.signature, message.seats.clone(), message.form == Form::Merge)
-}
+use crate::{Event, Forward, Message, Peer};
 
 /// Every push of votes for one duty passes through here.
 #[derive(Debug, Default)]
 pub(crate) struct Forwards {
     seats: Seats,
-    forwards: FxHashSet<Name>,
+    forwards: FxHashSet<Forward>,
     /// Messages that only cut a held sum finer, which are never pushed on.
-    cuts: FxHashSet<Name>,
+    cuts: FxHashSet<Forward>,
+    /// The forwards of earlier lives, and their seats.
+    inherited: (FxHashSet<Forward>, Seats),
 }
 
 impl Forwards {
     pub(crate) fn bar(&mut self, cut: &Message) {
-        self.cuts.insert(name_of(cut));
+        self.cuts.insert(cut.into());
+    }
+
+    pub(crate) fn inherit(&mut self, forward: Forward) {
+        self.inherited.1.add(&forward.seats);
+        self.inherited.0.insert(forward);
+    }
+
+    /// Whether it would be a new forward that adds no vote, counting those of earlier lives. These may never have arrived,
+    /// so only a sender that can offer the votes instead heeds this.
+    pub(crate) fn repeats_an_earlier_life(&self, message: &Message) -> bool {
+        let (forwards, seats) = &self.inherited;
+        !forwards.is_empty()
+            && message.seats.difference(seats).is_subset(&self.seats)
+            && !forwards.contains(&message.into())
+            && !self.has(message)
     }
 
     pub(crate) fn has(&self, message: &Message) -> bool {
-        self.forwards.contains(&name_of(message))
+        self.forwards.contains(&message.into())
     }
 
     /// Pushes a message, if it is an earlier forward or may be a new one. Returns whether it did.
@@ -54,7 +63,7 @@ impl Forwards {
         (delivery, turn): (Delivery, Turn),
         io: &mut Io<P>,
     ) -> bool {
-        let name = name_of(message);
+        let name = Forward::from(&**message);
         let may_be_new = || !message.seats.is_subset(&self.seats) && !self.cuts.contains(&name);
         if to.is_empty() || !(self.forwards.contains(&name) || may_be_new()) {
             return false;
