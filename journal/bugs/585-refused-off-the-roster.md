@@ -19,4 +19,9 @@ No rule can tell the two apart, and a refusal goes before a risk of slashing, so
 `a_stranger_that_proves_counted_votes_or_false_ones_holds_up_no_watch` used to repeat a valid vote that nobody had counted, and now repeats a counted one.
 All this can cost a shuffle of an old epoch, within the proofs' 2% of a core. A key that has stopped after a later, counted vote can be put back in doubt until that time has run out.
 
-**No fix** for a vote that is older than the slots which a node has run and keeps. Nothing says if it was counted, so anyone could hold up every watch for ever with votes from old blocks.
+**Votes of any age.** A node now remembers which slots it has witnessed, and each validator's last vote. A proved vote of such a slot that is later than that was never counted, so it is no repeat.
+It raises a doubt from its arrival, once (`a_vote_that_comes_to_a_stranger_over_64_slots_late_holds_up_a_watch_unless_it_was_counted`). That costs 8 bytes for each validator, and one pass over the voters at each slot's end.
+
+**No fix** for a vote that is over 64 slots old, if its recipients' processes did not witness its slot, or run beside a beacon chain, whose blocks are full of votes that Sealcast never counted.
+Take a key that has stopped for good. In one run a stranger repeats its old votes from blocks, one after another. In the other a client that is far behind casts them. The roster is sent the same bytes in both, and in the first a watch must pass.
+A client that keeps running reaches the slots that the roster has witnessed. `known_issue_585_a_strangers_vote_from_before_the_roster_started_holds_up_a_watch` shows the rest.

@@ -12,7 +12,9 @@
 
 **Cost.** A node all of whose peers stall for that long says `false` until it hears one.
 
-**What has no fix.** Until a reply is overdue, a node that is cut off has received just what a steady one has, and a steady one must say `true`. So the mark of a running slot means "so far". That of an ended slot rests on answers.
+**What has no fix.** Until a reply is overdue, a node that is cut off has received just what a steady one has, and a steady one must say `true`. Only two rules would tell them apart, and each breaks something that binds more.
+A reply could wait for a fresh word from the peers. That is up to 400 ms for a steady node, and a time-out for one that is cut off, on the read that delivery owes at two-thirds slot. Or no running slot could be witnessed, and then a healthy node would give 503 for each committee that has no vote.
+So the mark of a running slot means "so far". That of an ended slot rests on answers.
 `known_issue_771_a_running_slot_is_not_witnessed_just_after_a_cut` shows it.
 
 **Not a bug.** The same check saw a node that was paused again and again serve a slot without some votes, marked as unwitnessed, and expected a 503. A node that is paused is owed nothing, but still owes its readers the votes that it holds,

@@ -73,6 +73,8 @@ pub(crate) enum Request {
     Submit(Vec<Submission>, oneshot::Sender<Vec<Verdict>>),
     /// Originals that peers had brought to an earlier life.
     Carry(Vec<protocol::Message>, oneshot::Sender<Vec<Verdict>>),
+    /// What earlier lives have forwarded.
+    Forwarded(Vec<(Slot, Vec<crate::recent::KeptForward>)>),
     Announce(Slot, Vec<Membership>, Source),
     /// The answer is none if the slot has ended.
     Best(Slot, Vec<CommitteeIndex>, oneshot::Sender<Option<Running>>),

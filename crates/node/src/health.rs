@@ -6,7 +6,7 @@ use serde::Serialize;
 use types::Slot;
 
 use crate::Handle;
-use crate::report::TOLERATED_SKEW;
+use crate::inquiry::WIDEST_GAP;
 use crate::upgrade::outdated;
 
 /// A chain that has given no value for this many slots has stopped, as far as this node can tell.
@@ -46,10 +46,10 @@ pub(crate) fn takes_votes(node: &Handle) -> bool {
 }
 
 /// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot. All by which it is
-/// ahead is cut off the slot's end, so less of that is allowed.
+/// ahead is cut off the slot's end, so less of that is allowed. Two clocks that are both right enough are never out of step.
 pub(crate) fn out_of_step(node: &Handle) -> Option<f64> {
     let slot = node.chain().spec().slot_duration();
-    let [behind, ahead] = [(slot / 4).max(2 * TOLERATED_SKEW), (slot / 8).max(TOLERATED_SKEW * 6 / 5)];
+    let [behind, ahead] = [slot / 4, slot / 8].map(|it| it.max(WIDEST_GAP));
     Some(node.metrics().clock_ahead())
         .filter(|it| !(-behind.as_secs_f64()..=ahead.as_secs_f64()).contains(it))
 }
@@ -125,7 +125,7 @@ mod tests {
     #[test]
     fn a_clock_is_out_of_step_if_it_cuts_over_an_eighth_off_the_slot() {
         let (_folder, node) = Handle::idle();
-        for (ahead, is_out) in [(-1.1, true), (-0.9, false), (0.45, false), (0.6, true)] {
+        for (ahead, is_out) in [(-1.1, true), (-0.9, false), (0.52, false), (0.6, true)] {
             node.metrics().traffic.clock_skew.set(ahead);
             assert_eq!(out_of_step(&node).is_some(), is_out, "{ahead} s ahead");
         }

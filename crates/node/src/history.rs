@@ -363,6 +363,12 @@ impl History {
         self.slots.iter().rfind(|(kept, ..)| *kept == slot).map(|(_, held, _)| held.clone())
     }
 
+    /// The latest kept slot that has ended, and that a clock has not merely leapt over.
+    pub(crate) fn last_run(&self) -> Option<Slot> {
+        let was_run = |held: &Held| held.standing != Standing::Missed || !held.aggregates.is_empty();
+        self.slots.iter().filter(|(_, held, _)| was_run(held)).map(|(slot, ..)| *slot).max()
+    }
+
     /// How many slots have ended so far.
     pub(crate) fn recorded(&self) -> u64 {
         self.recorded

@@ -47,7 +47,9 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             }
         }
     };
-    let Left { mut votes, slots, served, quorums, names, forks } = left.unwrap_or_default();
+    let Left { mut votes, forwards, slots, served, quorums, names, forks } = left.unwrap_or_default();
+    // Ahead of all votes, which wait until this task lets them go.
+    _ = node.tell(Request::Forwarded(forwards));
     let written =
         slots.iter().chain(&served).map(|(slot, _)| *slot).chain(votes.iter().map(|it| it.data().slot));
     let written = BTreeSet::from_iter(written);

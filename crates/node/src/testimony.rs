@@ -56,13 +56,17 @@ impl Testimony {
             return Ok(Self(None));
         }
         let (registry, roster) = (info.registry, node.schedule().roster_in(epoch, &info.roster));
-        let ids = roster.nodes().iter().zip((0..).map(NodeId));
+        let this_epoch = spec.epoch_of(now);
+        let present =
+            node.chain().feed().epoch(this_epoch).map(|it| node.schedule().roster_in(this_epoch, &it.roster));
+        let ids = present.iter().chain([&roster]).flat_map(|it| it.nodes().iter().zip((0..).map(NodeId)));
         let subject = Subject {
             slot,
             roster: roster.active().map(|(id, _)| id).collect(),
             behind_nat: roster.active().filter(|(_, it)| !it.reachable).map(|(id, _)| id).collect(),
             departed: ids.filter(|(it, _)| !it.active).map(|(it, id)| (it.peer_id, id)).collect(),
             stopped: node.stopped_nodes().to_vec(),
+            lately_heard: Vec::new(),
             validators: registry.count(),
         };
         let replies = timeout(PATIENCE, node.ask(|client| Request::Inquire(subject, client))).await;

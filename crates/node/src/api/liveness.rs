@@ -61,7 +61,12 @@ async fn held_in(api: &Api, epoch: Epoch) -> ApiResult<BTreeMap<Slot, Held>> {
     let slots = api.spec().first_slot(epoch)..api.spec().first_slot(epoch + 1);
     let (now, mut held) = (api.slot(), BTreeMap::new());
     let kept = api.node.0.history.lock().room() as u64;
-    for slot in Slot::range(slots).filter(|slot| now.since(*slot).is_some_and(|age| age <= kept)) {
+    let may_be_held = |slot: &Slot| match now.since(*slot) {
+        Some(age) => age <= kept,
+        // The clock may have been put back.
+        None => api.node.0.history.lock().get(*slot).is_some(),
+    };
+    for slot in Slot::range(slots).filter(may_be_held) {
         held.extend(api.node.compared(slot).await?.map(|held| (slot, held)));
     }
     Ok(held)
@@ -102,8 +107,11 @@ struct Sight {
 }
 
 impl Sight {
-    fn of(api: &Api, now: Slot) -> Self {
-        let is_behind = health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
+    fn of(api: &Api) -> Self {
+        // In this order, only a clock that was put back is in a slot which has ended. Peers tell of that only later.
+        let (last_run, now) = (api.node.0.history.lock().last_run(), api.slot());
+        let is_behind =
+            last_run >= Some(now) || health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
         Self { now, is_behind }
     }
 
@@ -146,7 +154,7 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
     struct Answer {
         data: Vec<Liveness>,
     }
-    let (info, sight) = (api.epoch_info(epoch).ok(), Sight::of(&api, api.slot()));
+    let (info, sight) = (api.epoch_info(epoch).ok(), Sight::of(&api));
     let committees = info.as_ref().and_then(|info| info.committees.clone());
     let (mut held, mut is_any_unread) = (held_in(&api, epoch).await?, false);
     let of_this_life = held.clone();
@@ -225,12 +233,11 @@ async fn correct_by_blocks(api: &Api, epoch: Epoch, answers: &mut [(Quoted, ApiR
 }
 
 pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
-    let (current, now, api) = (api.epoch(), api.slot(), api.for_body(&body));
+    let (current, sight, api) = (api.epoch(), Sight::of(&api), api.for_body(&body));
     if epoch > current + 1 {
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }
     let held = held_in(&api, epoch).await?;
-    let sight = Sight::of(&api, now);
     let answers = api.clone().slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
         super::duties::check_length(indices.len())?;

@@ -4,11 +4,13 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use chain::PeerId;
 use futures::FutureExt;
 use net::{Quota, Rate};
-use protocol::{CommitteeIndex, Peer, Time};
+use protocol::{CommitteeIndex, Peer, PeerHealth, PeerState, Time};
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use signer::PeersTime;
 use tokio::sync::oneshot;
@@ -20,7 +22,9 @@ use crate::history::room;
 use crate::identity::Identity;
 use crate::inquiry::closing::{Closing, compared_slot};
 use crate::inquiry::relay::{self, Relay};
-use crate::inquiry::{Answer, Ask, Asker, Question, Replies, Room, Route, Share, Subject, sure_uptime};
+use crate::inquiry::{
+    Answer, Ask, Asker, Lately, Question, Replies, Room, Route, Share, Subject, sure_uptime,
+};
 use crate::{Contact, Handle, Inquiry, Transport};
 
 /// Bytes of answers to one peer. An honest one needs a few hundred in an epoch, or 3 for each of many scattered keys.
@@ -39,6 +43,9 @@ pub(super) struct Inquiries {
     identity: Identity,
     roster: FxHashMap<NodeId, PeerId>,
     asker: Asker,
+    lately: Lately,
+    /// The roster nodes that had left the core unanswered at the last slot's end.
+    silent: Vec<NodeId>,
     pub(super) closing: Closing,
     relay: Relay,
     pub(super) share: Share,
@@ -63,6 +70,8 @@ impl Inquiries {
         let (share, began) = (Share::new(spec.slot_duration()), Instant::now());
         let (closing, frames, caused, early) = Default::default();
         Self {
+            lately: Lately::new(spec),
+            silent: Vec::new(),
             handle,
             identity,
             roster,
@@ -82,20 +91,47 @@ impl Inquiries {
 
     pub(super) fn begin(
         &mut self,
-        subject: Subject,
+        mut subject: Subject,
         client: oneshot::Sender<Arc<Replies>>,
         transport: &dyn Transport,
     ) {
         let ended = self.handle.chain().spec().slot_start(subject.slot + 1);
         let (age, us) = (self.handle.clock().unix_time().saturating_sub(ended), self.own_name());
-        let departed = subject.departed.clone();
+        let (departed, began) = (subject.departed.clone(), self.epoch_began(subject.slot));
+        subject.lately_heard.extend(subject.roster.iter().filter(|node| self.lately.contains(**node, began)));
+        let (on_it_then, roster) = (subject.roster.clone(), &self.roster);
         let guests = || {
+            let joined = roster.keys().filter(|node| on_it_then.binary_search(node).is_err());
             let peers = transport.peers().into_iter().filter(|it| matches!(it.peer, Peer::Guest(_)));
             let peers = peers.map(|it| (it.peer, it.identity)).chain([(us, self.handle.peer_id())]);
             let with_ids = peers.map(|(peer, identity)| (peer, departed.get(&identity).copied()));
-            with_ids.filter(|(peer, id)| id.is_some() || peer.is_named_guest() || *peer == us).collect()
+            let known = with_ids.filter(|(peer, id)| id.is_some() || peer.is_named_guest() || *peer == us);
+            known.chain(joined.map(|node| (Peer::Node(*node), None))).collect()
         };
         self.asker.ask((self.began.elapsed(), age), subject, guests, client);
+    }
+
+    /// When the slot's epoch did, by the steady clock.
+    fn epoch_began(&self, slot: Slot) -> Duration {
+        let spec = self.handle.chain().spec();
+        let age = self
+            .handle
+            .clock()
+            .unix_time()
+            .saturating_sub(spec.slot_start(spec.first_slot(spec.epoch_of(slot))));
+        self.began.elapsed().saturating_sub(age)
+    }
+
+    /// A frame has come from it.
+    pub(super) fn heard(&mut self, node: NodeId) {
+        self.lately.heard(node, self.began.elapsed());
+    }
+
+    /// An asker that has only just started has heard of no such node. An answer has room for one.
+    fn with_a_lost_node(&self, answer: Answer) -> Answer {
+        let began = self.epoch_began(answer.question.slot);
+        let lost = self.silent.iter().copied().filter(|node| self.lately.contains(*node, began));
+        Answer { lost: lost.choose(&mut rand::rng()), ..answer }
     }
 
     pub(super) fn set_roster(&mut self, contacts: &[Contact]) {
@@ -199,20 +235,19 @@ impl Inquiries {
             let passes = self.relay.passes_question(from, route, now);
             return passes.then_some((Peer::Node(route.witness), Inquiry::Question(bytes)));
         }
-        let quota =
-            Some(self.spent.entry(from).or_default()).filter(|it| it.wait(ANSWERS, 0, now).is_zero())?;
+        self.spent.entry(from).or_default().wait(ANSWERS, 0, now).is_zero().then_some(())?;
         let mut answer = match compared_slot(question).filter(|_| route.is_none()) {
             Some(slot) if Some(slot) < running => self.closing.answer(slot, question),
             Some(_) => {
                 self.early.insert(from, bytes);
                 return None;
             }
-            None => answer(Question::decode(question)?)?.encode(),
+            None => self.with_a_lost_node(answer(Question::decode(question)?)?).encode(),
         };
         if route.is_some() {
             answer = relay::sign(&self.identity, self.handle.chain().spec(), &answer);
         }
-        quota.charge(ANSWERS, answer.len().max(LEAST_ANSWER) as u64, now);
+        self.spent.entry(from).or_default().charge(ANSWERS, answer.len().max(LEAST_ANSWER) as u64, now);
         Some((from, Inquiry::Answer(Route::join(route, &answer))))
     }
 
@@ -241,7 +276,12 @@ impl Inquiries {
     }
 
     /// Turns to the questions that came early, and forgets the quotas that are full again.
-    pub(super) fn slot_over(&mut self) {
+    pub(super) fn slot_over(&mut self, peers: &[PeerHealth]) {
+        let silent = |it: &PeerHealth| match (it.peer, it.state) {
+            (Peer::Node(node), PeerState::Silent) => Some(node),
+            _ => None,
+        };
+        self.silent = peers.iter().filter_map(silent).collect();
         self.received.extend(self.early.drain().map(|(from, bytes)| (from, Inquiry::Question(bytes))));
         self.caused.clear();
         let now = self.began.elapsed();

@@ -21,6 +21,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
 use types::{AttestationData, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
 
+use super::last_votes::LastVotes;
 use super::proof_pieces::{Begun, cut};
 use crate::inquiry::Signed;
 
@@ -63,6 +64,7 @@ pub(super) struct Proofs {
     pub(super) last_ended: Option<Counted>,
     /// Who has a proven vote and no counted one since, and that vote's slot.
     pub(super) proven: FxHashMap<ValidatorIndex, Slot>,
+    pub(super) last_votes: LastVotes,
 }
 
 impl Proofs {
@@ -79,6 +81,7 @@ impl Proofs {
             rest,
             last_ended,
             proven,
+            last_votes: LastVotes::default(),
         }
     }
 

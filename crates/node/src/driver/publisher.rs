@@ -6,9 +6,8 @@ use std::sync::Arc;
 use bls::Signature;
 use protocol::wire::Frame;
 use protocol::{
-    Aggregate, Committee, CommitteeIndex, Event, Evidence, Form, Message, Origin, Peer, PeerHealth,
-    PeerState, Receipt, ReceiptKind, Refusal, SignatureBytes, SlotView, Source, Strain, Ticket, Time, Value,
-    Verdict,
+    Aggregate, Committee, CommitteeIndex, Event, Evidence, Form, Forward, Message, Origin, Peer, PeerHealth,
+    PeerState, Receipt, ReceiptKind, Refusal, SlotView, Source, Strain, Ticket, Time, Value, Verdict,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
@@ -23,7 +22,7 @@ use super::slots::other_nodes;
 use crate::history::{Coverage, Ended, Held, Standing, Unchecked};
 use crate::inquiry::closing::{Closing, Compared, Voters, union};
 use crate::ledger::SlotEnd;
-use crate::recent::{Counted, KeptVote};
+use crate::recent::{Counted, KeptForward, KeptVote};
 use crate::report::{SlotSummary, TOLERATED_SKEW};
 use crate::{Best, Equivocation, Handle, Split, health};
 
@@ -37,9 +36,10 @@ struct Running {
     last_growth: Option<Time>,
     /// When each value became known. That is 0 if it was as the slot was prepared.
     values: FxHashMap<Hash256, Time>,
-    /// Promise 2 counts a message once, however often it is pushed. Colluders can give different seats one signature,
-    /// and a batch has that of its merge.
-    forwards: FxHashSet<(CommitteeIndex, SignatureBytes, Seats, bool)>,
+    /// Promise 2 counts a message once, however often it is pushed.
+    forwards: FxHashSet<Forward>,
+    /// Those of them that have been made in this turn.
+    unwritten_forwards: Vec<Forward>,
     /// Whose votes peers have had for a value that was not known then.
     unchecked: BTreeMap<CommitteeIndex, Seats>,
     /// Those, and all others that roster peers have sent. A sum that partly overlaps another may never be counted.
@@ -458,13 +458,9 @@ impl Publisher {
         }
         if let Event::Forwarded { message, .. } = event
             && let Some(running) = self.running.get_mut(&message.slot())
-            && running.forwards.insert((
-                message.committee,
-                message.signature,
-                message.seats.clone(),
-                message.form == Form::Merge,
-            ))
+            && running.forwards.insert(Forward::from(&**message))
         {
+            running.unwritten_forwards.push(Forward::from(&**message));
             metrics.forwards.inc();
         }
         match *event {
@@ -517,8 +513,16 @@ impl Publisher {
         }
     }
 
-    /// Gives those to the disk. No reader may be served their votes before that.
-    pub(super) fn write_carried(&mut self) {
+    /// Gives the disk those, and the new forwards. No reader may be served their votes before that, and no peer sent them.
+    pub(super) fn write_down(&mut self) {
+        for (slot, running) in self.running.iter_mut().filter(|(_, it)| !it.unwritten_forwards.is_empty()) {
+            let new = std::mem::take(&mut running.unwritten_forwards);
+            if let Some(view) = self.handle.view(*slot) {
+                self.handle
+                    .recent()
+                    .note_forwards(*slot, new.iter().map(|it| KeptForward::new(&view, it)).collect());
+            }
+        }
         self.handle.recent().note_carried(std::mem::take(&mut self.unwritten));
     }
 

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use types::{NodeId, Slot, Spec};
 
+use super::WIDEST_GAP;
 use super::replies::Replies;
 use super::share::Room;
 use super::wire::{Answer, Question};
@@ -37,14 +38,16 @@ const FRESH_PER_ANSWER: Duration = Duration::from_millis(4);
 pub(crate) struct Subject {
     /// It covers this slot's epoch, up to the slot's end.
     pub(crate) slot: Slot,
-    /// The roster in that epoch.
+    /// The roster in that epoch, in order.
     pub(crate) roster: Vec<NodeId>,
     /// Those of them that have no inbound port.
     pub(crate) behind_nat: BTreeSet<NodeId>,
-    /// The nodes that had left it by then. One may still be an operator, and run as a guest.
+    /// The nodes that had left it by then, or have since. One may still be an operator, and run as a guest.
     pub(crate) departed: FxHashMap<PeerId, NodeId>,
     /// Those that the owner says are stopped. They are asked all the same.
     pub(crate) stopped: Vec<NodeId>,
+    /// Those that this node has [lately heard](super::Lately). The network thread fills it in.
+    pub(crate) lately_heard: Vec<NodeId>,
     /// How many validators there are.
     pub(crate) validators: u32,
 }
@@ -74,6 +77,8 @@ struct Inquiry {
     rounds_left: u64,
     /// When the next wave begins, or the round ends.
     due: Duration,
+    /// When the slot has ended by every clock that is right enough. A round's last wave waits for that.
+    ended_for_all: Duration,
     /// When the silent may be asked again. `MAX` while they are.
     rests_until: Duration,
     /// Empty between rounds. Bounded by the API's connections.
@@ -120,7 +125,7 @@ impl Asker {
     }
 
     /// Gives `client` the replies, now or at a round's end. The slot has been over for `age`. A new inquiry asks these
-    /// `guests` too, each with the id that it once had on the roster.
+    /// `guests` too, each with the id that it once had on the roster. Some may have joined that since.
     pub(crate) fn ask(
         &mut self,
         (now, age): (Duration, Duration),
@@ -128,17 +133,19 @@ impl Asker {
         guests: impl FnOnce() -> Vec<(Peer, Option<NodeId>)>,
         client: oneshot::Sender<Arc<Replies>>,
     ) {
-        let Subject { slot, roster, behind_nat, stopped, validators, .. } = subject;
+        let Subject { slot, roster, behind_nat, stopped, lately_heard, validators, .. } = subject;
         let Some(inquiry) = self.inquiries.iter_mut().rfind(|it| it.slot == slot) else {
             let guests = guests();
             let all = roster.iter().copied().map(Peer::Node).chain(guests.iter().map(|(peer, _)| *peer));
             // By then the others' clocks have ended the slot too, and the proofs of its last votes have come.
             let due = now + self.pause.saturating_sub(age);
+            let mut replies = Replies::new(&roster, stopped, &guests);
+            replies.were_lately_heard(lately_heard);
             self.inquiries.push_back(Inquiry {
                 slot,
                 validators,
                 behind_nat,
-                replies: Arc::new(Replies::new(&roster, stopped, &guests)),
+                replies: Arc::new(replies),
                 pending: all.clone().collect(),
                 in_round: all.collect(),
                 asked_at: due,
@@ -146,6 +153,7 @@ impl Asker {
                 waves_left: WAVES,
                 rounds_left: self.rounds - 1,
                 due,
+                ended_for_all: now + WIDEST_GAP.saturating_sub(age),
                 rests_until: Duration::MAX,
                 waiting: vec![client],
             });
@@ -206,6 +214,7 @@ impl Asker {
         {
             match inquiry.waves_left.checked_sub(1) {
                 _ if now < inquiry.due => {}
+                Some(0) if now < inquiry.ended_for_all => inquiry.due = inquiry.ended_for_all,
                 Some(left) => {
                     (inquiry.waves_left, inquiry.unasked) = (left, Vec::from_iter(inquiry.in_round.clone()))
                 }

@@ -11,6 +11,7 @@
 
 mod asker;
 pub(crate) mod closing;
+mod lately;
 pub(crate) mod relay;
 mod replies;
 mod share;
@@ -20,9 +21,15 @@ mod tests;
 mod wire;
 mod witness;
 
+use std::time::Duration;
+
 pub(crate) use asker::{Ask, Asker, Subject};
+pub(crate) use lately::Lately;
 pub(crate) use replies::{Demand, Doubt, Replies};
 pub(crate) use share::{Room, Share};
 pub(crate) use signed::Signed;
 pub(crate) use wire::{Answer, Question, Route};
 pub(crate) use witness::{Witness, slots_per_step, sure_uptime};
+
+/// Between two clocks that are each within 250 ms of the time, as far as a node can measure that.
+pub(crate) const WIDEST_GAP: Duration = Duration::from_millis(550);

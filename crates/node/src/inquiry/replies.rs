@@ -28,6 +28,11 @@ pub(crate) enum Doubt {
     )]
     SilentOperator { validator: ValidatorIndex, operator: NodeId },
     #[error(
+        "node {0} was running lately and does not answer, so the keys may be voting there; wait, or once you know that \
+         it is stopped, start this node with `--stopped-node {0}`"
+    )]
+    LatelyLost(NodeId),
+    #[error(
         "only {answered} of {asked} roster nodes have answered for the whole epoch, and over two thirds must"
     )]
     FewAnswers { answered: usize, asked: usize },
@@ -44,7 +49,7 @@ fn name(peer: Option<Peer>) -> String {
 impl Doubt {
     /// Whether it is only that somebody has not answered. Another node may have had that answer.
     pub(crate) fn is_silence(self) -> bool {
-        matches!(self, Self::SilentOperator { .. } | Self::FewAnswers { .. })
+        matches!(self, Self::SilentOperator { .. } | Self::LatelyLost(_) | Self::FewAnswers { .. })
     }
 }
 
@@ -76,6 +81,8 @@ pub(crate) struct Replies {
     unfinished: BTreeMap<Peer, (u32, Demand)>,
     /// Who is said to be estranged, and has not answered itself.
     estranged: BTreeSet<NodeId>,
+    /// The awaited that have lately been heard, by this node or by one that has answered, and have not answered themselves.
+    lost: BTreeSet<NodeId>,
 }
 
 impl Replies {
@@ -83,6 +90,20 @@ impl Replies {
         let awaited = roster.iter().copied().filter(|node| !stopped.contains(node)).collect();
         let departed = guests.iter().filter_map(|&(peer, id)| Some((peer, id?))).collect();
         Self { awaited, stopped, departed, ..Self::default() }
+    }
+
+    pub(super) fn were_lately_heard(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            if self.awaited.contains(&node) && !self.has_answered_anywhere(node, Demand::AnyAnswer) {
+                self.lost.insert(node);
+            }
+        }
+    }
+
+    /// On the roster, or as a guest that has left it.
+    fn has_answered_anywhere(&self, node: NodeId, demand: Demand) -> bool {
+        self.meets(Peer::Node(node), demand)
+            || self.departed.iter().any(|(peer, id)| *id == node && self.meets(*peer, demand))
     }
 
     pub(super) fn page_due_from(&self, peer: Peer) -> u32 {
@@ -103,11 +124,17 @@ impl Replies {
             *span = *span.start().min(first.start())..=*span.end().max(last.end());
         }
         self.estranged.extend(answer.estranged.filter(|node| self.awaited.contains(node)));
+        self.were_lately_heard(answer.lost);
         let next_page = answer.next_page().filter(|from| *from < validators);
         if let Some(from) = next_page {
             self.unfinished.insert(peer, (from, covers));
         } else {
             self.answered.entry(peer).and_modify(|most| *most = covers.max(*most)).or_insert(covers);
+            let id = match peer {
+                Peer::Node(node) => Some(node),
+                Peer::Guest(_) => self.departed.iter().find(|it| it.0 == peer).map(|it| it.1),
+            };
+            id.inspect(|node| _ = self.lost.remove(node));
         }
         self.estranged.retain(|node| self.answered.get(&Peer::Node(*node)) != Some(&Demand::WholeEpoch));
         next_page.is_none()
@@ -135,7 +162,8 @@ impl Replies {
     }
 
     /// Fails unless the validator's operator has answered, on the roster or off it, those of its `other_operators`
-    /// that are on the roster, and over two thirds of that.
+    /// that are on the roster, and over two thirds of that. So must each node that was lately heard, since a key can vote
+    /// through any, unless any answer will do because its votes would be on a beacon chain.
     pub(crate) fn suffice_for(
         &self,
         validator: ValidatorIndex,
@@ -143,8 +171,8 @@ impl Replies {
         operator: Option<NodeId>,
         other_operators: impl IntoIterator<Item = NodeId>,
     ) -> Result<(), Doubt> {
-        let has_answered = |node: &NodeId| self.meets(Peer::Node(*node), demand);
-        let is_silent = |node: &NodeId| self.awaited.contains(node) && !has_answered(node);
+        let is_silent =
+            |node: &NodeId| self.awaited.contains(node) && !self.has_answered_anywhere(*node, demand);
         let covered = self.covered.get_or_init(|| {
             let of_awaited = self.awaited.iter().filter_map(|node| self.answered.get(&Peer::Node(*node)));
             let mut covered = Vec::from_iter(of_awaited.copied());
@@ -152,18 +180,18 @@ impl Replies {
             covered
         });
         let (answered, asked) = (covered.partition_point(|it| *it >= demand), self.awaited.len());
-        let is_accounted_for = |node: &NodeId| {
-            has_answered(node)
-                || self.stopped.contains(node)
-                || self.departed.iter().any(|(peer, id)| id == node && self.meets(*peer, demand))
-        };
+        let is_accounted_for =
+            |node: &NodeId| self.stopped.contains(node) || self.has_answered_anywhere(*node, demand);
         match operator
             .filter(|it| !is_accounted_for(it))
             .or_else(|| other_operators.into_iter().find(is_silent))
         {
             Some(operator) => Err(Doubt::SilentOperator { validator, operator }),
             None if asked > 0 && 3 * answered <= 2 * asked => Err(Doubt::FewAnswers { answered, asked }),
-            None => Ok(()),
+            None => {
+                let lost = self.lost.first().filter(|_| demand > Demand::AnyAnswer);
+                lost.map_or(Ok(()), |node| Err(Doubt::LatelyLost(*node)))
+            }
         }
     }
 }

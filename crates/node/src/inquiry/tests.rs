@@ -31,6 +31,7 @@ struct Network {
     share: Share,
     nodes: Vec<Node>,
     stopped: Vec<NodeId>,
+    lately_heard: Vec<NodeId>,
     loss: f64,
     rng: StdRng,
     now: Duration,
@@ -53,6 +54,7 @@ impl Network {
             share: Share::new(spec().slot_duration()),
             nodes: (0..nodes).map(node).collect(),
             stopped: Vec::new(),
+            lately_heard: Vec::new(),
             loss: 0.0,
             rng: StdRng::seed_from_u64(seed),
             now: spec().slot_start(SLOT + 1),
@@ -74,6 +76,7 @@ impl Network {
             behind_nat: Default::default(),
             departed: Default::default(),
             stopped: self.stopped.clone(),
+            lately_heard: self.lately_heard.clone(),
             validators: VALIDATORS,
         };
         let (client, mut replies) = oneshot::channel();
@@ -380,6 +383,7 @@ fn a_node_answers_only_for_slots_that_have_ended_and_not_wholly_for_those_that_i
 fn an_answer_has_the_documented_bytes_and_no_others_cause_a_panic() {
     let question = Question { slot: Slot(10), from: 0 };
     let answer = Answer {
+        lost: None,
         question,
         is_whole: true,
         slots_run: 0,
@@ -405,8 +409,14 @@ fn what_a_later_release_adds_to_a_question_or_an_answer_is_passed_over() {
     let question = Question { slot: Slot(10), from: 0 };
     assert_eq!(Question::decode(&[question.encode(), vec![7; 20]].concat()), Some(question));
     for is_whole in [false, true] {
-        let answer =
-            Answer { question, is_whole, slots_run: 0, estranged: None, validators: vec![4..=6, 9..=9] };
+        let answer = Answer {
+            question,
+            is_whole,
+            slots_run: 0,
+            estranged: None,
+            lost: None,
+            validators: vec![4..=6, 9..=9],
+        };
         let mut bytes = answer.encode();
         bytes[question.encode().len()] |= 2;
         assert_eq!(Answer::decode(&bytes), Some(answer));
@@ -419,4 +429,31 @@ fn known_issue_588_a_roster_node_that_names_every_key_holds_up_none() {
     let mut net = Network::new(10, 0);
     net.vote(9, 0..VALIDATORS);
     assert!(clear(&net.ask(), 7, 0).is_ok(), "one node's bare word holds the key up");
+}
+
+#[test]
+fn a_silent_node_that_was_lately_heard_keeps_any_key_from_being_called_idle_until_it_answers_or_is_named() {
+    let silent = |stopped: &[NodeId]| {
+        let mut net = Network::new(7, 0);
+        (net.nodes[5].is_reachable, net.lately_heard, net.stopped) = (false, vec![NodeId(5)], stopped.into());
+        net
+    };
+    let mut net = silent(&[]);
+    let replies = net.ask();
+    assert_eq!(clear(&replies, 0, 0), Err(Doubt::LatelyLost(NodeId(5))));
+    assert_eq!(replies.suffice_for(ValidatorIndex(0), Demand::AnyAnswer, None, []), Ok(()));
+    (net.nodes[5].is_reachable, net.nodes[5].started) = (true, net.now);
+    net.now += spec().slot_duration();
+    assert_eq!(clear(&net.ask(), 0, 0), Ok(()));
+    assert_eq!(clear(&silent(&[NodeId(5)]).ask(), 0, 0), Ok(()));
+}
+
+#[test]
+fn a_lost_node_is_told_as_an_id_that_no_roster_has() {
+    let question = Question { slot: SLOT, from: 0 };
+    let lost = Some(NodeId(5));
+    let answer =
+        Answer { question, is_whole: true, slots_run: 0, estranged: None, lost, validators: Vec::new() };
+    assert!(answer.encode().ends_with(&[0x80, 0, 0, 5]));
+    assert_eq!(Answer::decode(&answer.encode()), Some(answer));
 }

@@ -10,6 +10,8 @@ pub(super) const RUNS_PER_PAGE: usize = 2048;
 /// What the upper six bits of a byte hold.
 pub(super) const MOST_SLOTS_RUN: u8 = 63;
 const NO_NODE: u32 = u32::MAX;
+/// Added to the id of a node that is only [lost](Answer::lost). Earlier releases then take it for none of the roster.
+const LOST: u32 = 1 << 31;
 
 /// The two ends of a question or an answer that goes by way of a third node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +81,8 @@ pub(crate) struct Answer {
     pub(crate) slots_run: u8,
     /// A roster node that its sender knows to run with another network file, release or committees.
     pub(crate) estranged: Option<NodeId>,
+    /// Or else one that it has lately heard, and that no longer answers it.
+    pub(crate) lost: Option<NodeId>,
     /// In order, disjoint, and none below the question's `from`.
     pub(crate) validators: Vec<RangeInclusive<u32>>,
 }
@@ -92,7 +96,8 @@ impl Answer {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut bytes = self.question.encode();
         bytes.push(u8::from(self.is_whole) | self.slots_run << 2);
-        bytes.extend(self.estranged.map_or(NO_NODE, |node| node.0).to_be_bytes());
+        let other = self.estranged.map(|node| node.0).or(self.lost.map(|node| LOST | node.0));
+        bytes.extend(other.unwrap_or(NO_NODE).to_be_bytes());
         let mut next = self.question.from;
         for run in &self.validators {
             for number in [run.start() - next, run.end() - run.start()] {
@@ -107,7 +112,7 @@ impl Answer {
         let (question, bytes) = Question::split(bytes)?;
         // The second lowest is a later release's.
         let (&flags, bytes) = bytes.split_first()?;
-        let (estranged, mut bytes) = bytes.split_first_chunk()?;
+        let (other, mut bytes) = bytes.split_first_chunk()?;
         let (mut validators, mut next) = (Vec::new(), Some(question.from));
         while !bytes.is_empty() && validators.len() < RUNS_PER_PAGE {
             let (gap, rest) = decode::u32(bytes).ok()?;
@@ -117,12 +122,13 @@ impl Answer {
             validators.push(first..=last);
             (next, bytes) = (last.checked_add(1), rest);
         }
-        let estranged = Some(NodeId(u32::from_be_bytes(*estranged))).filter(|node| node.0 != NO_NODE);
+        let other = Some(u32::from_be_bytes(*other)).filter(|it| *it != NO_NODE);
         bytes.is_empty().then_some(Self {
             question,
             is_whole: flags & 1 == 1,
             slots_run: flags >> 2,
-            estranged,
+            estranged: other.filter(|it| *it < LOST).map(NodeId),
+            lost: other.and_then(|it| it.checked_sub(LOST)).map(NodeId),
             validators,
         })
     }

@@ -147,6 +147,7 @@ impl Witness {
             is_whole,
             slots_run: last_slots.take_while(|slot| is_kept && !is_whole && has_run(slot)).count() as u8,
             estranged,
+            lost: None,
             validators: std::iter::from_fn(|| named.as_mut()?.next_range()).take(RUNS_PER_PAGE).collect(),
         })
     }

@@ -6,7 +6,7 @@ use roaring::RoaringBitmap;
 use types::{Fork, Slot};
 
 use super::files::Files;
-use super::records::{KeptQuorum, KeptSlot, KeptVote};
+use super::records::{KeptForward, KeptQuorum, KeptSlot, KeptVote};
 use crate::best::holds_all;
 use crate::history::Ended;
 
@@ -14,6 +14,7 @@ use crate::history::Ended;
 #[derive(Default)]
 pub(crate) struct Left {
     pub(crate) votes: Vec<KeptVote>,
+    pub(crate) forwards: Vec<(Slot, Vec<KeptForward>)>,
     /// Oldest first.
     pub(crate) slots: Vec<(Slot, Ended)>,
     /// What they had of slots with no final result, and what readers were given while the last few ran.
@@ -29,7 +30,7 @@ pub(crate) struct Left {
 impl Left {
     /// Also gives what readers got of running slots, which is yet to be [added](Self::add_served).
     pub(super) fn read(
-        [votes, slots, partial, served, quorums, names, forks]: [&mut Files; 7],
+        [votes, forwards, slots, partial, served, quorums, names, forks]: [&mut Files; 8],
     ) -> (Self, Vec<(Slot, Ended)>) {
         let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
         let decode =
@@ -39,7 +40,15 @@ impl Left {
         let decode = |(slot, json): (_, Vec<u8>)| Some((slot, serde_json::from_slice(&json).ok()?));
         let forks = forks.read().into_iter().filter_map(decode).collect();
         (
-            Self { votes, slots: read_slots(slots), served: read_slots(partial), quorums, names, forks },
+            Self {
+                votes,
+                forwards: forwards.read(),
+                slots: read_slots(slots),
+                served: read_slots(partial),
+                quorums,
+                names,
+                forks,
+            },
             read_slots(served),
         )
     }

@@ -1,5 +1,5 @@
 //! What a node writes down so that a restart does not lose it: the votes that its API has confirmed, the aggregates that
-//! it has served of running slots, those of its last slots with their quorums, and whom its [witness](crate::inquiry::Witness) names.
+//! it has served of running slots, those of its last slots with their quorums, its forwards, and whom its [witness](crate::inquiry::Witness) names.
 //! All are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
 //! without keys may share a `data_dir`, so each identity has a folder of its own there, and a builder with none locks
 //! the first that is free.
@@ -36,7 +36,7 @@ use tracing::warn;
 use types::{Fork, Hash256, Slot, Spec};
 
 pub(crate) use self::left::Left;
-pub(crate) use self::records::{KeptQuorum, KeptVote};
+pub(crate) use self::records::{KeptForward, KeptQuorum, KeptVote};
 pub(crate) use self::writer::{Counted, Writer};
 use self::writer::{Desk, Job, Kind};
 use crate::best::{Best, enter};
@@ -155,8 +155,16 @@ impl Recent {
     /// Originals that peers have brought, and that may have reached no other node. They leave half of the queue to
     /// clients. Never waits.
     pub(crate) fn note_carried(&self, originals: Vec<Counted>) {
-        if !originals.is_empty() && self.room.available_permits() >= WAITING_MESSAGES / 2 + originals.len() {
+        if self.has_room_to_spare(originals.len()) {
             self.send(originals.len(), Job::Carried(originals));
+        }
+    }
+
+    /// Forwards that are about to leave. They are not synced, since no machine is back from a power cut within the slot.
+    /// They leave half of the queue to clients. Never waits.
+    pub(crate) fn note_forwards(&self, slot: Slot, forwards: Vec<KeptForward>) {
+        if self.has_room_to_spare(forwards.len()) {
+            self.send(forwards.len(), Job::Forwards(slot, forwards));
         }
     }
 
@@ -244,6 +252,10 @@ impl Recent {
             flushes.last = Some((synced.shared(), Instant::now() + READERS_PATIENCE));
         }
         flushes.last.clone()
+    }
+
+    fn has_room_to_spare(&self, messages: usize) -> bool {
+        messages > 0 && self.room.available_permits() >= WAITING_MESSAGES / 2 + messages
     }
 
     fn is_hung(&self) -> bool {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use protocol::{BatchProof, CommitteeIndex, Form, Message, SlotView, Value};
+use protocol::{BatchProof, CommitteeIndex, Form, Forward, Message, SlotView, Value};
 use ssz_derive::{Decode, Encode};
-use types::{AttestationData, Bitlist, Hash256, SignatureBytes, ValidatorIndex};
+use types::{AttestationData, Bitlist, Hash256, Seat, Seats, SignatureBytes, ValidatorIndex};
 
 use crate::best::Best;
 use crate::history::Ended;
@@ -122,6 +122,43 @@ impl KeptVote {
             seats: self.validators().map(|it| seat(&it)).collect::<Option<_>>()?,
             signature: self.signed.signature.0,
             form,
+        })
+    }
+}
+
+/// A forward that this node has made. Its seats mean something only under that [seating](SlotView::seating).
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct KeptForward {
+    seating: u32,
+    committee: CommitteeIndex,
+    /// Each run's first seat, and the one after its last.
+    runs: Vec<(u16, u16)>,
+    signature: SignatureBytes,
+    is_merge: bool,
+}
+
+impl KeptForward {
+    pub(crate) fn new(
+        view: &SlotView,
+        &Forward { committee, ref seats, signature, is_merge }: &Forward,
+    ) -> Self {
+        let runs = seats.runs().map(|run| (run.start.0, run.end.0)).collect();
+        Self { seating: view.seating, committee, runs, signature: SignatureBytes(signature), is_merge }
+    }
+
+    /// None if the slot has other committees now.
+    pub(crate) fn forward(&self, view: &SlotView) -> Option<Forward> {
+        let size = view.committee(self.committee).filter(|_| self.seating == view.seating)?.size();
+        let mut seats = Seats::new();
+        for &(first, end) in &self.runs {
+            (seats.end().0 <= first && first < end && usize::from(end) <= size).then_some(())?;
+            seats.push_run(Seat(first)..Seat(end));
+        }
+        Some(Forward {
+            committee: self.committee,
+            seats,
+            signature: self.signature.0,
+            is_merge: self.is_merge,
         })
     }
 }

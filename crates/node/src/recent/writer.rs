@@ -21,7 +21,7 @@ use types::{Hash256, Seats, Slot, Spec};
 use super::backlog::Backlog;
 use super::files::Files;
 use super::left::Left;
-use super::records::{KeptSlot, KeptVote};
+use super::records::{KeptForward, KeptSlot, KeptVote};
 use super::served::{self, Line, Served};
 use super::syncer::{Syncer, Unsynced};
 use crate::history;
@@ -52,6 +52,7 @@ pub(super) enum Job {
     Pieces(Vec<Counted>, Kind),
     /// Peers' originals, which the core has counted.
     Carried(Vec<Counted>),
+    Forwards(Slot, Vec<KeptForward>),
     /// The backlog has grown.
     Backlog,
     /// The sender is used or dropped once the backlog and all that has been served by then are synced, or cannot be.
@@ -122,6 +123,7 @@ pub(crate) struct Writer {
     pub(super) jobs: mpsc::Receiver<(Job, OwnedSemaphorePermit)>,
     pub(super) desk: Arc<Desk>,
     pub(super) votes: Files,
+    forwards: Files,
     pub(super) slots: Files,
     partial: Files,
     served: Files,
@@ -175,6 +177,7 @@ impl Writer {
             jobs,
             desk: Arc::new(desk),
             votes: files("votes", SLOTS_OF_VOTES, of_votes),
+            forwards: files("forwards", SLOTS_OF_VOTES, of_others),
             slots: files("aggregates", kept, of_others),
             // The running slot and the next come on top of those that have ended.
             partial: files("partial", kept + 2, of_others),
@@ -233,6 +236,7 @@ impl Writer {
                     let votes = originals.iter().filter_map(|(view, message)| KeptVote::new(view, message));
                     self.votes.append(originals[0].0.slot, &Vec::from_iter(votes.map(KeptVote::carried)))
                 }),
+                Job::Forwards(slot, forwards) => self.forwards.append(slot, &forwards),
                 Job::Backlog | Job::Stop => {
                     self.desk.is_backlog_queued.store(false, Ordering::SeqCst);
                     self.write_backlog()
@@ -261,9 +265,10 @@ impl Writer {
         }
     }
 
-    fn files(&mut self) -> [&mut Files; 7] {
+    fn files(&mut self) -> [&mut Files; 8] {
         [
             &mut self.votes,
+            &mut self.forwards,
             &mut self.slots,
             &mut self.partial,
             &mut self.served,
@@ -273,9 +278,9 @@ impl Writer {
         ]
     }
 
-    /// All but those of votes.
+    /// All but those of votes and forwards.
     fn others(&mut self) -> [&mut Files; 6] {
-        let [_, others @ ..] = self.files();
+        let [_, _, others @ ..] = self.files();
         others
     }
 

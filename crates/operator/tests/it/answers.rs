@@ -408,6 +408,40 @@ fn wait_until_it_knows_its_clock_is_wrong(net: &Testnet) {
 }
 
 #[test]
+fn a_node_whose_clock_is_half_a_second_ahead_of_its_peers_witnesses_short_slots_and_says_who_did_not_vote() {
+    let mut net = pair();
+    net.start(0);
+    with_hooks(&net.configs[1], Hooks { clock: Clock::skewed(|| 500_000), ..Hooks::default() }, || {
+        wait_for("the peer's word", || {
+            net.metric(1, "sealcast_clock_skew_seconds").filter(|it| it.abs() > 0.4)
+        });
+        net.wait_for_slot(net.slot() + 1);
+        wait_for("a plain answer at the first asking", || {
+            (has_voted(&net, net.slot() + 1, 1) == [Some(false); 3]).then_some(())
+        });
+    });
+}
+
+#[test]
+fn a_node_whose_clock_has_just_been_put_back_denies_no_vote_that_it_has_counted() {
+    let mut net = pair();
+    net.start(0);
+    let error_us = Arc::new(AtomicI64::new(0));
+    let of_clock = error_us.clone();
+    let clock = Clock::skewed(move || of_clock.load(Relaxed));
+    with_hooks(&net.configs[1], Hooks { clock, ..Hooks::default() }, || {
+        let slot = wait_for("a vote", || {
+            Some(net.slot().max(1)).filter(|slot| has_voted(&net, *slot, 0) == [Some(true); 3])
+        });
+        let before_it = net.network.spec.slot_start(Slot(slot - 1)) + Duration::from_millis(100);
+        error_us.store(-((unix_time() - before_it).as_micros() as i64), Relaxed);
+        let (status, reply) =
+            net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!(["0"])).unwrap();
+        assert_eq!((status, &reply["data"][0]["is_live"]), (200, &json!(true)), "{reply}");
+    });
+}
+
+#[test]
 fn a_node_whose_clock_is_behind_does_not_take_past_slots_for_coming_ones() {
     let mut net = pair();
     net.network.spec.genesis_time -= 100;

@@ -16,6 +16,7 @@ mod doctor;
 mod drawn;
 mod embedding;
 mod floods;
+mod forwards;
 mod https;
 mod keymanager;
 mod keys;

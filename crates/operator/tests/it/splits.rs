@@ -1,5 +1,6 @@
 //! What a node says of validators that it may not hear, and that it still answers when only a few nodes are gone.
 
+mod elsewhere;
 mod witnessed;
 
 use std::time::Duration;

@@ -26,11 +26,11 @@ pub(crate) use self::wire::{ValueTag, Voters, compared_slot, tag_of};
 const OTHERS: usize = 16;
 /// How often a silent peer is asked.
 const TRIES: u32 = 4;
-/// All tries together outlast the longest round trip that is promised, between clocks that are the furthest apart.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// However short the slots, a peer on a busy machine gets so long.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(125);
-/// A comparison takes no longer than this, unless the node stands still.
+/// The silent are waited for so long, unless the node stands still. That outlasts the longest round trip that is promised,
+/// between clocks that are the furthest apart.
 pub(crate) const LONGEST_COMPARISON: Duration = LONGEST_PAUSE.saturating_mul(TRIES);
 /// Of so many slots a node can tell others what it holds.
 const KEPT: usize = 4;
@@ -157,7 +157,9 @@ impl Closing {
                 wire::encode_question(open.ours.slot, &open.ours.marks, open.ours.values.first().copied());
             open.silent().for_each(|node| send(node, &question));
             open.tries_left -= 1;
-            open.due = now + (open.view.length / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            let pause = (open.view.length / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            open.due =
+                now + if open.tries_left > 0 { pause } else { LONGEST_COMPARISON - pause * (TRIES - 1) };
         }
     }
 

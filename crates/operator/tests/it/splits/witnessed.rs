@@ -279,7 +279,7 @@ fn a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied() {
     (0..4).for_each(|node| net.start(node));
     net.wait_for_slot(0);
     tell(&net, &[0, 1, 2, 3], Some(0), &[]);
-    wait_for("a doubt of the batcher alone", || {
+    wait_for("a doubt of its members alone", || {
         let slot = net.slot() + 1;
         (0..slot).for_each(|slot| tell_epochs(&net, &[0, 1, 2], Some(slot), &[]));
         net.wait_for_slot(slot);
@@ -288,7 +288,8 @@ fn a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied() {
         (slot > 2).then_some(())?;
         let post = http().post(net.url(3, "/sealcast/v1/batches")).json(&batch_in(&net, slot, &[0, 1]));
         post.timeout(std::time::Duration::from_millis(300)).send().err()?;
-        ([0, 2].map(|it| has_voted(&net, slot, it)) == [[None; 3], [Some(false); 3]]).then_some(())
+        ([0, 1, 2].map(|it| has_voted(&net, slot, it)) == [[None; 3], [None; 3], [Some(false); 3]])
+            .then_some(())
     });
 }
 

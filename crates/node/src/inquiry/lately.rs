@@ -1,0 +1,32 @@
+//! The roster nodes that were heard a short while ago. One of them that falls silent may be cut off, and taking any key's
+//! votes, so no key is called idle without its answer.
+//!
+//! One that is down looks the same, and a large network always has some. So that wait ends. Times are by a steady clock.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use types::{NodeId, Spec};
+
+/// For so many slots after a node was last heard, an epoch that begins needs its answer.
+const SLOTS_AWAITED: u32 = 64;
+
+pub(crate) struct Lately {
+    span: Duration,
+    heard: FxHashMap<NodeId, Duration>,
+}
+
+impl Lately {
+    pub(crate) fn new(spec: &Spec) -> Self {
+        Self { span: spec.slot_duration() * SLOTS_AWAITED, heard: FxHashMap::default() }
+    }
+
+    pub(crate) fn heard(&mut self, node: NodeId, now: Duration) {
+        self.heard.insert(node, now);
+    }
+
+    /// Whether an epoch needs this node's answer that `began` then, or at the clock's start if that was later.
+    pub(crate) fn contains(&self, node: NodeId, began: Duration) -> bool {
+        self.heard.get(&node).is_some_and(|at| began < *at + self.span)
+    }
+}

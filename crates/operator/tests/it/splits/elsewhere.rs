@@ -1,0 +1,162 @@
+//! Keys that vote through another node than their operator, or very late.
+
+use rustix::process::Signal;
+use types::NodeId;
+
+use super::{misdirect, network, start_apart, wait_for_a_plain_no};
+use crate::answers::{has_voted, post_vote};
+use crate::signer::without_keys;
+use crate::support::wait_for;
+use crate::testnet::{Shape, Testnet};
+
+/// Node 4 is off the roster. Validators 0 to 2 are node 0's, and so on.
+fn idle_network() -> Testnet {
+    let mut net =
+        without_keys(Shape { nodes: 4, builders: 1, validators: 12, committees: 1, ..Shape::default() });
+    (0..5).for_each(|node| net.start(node));
+    wait_for_a_plain_no(&net, 9);
+    net
+}
+
+/// Starts that node again where it reaches nobody and nobody reaches it, and has it confirm a vote of validator 9.
+fn vote_behind_a_cut(net: &mut Testnet, node: usize) -> u64 {
+    net.stop(node, Signal::KILL);
+    misdirect(net, "cut.toml", &[node], &[0, 1, 2, 3]);
+    net.configs[node].listen = Some(crate::testnet::free_address());
+    net.start(node);
+    vote(net, node)
+}
+
+fn vote(net: &Testnet, node: usize) -> u64 {
+    wait_for("a 200", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        (post_vote(net, node, 9, slot)?.0 == 200).then_some(slot)
+    })
+}
+
+#[test]
+fn a_vote_at_a_roster_node_that_was_lately_cut_off_is_not_denied_nor_by_a_node_that_has_started_since() {
+    let mut net = idle_network();
+    vote_behind_a_cut(&mut net, 0);
+    for _ in 0..2 {
+        wait_for("the reason", || {
+            let slot = vote(&net, 0);
+            assert_eq!(has_voted(&net, slot, 9), [None; 3], "it denied a vote that was confirmed");
+            let (_, reply) =
+                net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &["9"].into())?;
+            reply["message"].as_str()?.contains("node 0 was running lately").then_some(())
+        });
+        net.stop(1, Signal::KILL);
+        net.start(1);
+    }
+    net.stop(1, Signal::KILL);
+    net.configs[1].stopped_nodes.push(NodeId(0));
+    net.start(1);
+    wait_for_a_plain_no(&net, 6);
+}
+
+#[test]
+#[should_panic(expected = "it denied a vote that was confirmed")]
+fn known_issue_940_a_vote_at_a_roster_node_that_has_long_been_cut_off_is_not_denied() {
+    let mut net = network(4);
+    start_apart(&mut net, &[0]);
+    for _ in 0..30 {
+        assert!(
+            !has_voted(&net, vote(&net, 0), 9).contains(&Some(false)),
+            "it denied a vote that was confirmed"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "it denied a vote that was confirmed")]
+fn known_issue_940_a_vote_at_a_guest_that_is_cut_off_is_not_denied() {
+    let mut net = idle_network();
+    vote_behind_a_cut(&mut net, 4);
+    for _ in 0..30 {
+        assert!(
+            !has_voted(&net, vote(&net, 4), 9).contains(&Some(false)),
+            "it denied a vote that was confirmed"
+        );
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn a_node_that_has_been_down_for_long_keeps_only_its_own_keys_from_being_called_idle() {
+    let mut net = idle_network();
+    net.stop(0, Signal::KILL);
+    net.wait_for_slot(net.slot() + 35);
+    assert_eq!(has_voted(&net, net.slot(), 9), [None; 3]);
+    assert_eq!(has_voted(&net, wait_for_a_plain_no(&net, 9), 0), [None; 3]);
+}
+
+/// Node 3 is on the roster for three epochs and then off it for three, and is no key's operator.
+#[test]
+fn a_vote_that_a_node_refuses_just_as_it_has_joined_or_left_the_roster_is_not_denied() {
+    let mut net =
+        without_keys(Shape { nodes: 4, validators: 256, committees: 1, slot_ms: 2000, builders: 0 });
+    net.network.registry.operators.retain(|run| run.node != NodeId(3));
+    for epoch in 1..200 {
+        let entry = chain::RosterNode { active: epoch / 3 % 2 == 0, ..net.network.roster.nodes()[3].clone() };
+        let nodes = vec![chain::NumberedNode::new(NodeId(3), entry)];
+        net.network.changes.extend((epoch % 3 == 0).then(|| chain::RosterChange {
+            epoch,
+            nodes,
+            ..Default::default()
+        }));
+    }
+    net.network.save(&net.configs[0].network).unwrap();
+    (0..4).for_each(|node| net.start(node));
+    for last_before in [2, 5] {
+        wait_for("a plain answer for another key", || {
+            let slot = (net.slot() + 1..).find(|slot| slot % 6 == last_before)?;
+            net.wait_for_slot(slot + 1);
+            // A proof leaves a doubt that lasts, so each try has a key of its own.
+            assert_eq!(post_vote(&net, 3, slot as u32, slot)?.0, 400);
+            net.wait_for_slot(slot + 2);
+            assert_eq!(has_voted(&net, slot, slot as u32), [None; 3], "it denied the vote of slot {slot}");
+            (has_voted(&net, slot, 0) == [Some(false); 3]).then_some(())
+        });
+    }
+}
+
+/// Node 2, a stranger, refuses votes of validators 0 and 1 for that slot. Only the first is to be in doubt since.
+fn is_doubted_once_posted(net: &Testnet, slot: u64) -> Option<bool> {
+    assert_eq!([post_vote(net, 2, 1, slot)?.0, post_vote(net, 2, 0, slot)?.0], [400; 2]);
+    let since = net.slot() + 1;
+    (has_voted(net, since, 1) == [Some(false); 3]).then(|| has_voted(net, since, 0) == [None; 3])
+}
+
+fn with_a_stranger() -> Testnet {
+    without_keys(Shape { nodes: 2, builders: 1, validators: 8, committees: 1, ..Shape::default() })
+}
+
+#[test]
+#[ignore = "long"]
+fn a_vote_that_comes_to_a_stranger_over_64_slots_late_holds_up_a_watch_unless_it_was_counted() {
+    let mut net = with_a_stranger();
+    (0..3).for_each(|node| net.start(node));
+    let slot = wait_for("a witnessed slot in which only validator 1 has voted", || {
+        let slot = net.slot();
+        let is_counted = post_vote(&net, 0, 1, slot)?.0 == 200;
+        (is_counted && has_voted(&net, slot, 0) == [Some(false); 3]).then_some(slot)
+    });
+    [35, 70].into_iter().for_each(|later| net.wait_for_slot(slot + later));
+    wait_for("a doubt of that key alone", || is_doubted_once_posted(&net, slot)?.then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "a key that is running is called idle")]
+fn known_issue_585_a_strangers_vote_from_before_the_roster_started_holds_up_a_watch() {
+    let mut net = with_a_stranger();
+    net.network.spec.genesis_time -= 100;
+    net.network.save(&net.configs[0].network).unwrap();
+    (0..3).for_each(|node| net.start(node));
+    net.wait_until_ready(2);
+    for _ in 0..5 {
+        let is_doubted = wait_for("a witnessed slot", || is_doubted_once_posted(&net, 1));
+        assert!(is_doubted, "a key that is running is called idle");
+    }
+}

@@ -1,0 +1,15 @@
+# 944. Of a batch whose committees a node lacked, only the batcher was named
+
+**Found by** a model that attacked the fix of [bug 863](863-an-epoch-slept-through.md).
+
+**How it showed.** An operator slept through an epoch, and then refused a batch of three keys as late. Other nodes called two of them idle.
+
+**Cause.** A batch names its members by their places in a committee, and the node was never told that epoch's.
+
+**Fix.** Such a batch stands for all keys that have its batcher's operator, or like it have none.
+
+**Test.** `a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied`, which used to look only at the batcher.
+
+**Cost.** That operator's idle keys are `unknown` in the batch's epoch, and in the one in which it came.
+
+**Not chosen.** To name every key would let one node whose feed is stuck hold up all watches. So a member with another operator than its batcher's is still not named, and a node off the roster, whose word nobody takes, cannot prove such a batch.
