@@ -14,7 +14,9 @@ Each ran for 601 s by the clock, with debug assertions and no sanitizer. They ha
 | `boot` | 152,141 |
 | `certificate` | 407,734 |
 | `change_log` | 51,403 |
-| `inquiry` | 468,966 |
+| `inquiry` | 468,966, and 520,405 with frames' lists of heads, answers' counts of slots, and epochs of up to 1,000 slots |
+| `snapshot`, the snapshot and index of [bug 597](bugs/597-the-log-only-grows.md) | 12,938 |
+| `recent_files`, with the forwards of [bug 624](bugs/624-forwards-across-a-restart.md) | 1,472,889 |
 | `kept_history` | 843,837, and 1,826,111 after imports of history were changed |
 | `http`, after [bug 642](bugs/642-strangers-kept-the-api-busy.md) | 183,685 |
 | `port`, after [bug 643](bugs/643-floods-filled-the-kernels-queues.md) | 19,122 |

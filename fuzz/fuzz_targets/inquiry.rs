@@ -1,9 +1,11 @@
 //! Questions and answers about who has voted, one in each part, for a witness, an asker and a comparison.
-//! One that decodes encodes to one that means the same.
+//! Each is also taken as a frame's list of heads. One that decodes encodes to one that means the same.
 #![no_main]
 #![allow(dead_code, unused_imports)]
 
-// The node keeps this to itself.
+// The node keeps these to itself.
+#[path = "../../crates/node/src/driver/heads.rs"]
+mod heads;
 #[path = "../../crates/node/src/inquiry/mod.rs"]
 mod inquiry;
 
@@ -17,10 +19,16 @@ use protocol::{Homes, Peer, Shape, SlotView, Time, Topology};
 use types::{NodeId, Seat, Slot, Spec, ValidatorIndex};
 
 const SLOT: Slot = Slot(7);
+/// Any question about an earlier slot is answered.
+const NOW: Slot = Slot(1 << 20);
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let (spec, mut now) = (Spec::larchmont(), Duration::ZERO);
+    // The first byte sets the length of an epoch, and for how many slots the witness has run.
+    let Some((&first, bytes)) = bytes.split_first() else { return };
+    let spec = Spec { slots_per_epoch: [1, 8, 64, 1000][usize::from(first % 4)], ..Spec::larchmont() };
+    let (uptime, mut now) = (spec.slot_duration() * u32::from(first / 4).pow(2), Duration::ZERO);
+    let mut heads = heads::Heads::default();
     let topology = Topology::new(NODES.map(|node| (node, None)), Shape { row_size: 3, mergers: 1 });
     let homes = Arc::new(Homes::new(topology.into(), vec![None; 64]));
     let committees = [0..32, 32..64].map(|members| Vec::from_iter(members.map(ValidatorIndex)));
@@ -30,13 +38,22 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     witness.note(SLOT, [1, 2, 9].map(ValidatorIndex));
     closing.ended(&view, &Voters::from([(1, (Seat(3)..Seat(9)).into())]), &[]);
     closing.compare(&view, None, NODES.into());
-    let (behind_nat, departed, stopped) = Default::default();
-    let subject =
-        Subject { slot: SLOT, roster: NODES.into(), behind_nat, departed, stopped, validators: 1 << 16 };
+    let (behind_nat, departed, stopped, lately_heard) = Default::default();
+    let subject = Subject {
+        slot: SLOT,
+        roster: NODES.into(),
+        behind_nat,
+        departed,
+        stopped,
+        lately_heard,
+        validators: 1 << 16,
+    };
     let (client, mut replies) = tokio::sync::oneshot::channel();
     asker.ask((now, now), subject, Vec::new, client);
 
     for (bytes, from) in sealcast_fuzz::parts(bytes).into_iter().zip(NODES.into_iter().cycle()) {
+        heads.note(from, SLOT, bytes);
+        heads.is_rare(SLOT, [0; 3], None);
         let Some((route, message)) = Route::split(bytes) else { continue };
         assert_eq!(Route::join(route, message), bytes);
         if route.is_some() {
@@ -51,7 +68,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         }
         if let Some(question) = Question::decode(message) {
             assert!(message.starts_with(&question.encode()));
-            let own = witness.answer(question, (spec.slot_start(SLOT + 1), now), None);
+            let own = witness.answer(
+                question,
+                (spec.slot_start(NOW.min(question.slot.max(SLOT)) + 1), uptime),
+                None,
+            );
             assert_eq!(own.as_ref().and_then(|it| Answer::decode(&it.encode())), own);
         }
         if let Some(answer) = Answer::decode(message) {
@@ -69,5 +90,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
     let replies = replies.try_recv().unwrap();
     let _ = replies.have_no_sign_of(ValidatorIndex(9));
-    let _ = replies.suffice_for(ValidatorIndex(9), Demand::WholeEpoch, None, NODES);
+    let demands = [Demand::AnyAnswer, Demand::LastSlots(1), Demand::LastSlots(63), Demand::WholeEpoch];
+    let are_met = demands.map(|demand| replies.suffice_for(ValidatorIndex(9), demand, None, NODES).is_ok());
+    assert!(are_met.is_sorted_by(|easier, harder| easier >= harder));
 });

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use files::Files;
 use protocol::{Homes, Shape, SlotView, Time, Topology};
-use records::{KeptSlot, KeptVote};
+use records::{KeptForward, KeptSlot, KeptVote};
 use types::{NodeId, Slot, ValidatorIndex};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
@@ -42,6 +42,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let view = SlotView::new(Slot(7), Time(0), Duration::from_secs(4), homes, [members]);
     for vote in files.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes) {
         assert!(vote.message(&view).is_none_or(|message| message.seats.iter().all(|seat| seat.index() < 8)));
+    }
+    for (_, forwards) in files.read::<Vec<KeptForward>>() {
+        assert!(forwards.iter().filter_map(|it| it.forward(&view)).all(|it| it.seats.end().index() <= 8));
     }
     for (_, slot) in files.read::<KeptSlot>() {
         assert!(
