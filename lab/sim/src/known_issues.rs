@@ -288,6 +288,12 @@ fn known_issue_59_small_networks_repair_in_time() {
     assert_keeps(Delivered, seeds.map(small));
 }
 
+#[test]
+fn votes_that_are_late_only_by_most_clocks_are_delivered() {
+    let cases = [case!("970-fast-majority"), case!("970-fast-majority-far-apart")];
+    assert_keeps(Delivered, (1..=4).flat_map(|seed| cases.clone().map(|case| Scenario { seed, ..case })));
+}
+
 /// A saved seed, with skewed clocks.
 #[test]
 #[ignore = "long"]

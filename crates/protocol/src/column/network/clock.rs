@@ -6,13 +6,15 @@ use rustc_hash::FxHashSet;
 use types::NodeId;
 
 use crate::Time;
-use crate::column::times::{SKEW, TICK};
+use crate::column::times::{SKEW, SLACK, TICK};
 
 /// A fifth of these can lie without moving the median far.
 const SAMPLES: usize = 32;
 const FEWEST: usize = 5;
 /// What was found before counts as so many peers.
 const OLD_SAYS: usize = 3;
+/// The timetable is in dispute if more than one in so many peers are far from it.
+const DISPUTED_ONE_IN: usize = 8;
 
 /// What a probe and a clock item say of a time: its milliseconds, wrapped.
 pub(crate) fn stamp(now: Time) -> u16 {
@@ -57,5 +59,13 @@ impl Clock {
         let (lead, most) = (i64::from(self.median.unwrap_or(0)) * 1000, SKEW.as_micros() as i64);
         let is_sure = lead.unsigned_abs() >= TICK.as_micros() as u64;
         if is_sure { lead.clamp(-most, most) } else { 0 }
+    }
+
+    /// Whether many peers' clocks are further from our timetable than load makes them seem. Then most may be wrong,
+    /// so that a vote which is late by the timetable is owed, and nodes would wait for each other's waves in turn.
+    pub(crate) fn is_disputed(&self) -> bool {
+        let (lead, near) = (self.lead(), (3 * SLACK).as_micros() as u64);
+        let far = self.leads.iter().filter(|it| (i64::from(**it) * 1000).abs_diff(lead) > near);
+        far.count() * DISPUTED_ONE_IN > self.leads.len()
     }
 }
