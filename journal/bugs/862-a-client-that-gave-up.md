@@ -13,3 +13,5 @@
 **Cost.** One task a post. It keeps its room among the writers' bodies until it ends, which bounds them.
 
 **Not chosen.** With half-closed connections allowed, a reader that hangs up would keep its place in each line.
+
+**Not a bug.** A post that meets the end of a kept connection's idle time gets a reset, and a pause of the node widens that moment. HTTP has this race at any time-out. The node has read nothing and confirmed nothing, and a client sends it again.

@@ -11,3 +11,5 @@
 **Test.** `a_late_vote_of_an_epoch_that_its_node_slept_through_is_not_denied`.
 
 **Cost.** Up to twice as many sets of names again.
+
+**What it missed.** Those names were not written down, so after a restart the vote was denied again. A model that tested the core found that (`a_late_name_of_an_epoch_that_was_slept_through_is_written_down_once`).

@@ -68,7 +68,12 @@ impl Handle {
     async fn wait_for_comparison(&self, slot: Slot) {
         let mut compared = self.0.history.lock().comparisons();
         let is_open = || self.0.history.lock().get(slot).is_some_and(|it| it.standing == Standing::Comparing);
-        let wait = async { while is_open() && compared.changed().await.is_ok() {} };
-        let _ = timeout(2 * LONGEST_COMPARISON, wait).await;
+        // In parts, so that a pause of the whole process uses up only one.
+        for _ in 0..4 {
+            let wait = async { while is_open() && compared.changed().await.is_ok() {} };
+            if timeout(LONGEST_COMPARISON / 2, wait).await.is_ok() {
+                return;
+            }
+        }
     }
 }

@@ -23,6 +23,7 @@ use types::{AttestationData, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
 
 use super::last_votes::LastVotes;
 use super::proof_pieces::{Begun, cut};
+use super::unproved::Unproved;
 use crate::inquiry::Signed;
 
 /// A proof costs one pairing, and is lost if one of its datagrams is. Only a single batch makes one longer than this.
@@ -53,13 +54,14 @@ pub(super) struct Outcome {
 pub(super) struct Proofs {
     /// When the running slot's owed votes should all have been confirmed, until then.
     pub(super) due: Option<Time>,
-    /// The own votes that were refused here and have yet to be proved, and how many were taken in this slot.
-    pub(super) refused: (Vec<Signed>, usize),
+    pub(super) unproved: Unproved,
+    /// When more of those may leave.
+    pub(super) unproved_due: Option<Time>,
     pub(super) waiting: FairQueue<Vec<u8>>,
     pub(super) begun: Begun,
     pub(super) checking: Option<(Peer, Slot, JoinHandle<Outcome>)>,
     spent: Quota,
-    began: Instant,
+    pub(super) began: Instant,
     rest: Option<Pin<Box<Sleep>>>,
     pub(super) last_ended: Option<Counted>,
     /// Who has a proven vote and no counted one since, and that vote's slot.
@@ -69,10 +71,11 @@ pub(super) struct Proofs {
 
 impl Proofs {
     pub(super) fn new() -> Self {
-        let (due, refused, waiting, begun, checking, spent, rest, last_ended, proven) = Default::default();
+        let (due, unproved, waiting, begun, checking, spent, rest, last_ended, proven) = Default::default();
         Self {
             due,
-            refused,
+            unproved,
+            unproved_due: None,
             waiting,
             begun,
             checking,
@@ -86,7 +89,7 @@ impl Proofs {
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
-        self.due
+        self.due.into_iter().chain(self.unproved_due).min()
     }
 
     pub(super) fn spend(&mut self, work: Duration) {

@@ -200,7 +200,7 @@ impl Publisher {
         !self.awaiting_verdict.is_empty()
     }
 
-    /// Gives the message if it was refused, and not for being false.
+    /// Gives the message, unless it was false.
     pub(super) fn verdict(&mut self, ticket: Ticket, verdict: &Verdict) -> Option<Arc<Message>> {
         let submitted = self.awaiting_verdict.remove(&ticket)?;
         let message = &submitted.message;
@@ -225,7 +225,7 @@ impl Publisher {
         if let Some(view) = self.handle.view(message.slot()) {
             self.own_votes.judged(&self.handle.0.ledger, &view, &submitted, refused);
         }
-        refused.filter(|(why, _)| !why.convicts()).map(|_| message.clone())
+        refused.is_none_or(|(why, _)| !why.convicts()).then(|| message.clone())
     }
 
     pub(super) fn receipt(&mut self, now: Time, receipt: &Receipt) {

@@ -160,6 +160,11 @@ impl Slots {
         })
     }
 
+    /// Whether the roster says that anybody can call this node.
+    pub(super) fn has_port(&self, node: NodeId) -> bool {
+        self.rosters().any(|roster| roster.get(node).is_some_and(|it| it.reachable))
+    }
+
     /// Whether the latest slot's roster has no node but us.
     pub(super) fn is_alone(&self, us: Option<NodeId>) -> bool {
         self.held.get(&self.latest).is_some_and(|held| other_nodes(&held.prepared.view, us) == 0)

@@ -457,3 +457,12 @@ fn a_lost_node_is_told_as_an_id_that_no_roster_has() {
     assert!(answer.encode().ends_with(&[0x80, 0, 0, 5]));
     assert_eq!(Answer::decode(&answer.encode()), Some(answer));
 }
+
+#[test]
+fn a_late_name_of_an_epoch_that_was_slept_through_is_written_down_once() {
+    let mut witness = Witness::new(&spec(), 64);
+    for expected in [vec![(SLOT, [4].into())], vec![]] {
+        witness.note_for_its_epoch(SLOT, SLOT + 3, [ValidatorIndex(4)].into_iter());
+        assert_eq!(witness.take_unwritten(), expected);
+    }
+}

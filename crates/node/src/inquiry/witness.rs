@@ -30,7 +30,7 @@ pub(crate) struct Witness {
     room: usize,
     /// In the order in which they were run. Their numbers do not give that once the clock has been wrong.
     epochs: VecDeque<(Epoch, RoaringBitmap)>,
-    /// Those of them that have yet to be given to the disk.
+    /// The names that have yet to be given to the disk.
     unwritten: BTreeMap<Epoch, RoaringBitmap>,
     /// Whom earlier lives wrote down, and those of epochs that this one slept through. These say nothing of which epochs are kept whole.
     earlier: BTreeMap<Epoch, RoaringBitmap>,
@@ -102,7 +102,12 @@ impl Witness {
         if self.has_place_for(slot, now) {
             self.note(slot, validators);
         } else if self.may_note(slot, now) {
-            self.earlier.entry(self.spec.epoch_of(slot)).or_default().extend(validators.map(|it| it.0));
+            let epoch = self.spec.epoch_of(slot);
+            let named = self.earlier.entry(epoch).or_default();
+            self.unwritten
+                .entry(epoch)
+                .or_default()
+                .extend(validators.map(|it| it.0).filter(|it| named.insert(*it)));
             if self.earlier.len() > 2 * self.room {
                 self.earlier.pop_first();
             }

@@ -137,6 +137,10 @@ impl Estranged {
         self.0.retain(|node, _| view.topology().row_of(*node).is_some());
     }
 
+    pub(super) fn contains(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
     pub(super) fn first(&self) -> Option<NodeId> {
         self.0.keys().next().copied()
     }

@@ -1,10 +1,15 @@
 //! Keys that vote through another node than their operator, or very late.
 
+use std::time::Duration;
+
+use node::{Clock, Hooks};
 use rustix::process::Signal;
 use types::NodeId;
 
+use super::witnessed::wait_until;
 use super::{misdirect, network, start_apart, wait_for_a_plain_no};
-use crate::answers::{has_voted, post_vote};
+use crate::answers::{has_voted, post_vote, with_hooks};
+use crate::own_chain::{fed_from_outside, tell, tell_epochs};
 use crate::signer::without_keys;
 use crate::support::wait_for;
 use crate::testnet::{Shape, Testnet};
@@ -159,4 +164,73 @@ fn known_issue_585_a_strangers_vote_from_before_the_roster_started_holds_up_a_wa
         let is_doubted = wait_for("a witnessed slot", || is_doubted_once_posted(&net, 1));
         assert!(is_doubted, "a key that is running is called idle");
     }
+}
+
+#[test]
+fn a_vote_at_a_stranger_whose_chain_is_down_is_not_denied() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 2, builders: 1, validators: 8, committees: 1, ..Shape::default() });
+    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
+    (0..3).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    tell(&net, &[0, 1, 2], Some(net.slot()), &[]);
+    let unfed = net.slot() + 4;
+    wait_for("a doubt of that key alone", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1], Some(slot), &[]);
+        tell_epochs(&net, &[0, 1], Some(slot + 1), &[]);
+        (slot >= unfed).then_some(())?;
+        assert_eq!(post_vote(&net, 2, 0, slot)?.0, 400);
+        ([0, 1].map(|it| has_voted(&net, slot, it)) == [[None; 3], [Some(false); 3]]).then_some(())
+    });
+}
+
+/// The last node, a stranger, gets a network file under which no roster node hears its votes.
+fn with_a_stale_file(net: &mut Testnet) {
+    let (mut stale, file) = (net.network.clone(), net.path("stale.toml"));
+    stale.protocol = "mergers = 1".parse().unwrap();
+    stale.save(&file).unwrap();
+    net.configs.last_mut().unwrap().network = file;
+}
+
+#[test]
+fn a_stranger_that_nobody_answers_proves_its_votes_to_nodes_that_it_can_call() {
+    let mut net =
+        without_keys(Shape { nodes: 7, builders: 1, validators: 700, committees: 1, slot_ms: 2000 });
+    for node in 2..7 {
+        let entry = net.network.roster.nodes()[node].clone();
+        let address = format!("/ip4/127.0.0.1/udp/{node}").parse().unwrap();
+        net.network.roster.upsert(chain::RosterNode { address, reachable: false, ..entry });
+        net.configs[node].inbound_port = false;
+    }
+    net.network.save(&net.configs[0].network).unwrap();
+    with_a_stale_file(&mut net);
+    (0..8).for_each(|node| net.start(node));
+    let (old, mut keys) = (wait_for_a_plain_no(&net, 0), 1..);
+    wait_for("a doubt of twenty keys, each from one proof", || {
+        let keys = Vec::from_iter(keys.by_ref().take(20));
+        for key in &keys {
+            assert_eq!(post_vote(&net, 7, *key, old)?.0, 400);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let slot = wait_for_a_plain_no(&net, 0);
+        keys.iter().all(|key| has_voted(&net, slot, *key) == [None; 3]).then_some(())
+    });
+}
+
+#[test]
+fn a_last_vote_at_a_stranger_whose_clock_is_half_a_second_behind_is_not_denied() {
+    let mut net = without_keys(Shape { nodes: 2, builders: 1, validators: 40, committees: 1, slot_ms: 4000 });
+    with_a_stale_file(&mut net);
+    (0..2).for_each(|node| net.start(node));
+    with_hooks(&net.configs[2], Hooks { clock: Clock::skewed(|| -500_000), ..Hooks::default() }, || {
+        wait_for_a_plain_no(&net, 0);
+        wait_for("a doubt at the first asking", || {
+            let slot = net.slot();
+            (wait_until(&net, slot, 0.95) && post_vote(&net, 2, slot as u32, slot)?.0 == 200).then_some(())?;
+            ([slot as u32, 0].map(|it| has_voted(&net, slot, it)) == [[None; 3], [Some(false); 3]])
+                .then_some(())
+        });
+    });
 }

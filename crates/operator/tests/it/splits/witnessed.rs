@@ -22,7 +22,7 @@ fn is_witnessed(net: &Testnet, slot: u64) -> bool {
 }
 
 /// False if that moment has passed.
-fn wait_until(net: &Testnet, slot: u64, share: f64) -> bool {
+pub(super) fn wait_until(net: &Testnet, slot: u64, share: f64) -> bool {
     let spec = &net.network.spec;
     let left = (spec.slot_start(Slot(slot)) + spec.slot_duration().mul_f64(share)).checked_sub(unix_time());
     left.map(std::thread::sleep).is_some()

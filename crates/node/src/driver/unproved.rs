@@ -1,0 +1,91 @@
+//! The votes that a node off the roster has yet to [prove](super::proofs). They leave as fast as a recipient checks them.
+
+use std::time::Duration;
+
+use net::{Quota, Rate};
+use rand::seq::SliceRandom;
+use types::Slot;
+
+use crate::inquiry::Signed;
+
+/// Beyond so many bytes of proofs, a new vote takes the place of any others. A doubt lasts long, so a key has other turns.
+const ROOM: u64 = 2 << 20;
+/// Some 200 singles a second.
+const BYTES: Rate = Rate { per_second: 20_000, burst: 30_000 };
+/// Each proof costs a pairing, so a long line leaves in lots of so many bytes at least.
+const LOT: u64 = 4000;
+
+fn bytes_of(vote: &Signed) -> u64 {
+    (size_of_val(&vote.signature) + 2 + 4 * vote.validators.len()) as u64
+}
+
+/// Times are by a steady clock.
+#[derive(Default)]
+pub(super) struct Unproved {
+    votes: Vec<Signed>,
+    bytes: u64,
+    sent: Quota,
+}
+
+impl Unproved {
+    pub(super) fn is_empty(&self) -> bool {
+        self.votes.is_empty()
+    }
+
+    pub(super) fn push(&mut self, vote: Signed) {
+        self.bytes += bytes_of(&vote);
+        while self.bytes > ROOM && !self.votes.is_empty() {
+            self.bytes -= bytes_of(&self.votes.swap_remove(rand::random_range(0..self.votes.len())));
+        }
+        self.votes.push(vote);
+    }
+
+    /// How long until more may leave.
+    pub(super) fn wait(&self, now: Duration) -> Duration {
+        self.sent.wait(BYTES, self.bytes.min(LOT), now)
+    }
+
+    /// Those that may leave now. One of the `next` slot waits, since peers then remember it for longer.
+    pub(super) fn take(&mut self, now: Duration, next: Slot) -> Vec<Signed> {
+        if !self.wait(now).is_zero() || self.votes.iter().all(|it| it.data.slot == next) {
+            return Vec::new();
+        }
+        self.votes.shuffle(&mut rand::rng());
+        let is_due = |it: &mut Signed| it.data.slot != next && self.sent.spend(BYTES, bytes_of(it), now);
+        let due = Vec::from_iter(self.votes.extract_if(.., is_due));
+        self.bytes -= due.iter().map(bytes_of).sum::<u64>();
+        due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use types::ValidatorIndex;
+
+    use super::*;
+
+    fn with_singles(count: u32) -> Unproved {
+        let mut unproved = Unproved::default();
+        for validator in ValidatorIndex::all(count) {
+            unproved.push(Signed {
+                data: Default::default(),
+                signature: [0; 96],
+                validators: vec![validator],
+            });
+        }
+        unproved
+    }
+
+    #[test]
+    fn many_votes_all_leave_in_time_and_take_bounded_room() {
+        let (mut unproved, mut now, mut lots) = (with_singles(1000), Duration::ZERO, Vec::new());
+        assert!(unproved.take(now, Slot(0)).is_empty());
+        while !unproved.is_empty() {
+            now += unproved.wait(now);
+            lots.push(unproved.take(now, Slot(1)).len());
+        }
+        assert_eq!(lots.iter().sum::<usize>(), 1000);
+        assert!((3..5).contains(&now.as_secs()) && lots.len() < 25, "{lots:?} in {now:?}");
+        assert!(with_singles(50_000).votes.len() < 21_000);
+    }
+}

@@ -1,0 +1,17 @@
+# 945. Four ways in which a node off the roster did not prove a vote, so that its key was denied
+
+**Found by** a model that tested the core on real processes. In the first case a second signer passed its watch and signed beside the first.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| The node's chain client was down, and a client went on posting | Proofs left only while a slot ran | They go to the last roster that it knew |
+| Of 400 late singles, a third were denied | It proved the first 256 of each slot | The rest wait, and leave at 200 a second |
+| Most roster nodes had no inbound port, and the node had a stale network file | With nobody answering, it drew three of the whole roster | It prefers those that have sent other constants, and then those with a port |
+| Its clock was 200 ms behind, and a vote came at the very end | It proved that at the slot's end by its own clock, after others had answered | A vote of the last 750 ms is proved at once |
+
+**Tests.** `a_vote_at_a_stranger_whose_chain_is_down_is_not_denied`, `many_votes_all_leave_in_time_and_take_bounded_room`,
+`a_stranger_that_nobody_answers_proves_its_votes_to_nodes_that_it_can_call` and `a_last_vote_at_a_stranger_whose_clock_is_half_a_second_behind_is_not_denied`.
+
+**Cost.** Up to 20 kB a second to each of three nodes, and 2 MiB of waiting proofs.
+
+**Left.** Recipients give proofs 2% of a core, so of thousands of late singles most are proved only after their epoch was first asked about. A node that has had no epoch since it started talks to nobody, and is [as one that is cut off](940-denied-behind-a-cut.md).
