@@ -51,7 +51,7 @@ def free_ports(count):
     Each is free for both TCP and UDP. None is given twice, since its first holder may be yet to start, or to start again.
     """
     ports = []
-    for port in random.sample(sorted(set(range(20000, 32000)) - GIVEN_PORTS), 1000):
+    for port in random.sample(sorted(set(range(20000, 32000)) - GIVEN_PORTS), count + 1000):
         with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp, contextlib.suppress(OSError):
             tcp.bind(("0.0.0.0", port))
             udp.bind(("0.0.0.0", port))
