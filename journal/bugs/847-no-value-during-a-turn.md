@@ -11,3 +11,5 @@
 **Test.** `test_847_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
 **Cost.** If the last beacon node dies during the wait, the client is told so at 0.46 of the slot, or at 0.9 if it hangs, and not at once.
+
+**Attacked** by a model that did not write the fix, on real processes. A turn to Gloas, or one under `--no-hand-over`, comes just as the head is due, so the client still got a 503. After a turn it now waits 400 ms and an eighth of a slot longer. The second `test_847_` failed without that.

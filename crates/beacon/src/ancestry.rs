@@ -31,7 +31,7 @@ impl Ancestry {
     }
 
     /// The block and its ancestors, as far as they are known.
-    fn line(&self, block: Hash256) -> impl Iterator<Item = &Header> {
+    pub(crate) fn line(&self, block: Hash256) -> impl Iterator<Item = &Header> {
         let parent = |child: &&Header| self.0.get(&child.parent).filter(|it| it.slot < child.slot);
         std::iter::successors(self.0.get(&block), parent)
     }

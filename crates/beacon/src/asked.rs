@@ -10,6 +10,8 @@ use crate::{BeaconFeed, Pool};
 
 /// Under the 500 ms after which Vero gives up.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// The part of a slot that a beacon node has for its first value, once a turn of the schedule has made it usable.
+const AFTER_A_TURN_DIVISOR: u32 = 8;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// The feed's head for `slot`, once it has one and is as new as the followed beacon node's; or what there is by then.
@@ -54,10 +56,20 @@ pub async fn latest_head(
         let is_coming = (had_one || pool.preferred().is_some()) && feed.head(slot).is_none();
         Instant::now() < until && (is_due || feed.holds_back_block(slot) || is_coming && !asks_again)
     };
+    // The turn can come as the head is due, and the next beacon node has then yet to be asked.
+    let edition = feed.spec().forks.edition();
+    let is_turning = || {
+        feed.spec().forks.has_turned_since(edition, feed.spec().epoch_of(slot))
+            && feed.head(slot).is_none()
+            && Instant::now() < until
+            && feed.now()
+                < feed.head_due(slot) + PATIENCE + feed.spec().slot_duration() / AFTER_A_TURN_DIVISOR
+    };
     let given_up = async {
         sleep(PATIENCE).await;
         // So is a beacon node that is slow, as the client would wait for it.
         while (is_worth_waiting() && feed.now() < feed.head_due(slot) + 2 * LOOK_EVERY)
+            || is_turning()
             || pool.preferred().is_some_and(|rank| feed.awaits_answer(rank, slot))
         {
             sleep(LOOK_EVERY).await;

@@ -45,6 +45,14 @@ impl Blocks {
         let head = pool
             .ask(|node| async move { precedence.admit(node, node.header("head").await, true).await })
             .await?;
+        // No block is to be read by the committees from before a reorg that no event has told of.
+        if feed.last_told() != Some(head.root) && !self.roots.values().any(|it| *it == head.root) {
+            let epoch = feed.spec().epoch_of(feed.spec().slot_at(feed.now()).unwrap_or_default());
+            feed.hear_dependent_root(
+                epoch,
+                pool.ask_followed(|node| pool.dependent_root(node, epoch)).await?,
+            );
+        }
         let mut common = self.link(&head, Slot(u64::MAX), after).unwrap_or(head.slot);
         self.roots.retain(|slot, _| after < *slot);
         self.gaps.retain(|slot, _| after < *slot);

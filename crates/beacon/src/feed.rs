@@ -78,6 +78,8 @@ struct State {
     /// The followed beacon node, and the head of each, by their places in the list.
     followed: Option<usize>,
     heads: BTreeMap<usize, Hash256>,
+    /// The followed one, or else one that is slow.
+    preferred: Option<usize>,
     lineage: Lineage,
     /// The block of the last event, from any of them.
     last_told: Option<Hash256>,
@@ -360,12 +362,16 @@ impl BeaconFeed {
     }
 
     /// One that takes over may be on another fork, and nobody is to vote for its head by the duties of the last.
-    pub(crate) fn set_followed(&self, rank: Option<usize>) {
+    pub(crate) fn set_preferred(&self, rank: Option<usize>) {
         let mut state = self.state.write();
-        if std::mem::replace(&mut state.followed, rank) != rank {
+        if std::mem::replace(&mut state.preferred, rank) != rank {
             let deciders = rank.and_then(|rank| state.deciders.get(&rank)).cloned().unwrap_or_default();
             deciders.into_iter().for_each(|(epoch, root)| self.raise_doubt(&mut state, epoch, root));
         }
+    }
+
+    pub(crate) fn set_followed(&self, rank: Option<usize>) {
+        self.state.write().followed = rank;
     }
 
     pub(crate) fn set_deciders(&self, rank: usize, deciders: Vec<(Epoch, Hash256)>) {
@@ -433,17 +439,30 @@ impl BeaconFeed {
         before.is_some_and(|(_, reports)| reports.values.iter().any(|it| it.beacon_block_root == block))
     }
 
-    /// For each beacon node, the latest slot up to `last` whose block it had in time, and whether that block builds on
-    /// the head of beacon node `rank`.
-    pub(crate) fn latest_blocks(&self, rank: usize, last: Slot) -> Vec<(Slot, bool)> {
+    /// The latest blocks that beacon node `rank` should have in slot `now`, each with whether it builds on that one's head: any
+    /// node's last that came in time, and the last up to slot `last` on the chain of each that is `synced`.
+    pub(crate) fn latest_blocks(
+        &self,
+        rank: usize,
+        synced: &[usize],
+        now: Slot,
+        last: Slot,
+    ) -> Vec<(Slot, bool)> {
         let (state, mut latest) = (self.state.read(), BTreeMap::new());
-        for (slot, reports) in state.slots.range(..=last) {
-            let with_block = reports.latest.iter().filter(|(_, report)| report.has_block);
+        for (slot, reports) in state.slots.range(..now) {
+            let counts = |of: &usize| *slot <= last || reports.punctual.contains(of);
+            let with_block = reports.latest.iter().filter(|(of, report)| report.has_block && counts(of));
             latest.extend(with_block.map(|(of, report)| (of, (*slot, report.value.beacon_block_root))));
         }
-        let builds_on_it =
-            |block| state.heads.get(&rank).is_some_and(|it| state.lineage.builds_on(block, *it));
-        latest.into_values().map(|(slot, block)| (slot, builds_on_it(block))).collect()
+        let traced = |other: &usize| state.ancestry.line(*state.heads.get(other)?).find(|it| it.slot <= last);
+        let traced = synced.iter().filter(|it| **it != rank).filter_map(traced).map(|it| (it.slot, it.root));
+        let builds_on_it = |block| {
+            state.heads.get(&rank).is_some_and(|head| {
+                state.lineage.builds_on(block, *head)
+                    || state.ancestry.line(block).any(|it| it.parent == *head)
+            })
+        };
+        latest.into_values().chain(traced).map(|(slot, block)| (slot, builds_on_it(block))).collect()
     }
 
     /// Whether beacon node `rank` has given a value for `since` or a later slot.
@@ -532,9 +551,14 @@ impl BeaconFeed {
         self.state.write().doubts.retain(|held, root| (*held, *root) != (epoch, doubt));
     }
 
-    /// Whether a vote in `slot` must wait, because its committees may be wrong and have not been read again.
+    /// Whether a vote in `slot` must wait, because its committees may be wrong and have not been read again. A reorg that
+    /// has reached the running epoch's may have reached those of any before.
     pub fn awaits_committees(&self, slot: Slot) -> bool {
-        self.doubt(self.spec.epoch_of(slot)).is_some()
+        let [epoch, running] =
+            [slot, self.spec.slot_at(self.now()).unwrap_or_default()].map(|it| self.spec.epoch_of(it));
+        let State { doubts, epochs, .. } = &*self.state.read();
+        doubts.contains_key(&epoch)
+            || (epoch < running && epochs.contains_key(&epoch) && doubts.contains_key(&running))
     }
 
     /// For how long that has been so.

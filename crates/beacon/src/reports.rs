@@ -1,6 +1,6 @@
 //! What the beacon nodes have said of one slot: the values that are counted, and the one to vote for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use types::{AttestationData, Checkpoint, Hash256, Slot, Spec};
 
@@ -31,6 +31,8 @@ pub(crate) struct Reports {
     pub values: Vec<AttestationData>,
     /// By the beacon node's place in the list.
     pub latest: BTreeMap<usize, Report>,
+    /// Those that had the slot's block before the votes were due.
+    pub punctual: BTreeSet<usize>,
     /// That of a beacon node that lacks blocks, once the others have failed to give any.
     pub last_resort: Option<Report>,
     /// The heads that the slot has had, of which it may have heard too late to ask for their values.
@@ -46,6 +48,7 @@ impl Reports {
             self.count(AttestationData { index: value.index ^ 1, ..value.clone() }, MAX_VALUES / 2);
         }
         self.hear_of(value.beacon_block_root);
+        self.punctual.extend((report.has_block && !report.is_last).then_some(rank));
         self.latest.insert(rank, report);
     }
 

@@ -1,6 +1,7 @@
 //! Asks all beacon nodes which validators they have seen.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, anyhow, ensure};
 use chain::ranking::Standing::{Slow, Unknown};
@@ -80,11 +81,11 @@ impl Pool {
     pub fn check_in_touch(&self, feed: &BeaconFeed, epoch: Epoch) -> Result<()> {
         ensure!(!feed.doubts_fork(), "the beacon nodes lack a fork that the chain may be on; upgrade them");
         let synced = self.onward().filter(|rank| self.standing(*rank) >= Slow);
-        let head = synced.map(|rank| *self.heads[rank].borrow()).max().unwrap_or_default();
+        let head = synced.map(|rank| self.last_block(rank)).max().unwrap_or_default();
         let last_ended =
             self.spec.epoch_of(self.spec.slot_at(feed.now()).unwrap_or_default()).saturating_sub(1);
         ensure!(
-            head.0 == 0 || self.spec.epoch_of(head) >= epoch.min(last_ended),
+            !self.has_had_block.load(Relaxed) || self.spec.epoch_of(head) >= epoch.min(last_ended),
             "no beacon node has got a block since slot {head}, so they may have missed votes too; check their peers"
         );
         Ok(())

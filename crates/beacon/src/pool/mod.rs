@@ -7,6 +7,8 @@ mod relay;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chain::ranking::Standing::{self, Crippled, Slow, Unknown, Unusable, Usable};
@@ -34,6 +36,10 @@ pub struct Pool {
     /// The slot of each one's head, and all that it last said of its progress.
     heads: Vec<watch::Sender<Slot>>,
     progress: Mutex<Vec<Option<Syncing>>>,
+    /// The slot of each one's last block. A Sealcast node's head is the present slot.
+    last_blocks: Mutex<Vec<Slot>>,
+    /// Whether any has ever had one since genesis.
+    has_had_block: AtomicBool,
     /// The blocks that decide the committees, by each one's last event.
     deciders: Vec<watch::Sender<Vec<(Epoch, Hash256)>>>,
     backlogs: Vec<Arc<Mutex<Backlog>>>,
@@ -58,6 +64,8 @@ impl Pool {
             standings: watch::Sender::new(vec![Unknown; nodes.len()]),
             heads: nodes.iter().map(|_| watch::Sender::default()).collect(),
             progress: Mutex::new(vec![None; nodes.len()]),
+            last_blocks: Mutex::new(vec![Slot(0); nodes.len()]),
+            has_had_block: false.into(),
             deciders: nodes.iter().map(|_| watch::Sender::default()).collect(),
             handing_over: Mutex::default(),
             foreign: Mutex::new(vec![false; nodes.len()]),
@@ -115,6 +123,15 @@ impl Pool {
     pub(crate) fn note_progress(&self, rank: usize, syncing: &Syncing) {
         self.progress.lock()[rank] = Some(*syncing);
         self.heads[rank].send_if_modified(|head| std::mem::replace(head, syncing.head_slot) != *head);
+    }
+
+    pub(crate) fn note_last_block(&self, rank: usize, slot: Slot) {
+        self.last_blocks.lock()[rank] = slot;
+        self.has_had_block.fetch_or(slot > Slot(0), Relaxed);
+    }
+
+    pub(crate) fn last_block(&self, rank: usize) -> Slot {
+        self.last_blocks.lock()[rank]
     }
 
     pub(crate) fn note_deciders(&self, rank: usize, deciders: Vec<(Epoch, Hash256)>) {
