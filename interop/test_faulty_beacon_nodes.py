@@ -30,6 +30,7 @@ AT_ONCE, STORIES = 12, {}
 FEE_RECIPIENTS = "/eth/v1/validator/prepare_beacon_proposer"
 REGISTRATIONS = "/eth/v1/validator/register_validator"
 COMMITTEES = "/eth/v1/beacon/states/head/committees"
+PRODUCE = "/eth/v3/validator/blocks"
 
 
 def story(tell):
@@ -1456,8 +1457,11 @@ def test_366_a_signer_apart_publishes_no_invalid_aggregate_if_its_node_restarts_
             assert bls.FastAggregateVerify(keys, vote_root(aggregate["data"]), signature), f"slot {slot}'s aggregate is invalid"
 
 
-def assert_its_votes_are_placed_anew(rig, is_node_down):
-    """After the votes, a reorg turns slot 6's committee round. The signer has its first five members."""
+def assert_its_votes_are_not_placed_anew(rig, is_node_down):
+    """After the votes, a reorg turns slot 6's committee round. The signer has its first five members.
+
+    Such a reorg orphans the votes' target too, and a beacon node reads their bits by that one's committee.
+    """
     [only], is_reshuffled = rig.beacon_nodes("main"), []
     head = only.head
     only.head = lambda limit=1e9: head(limit if is_reshuffled else min(limit, 5))
@@ -1468,27 +1472,27 @@ def assert_its_votes_are_placed_anew(rig, is_node_down):
     rig.signer(node, keys="16-20", flags=["--batches"])
     rig.until(6)
     wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
-    value = only.value(6)
     if is_node_down:
         rig.started["a"].kill()
         rig.started["a"].wait()
+    only.branch = "other"
     is_reshuffled.append(True)
     if is_node_down:
         rig.until(7.1)
         rig.start("a", *rig.started["a"].args)
-    assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=4 * SECONDS) == ["0xf801"]
-    [signature] = [it["aggregate"]["signature"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "6"]
-    assert bls.FastAggregateVerify([public_key(it) for it in range(16, 21)], vote_root(value), bytes.fromhex(signature[2:]))
+    wait_for("its next duty's aggregate", lambda: bits_taken(only, 10), seconds=8 * SECONDS)
+    assert bits_taken(only, 10) == ["0x1f01"] and has_valid_aggregate(only, 10, "0x05000009", range(16, 21))
+    assert bits_taken(only, 6) == []
 
 
 @story
-def test_366_it_places_its_votes_by_the_committee_that_a_reorg_has_given_them_while_its_node_was_down(rig):
-    assert_its_votes_are_placed_anew(rig, is_node_down=True)
+def test_366_it_does_not_place_its_votes_by_the_committee_that_a_reorg_has_given_them_while_its_node_was_down(rig):
+    assert_its_votes_are_not_placed_anew(rig, is_node_down=True)
 
 
 @story
-def test_30_it_does_so_beside_a_node_that_has_kept_the_old_committee(rig):
-    assert_its_votes_are_placed_anew(rig, is_node_down=False)
+def test_30_nor_beside_a_node_that_has_kept_the_old_committee(rig):
+    assert_its_votes_are_not_placed_anew(rig, is_node_down=False)
 
 
 @story
@@ -3067,6 +3071,15 @@ def test_847_a_client_that_waits_for_a_value_gets_it_though_the_schedule_turns_m
     assert node.get(f"{VALUE}?slot=8&committee_index=0").ok
 
 
+@story
+def test_847_also_if_the_turn_comes_just_as_the_head_is_due(rig):
+    first, spare = a_first_that_missed_the_upgrade(rig)
+    spare.fault = lambda path, *_: path.endswith("/config/spec") and rig.now() > 8.2 and rig.until(8.32)
+    node = rig.node(first, spare, keys=None, more=["--no-hand-over"])
+    rig.until(8.1)
+    assert node.get(f"{VALUE}?slot=8&committee_index=0").ok
+
+
 def assert_votes_are_signed_again(rig, flags=(), nodes_flags=()):
     first, spare = a_first_that_missed_the_upgrade(rig)
     spare.empty = {8}
@@ -3093,9 +3106,9 @@ def test_848_though_no_others_are_handed_over(rig):
     assert_votes_are_signed_again(rig, nodes_flags=["--no-hand-over"])
 
 
-def has_valid_aggregate(beacon_node, slot, version):
-    """With all eight votes."""
-    keys, message = [public_key(it) for it in beacon_node.members(slot)], vote_root(beacon_node.value(slot), version)
+def has_valid_aggregate(beacon_node, slot, version, voters=None):
+    """With all eight votes, unless it is given others."""
+    keys, message = [public_key(it) for it in voters or beacon_node.members(slot)], vote_root(beacon_node.value(slot), version)
     whole = [it["aggregate"] for it in beacon_node.aggregates if it["aggregate"]["data"] == beacon_node.value(slot)]
     return any(bls.FastAggregateVerify(keys, message, bytes.fromhex(it["signature"][2:])) for it in whole)
 
@@ -3142,7 +3155,7 @@ def test_921_batches_of_all_slots_of_an_outage_are_aggregated_again_after_a_cras
 
 
 def restart_on_an_earlier_releases_folder(rig):
-    for kind in ("forks", "quorums"):
+    for kind in ("forks", "quorum"):
         for file in rig.folder.glob(f"a/recent/*/{kind}-*"):
             file.unlink()
     rig.start("a", *rig.started["a"].args)
@@ -3351,3 +3364,161 @@ def test_562_while_gloas_is_in_doubt_a_clients_vote_may_have_the_payloads_status
     fork = {"genesis_validators_root": root(), "fork": {"epoch": "2", "previous_version": "0x05000009", "current_version": "0x07000009"}}
     ask = lambda slot: have_signed(api, only.members(slot)[0], "ATTESTATION", fork_info=fork, attestation=only.value(slot) | {"index": "1"})
     assert any(rig.until(slot + 1 / 3) or ask(slot).ok for slot in (9, 10, 11))
+
+
+def parent_for(node, slot):
+    return node.get(f"{PRODUCE}/{slot}?randao_reveal=0x00").json().get("data")
+
+
+def a_first_that_is_stuck(rig, since):
+    """Each tells a proposer the slot of its head."""
+    stuck, spare = rig.beacon_nodes("main", "main")
+    stuck.empty = set(range(since, 99))
+    for it in (stuck, spare):
+        it.fault = lambda path, *_, it=it: path.startswith(PRODUCE) and {"version": "electra", "data": it.head()}
+    return stuck, spare
+
+
+@story
+def test_922_a_node_that_starts_does_not_follow_a_stuck_first(rig):
+    stuck, spare = a_first_that_is_stuck(rig, since=2)
+    rig.network(spare)
+    rig.until(5.1)
+    node = rig.node(stuck, spare, keys=None)
+    wait_for("the spare", lambda: usable(node)[1])
+    rig.until(int(rig.now()) + 1)
+    assert parent_for(node, int(rig.now())) > 1
+
+
+@story
+def test_923_a_spares_block_is_not_forgotten_in_the_next_slot(rig):
+    stuck, spare = a_first_that_is_stuck(rig, since=4)
+    spare.empty = {5}
+    node = rig.node(stuck, spare)
+    rig.assert_all_voted(spare, range(5, 6))
+    assert parent_for(node, 5) == 4
+
+
+@story
+def test_924_no_vote_is_cast_by_the_duties_from_before_a_beacon_nodes_outage(rig):
+    [only] = rig.beacon_nodes("main")
+    only.shuffling = lambda epoch: int(epoch == 1 and rig.now() >= 4)
+    only.fault = lambda path, *_: path.endswith("/attester/1") and time.sleep(0.05)
+    rig.node(only)
+    rig.until(3.7)
+    only.is_syncing = True
+    rig.until(4.15)
+    only.is_syncing = False
+    rig.until(5.5)
+    assert {int(it["attester_index"]) for it in only.votes(4)} == set(only.members(4))
+
+
+@story
+def test_924_nor_in_an_empty_slot_after_a_reorg_that_no_event_tells_of(rig):
+    [only] = rig.beacon_nodes("main")
+    only.silent_streams, only.empty, only.shuffling = 99, {4}, lambda epoch: int(epoch == 1 and rig.now() >= 3.9)
+    rig.node(only)
+    rig.until(5.5)
+    assert {int(it["attester_index"]) for it in only.votes(4)} == set(only.members(4))
+
+
+@story
+def test_925_the_last_epoch_is_in_doubt_while_the_running_ones_committees_are_unread(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    wait_for("a slot's votes", lambda: rig.until(8.7) or is_offered(node, 7))
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "2" and refuse(500)
+    only.shuffling = lambda epoch: 1
+    wait_for("the doubt", lambda: not is_offered(node, 8))
+    assert not is_offered(node, 7)
+
+
+def reseat_after_the_votes(rig, then=lambda: None):
+    """A reorg turns each committee round, so that the same voters have other bits. Gives the bits that are published."""
+    [only] = rig.beacon_nodes("main")
+    rig.node(only, keys="0-3")
+    members = only.members
+    rig.until(4)
+    wait_for("the votes", lambda: only.votes(4))
+    only.members, only.shuffling = lambda slot: members(slot)[::-1], lambda epoch: 4
+    then()
+    rig.until(7)
+    return bits_taken(only, 4)
+
+
+@story
+def test_926_votes_are_not_published_under_the_seats_that_a_reorg_has_given_them(rig):
+    assert "0xf001" not in reseat_after_the_votes(rig)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record does not say which seats a vote was cast by")
+@story
+def test_known_issue_926_nor_after_a_restart(rig):
+    def restart():
+        rig.started["a"].kill()
+        rig.started["a"].wait()
+        rig.start("a", *rig.started["a"].args)
+
+    assert "0xf001" not in reseat_after_the_votes(rig, restart)
+
+
+@story
+def test_927_a_stuck_beacon_node_makes_no_vote_missing(rig):
+    [only] = rig.beacon_nodes("main")
+    only.empty = set(range(5, 99))
+    node = rig.node(only)
+    rig.until(13.2)
+    assert node.data("/sealcast/v1/votes/4", id=0)[0]["block"]["state"] == "waiting"
+
+
+@story
+def test_928_a_beacon_node_that_has_lost_all_its_blocks_calls_no_key_idle(rig):
+    [only] = rig.beacon_nodes("main")
+    only.fault = calling_live(lambda *_: False)
+    node = rig.node(only, keys="4-31")
+    rig.until(3)
+    only.empty = set(range(1, 99))
+    rig.until(8.9)
+    assert node.post("/eth/v1/validator/liveness/1", ["0"]).status_code == 503
+
+
+@story
+def test_929_a_fork_that_had_lost_is_not_back_while_only_its_beacon_node_has_answered(rig):
+    _, spare, node = a_first_with_an_old_date(rig)
+    lost = max(quorums_after(node, 7, until=8))
+    rig.until(lost + 1)
+    spare.empty = set()
+    wait_for("the turn", lambda: usable(node)[1])
+    rig.until(rig.now() + 1.2)
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    back_at = rig.now() + 1
+    spare.fault = lambda *_: rig.until(back_at)
+    rig.start("a", *rig.started["a"].args)
+    assert lost not in wait_for("the quorums", lambda: quorums_after(node, 7, until=lost))
+
+
+def assert_an_orphaned_quorum_stays_withdrawn(rig, away_for):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    slot = max(quorums_after(node, 3, until=4))
+    only.shuffling = lambda epoch: 1
+    wait_for("the reorg", lambda: not is_offered(node, slot))
+    rig.until(rig.now() + 1)
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    rig.until(rig.now() + away_for)
+    back_at = rig.now() + 0.5
+    only.fault = lambda *_: rig.until(back_at)
+    rig.start("a", *rig.started["a"].args)
+    assert slot not in wait_for("the quorums", lambda: quorums_after(node, 3, until=slot))
+
+
+@story
+def test_929_a_quorum_of_orphaned_committees_is_not_announced_after_a_restart(rig):
+    assert_an_orphaned_quorum_stays_withdrawn(rig, away_for=0)
+
+
+@story
+def test_929_nor_once_the_chain_no_longer_tells_of_its_epoch(rig):
+    assert_an_orphaned_quorum_stays_withdrawn(rig, away_for=6)

@@ -140,9 +140,11 @@ impl BeaconChain {
         self.has_other_committees(slot) || (self.has_other_fork(slot) && self.prepared(slot).is_some())
     }
 
-    /// Whether the slot was run under another fork than the chain's, in whichever life.
+    /// Whether the slot was run under another fork than the chain's, in whichever life. The last life's verdict stands until
+    /// every beacon node has been heard.
     pub(crate) fn has_other_fork(&self, slot: Slot) -> bool {
         !self.forks.agrees_with(self.feed.spec(), slot)
+            || (self.forks.had_lost(slot) && !self.feed.knows_all_forks())
     }
 
     pub(crate) fn has_other_committees(&self, slot: Slot) -> bool {

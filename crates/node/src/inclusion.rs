@@ -46,11 +46,11 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
     let epoch = spec.epoch_of(node.current_slot().unwrap_or_default());
     let (unchanged, gap) = blocks.follow(&chain.pool, &chain.feed, oldest).await?;
     let is_decided = |blocks: &Blocks, slot| {
-        // No block may hold a vote from before the previous epoch.
+        // No block may hold a vote from before the previous epoch. Only a block shows that the chain has come so far.
         let too_late = spec.first_slot(spec.epoch_of(slot) + 2);
         let unread = blocks.first_unread_after(slot).filter(|it| *it < too_late);
         blocks.count_in(slot + 1..unread.unwrap_or(too_late)) >= BLOCKS_TO_WAIT
-            || (unread.is_none() && spec.epoch_of(too_late) <= epoch)
+            || (unread.is_none() && blocks.count_in(too_late..Slot(u64::MAX)) > 0)
     };
     ledger.forget_blocks_after(unchanged, |slot| is_decided(blocks, slot));
     // A block's bits mean nothing by the committees of another fork.

@@ -4,6 +4,7 @@
 //! would verify under none, and honest peers would be banned. Votes under the new fork go only to the beacon nodes until the next slot.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use types::{Fork, Slot, Spec};
@@ -19,6 +20,7 @@ pub(crate) struct SlotForks {
     fixed: Mutex<VecDeque<(Slot, Spec)>>,
     /// None until the disk has been read, or has had its time.
     inherited: Mutex<Option<BTreeMap<Slot, Spec>>>,
+    last_lifes: OnceLock<Spec>,
 }
 
 /// A copy that does not follow the chain's schedule any further.
@@ -28,13 +30,29 @@ pub(crate) fn frozen(spec: &Spec) -> Spec {
 
 impl SlotForks {
     pub(crate) fn new(chains: &Spec) -> Self {
-        Self { chains: chains.clone(), fixed: Mutex::default(), inherited: Mutex::default() }
+        Self {
+            chains: chains.clone(),
+            fixed: Mutex::default(),
+            inherited: Mutex::default(),
+            last_lifes: OnceLock::new(),
+        }
     }
 
     /// Takes the forks of the slots that earlier lives have left votes of. One that this life has fixed stays so.
     pub(crate) fn inherit(&self, stored: impl IntoIterator<Item = (Slot, Vec<Fork>)>) {
         let with = |forks: Vec<Fork>| Spec { forks: forks.into(), ..self.chains.clone() };
         *self.inherited.lock() = Some(stored.into_iter().map(|(slot, forks)| (slot, with(forks))).collect());
+    }
+
+    /// Takes the last schedule that an earlier life went by.
+    pub(crate) fn inherit_last(&self, forks: Vec<Fork>) {
+        _ = self.last_lifes.set(Spec { forks: forks.into(), ..self.chains.clone() });
+    }
+
+    /// Whether an earlier life ran the slot, and then saw its fork lose.
+    pub(crate) fn had_lost(&self, slot: Slot) -> bool {
+        let is_stored = self.inherited.lock().as_ref().is_some_and(|it| it.contains_key(&slot));
+        is_stored && self.last_lifes.get().is_some_and(|last| !self.agrees_with(last, slot))
     }
 
     /// An earlier release's votes of this slot have verified under `spec`. Returns whether that is news.

@@ -167,6 +167,7 @@ impl KeptForward {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct KeptQuorum {
     pub(crate) data: AttestationData,
+    /// Zero withdraws the one that was kept of its slot.
     pub(crate) stake: u128,
     pub(crate) total_stake: u128,
     /// What decided the committees, and the stakes.

@@ -94,6 +94,7 @@ impl Handle {
                 || node.0.weighing.follows_until.lock().take_if(|until| *until < now(&node)).is_some();
             while !node.has_stopped() && !is_over() {
                 sleep(node.chain().spec().slot_duration() / LOOKS_WITH_NO_READER).await;
+                node.withdraw_orphans().await;
                 let mut unsettled = now(&node).saturating_sub(2);
                 for slot in Slot::range(first.max(node.oldest_kept())..now(&node) + 1) {
                     if matches!(node.look_at(slot).await, Ok(Finding::Undecided) | Err(Busy)) {
@@ -142,6 +143,7 @@ impl Handle {
             Some(source) => {
                 (self.count(slot, source.clone()).await?, self.is_current(&source) && !awaits_fork)
             }
+            None if self.awaits_committees(slot) => (None, false),
             None => (self.found_before(slot), !self.awaits_stakes(slot) && !awaits_fork),
         };
         Ok(match quorum {
@@ -231,18 +233,49 @@ impl Handle {
         }
     }
 
-    /// The quorum that was found while the slot's stakes were known, unless the chain has had other committees since.
+    /// The quorum that was found while the slot's stakes were known, unless the chain has had other committees since, or may have.
     fn found_before(&self, slot: Slot) -> Option<Quorum> {
-        let KeptQuorum { data, stake, total_stake, basis } =
-            self.0.weighing.found.lock().quorums.iter().rfind(|it| it.data.slot == slot)?.clone();
-        let epoch = self.chain().spec().epoch_of(slot);
-        let is_outdated = self.chain().feed().epoch(epoch).is_some_and(|it| it.seed != basis.0)
+        let kept = self.0.weighing.found.lock().quorums.iter().rfind(|it| it.data.slot == slot)?.clone();
+        let is_void =
+            self.is_orphaned(&kept) || self.beacon_chain().is_some_and(|it| it.has_other_fork(slot));
+        let KeptQuorum { data, stake, total_stake, .. } = kept;
+        (!is_void).then_some(Quorum { data, stake: Stake(stake), total_stake: Stake(total_stake) })
+    }
+
+    /// Whether a reorg has replaced the committees or stakes that it was weighed by.
+    fn is_orphaned(&self, KeptQuorum { data, basis, .. }: &KeptQuorum) -> bool {
+        let epoch = self.chain().spec().epoch_of(data.slot);
+        self.chain().feed().epoch(epoch).is_some_and(|it| it.seed != basis.0)
             || self.beacon_chain().is_some_and(|chain| {
-                chain.has_other_committees(slot)
-                    || chain.has_other_fork(slot)
+                chain.has_other_committees(data.slot)
                     || chain.feed.dependent_root(epoch + 1).is_some_and(|it| it != basis.1)
-            });
-        (!is_outdated).then_some(Quorum { data, stake: Stake(stake), total_stake: Stake(total_stake) })
+            })
+    }
+
+    /// Whether the chain is yet to say if a reorg has replaced the committees of a quorum that was found.
+    fn awaits_committees(&self, slot: Slot) -> bool {
+        let epoch = self.chain().spec().epoch_of(slot);
+        self.beacon_chain()
+            .is_some_and(|it| it.feed.awaits_committees(slot) || self.chain().feed().epoch(epoch).is_none())
+            && self.may_learn_stakes(slot)
+            && self.0.weighing.found.lock().quorums.iter().any(|it| it.data.slot == slot)
+    }
+
+    /// A later life may not be told the committees of their slots.
+    async fn withdraw_orphans(&self) {
+        let is_sure = |it: &KeptQuorum| {
+            let next = it.data.slot + self.chain().spec().slots_per_epoch;
+            self.beacon_chain().is_some_and(|chain| {
+                !chain.feed.awaits_committees(it.data.slot) && !chain.feed.awaits_committees(next)
+            })
+        };
+        let mut tallies = self.0.weighing.tallies.lock().await;
+        let found = self.0.weighing.found.lock().quorums.clone();
+        for orphan in found.into_iter().filter(|it| self.is_orphaned(it) && is_sure(it)) {
+            self.0.weighing.found.lock().quorums.retain(|it| *it != orphan);
+            tallies.slots.remove(&orphan.data.slot);
+            self.recent().keep_quorum(KeptQuorum { stake: 0, ..orphan });
+        }
     }
 
     fn note_growth(&self, Tallies { growth, slots }: &mut Tallies) {

@@ -1,6 +1,6 @@
 //! What all readers of quorums and certificates share, so that many cost little more than one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use certificate::ValidatorSet;
@@ -59,7 +59,9 @@ impl Weighing {
     /// Takes the quorums of earlier lives, once their aggregates are in the history.
     pub(crate) fn restore(&self, quorums: Vec<KeptQuorum>) {
         let mut found = self.found.lock();
-        quorums.into_iter().rev().for_each(|quorum| found.quorums.push_front(quorum));
+        let mut slots = BTreeSet::new();
+        let latest = quorums.into_iter().rev().filter(|it| slots.insert(it.data.slot));
+        latest.filter(|it| it.stake > 0).for_each(|quorum| found.quorums.push_front(quorum));
         found.is_restored = true;
     }
 }
