@@ -108,6 +108,9 @@ The rows that are not listed have no miss and lose no late vote, before or after
 | `day-attacks/short` | 6910, 4547, 6729 → 7545, 4667, 5655 | 11380, 8149, 18889 → 8754, 7291, 18528 |
 | `random` | 1, 0, 0 → 0, 0, 3 | 110, 248, 92 → 124, 174, 75 |
 
+The rows that had grown worse were played again at `c305bc52`, which rations unasked rivals. `overlap/short` loses 50 and 35 late votes on the first two seeds, and the third seed's first 300 random networks have no miss.
+The first seed of `bridges/ample` still has 3,168 misses; other seeds have had from 14 to nearly 4,000. The 15,000 misses of `day-2s` on seed 81270105 are of one batch in each committee, whose keys are in two signers of which one is short of CPU and uplink.
+
 Measured at `0a67dd1f` on those seeds, `box-160-day` broke no clause. Its p99 was 937, 1,245 and 952 ms, with 496, 519 and 492 frames, 132, 137 and 131 kB, and 458, 455 and 435 ms of CPU.
 
 ## Real processes under faults and attacks

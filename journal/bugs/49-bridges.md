@@ -56,3 +56,6 @@ The test is `singles_inside_overlapping_batches_cross_nearly_every_bridge_of_a_l
 Since mergers also ask the sources of rival batches (bug 71), 1, 3 and 2 miss. Those have not been traced, nor have the 19 of 200 such splits that miss in six rows, where this rule does not act: `known_issue_49_singles_inside_overlapping_batches_cross_every_bridge`.
 
 **Attacked after the last mend.** A tester read the mend, and ran 12 drawn splits with two bridges in a row on 8 and 10 real nodes, with batches, late votes and round trips of 40 and 120 ms. None of their 24 slots missed (measured). The older build was not run there, so that does not show that the new rule was needed.
+
+**Two bridges, tried again.** In a traced miss of `49-two-far-bridges`, the link between the two takes 180 ms each way. They learn what they are about 800 ms after the cut, and then a Between, a request and its answer must cross in turn.
+We had a troubled go-between ask the node that others miss, without waiting for its Between. That case then missed on 14 of 60 seeds for 18, and `49-two-bridges` on 3 of 200 either way. So we did not keep it.

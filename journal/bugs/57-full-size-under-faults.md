@@ -62,3 +62,13 @@ deadline, and the sum that it waits for is dropped from what is expected once it
 
 Another reader found seven ways to abuse the later rules, each now mended and a test in `tests/abuse.rs` or `safety/mending.rs`. Two made a follower miss: a supplier that padded its total so that every honest digest was smaller,
 and one that slipped a crossing sum ahead of each honest answer. And 200 copies of one vote kept a node "behind", so that it asked nobody.
+
+**Members who lose a column, tried again.** In three traces, a source tried the dead mergers a few at a time, and reached a new one only about 900 ms after one-third slot. Misses on seeds 1 to 4 of `57-members-lose-a-column`:
+
+| | misses |
+| --- | --- |
+| as it is | 19, 0, 815, 0 |
+| a source calls the next mergers once its own two are silent | 16, 0, 618, 0 |
+| it also sends them its votes once three are silent | 4, 0, 565, 1 |
+
+Neither ends the misses, so we kept neither. Votes that a merger had acknowledged before it stopped give no early sign at all.

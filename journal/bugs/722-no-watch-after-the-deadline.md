@@ -45,3 +45,13 @@ After [bug 820](820-a-late-copy-held-up-an-owed-vote.md) we tried again, on seed
 In two traces, late votes reached their own side and were sent to a go-between, but never crossed. Each earlier wave adds misses, so we kept none. They are in `experiments/repair/attacks-and-bridges.patch`.
 
 `known_issue_722_` is expected to fail. It has that case on 200 nodes, where 676 nodes and duties lost a late vote on seed 1.
+
+A third try, on seeds 81270102 and 173400521. A trace showed each head dealing with six go-betweens, whose frames waited up to 600 ms for a core, and late cells waiting 230 ms for the next wave.
+
+| | late votes lost | misses |
+| --- | --- | --- |
+| in trouble, no cell waits for a wave after the deadline | 35,079 and 44,548 | 77 and 3,168 |
+| a head keeps to one go-between | 24,102 and 36,017 | 1,899 and 6,995 |
+| both | 16,308 and 29,090 | 1,899 and 6,995 |
+
+The second seed has 48,970 and 3,168 as it is. Even with both, a go-between came to its frames only every 85 ms. Eight nodes are too few to check all that two halves of 800 send them, so we kept none.

@@ -22,3 +22,5 @@ Those runs also have the fixes of bugs 821 to 823. [Fresh seeds](../cost-of-the-
 **What failed.** We had blamed the 2 s misses on [bug 723](723-a-sum-that-one-follower-had.md)'s probe. Probing only after the deadline gave 9, 2, 3 and 9, and lost four late votes.
 
 **What is left.** Seed 81270105 has about 15,000 misses in 2 s slots, before and after. Nearly all are of one large source. That is not traced further.
+
+**A lead that is sound.** A roster peer's copy releases a held vote before its signature is checked. A liar gains only that our vote leaves sooner, as every vote does beside a beacon chain. Its word could already make a vote owed.
