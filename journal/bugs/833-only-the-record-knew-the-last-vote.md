@@ -6,10 +6,10 @@
 
 **Cause.** Those arguments hold if nothing outlives the record. As a rule the keystores do.
 
-**Fix.** Four times a second, a signer notes the slot of its last durable vote and one of its keys in `.sealcast-last-vote`, beside the keystores. If a later life's record lacks that vote:
+**Fix.** A signer [promptly](906-the-note-was-late-and-knew-only-votes.md) notes the slot of its last durable vote and one of its keys in `.sealcast-last-vote`, beside the keystores. If a later life's record lacks that vote:
 
-- a vouch is refused while the signer has that key, and so is `export-history --vouch`;
-- if that slot had not come when this life began, it signs nothing until the epoch after it has ended, and an export reaches as far. That covers blocks and seals up to the keys' next votes, and a note that is a slot late.
+- a vouch is refused if the signer has that key or its record knows it, and so is `export-history --vouch`;
+- if that slot had not come when this life began, it signs nothing until the epoch after it has ended, and an export reaches as far.
 
 With right clocks, or a current record, the note bars no slot.
 

@@ -6,11 +6,13 @@
 
 **Cause.** The import passed over the note, as over all of a signer's own files.
 
-**Fix.** Before it copies a keystore, it durably adds the notes of each source to `.sealcast-earlier-votes`. A start, a vouch and an export heed those as they do the folder's own.
+**Fix.** Before it copies a keystore, it durably adds the notes of each source to `.sealcast-earlier-votes`. A start, a vouch and an export heed those as they do the folder's own, for the keys that came with them.
 They have a file to themselves, since a running signer writes over its own note, and an import must not replace that either.
 
 **Test.** `keystores_that_are_imported_into_another_folder_and_on_from_there_vote_once_after_a_fast_clock`.
 
-**Cost.** A note that is ahead holds up all keys of the new folder, and not only those that came. A vouch is refused until the noted key's history has been imported, if that key is there.
+**Cost.** A vouch is refused until the noted key's history has been imported, if that key has come.
 
-**Not taken.** To turn the note into imported history would bind only the keys that came. But the command has no network file, and so knows no epochs.
+**Attacked.** At first a note that was a day ahead held up all keys of the new folder. The test is `another_folders_note_holds_up_only_...`.
+
+**Not taken.** To turn the note into imported history would need no second file. But the command has no network file, and so knows no epochs.

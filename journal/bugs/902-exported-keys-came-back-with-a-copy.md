@@ -6,6 +6,8 @@
 | --- | --- | --- |
 | Their next signer's keystores were copied back | Any later time in those passed for a return | A folder must know that very export. `.sealcast-added` has its folder's inode, and a copy's says that the keys are elsewhere |
 | The previous release had exported them, or the data disk was full, and then the keystores were restored | Only the keystores knew | A start copies the retirement beside the record. That release's stays in its own format, with the time in a second file, so it can still start and take the keys back. An export that cannot note it warns |
+| The other keys had moved to a new data folder, and then the keystores were restored | That folder never heard of the export | `import-history` and a start copy it there |
+| A `keys import` ran while they were exported, and then the keystores were restored | It took its time at its end | It takes it before it reads the folder's history. No test of ours has this race |
 | After a restore, a second `keys import` named only the other keys | It gave those a new time, so the first seemed to have been for one key alone | The note keeps each command's keys |
 | After a restore, one import had keys of two exports | All retired keys counted alike | They must have left together |
 | The keystores were restored to before some of the keys came back, and then moved on | The export that was repeated stood for all | If the data folder knows that some came back, the others are set apart |

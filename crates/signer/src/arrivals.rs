@@ -19,7 +19,7 @@ pub(crate) struct Arrivals(Vec<(KeySet, Horizon)>);
 
 impl Arrivals {
     pub(crate) fn add(&mut self, mut keys: KeySet, horizon: Horizon) {
-        if let Some((same_slot, _)) = self.0.pop_if(|(_, last)| last.first_slot() == horizon.first_slot()) {
+        if let Some((same_slot, _)) = self.0.pop_if(|(_, last)| last.begins_as(&horizon)) {
             keys |= same_slot;
         }
         self.0.push((keys, horizon));

@@ -1,38 +1,88 @@
-//! What a signer does with the [`LastVote`] of an earlier life.
+//! What a signer does with the [`LastVote`] of an earlier life, and how it notes its own.
 
-use crate::last_vote::{CARRIED_FILE, LAST_VOTE_FILE, genesis_of};
-use crate::{LastVote, Scheme, Signer};
+use std::ops::Range;
+use std::path::PathBuf;
+
+use types::Slot;
+
+use crate::horizon::Horizon;
+use crate::last_vote::{Scribe, genesis_of};
+use crate::{Key, LastVote, Scheme, Signer};
 
 impl<S: Scheme> Signer<S> {
     /// Tells an [unread](Signer::unread) signer what is noted beside its keystores.
-    pub fn after(mut self, noted: impl IntoIterator<Item = LastVote>) -> Self {
+    pub(crate) fn after(mut self, noted: impl IntoIterator<Item = LastVote>) -> Self {
         self.earlier_votes = noted.into_iter().collect();
         self
     }
 
     /// Bars the slots that an earlier life had come to, if the record that has just been read lacks its last vote.
     pub(crate) fn heed_earlier_vote(&mut self) {
-        let lost = self.earlier_votes.iter().filter_map(|it| it.lost_in(&self.record, &self.spec));
-        if let Some(lost) = lost.max_by_key(|slots| slots.start) {
-            if lost.start >= self.horizon.first_slot() {
-                tracing::warn!(
-                    slot = lost.start.0,
-                    noted_in = format!("{LAST_VOTE_FILE} or {CARRIED_FILE}"),
-                    "these keystores have voted in a slot that has not come by this clock, and the record lacks that vote, \
-                     so they wait until it has passed; check the clock"
-                );
-            }
-            self.horizon.hear_of_lost(lost);
+        let own = self.lost().into_iter().filter(|(note, _)| note.came_with.is_none());
+        if let Some((_, lost)) = own.max_by_key(|(_, slots)| slots.start) {
+            self.horizon = self.horizon_after(lost);
         }
     }
 
-    /// What to note now, if it is later than what the start found.
-    pub(crate) fn last_vote(&self) -> Option<LastVote> {
-        let (slot, key) = self.record.last_durable_vote()?;
-        self.earlier_votes.iter().all(|it| slot > it.slot).then(|| LastVote {
-            genesis: genesis_of(&self.spec),
-            slot,
-            key,
-        })
+    /// The same for another signer, and only the keys that came from there. Call it once the horizon has been set up.
+    pub(crate) fn heed_carried_votes(&mut self) {
+        for (note, lost) in self.lost() {
+            let Some(came) = note.came_with else { continue };
+            let watched = Vec::from_iter(self.keyring.watched.borrow().iter().map(Key::name));
+            self.record.include(&watched);
+            let keys = self.ids_of(&came) & (self.keyring.ids() | self.ids_of(&watched));
+            if !keys.is_empty() {
+                self.arrivals.add(keys, self.horizon_after(lost));
+            }
+        }
+    }
+
+    fn lost(&self) -> Vec<(LastVote, Range<Slot>)> {
+        let lost = |note: &LastVote| Some((note.clone(), note.lost_in(&self.record, &self.spec)?));
+        self.earlier_votes.iter().filter_map(lost).collect()
+    }
+
+    fn horizon_after(&self, lost: Range<Slot>) -> Horizon {
+        if lost.start >= self.horizon.first_slot() {
+            tracing::warn!(
+                slot = lost.start.0,
+                noted_in = ".sealcast-last-* or .sealcast-earlier-votes",
+                "some keystores have signed in a slot that has not come by this clock, and the record lacks that, so \
+                 they wait until it has passed; check the clock"
+            );
+        }
+        let mut horizon = self.horizon.clone();
+        horizon.hear_of_lost(lost);
+        horizon
+    }
+
+    /// Has it note its own beside these keystores.
+    pub(crate) fn noting_in(mut self, keystores: Option<PathBuf>) -> std::io::Result<Self> {
+        self.scribe = keystores.map(Scribe::start).transpose()?;
+        Ok(self)
+    }
+
+    /// Its last durable vote, or else block or seal, if that is later than what the start found.
+    pub(crate) fn last_signed(&self, is_other: bool) -> Option<LastVote> {
+        let (slot, key) = if is_other {
+            self.record.last_durable_block_or_seal()?
+        } else {
+            self.record.last_durable_vote()?
+        };
+        let mut found =
+            self.earlier_votes.iter().filter(|it| it.is_other == is_other && it.came_with.is_none());
+        let genesis = genesis_of(&self.spec);
+        found.all(|it| slot > it.slot).then_some(LastVote { genesis, slot, key, is_other, came_with: None })
+    }
+
+    /// Passes on what has become durable since the last call. It waits for nothing.
+    pub(crate) fn note_last_signed(&mut self) {
+        let Some(scribe) = &self.scribe else { return };
+        let now = [false, true].map(|is_other| self.last_signed(is_other));
+        for (new, old) in now.into_iter().zip(&mut self.last_noted) {
+            if let Some(new) = new.filter(|new| old.as_ref() != Some(new)) {
+                scribe.write(old.insert(new).clone());
+            }
+        }
     }
 }

@@ -380,6 +380,11 @@ impl Horizon {
         }
     }
 
+    /// Whether one lot can have the keys of both.
+    pub(crate) fn begins_as(&self, other: &Horizon) -> bool {
+        self.first_slot == other.first_slot && self.lost == other.lost
+    }
+
     /// Whether the keys of an `earlier` horizon would lose nothing by going by this one.
     pub(crate) fn can_stand_for(&self, earlier: &Horizon) -> bool {
         // Seals are barred for one more slot, and a vote may be two late.

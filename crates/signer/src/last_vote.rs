@@ -1,13 +1,15 @@
 //! A signer's last vote, noted beside its keystores, by which a later life can tell that its record is old or empty.
+//! Its last block or seal is noted in the same way, since that may be much later.
 //!
 //! The horizon needs no such proof while any source of the time is right, nor a vouch that is true. This is for the rest.
 //! So no vote waits for the note, it is never synced, and its absence shows nothing.
 
-use std::cmp::Reverse;
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 
 use chain::disk::{Draft, make_private_folder, sync_folder};
 use serde::de::DeserializeOwned;
@@ -17,19 +19,27 @@ use types::{Hash256, PublicKeyBytes, Slot, Spec};
 use crate::Record;
 
 pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
+pub(crate) const LAST_OTHER_FILE: &str = ".sealcast-last-block-or-seal";
 /// The notes of the folders that keystores were imported from. They are apart, since a running signer writes over its own.
 pub(crate) const CARRIED_FILE: &str = ".sealcast-earlier-votes";
 /// All notes are padded to this, so that one write replaces the last.
 const LENGTH: usize = 320;
+const LAST_WRITE_WITHIN: Duration = Duration::from_secs(1);
 
 /// A signer's last vote, as it is noted beside its keystores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastVote {
     /// Its root and time. A network that is begun again with the same keys has the same root.
     pub(crate) genesis: (Hash256, u64),
     pub(crate) slot: Slot,
     /// One that voted in it.
     pub(crate) key: PublicKeyBytes,
+    /// Whether it is a block or a seal instead. A seal has the slot before its own, in which it is signed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_other: bool,
+    /// If it is another folder's, the keys that came from there, in order. It says nothing of the others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) came_with: Option<Vec<PublicKeyBytes>>,
 }
 
 pub(crate) fn genesis_of(spec: &Spec) -> (Hash256, u64) {
@@ -40,28 +50,40 @@ fn parse<T: DeserializeOwned>(file: &Path) -> Option<T> {
     serde_json::from_str(&text::read(file).ok()?).ok()
 }
 
+fn noted_in(keystores: &Path) -> impl Iterator<Item = LastVote> {
+    [LAST_VOTE_FILE, LAST_OTHER_FILE]
+        .into_iter()
+        .filter_map(|name| parse(&keystores.join(name)))
+        .chain(carried_to(keystores))
+}
+
 fn carried_to(keystores: &Path) -> Vec<LastVote> {
     parse(&keystores.join(CARRIED_FILE)).unwrap_or_default()
 }
 
 impl LastVote {
-    /// The one in this folder, if it is whole and of this network.
-    pub fn read(keystores: &Path, spec: &Spec) -> Option<Self> {
-        parse::<Self>(&keystores.join(LAST_VOTE_FILE)).filter(|it| it.genesis == genesis_of(spec))
+    /// Those in this folder that are whole and of this network: its own, and any that have [come along](Self::carry).
+    pub fn read(keystores: &Path, spec: &Spec) -> Vec<Self> {
+        noted_in(keystores).filter(|it| it.genesis == genesis_of(spec)).collect()
     }
 
-    /// Those that have [come along](Self::carry) to this folder.
-    pub fn carried(keystores: &Path, spec: &Spec) -> Vec<Self> {
-        carried_to(keystores).into_iter().filter(|it| it.genesis == genesis_of(spec)).collect()
-    }
-
-    /// Durably gives a folder all that is noted in those that its new keystores come from.
-    pub fn carry<'a>(from: impl IntoIterator<Item = &'a Path>, to: &Path) -> std::io::Result<()> {
-        let had = carried_to(to);
-        let noted = |dir: &Path| carried_to(dir).into_iter().chain(parse(&dir.join(LAST_VOTE_FILE)));
-        let mut all = Vec::from_iter(from.into_iter().flat_map(noted).chain(had.iter().copied()));
-        all.sort_by_key(|it| (it.genesis, it.key.0, Reverse(it.slot)));
-        all.dedup_by_key(|it| (it.genesis, it.key));
+    /// Durably gives a folder all that is noted of the `coming` keys in those that they come from.
+    pub fn carry<'a>(
+        from: impl IntoIterator<Item = &'a Path>,
+        to: &Path,
+        coming: &[PublicKeyBytes],
+    ) -> std::io::Result<()> {
+        let (had, mut all) = (carried_to(to), carried_to(to));
+        for mut new in from.into_iter().flat_map(noted_in) {
+            let mut keys = Vec::from_iter(coming.iter().copied().filter(|key| new.is_about(key)));
+            keys.sort_by_key(|key| key.0);
+            let is_needed = !keys.is_empty();
+            new.came_with = Some(keys);
+            if is_needed && !all.iter().any(|it| it.stands_for(&new)) {
+                all.retain(|it| !new.stands_for(it));
+                all.push(new);
+            }
+        }
         if all == had {
             return Ok(());
         }
@@ -72,24 +94,69 @@ impl LastVote {
             .replace(sync_folder)
     }
 
-    /// Whether it is the vote of one of these keys.
-    pub fn is_of(&self, keys: &[PublicKeyBytes]) -> bool {
-        keys.contains(&self.key)
+    fn stands_for(&self, carried: &Self) -> bool {
+        (self.genesis, self.is_other) == (carried.genesis, carried.is_other)
+            && self.slot >= carried.slot
+            && carried.came_with.iter().flatten().all(|key| self.is_about(key))
+    }
+
+    /// Whether this key may have been with the signer that made it.
+    pub fn is_about(&self, key: &PublicKeyBytes) -> bool {
+        self.came_with.as_ref().is_none_or(|keys| keys.binary_search_by_key(&key.0, |it| it.0).is_ok())
+    }
+
+    /// Whether it is a vote that the record should have and lacks, so that nobody may vouch for that. Of another folder's
+    /// votes it should have only those of the keys that have come, and still sign here.
+    pub fn belies(&self, record: &Record, spec: &Spec, signs_here: impl Fn(&PublicKeyBytes) -> bool) -> bool {
+        let is_ours = self.came_with.is_none() || self.is_about(&self.key) && signs_here(&self.key);
+        !self.is_other && is_ours && self.lost_in(record, spec).is_some()
     }
 
     /// If the record lacks it, the slots from its own in which that life may have signed: until its keys' next votes.
     pub fn lost_in(&self, record: &Record, spec: &Spec) -> Option<Range<Slot>> {
         let epoch = spec.epoch_of(self.slot);
-        let is_lost = record.id_of(&self.key).is_none_or(|key| !record.voted_since(epoch).contains(key));
+        let is_lost = record.id_of(&self.key).is_none_or(|key| match self.is_other {
+            true => !record.has_block_or_seal_since(key, self.slot),
+            false => !record.voted_since(epoch).contains(key),
+        });
         is_lost.then(|| self.slot..spec.first_slot(epoch).saturating_add(2 * spec.slots_per_epoch))
     }
 
-    pub(crate) fn write(&self, keystores: &Path) -> std::io::Result<()> {
+    fn write(&self, keystores: &Path) -> std::io::Result<()> {
         let mut file = OpenOptions::new()
             .write(true)
             .create(true)
             .truncate(false)
-            .open(keystores.join(LAST_VOTE_FILE))?;
+            .open(keystores.join(if self.is_other { LAST_OTHER_FILE } else { LAST_VOTE_FILE }))?;
         file.write_all(format!("{:LENGTH$}\n", serde_json::to_string(self)?).as_bytes())
+    }
+}
+
+/// Writes notes on a thread of its own. When it is dropped it waits a moment for the last.
+pub(crate) struct Scribe {
+    notes: Option<Sender<LastVote>>,
+    has_ended: Receiver<()>,
+}
+
+impl Scribe {
+    pub(crate) fn start(keystores: PathBuf) -> std::io::Result<Self> {
+        let ((notes, to_write), (running, has_ended)) = (channel::<LastVote>(), channel());
+        std::thread::Builder::new().name("last vote".into()).spawn(move || {
+            // The keystores may be read-only.
+            to_write.iter().for_each(|note| drop(note.write(&keystores)));
+            drop(running);
+        })?;
+        Ok(Scribe { notes: Some(notes), has_ended })
+    }
+
+    pub(crate) fn write(&self, note: LastVote) {
+        let _ = self.notes.as_ref().map(|notes| notes.send(note).is_ok());
+    }
+}
+
+impl Drop for Scribe {
+    fn drop(&mut self) {
+        self.notes = None;
+        let _ = self.has_ended.recv_timeout(LAST_WRITE_WITHIN);
     }
 }

@@ -121,14 +121,19 @@ fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) -> Result
     raise_priority();
     worker.start()?;
     loop {
-        let Some(wait) = worker.step() else { continue };
+        let wait = worker.step();
+        worker.signer().note_last_signed();
+        let Some(wait) = wait else { continue };
         let request = match requests.recv_timeout(wait) {
             Ok(request) => request,
             Err(RecvTimeoutError::Timeout) => Request::Wake,
             Err(RecvTimeoutError::Disconnected) => Request::Stop,
         };
         match request {
-            Request::Run(job) => job(worker.signer()),
+            Request::Run(job) => {
+                job(worker.signer());
+                worker.signer().note_last_signed();
+            }
             Request::Split(slot, validators) => worker.split(slot, &validators),
             Request::Resend => worker.resend(),
             Request::Wake => {}

@@ -12,6 +12,7 @@ use types::{AttestationData, FeedKind, SingleAttestation, Slot, Spec, ValidatorI
 use crate::arrivals::Arrivals;
 use crate::horizon::{Basis, Horizon};
 use crate::keyring::Keyring;
+use crate::last_vote::Scribe;
 use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
@@ -77,6 +78,9 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) noted: Stop,
     /// What the keystores say of the last life.
     pub(crate) earlier_votes: Vec<LastVote>,
+    /// What writes this life's notes there, and the last vote and the last block or seal that it was given.
+    pub(crate) scribe: Option<Scribe>,
+    pub(crate) last_noted: [Option<LastVote>; 2],
     /// Whether a beacon chain has been offered the last life's votes again.
     pub(crate) has_repeated: bool,
     /// Whether keys have come or gone since the host was last told.
@@ -132,6 +136,8 @@ impl<S: Scheme> Signer<S> {
             vouched_ahead: KeySet::new(),
             noted: Stop::default(),
             earlier_votes: Vec::new(),
+            scribe: None,
+            last_noted: Default::default(),
             has_repeated: false,
             keys_changed: false,
             is_feed_silent: false,
@@ -191,6 +197,7 @@ impl<S: Scheme> Signer<S> {
         self.keyring.enrol(&mut self.record);
         self.heed_earlier_vote();
         self.resume();
+        self.heed_carried_votes();
         for (slot, duties) in self.unplanned.take().unwrap_or_default() {
             self.assign(slot, duties);
         }

@@ -22,13 +22,16 @@ impl<S: Scheme> Signer<S> {
         {
             tracing::warn!(%error, "could not note the stop, so a start in this epoch will sit it out");
         }
+        self.note_last_signed();
     }
 
-    /// Claims the note with a slot's own vote, in case of a crash. It leaves out the keys with a duty that is neither
-    /// done nor barred, since a client may still ask for that. Returns whether there is a note to sync.
+    /// Claims the note with a slot's own vote, in case of a crash. It leaves out the keys with a duty in this epoch that
+    /// is neither done nor barred, since a client may still ask for that. One of the last epoch is given up, for the sake of
+    /// that key's next. Returns whether there is a note to sync.
     pub(crate) fn note_voted(&mut self, slot: Slot) -> bool {
         let mut yet_to_vote = KeySet::new();
-        for (at, plan) in self.plans.range(..=slot).filter(|(at, _)| **at >= self.horizon.first_vote()) {
+        let first = self.horizon.first_vote().max(self.spec.first_slot(self.spec.epoch_of(slot)));
+        for (at, plan) in self.plans.range(..=slot).filter(|(at, _)| **at >= first) {
             let barred = self.arrivals.lots().filter(|(_, it)| *at < it.first_vote()).map(|(lot, _)| lot);
             let settled = self.record.votes(*at).map(|(_, voted)| voted).chain(barred);
             yet_to_vote |= settled.fold(plan.on_duty.clone(), |open, keys| open - keys);

@@ -104,9 +104,13 @@ impl<S: Scheme> Signer<S> {
 
     /// The epoch and the key of a vote that is noted beside the keystores, and that the record lacks.
     fn lost_by_the_keystores(&self, watched: &[PublicKeyBytes]) -> Option<(Epoch, PublicKeyBytes)> {
+        let is_held = |key: &PublicKeyBytes| {
+            watched.contains(key) || !self.ids_of(&[*key]).is_disjoint(&self.keyring.ids())
+        };
+        // A record that was begun anew for other keys has never heard of the noted one.
         let is_lost = |vote: &&LastVote| {
-            vote.lost_in(&self.record, &self.spec).is_some()
-                && (vote.is_of(watched) || !self.ids_of(&[vote.key]).is_disjoint(&self.keyring.ids()))
+            vote.belies(&self.record, &self.spec, is_held)
+                && (is_held(&vote.key) || self.record.id_of(&vote.key).is_some())
         };
         let lost = self.earlier_votes.iter().find(is_lost)?;
         // A record from before that key came is old for the others too.

@@ -94,8 +94,8 @@ impl Signing {
         node.metrics().register("signer_keystores_digest", help, manager.digest());
         let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options)
             .held_to(manager.floors())
-            .watching(manager.watched())
-            .after(manager.last_votes());
+            .watching(manager.watched());
+        let signer = manager.share_notes(signer)?;
 
         let (running, ended) = oneshot::channel();
         let routine = Routine { script: hooks.script, ..settings.routine(chain.spec()) };

@@ -311,7 +311,7 @@ fn alone_after_a_life(slots_behind: i64) -> (Testnet, Votes, signer::Settings) {
     let remote = keystores(&mut net);
     let is_noted = |(settings, key): (&signer::Settings, ValidatorIndex)| {
         let note = signer::LastVote::read(settings.keystores.as_ref().unwrap(), &net.network.spec);
-        votes.of(key).last().is_some_and(|last| json!(note)["slot"] == json!(last.slot))
+        votes.of(key).last().is_some_and(|last| json!(note)[0]["slot"] == json!(last.slot))
     };
     let life = Life { net: &net, votes: &votes, remote: &remote, head: 0, slots_behind };
     run(&life, |_| [&net.configs[0].signer, &remote].into_iter().zip(KEYS).all(is_noted));

@@ -4,11 +4,12 @@
 //! mark that names it, which only such a return removes. It is a file of its own, which no older backup can overwrite.
 //!
 //! Earlier releases know nothing of marks. But their Keymanager API writes a key's keystore as `0xKEY.json.draft`, and
-//! renames that. So a mark also names an empty file of that name, its *decoy*, which that return uses up and a restore leaves.
+//! renames that. So a mark has that as a second name, its *decoy*. Such a return then writes over the mark, and a restore
+//! does not. Without the decoy the key stays deleted.
 
 use std::fs::OpenOptions;
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use chain::disk::folder_of;
@@ -17,16 +18,27 @@ use rustc_hash::FxHashSet;
 use super::error::{KeyError, blame};
 use super::files;
 use super::finding::{entries_of, keystore_paths, name_of, read_keystore};
-use super::marks::{id_of, mark_of, named_by_mark};
+use super::marks::{id_of, is_deleted_in, mark_of};
 use crate::keystore::Keystore;
 
 /// Marks a keystore and sets it aside, durably.
 pub(super) fn delete(path: &Path) -> Result<(), KeyError> {
     if let (Ok(keystore), Ok(aside)) = (read_keystore(path), files::next_aside_name(path)) {
         // Keys must be able to leave a full disk.
-        let _ = std::fs::write(mark_of(folder_of(path), &keystore), name_of(&aside));
+        let _ = write_mark(&mark_of(folder_of(path), &keystore), &aside);
     }
     files::set_aside(path).map_err(blame(path))
+}
+
+/// An old one may have become another name of a keystore, and this one may too.
+fn write_mark(mark: &Path, aside: &Path) -> std::io::Result<()> {
+    let _ = std::fs::remove_file(mark);
+    OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(mark)?
+        .write_all(name_of(aside).as_bytes())
 }
 
 fn decoy_of(dir: &Path, keystore: &Keystore) -> Option<PathBuf> {
@@ -35,25 +47,27 @@ fn decoy_of(dir: &Path, keystore: &Keystore) -> Option<PathBuf> {
 
 /// Gives each deleted key that is not among the `live` a mark, though an earlier release deleted it, and a decoy.
 pub(super) fn mark_all<'a>(dir: &Path, live: impl Iterator<Item = &'a Keystore>) -> std::io::Result<()> {
-    let (mut done, mut with_decoy) = (FxHashSet::from_iter(live.map(id_of)), Vec::new());
+    let (live, mut done, mut has_written) =
+        (FxHashSet::from_iter(live.map(id_of)), FxHashSet::default(), false);
     for aside in entries_of(dir).into_iter().flatten().rev().filter(|it| files::is_an_aside_name(it)) {
         let Some(keystore) = read_keystore(&aside).ok().filter(|it| done.insert(id_of(it))) else { continue };
-        let (mark, named) = (mark_of(dir, &keystore), named_by_mark(dir, &keystore).map(|names| names.len()));
-        if named.is_none_or(|count| count == 0) {
-            std::fs::write(&mark, name_of(&aside))?;
+        let mark = mark_of(dir, &keystore);
+        if live.contains(&id_of(&keystore)) {
+            // It may be a copy of the keystore by now.
+            let _ = std::fs::remove_file(&mark);
+            continue;
         }
-        if let Some(decoy) = decoy_of(dir, &keystore).filter(|_| named < Some(2)) {
-            OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&decoy)?;
-            with_decoy.push((mark, decoy));
+        if !is_deleted_in(dir, &keystore) {
+            write_mark(&mark, &aside)?;
+            has_written = true;
+        }
+        if let Some(decoy) =
+            decoy_of(dir, &keystore).filter(|_| mark.metadata().is_ok_and(|it| it.nlink() == 1))
+        {
+            let _ = (std::fs::remove_file(&decoy), std::fs::hard_link(&mark, &decoy));
         }
     }
-    if !with_decoy.is_empty() {
-        // A mark that outlasted its decoy would no longer count.
-        files::sync_folder(dir)?;
-    }
-    with_decoy.iter().try_for_each(|(mark, decoy)| {
-        OpenOptions::new().append(true).open(mark)?.write_all(format!("\n{}", name_of(decoy)).as_bytes())
-    })
+    if has_written { files::sync_folder(dir) } else { Ok(()) }
 }
 
 /// Has `write` add this keystore to `dir`, and then ends any deletion of its key. Copies that have come since that are
@@ -72,10 +86,9 @@ pub fn undelete<E: From<KeyError>>(
     if !mark.exists() {
         return write();
     }
-    // A write that fails would use it up too.
-    if let Some([aside, decoy]) = named_by_mark(dir, keystore).as_deref() {
-        files::replace_readable(&mark, aside.as_bytes()).map_err(blame(&mark))?;
-        let _ = std::fs::remove_file(dir.join(decoy));
+    // A write that fails must leave the mark as it is.
+    if let Some(decoy) = decoy_of(dir, keystore).filter(|it| it.exists()) {
+        std::fs::remove_file(&decoy).map_err(blame(&decoy))?;
     }
     for copy in keystore_paths(dir)?.iter().filter(is_a_copy) {
         files::set_aside(copy).map_err(blame(copy))?;

@@ -1,5 +1,6 @@
 //! The marks that a deletion leaves beside the keystores.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use chain::disk::folder_of;
@@ -24,15 +25,16 @@ pub(super) fn is_a_mark(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(MARK))
 }
 
-/// The files that the mark of this keystore's key names: what was set aside, and then perhaps a decoy. None unless all are
-/// still there. A mark that a full disk or a power cut has left empty counts.
-pub(super) fn named_by_mark(dir: &Path, keystore: &Keystore) -> Option<Vec<String>> {
-    let mark = text::read(&mark_of(dir, keystore)).ok()?;
-    let names = Vec::from_iter(mark.trim_end_matches('\0').lines().map(String::from));
-    names.iter().all(|name| dir.join(name).exists()).then_some(names)
+/// Whether this keystore's key was deleted in `dir`, and what was set aside then is still there.
+/// A mark that a full disk or a power cut has left empty counts, and so does another user's.
+pub(super) fn is_deleted_in(dir: &Path, keystore: &Keystore) -> bool {
+    match text::read(&mark_of(dir, keystore)) {
+        Ok(aside) => dir.join(aside.trim_end_matches('\0')).symlink_metadata().is_ok(),
+        Err(error) => error.kind() == ErrorKind::PermissionDenied,
+    }
 }
 
-/// Whether the key of the keystore at `path` was deleted in that folder, and has not been brought back.
+/// The same for the keystore at `path`, in its own folder.
 pub(super) fn is_deleted(path: &Path, keystore: &Keystore) -> bool {
-    named_by_mark(folder_of(path), keystore).is_some()
+    is_deleted_in(folder_of(path), keystore)
 }

@@ -258,7 +258,9 @@ impl HeldKeys {
         let mut statuses: Vec<_> =
             newcomers.into_iter().map(|it| it.and_then(&mut store).unwrap_or_else(Status::Error)).collect();
         let back = folder.history.reinstate(|key| stored.contains_key(&key.0));
-        if let Err(error) = folder.save_history().and_then(|()| folder.history.note_added(&back)) {
+        if let Err(error) =
+            folder.save_history().and_then(|()| folder.history.note_added(&back, folder.history.next_time()))
+        {
             for (name, (_, derivation_path)) in std::mem::take(&mut stored) {
                 let state = State::Withheld;
                 self.held.insert(name, Held { state, is_fixed: false, is_in_doubt: true, derivation_path });

@@ -89,8 +89,7 @@ impl KeyManager {
             histories.push(history);
         }
         let keystores = folder.is_some().then(|| dir.to_owned());
-        let noted = |dir| LastVote::carried(dir, spec).into_iter().chain(LastVote::read(dir, spec));
-        let last_votes = keystores.as_deref().into_iter().flat_map(noted).collect();
+        let last_votes = keystores.as_deref().map(|dir| LastVote::read(dir, spec)).unwrap_or_default();
         let (keys, ready) = HeldKeys::new(
             (settings.interop_keys.keys(registry), &histories),
             folder,
@@ -119,9 +118,9 @@ impl KeyManager {
         self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
     }
 
-    /// The votes that the signer comes [after](crate::Signer::after).
-    pub fn last_votes(&self) -> Vec<LastVote> {
-        self.last_votes.clone()
+    /// Has the signer heed the votes that are noted beside the keystores, and note its own there.
+    pub fn share_notes(&self, signer: Signer) -> std::io::Result<Signer> {
+        signer.after(self.last_votes.clone()).noting_in(self.keystores.clone())
     }
 
     /// How many keys are in each state, as a metric.
@@ -146,7 +145,6 @@ impl KeyManager {
             serve,
             copy_history(&keys, &signer),
             hold_folder(&keys, &signer),
-            note_votes(self.keystores, &signer),
             self.watch.keep(&keys, &signer, &lookout),
             self.vouches.serve(&signer, || async { keys.lock().await.watched(|_| true) }, &lookout)
         );
@@ -178,19 +176,6 @@ async fn hold_folder(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
     while keys.lock().await.folder().is_some() {
         tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
         let _ = aside(keys, signer, HeldKeys::hold_folder).await;
-    }
-}
-
-async fn note_votes(keystores: Option<PathBuf>, signer: &Mailbox) {
-    let mut noted = None;
-    while let Some(dir) = keystores.clone() {
-        tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
-        if let Ok(Some(vote)) = signer.ask(|signer| signer.last_vote()).await
-            && noted.replace(vote) != Some(vote)
-        {
-            // The keystores may be read-only.
-            let _ = tokio::task::spawn_blocking(move || vote.write(&dir)).await;
-        }
     }
 }
 

@@ -245,6 +245,25 @@ impl Record {
         Some((slot, self.name_of(self.votes(slot).find_map(|(_, keys)| keys.min())?)?))
     }
 
+    /// The last slot in which a block or a seal was signed that is on the disk, and a key that signed one.
+    pub(crate) fn last_durable_block_or_seal(&self) -> Option<(Slot, PublicKeyBytes)> {
+        let block =
+            self.history.blocks.iter().rfind(|(slot, _)| !self.unsynced.contains(&Row::Blocks(**slot)));
+        let block = block.and_then(|(slot, keys)| Some((*slot, *keys.keys().next()?)));
+        let seal = self.history.seals.iter().rfind(|(slot, _)| !self.unsynced.contains(&Row::Seals(**slot)));
+        let seal = seal.and_then(|(slot, it)| {
+            Some((slot.saturating_sub(1), it.by_batcher.values().find_map(KeySet::min)?))
+        });
+        let (slot, key) = block.max(seal)?;
+        Some((slot, self.name_of(key)?))
+    }
+
+    /// Whether it reaches as far as a block or a seal that the key signed in this slot.
+    pub(crate) fn has_block_or_seal_since(&self, key: KeyId, slot: Slot) -> bool {
+        self.last_durable_block_or_seal().map(|(last, _)| last).max(self.history.highest_block(key))
+            >= Some(slot)
+    }
+
     /// Notes that these keys have cast no vote yet, so that they can be vouched for before their first. The caller must
     /// know that from the chain: that the record lacks their votes shows nothing.
     pub fn begin(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {

@@ -173,8 +173,8 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let (clock, monotonic) = (options.clock.clone(), options.monotonic.clone());
     let signer = Signer::unread(Bls, spec.clone(), keys, store, options)
         .held_to(manager.floors())
-        .watching(manager.watched())
-        .after(manager.last_votes());
+        .watching(manager.watched());
+    let signer = manager.share_notes(signer)?;
 
     let (outboxes, parcels): (Vec<_>, Vec<_>) = nodes.iter().map(|_| mpsc::channel(OUTBOX)).unzip();
     let (running, ended) = oneshot::channel();

@@ -300,3 +300,43 @@ impl Signer {
         self.sign_vote(key, data, self.spec.vote_root(data))
     }
 }
+
+#[test]
+fn another_folders_note_holds_up_only_the_keys_that_came_from_there() {
+    let (rig, [theirs, ours]) = (beside_a_chain(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let mut signer = running(&rig, 40).noting_in(Some(theirs.path().into())).unwrap();
+    signer.sign_block(&key(2), Slot(40), Hash256::ZERO).unwrap();
+    signer.stop();
+    fs::remove_file(rig.file()).unwrap();
+    LastVote::carry([theirs.path()], ours.path(), &[key(1)]).unwrap();
+    let mut signer = rig.start_in(Slot(30), 0).after(LastVote::read(ours.path(), &rig.spec));
+    signer.heed_earlier_vote();
+    signer.heed_carried_votes();
+    for (slot, expected) in [(40, [true, false]), (48, [true, true])] {
+        rig.enter(&mut signer, Slot(slot));
+        assert_eq!([0, 1].map(|it| signer.sign_block(&key(it), Slot(slot), Hash256::ZERO).is_ok()), expected);
+    }
+}
+
+#[test]
+fn what_was_signed_just_before_a_stop_under_a_fast_clock_is_noted_and_not_signed_again_on_an_empty_disk() {
+    type Sign = fn(&Rig, &mut Signer, u8) -> bool;
+    let kinds: [Sign; 3] = [
+        |_, signer, rival| propose(signer, 40, rival).is_ok(),
+        |_, signer, rival| signer.seal(&ALL[..1], Slot(41), 0, ALL[usize::from(rival)])[0].is_ok(),
+        |rig, signer, rival| signer.vote(&ALL[..1], &rig.value(Slot(40), rival.into()))[0].is_ok(),
+    ];
+    for sign in kinds {
+        let (rig, keystores) = (beside_a_chain(), TempDir::new().unwrap());
+        let mut signer = running(&rig, 40).noting_in(Some(keystores.path().into())).unwrap();
+        assert!(sign(&rig, &mut signer, 1));
+        signer.stop();
+        fs::remove_file(rig.file()).unwrap();
+        let mut signer = rig.start_in(Slot(30), 0).after(LastVote::read(keystores.path(), &rig.spec));
+        signer.heed_earlier_vote();
+        rig.enter(&mut signer, Slot(40));
+        assert!(!sign(&rig, &mut signer, 2));
+        rig.enter(&mut signer, Slot(48));
+        assert!(propose(&mut signer, 48, 1).is_ok());
+    }
+}

@@ -37,6 +37,17 @@ fn a_duty_that_was_barred_in_the_last_epoch_does_not_make_a_crash_cost_this_ones
     }
 }
 
+#[test]
+fn a_duty_that_was_missed_in_the_last_epoch_is_given_up_so_that_a_crash_does_not_cost_this_ones() {
+    let rig = Rig::on(FeedKind::Beacon, 4);
+    let mut signer = rig.start_in(Slot(1), 0);
+    signer.assign(Slot(7), duties(&ALL[4..], 30));
+    assert_eq!(rig.refused(&mut signer, Slot(8), &ALL[..4]), []);
+    assert_eq!(refusal(signer.vote(&ALL[4..], &rig.value(Slot(7), 0))), Some(Refusal::NoDuty));
+    rig.kill(signer);
+    assert_eq!(rig.refused(&mut rig.start_in(Slot(8), 2000), Slot(9), &ALL[4..]), []);
+}
+
 /// There is another past that leaves the same disk, in which a reorg had these keys vote in slot 5.
 #[test]
 #[should_panic(expected = "the rest of the epoch is barred")]

@@ -40,7 +40,10 @@ fn a_duty_that_moves_later_in_its_epoch_is_not_done_again_on_any_disk() {
             for slot in restarted + 1..8 {
                 assert!(run_slot(&rig, &mut signer, Slot(slot)).is_empty());
             }
-            assert_eq!(run_slot(&rig, &mut signer, Slot(8)), singles(), "{feed:?}, {disk} disk");
+            // Only then did the last life leave a note, since no duty of its epoch was open.
+            let has_resumed = disk == "own" && restarted == 4;
+            let expected = if has_resumed { batched() } else { singles() };
+            assert_eq!(run_slot(&rig, &mut signer, Slot(8)), expected, "{feed:?}, {disk} disk");
         }
     }
 }

@@ -232,7 +232,7 @@ async fn a_vouch_is_refused_if_the_keystores_have_noted_a_vote_that_the_record_l
         let rig = Rig::on(FeedKind::Beacon, 1);
         let mut signer = rig.start_in(Slot(8), 0);
         assert_eq!(rig.refused(&mut signer, Slot(slot), &ALL), []);
-        assert_eq!(vouch_after(signer.last_vote(), SawIn(10)).await.1, is_taken);
+        assert_eq!(vouch_after(signer.last_signed(false), SawIn(10)).await.1, is_taken);
     }
 }
 
@@ -241,9 +241,22 @@ async fn a_vouch_is_refused_if_the_noted_vote_is_of_a_key_that_came_after_the_ba
     let rig = Rig::on(FeedKind::Beacon, 1);
     let mut signer = rig.start_in(Slot(8), 0);
     assert_eq!(rig.refused(&mut signer, Slot(11), &ALL), []);
-    let mut noted = signer.last_vote().unwrap();
+    let mut noted = signer.last_signed(false).unwrap();
     noted.key = SecretKey::interop(NEWCOMER.0).public_key().into();
     assert!(!vouch_after(Some(noted), SawIn(10)).await.1);
+}
+
+#[tokio::test]
+async fn a_vouch_is_refused_if_the_noted_key_has_since_left_unless_the_note_is_another_folders() {
+    let rig = Rig::on(FeedKind::Beacon, 1);
+    let mut signer = rig.start_in(Slot(8), 0);
+    assert_eq!(rig.refused(&mut signer, Slot(11), &ALL[1..]), []);
+    for is_carried in [false, true] {
+        let noted = signer
+            .last_signed(false)
+            .map(|it| LastVote { came_with: is_carried.then(|| vec![it.key]), ..it });
+        assert_eq!(vouch_after(noted, SawIn(10)).await.1, is_carried);
+    }
 }
 
 #[test]

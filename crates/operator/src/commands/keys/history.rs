@@ -135,29 +135,29 @@ impl History {
             self.data_dir().display()
         );
         ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let (now, own, carried) = (
-            time_of_export(self.data_dir())?,
-            LastVote::read(keystores, &spec),
-            LastVote::carried(keystores, &spec),
-        );
-        let lost = |vote: &LastVote| vote.lost_in(&record, &spec);
+        let (now, noted) = (time_of_export(self.data_dir())?, LastVote::read(keystores, &spec));
+        let (mut data_folder, mut beside_record) = (DataFolder::at(self.data_dir())?, self.beside_record()?);
+        kept.reconcile(&mut beside_record, &held, &data_folder);
+        let retired = HashSet::<PublicKeyBytes>::from_iter(kept.retired(network, &data_folder));
+        let signs_here = |key: &PublicKeyBytes| held.contains(key) && !retired.contains(key);
         ensure!(
-            !is_vouched
-                || carried.iter().filter(|it| it.is_of(&held)).chain(&own).all(|it| lost(it).is_none()),
+            !is_vouched || !noted.iter().any(|it| it.belies(&record, &spec, signs_here)),
             "the record in {} lacks the last vote of these keystores; give their signer's --data-dir, or export without --vouch",
             self.data_dir().display()
         );
-        let latest = carried.iter().chain(&own).filter_map(lost).max_by_key(|slots| slots.start);
-        let ahead = latest.filter(|lost| spec.slot_start(lost.start) > now);
-        let history =
-            record.export_at(&spec, ahead.map_or(now, |lost| spec.slot_start(lost.end - 1)), is_vouched);
+        let mut history = record.export_at(&spec, now, is_vouched);
+        let lost = noted.iter().filter_map(|note| Some((note, note.lost_in(&record, &spec)?)));
+        let mut ahead = Vec::from_iter(lost.filter(|(_, slots)| spec.slot_start(slots.start) > now));
+        ahead.sort_by_key(|(_, slots)| slots.end);
+        for (note, slots) in ahead {
+            let later = record.export_at(&spec, spec.slot_start(slots.end - 1), is_vouched).data;
+            let raised = history.data.iter_mut().zip(later).filter(|(it, _)| note.is_about(&it.pubkey));
+            raised.for_each(|(entry, later)| *entry = later);
+        }
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
         let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));
-        let (mut data_folder, mut beside_record) = (DataFolder::at(self.data_dir())?, self.beside_record()?);
-        kept.reconcile(&mut beside_record, &held, &data_folder);
         let floors = history.floors(None);
-        let retired = HashSet::<PublicKeyBytes>::from_iter(kept.retired(network, &data_folder));
         sealed.note_stopped(&floors, |key| stored.contains(key) && !retired.contains(key));
         let ((drafted, publish), (_, publish_seals)) =
             (draft(&self.file, &history)?, draft(&seals, &sealed)?);
@@ -300,6 +300,9 @@ impl History {
         let mut without_keystores = take_back(&mut beside_record, &rest);
         let back = &HashSet::<_>::from_iter(&returns.back) & &stored.iter().collect();
         beside_record.reinstate(|key| back.contains(key));
+        if let Some((kept, ..)) = &folder {
+            kept.share_exports(&mut beside_record, &stored, &data_folder)?;
+        }
         let barred = HashSet::<_>::from_iter(beside_record.retired(network, &data_folder));
         let named = history.data.iter().map(|it| it.pubkey);
         without_keystores.retired.extend(named.filter(|key| staying.contains(key) && barred.contains(key)));

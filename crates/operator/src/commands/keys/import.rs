@@ -42,7 +42,10 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     }
     let is_held = |key: &PublicKeyBytes| held.contains_key(&Some(*key));
     let deleted = set_aside_in(&folder.keystores).into_iter().filter(|key| !is_held(key));
-    let stops = KeptHistory::read(&folder.keystores)?.stops(deleted, &sources);
+    let before = KeptHistory::read(&folder.keystores)?;
+    // It may hold no lock, and must not pass for the return from an export that is made while it runs.
+    let time = sources.iter().map(KeptHistory::next_time).fold(before.next_time(), Ord::max);
+    let stops = before.stops(deleted, &sources);
     refuse_to_revive(&carried_along(keys.iter().map(|it| (it.key.public().into(), it.stop))))?;
     refuse_to_revive(&carried_along(coming.iter().map(|key| (*key, stops.get(key).copied()))))?;
     // A signer's own keystores are given to it only to bring them back.
@@ -51,7 +54,8 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         refuse_to_revive(&foreign.departed)?;
     }
     let (_lock, back) = bring_history(&folder.keystores, &sources, &coming)?;
-    LastVote::carry(folders.iter().copied().filter(|it| !is_ours(it)), &folder.keystores)
+    let names = Vec::from_iter(coming.iter().copied());
+    LastVote::carry(folders.iter().copied().filter(|it| !is_ours(it)), &folder.keystores, &names)
         .with_context(|| format!("cannot note these keys' last votes in {}", folder.keystores.display()))?;
 
     let (mut new, own_passwords) = (Vec::new(), folder.own_passwords()?);
@@ -79,7 +83,8 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     })?;
     // Only the data folder may know of their export, and then a return has no other effect.
     let mut history = KeptHistory::read(&folder.keystores)?;
-    let noted = history.note_added(&Vec::from_iter(coming)).and_then(|()| history.note_added(&back));
+    let noted =
+        history.note_added(&names, time).and_then(|()| history.note_added(&back, history.next_time()));
     if is_a_return {
         noted?;
     }

@@ -138,6 +138,30 @@ fn an_export_that_its_data_folder_could_not_note_outlasts_a_restore_once_a_signe
 }
 
 #[test]
+fn a_key_that_left_before_a_move_stays_retired_on_the_new_data_folder_after_a_restore() {
+    let (desk, key) = started();
+    desk.copy("keystores", "backup");
+    desk.run("keys export-history out.json");
+    desk.rename(&format!("keystores/{key}.json"), "gone.json");
+    desk.run("keys new --kdf pbkdf2 --password-file password");
+    desk.age();
+    desk.run("keys export-history move.json");
+    desk.run("keys import-history move.json --data-dir new");
+    desk.copy("backup/.", "keystores");
+    assert_eq!(desk.signing(&format!("{STORED} --data-dir new")), 1);
+}
+
+#[test]
+fn a_deleted_keystore_that_is_a_broken_link_still_marks_its_key() {
+    let (desk, keystore) = with_a_deleted_key();
+    let aside = format!("{keystore}.deleted");
+    assert_eq!(desk.signing(STORED), 1);
+    desk.rename(&aside, &keystore);
+    std::os::unix::fs::symlink("gone", desk.dir.path().join(aside)).unwrap();
+    assert_eq!(desk.signing(STORED), 1);
+}
+
+#[test]
 fn an_export_covers_a_deleted_key_that_its_record_lacks() {
     let (desk, keystore) = with_a_deleted_key();
     desk.write_history(desk.run("keys list").trim());
@@ -161,6 +185,7 @@ fn a_deletion_by_the_previous_release_outlasts_a_restore_once_this_one_has_start
     let (desk, keystore) = with_a_deleted_key();
     assert_eq!(desk.signing(STORED), 1);
     desk.copy(&format!("{keystore}.deleted"), &keystore);
+    desk.rename(&format!("{keystore}.draft"), "cleaned-up");
     assert_eq!([desk.signing(STORED), desk.signing(STORED)], [1, 1]);
     desk.run(&format!("keys import {keystore}.deleted --password-file password"));
     assert_eq!(desk.signing(STORED), 2);
@@ -198,7 +223,7 @@ fn a_deleted_key_that_was_posted_to_the_previous_release_signs_after_the_upgrade
     let (desk, keystore) = with_a_deleted_key();
     assert_eq!(desk.signing(STORED), 1);
     let draft = format!("{keystore}.draft");
-    desk.copy(&format!("{keystore}.deleted"), &draft);
+    desk.write(&draft, std::fs::read(desk.dir.path().join(format!("{keystore}.deleted"))).unwrap());
     desk.rename(&draft, &keystore);
     assert_eq!(desk.signing(STORED), 2);
 }

@@ -226,8 +226,8 @@ impl KeptHistory {
         self.entries.entry((genesis_validators_root.0, pubkey.0)).or_insert(blank)
     }
 
-    /// Notes that one command has just brought these keys.
-    pub fn note_added(&mut self, keys: &[PublicKeyBytes]) -> Result<(), KeyError> {
-        self.added.note(keys, self.next_time())
+    /// Notes that one command has brought these keys, as of a [time](Self::next_time) at which it knew of all their exports.
+    pub fn note_added(&mut self, keys: &[PublicKeyBytes], time: u64) -> Result<(), KeyError> {
+        self.added.note(keys, time)
     }
 }

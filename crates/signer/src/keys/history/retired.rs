@@ -275,9 +275,10 @@ impl KeptHistory {
         self.take_over(missed, beside, stored, folder);
     }
 
-    /// Copies `beside` the record the exports from its `folder` that only the `stored` keys know of, and that a restore of
-    /// those would undo: its disk was full, or an earlier release made them. That one can still read them, and take them back.
-    pub(crate) fn share_exports(
+    /// Copies `beside` the record the exports that bar the `stored` keys, or former ones, from its `folder`, since a restore of those would undo
+    /// any that only they know of. An earlier release can still read its own there, and take them back. They have no time by
+    /// which a return could be told from a restore, so they are copied only to the folder that the keys left.
+    pub fn share_exports(
         &self,
         beside: &mut KeptHistory,
         stored: &[PublicKeyBytes],
@@ -288,7 +289,10 @@ impl KeptHistory {
             let is_shared = beside.left_at(&it.pubkey).is_some()
                 && beside.entries.get(key).is_some_and(|it| it.bars(folder));
             let has_left = it.exported.as_ref().is_some_and(|it| it.has_left(folder));
-            has_left && it.bars(folder) && stored.contains(&it.pubkey) && !is_shared
+            (has_left || self.heard.contains_key(&it.pubkey.0))
+                && it.bars(folder)
+                && (stored.contains(&it.pubkey) || it.had_keystore())
+                && !is_shared
         }));
         let undated = unshared.iter().map(|(_, it)| it.pubkey).filter(|key| !self.heard.contains_key(&key.0));
         let time = self.next_time().max(beside.next_time());
