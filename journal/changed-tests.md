@@ -778,3 +778,18 @@ Each fix below was then undone by itself at `c305bc52`, in a build that was not 
 | 862, 863 | each rule | each one's test |
 
 One more test fails only if two fixes are undone together. `a_vote_whose_client_gives_up_before_` passes without 860's naming of votes that wait, since 862 lets the request run on.
+
+## From `c305bc52` on
+
+By the same model. It read every hunk that removes a line of a test, and ran none of these but the audit.
+
+| test | verdict | note |
+| --- | --- | --- |
+| Expected failures 624 (own disk), 730, 848 and 861 made plain | stricter | 624 on an empty disk stays an expected failure. 848 now demands all eight votes, and a valid aggregate. |
+| `known_issue_851_` moves to real processes | as strict | It shows the narrower rest, beside plain stories of the same steps. |
+| `test_366_it_places_` and `test_30_it_does_so_` | reversed, with cause | They demanded an aggregate that a beacon node refuses, since it reads bits by the committees of the vote's own target. The new ones also demand a valid aggregate of the next duty, so silence fails. |
+| `a_duty_that_moves_later_in_its_epoch_` | as strict | Still an equality in each case, and the demand of no second vote is the same. |
+| The audit's `outcomes_if_idle` | changed with cause | It demanded bug 940. It now demands `unknown` while a node that was lately heard is silent, and `not_seen` only if the whole roster answers. Between those it takes either. |
+| `a_clock_is_out_of_step_` | stricter | It demands that a wider gap is tolerated, and 0.6 s is still out. |
+| `a_vote_whose_client_gives_up_before_`, `a_restarted_mergers_row_` | stricter | One more key, and one more disk. |
+| `an_import_changes_no_nodes_key`, `an_export_from_an_old_record_`, the vouches' notes, `free_ports` | as strict | Helpers and signatures. |
