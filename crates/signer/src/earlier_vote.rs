@@ -18,8 +18,11 @@ impl<S: Scheme> Signer<S> {
 
     /// Bars the slots that an earlier life had come to, if the record that has just been read lacks its last vote.
     pub(crate) fn heed_earlier_vote(&mut self) {
-        let own = self.lost().into_iter().filter(|(note, _)| note.came_with.is_none());
-        if let Some((_, lost)) = own.max_by_key(|(_, slots)| slots.start) {
+        let own = Vec::from_iter(self.lost().into_iter().filter(|(note, _)| note.came_with.is_none()));
+        for (note, lost) in &own {
+            self.gaps[usize::from(note.is_other)] = Some(lost.start);
+        }
+        if let Some((_, lost)) = own.into_iter().max_by_key(|(_, slots)| slots.start) {
             self.horizon = self.horizon_after(lost);
         }
     }
@@ -71,8 +74,15 @@ impl<S: Scheme> Signer<S> {
         };
         let mut found =
             self.earlier_votes.iter().filter(|it| it.is_other == is_other && it.came_with.is_none());
-        let genesis = genesis_of(&self.spec);
-        found.all(|it| slot > it.slot).then_some(LastVote { genesis, slot, key, is_other, came_with: None })
+        let (genesis, gap) = (genesis_of(&self.spec), self.gaps[usize::from(is_other)]);
+        found.all(|it| slot > it.slot).then_some(LastVote {
+            genesis,
+            slot,
+            key,
+            is_other,
+            gap,
+            came_with: None,
+        })
     }
 
     /// Passes on what has become durable since the last call. It waits for nothing.

@@ -23,7 +23,7 @@ pub(crate) const LAST_OTHER_FILE: &str = ".sealcast-last-block-or-seal";
 /// The notes of the folders that keystores were imported from. They are apart, since a running signer writes over its own.
 pub(crate) const CARRIED_FILE: &str = ".sealcast-earlier-votes";
 /// All notes are padded to this, so that one write replaces the last.
-const LENGTH: usize = 320;
+const LENGTH: usize = 384;
 const LAST_WRITE_WITHIN: Duration = Duration::from_secs(1);
 
 /// A signer's last vote, as it is noted beside its keystores.
@@ -37,6 +37,9 @@ pub struct LastVote {
     /// Whether it is a block or a seal instead. A seal has the slot before its own, in which it is signed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_other: bool,
+    /// The slot of an earlier note that the record lacked. Later votes do not fill that gap.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) gap: Option<Slot>,
     /// If it is another folder's, the keys that came from there, in order. It says nothing of the others.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) came_with: Option<Vec<PublicKeyBytes>>,
@@ -109,17 +112,21 @@ impl LastVote {
     /// votes it should have only those of the keys that have come, and still sign here.
     pub fn belies(&self, record: &Record, spec: &Spec, signs_here: impl Fn(&PublicKeyBytes) -> bool) -> bool {
         let is_ours = self.came_with.is_none() || self.is_about(&self.key) && signs_here(&self.key);
-        !self.is_other && is_ours && self.lost_in(record, spec).is_some()
+        !self.is_other && is_ours && !self.is_in(record, spec)
     }
 
-    /// If the record lacks it, the slots from its own in which that life may have signed: until its keys' next votes.
+    fn is_in(&self, record: &Record, spec: &Spec) -> bool {
+        record.id_of(&self.key).is_some_and(|key| match self.is_other {
+            true => record.has_block_or_seal_since(key, self.slot),
+            false => record.voted_since(spec.epoch_of(self.slot)).contains(key),
+        })
+    }
+
+    /// The slots from the last signature that the record is known to lack, in which that life may have signed: until its
+    /// keys' next votes. No record has all that another folder's signer did.
     pub fn lost_in(&self, record: &Record, spec: &Spec) -> Option<Range<Slot>> {
-        let epoch = spec.epoch_of(self.slot);
-        let is_lost = record.id_of(&self.key).is_none_or(|key| match self.is_other {
-            true => !record.has_block_or_seal_since(key, self.slot),
-            false => !record.voted_since(epoch).contains(key),
-        });
-        is_lost.then(|| self.slot..spec.first_slot(epoch).saturating_add(2 * spec.slots_per_epoch))
+        let slot = if self.came_with.is_none() && self.is_in(record, spec) { self.gap? } else { self.slot };
+        Some(slot..spec.first_slot(spec.epoch_of(slot)).saturating_add(2 * spec.slots_per_epoch))
     }
 
     fn write(&self, keystores: &Path) -> std::io::Result<()> {

@@ -78,6 +78,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) noted: Stop,
     /// What the keystores say of the last life.
     pub(crate) earlier_votes: Vec<LastVote>,
+    /// The slots of the last vote, and of the last block or seal, that by their word the record lacks.
+    pub(crate) gaps: [Option<Slot>; 2],
     /// What writes this life's notes there, and the last vote and the last block or seal that it was given.
     pub(crate) scribe: Option<Scribe>,
     pub(crate) last_noted: [Option<LastVote>; 2],
@@ -136,6 +138,7 @@ impl<S: Scheme> Signer<S> {
             vouched_ahead: KeySet::new(),
             noted: Stop::default(),
             earlier_votes: Vec::new(),
+            gaps: [None; 2],
             scribe: None,
             last_noted: Default::default(),
             has_repeated: false,

@@ -319,6 +319,25 @@ fn another_folders_note_holds_up_only_the_keys_that_came_from_there() {
 }
 
 #[test]
+fn what_a_lost_disk_had_is_not_signed_again_under_a_slow_clock_though_the_next_disk_has_later_votes() {
+    let (rig, keystores) = (beside_a_chain(), TempDir::new().unwrap());
+    let votes = |began, slot, head| {
+        let signer = rig.start_in(Slot(began), 0).after(LastVote::read(keystores.path(), &rig.spec));
+        let mut signer = signer.noting_in(Some(keystores.path().into())).unwrap();
+        signer.heed_earlier_vote();
+        rig.enter(&mut signer, Slot(slot));
+        let has_voted = signer.vote(&ALL[..1], &rig.value(Slot(slot), head))[0].is_ok();
+        signer.stop();
+        has_voted
+    };
+    assert!(votes(6, 8, 0));
+    fs::remove_file(rig.file()).unwrap();
+    assert!(votes(10, 12, 0) && votes(14, 16, 0));
+    assert!(!votes(6, 8, 1));
+    assert!(votes(18, 20, 0));
+}
+
+#[test]
 fn what_was_signed_just_before_a_stop_under_a_fast_clock_is_noted_and_not_signed_again_on_an_empty_disk() {
     type Sign = fn(&Rig, &mut Signer, u8) -> bool;
     let kinds: [Sign; 3] = [
