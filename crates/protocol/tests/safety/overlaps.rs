@@ -232,3 +232,55 @@ fn assert_a_confirmed_batch_outlives_a_restart(rival_at: u64) {
 fn a_confirmed_batch_that_is_counted_again_keeps_its_place_against_a_rival() {
     assert_a_confirmed_batch_outlives_a_restart(1080);
 }
+
+/// Two signers share some keys and vote for different heads, each in batches at its own node, and only the first splits
+/// its own. Other votes come until after one-third slot, some at two nodes. Returns the nodes that lack an honest
+/// validator's timely vote at the deadline.
+fn lacking_beside_equivocators(seed: u64) -> Vec<usize> {
+    let shape = Shape { row_size: 4, mergers: 2 };
+    let (validators, committees, values) = (1800, 2, 2);
+    let plan = Plan { seed, nodes: 12, validators, committees, values, shape, delay: 200, ..Plan::default() };
+    let (mut world, mut rng) = (World::new(plan), ChaCha8Rng::seed_from_u64(seed));
+    let (view, first) = (world.view(world.slot(1)), rng.random_range(0..12));
+    let second = (first + rng.random_range(1..12)) % 12;
+    world.nodes[second].is_split_ignored = true;
+    let keys = Vec::from_iter(world.own_seats(first, &view, 0)[0].iter());
+    let (mut posts, mut owed) = (Vec::new(), Seats::from_iter(keys[35..46].iter().copied()));
+    let batches = [[[0..5, 5..7], [7..28, 28..35]], [[5..7, 35..37], [28..35, 37..46]]];
+    for ((at, value), parts) in [(first, 1), (second, 0)].into_iter().zip(batches) {
+        let millis = rng.random_range(1000..1333);
+        let seats = |part: [Range<usize>; 2]| Seats::from_iter(part.into_iter().flatten().map(|it| keys[it]));
+        posts.extend(parts.map(|part| (millis, at, value, seats(part))));
+    }
+    for operator in (0..12).filter(|it| *it != first) {
+        let own = Vec::from_iter(world.own_seats(operator, &view, 0)[0].iter());
+        let (few, most) = own.split_at(6);
+        let most = Seats::from_iter(most.iter().copied());
+        owed.add(&most);
+        posts.push((rng.random_range(1000..1333), operator, u64::from(rng.random_bool(0.1)), most));
+        for pair in few.chunks(2) {
+            let seats = Seats::from_iter(pair[..rng.random_range(1..=2)].iter().copied());
+            let millis = if rng.random_bool(0.9) {
+                rng.random_range(1300..1420)
+            } else {
+                rng.random_range(1550..2600)
+            };
+            for _ in 0..2 {
+                posts.push((millis + rng.random_range(0..100), rng.random_range(0..12), 0, seats.clone()));
+            }
+        }
+    }
+    posts.sort_by_key(|it| it.0);
+    for (millis, at, value, seats) in posts.into_iter().filter(|it| it.0 < 2666) {
+        world.run_until(world.at(1, millis));
+        world.submit(at, world.keys.original(&view, 0, &world.value(view.slot, value), seats), false);
+    }
+    world.run_until(world.at(1, 2666));
+    (0..12).filter(|at| !owed.is_subset(&world.held(*at, view.slot, 0))).collect()
+}
+
+/// On these seeds a follower has had an owed vote in one sum with late ones.
+#[test]
+fn honest_votes_in_an_equivocators_batch_reach_everyone() {
+    assert_eq!([82, 379, 517].map(lacking_beside_equivocators), [[0; 0]; 3]);
+}

@@ -197,7 +197,7 @@ impl<P: Point> SlotState<P> {
         if let Some(ticket) = waiting.ticket {
             // Its votes have reached us, however long their singles take.
             if fit == Fit::Crosses && !waiting.is_late {
-                duty.holding.owe(&message.seats, &duty.pool);
+                duty.holding.owe_ahead(&message.seats, &duty.pool);
             }
             let verdict = match fit {
                 Fit::Crosses => Verdict::Overlap(message.seats.difference(duty.pool.seen())),

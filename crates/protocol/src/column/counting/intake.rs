@@ -269,7 +269,7 @@ impl<P: Point> SlotState<P> {
         }
         if !is_late && matches!(peer, Peer::Node(_)) {
             let duty = &mut self.duties[usize::from(committee)];
-            duty.holding.owe(&message.seats, &duty.pool);
+            duty.holding.owe_ahead(&message.seats, &duty.pool);
         }
         let carried = message.seats.first().filter(|_| matches!(route, Route::Carried(_)));
         if carried.is_none() {

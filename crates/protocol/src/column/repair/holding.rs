@@ -11,6 +11,8 @@ use crate::column::hops::carrier::Carrier;
 pub(crate) struct Holding {
     /// The seats that anyone has sent as timely. Each piece lies wholly inside or outside them.
     owed: Seats,
+    /// Whether any of them had been counted as late before that.
+    were_any_late: bool,
     /// The late seats that anyone has sent as due to everyone by the slot's end.
     due_by_end: Seats,
     /// The seats of the sums that wait for their check. A slow node would else ask for them again, and mislead its peers.
@@ -22,6 +24,10 @@ pub(crate) struct Holding {
 impl Holding {
     pub(crate) fn owed(&self) -> &Seats {
         &self.owed
+    }
+
+    pub(crate) fn were_any_late(&self) -> bool {
+        self.were_any_late
     }
 
     pub(crate) fn coming(&self) -> &Seats {
@@ -44,6 +50,12 @@ impl Holding {
             pool.touching(&counted).for_each(|(_, piece)| self.owed.add(&piece.seats));
             self.owed.add(seats);
         }
+    }
+
+    /// The same for a message that has yet to be counted.
+    pub(crate) fn owe_ahead<P: Point>(&mut self, seats: &Seats, pool: &Pool<P>) {
+        self.were_any_late = self.were_any_late || !seats.difference(&self.owed).is_disjoint(pool.seen());
+        self.owe(seats, pool);
     }
 
     /// These late votes may have been cast by three-quarters slot. Returns those that have been taken for stragglers.

@@ -28,6 +28,8 @@ pub(crate) struct Stock<'a, P> {
     /// Votes that nobody is to be told of yet.
     pub(crate) held_back: &'a Seats,
     pub(crate) owed: &'a Seats,
+    /// Whether any of those were first counted as late.
+    pub(crate) were_any_late: bool,
     /// Whether we stand for the column, as its merger or in want of one. Any node gives out its own originals.
     pub(crate) serves: bool,
     /// Whether votes go as originals, so that the asker can push them on.
@@ -388,10 +390,15 @@ impl<P: Point> Stock<'_, P> {
     fn answer(&self, want: &Want, may_cover: bool, scene: &Scene, now: Time) -> Answer {
         let size = scene.committee(want.committee).size();
         let late = self.pool.seen().difference(self.owed);
+        let whole = || answer::rest(want, self.pool, self.held_back, size, may_cover);
         if late.is_empty() || now >= scene.times.deadline {
-            return answer::rest(want, self.pool, self.held_back, size, may_cover);
+            return whole();
         }
         let mut answer = answer::rest(want, self.pool, &late.union(self.held_back), size, may_cover);
+        // The asker may have had an owed vote in one sum with late ones. Then no total fits that leaves those out.
+        if self.were_any_late && !may_cover && !answer.stuck.is_empty() {
+            return whole();
+        }
         if want.kind == WantKind::Follow || scene.minds_late {
             answer.messages.extend(
                 answer::rest(want, self.pool, &self.owed.union(self.held_back), size, may_cover).messages,

@@ -33,7 +33,15 @@ impl Merger {
 
     fn serve(&mut self) -> Vec<Seats> {
         let (pool, held_back, owed) = (&self.pool, &Seats::new(), &self.owed);
-        let stock = |_| Stock { pool, held_back, owed, serves: true, has_no_sums: false, is_bridged: false };
+        let stock = |_| Stock {
+            pool,
+            held_back,
+            owed,
+            were_any_late: false,
+            serves: true,
+            has_no_sums: false,
+            is_bridged: false,
+        };
         self.server.serve(self.has_totals, false, stock, &self.scene, &mut self.io);
         sent_votes(&mut self.io)
     }
