@@ -1,6 +1,6 @@
 # 240. A node off the roster lost a fifth of 5,700 timely singles
 
-**Fixed,** in two steps.
+**Fixed** in two steps, but for [a known issue](../../docs/known-issues.md).
 
 **Found by** a tester of the operator's tools. It was left of [bug 47](47-spare-nodes-singles.md).
 

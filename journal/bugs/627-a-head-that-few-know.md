@@ -1,6 +1,6 @@
 # 627. Votes for a head that few nodes know missed the others that know it
 
-**Fixed.** Found by a model that checked a record of clients' requests.
+**Fixed, but for [a known issue](../../docs/known-issues.md).** Found by a model that checked a record of clients' requests.
 
 **How it showed.** With no fault, the chain told four roster nodes of 48, and three builders, of a second head. Six singles for it got a 200. At the deadline 24 of 42 readings lacked some, and 13 still did at the slot's end (measured).
 It was wider than that: with half of 96 nodes knowing the head, a sixth of their deadlines missed (simulated).

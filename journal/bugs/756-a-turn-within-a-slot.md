@@ -1,6 +1,6 @@
 # 756. A turn of the schedule of forks within a slot made a false aggregate, and banned honest peers
 
-**Fixed.** Found by a model that attacked the fixes of bugs 562 and 676, on real processes. Those had made such turns more common.
+**Fixed, but for [a known issue](../../docs/known-issues.md).** Found by a model that attacked the fixes of bugs 562 and 676, on real processes. Those had made such turns more common.
 
 **How it showed.** The signer voted under one fork, and a spare's block then brought the other. The node added a client's votes to the first, and served and published a sum that verified under neither. In other runs it banned its peers for true votes, or was banned for a batch with seals of the other fork (measured).
 
