@@ -53,6 +53,8 @@ class Chain:
         self.launch(0)
         self.launch(1)
         self.identity(0)
+        # Lodestar asks for a block's blobs only of peers that came in the epoch before genesis or later, and else drops the block.
+        self.sleep_until(0.5 - SLOTS)
         self.connect(1)
 
     def launch(self, index):

@@ -87,10 +87,14 @@ not at its lockfile's versions, since `@chainsafe/enr` 5.0.1 could not be had. V
 
 Nothing was changed to keep the Lodestars from splitting, so `real_chain.py` can still stop by its guard.
 
-### Not run on the last code
+### After the last fixes beside beacon nodes
 
-Neither `real_chain.py` nor `real_restarts.py` has been run since the rows above. No Lodestar that speaks Electra installs from packages, and in the last attempt its source could not be had: the copy of its repository is 2.1 GB, and our machine takes none over 1 GiB.
-Both scripts need it as their beacon node, so Vero alone was not built. The later changes to failover have met only made-up beacon nodes.
+These are all the runs (measured), with debug builds on three cores of a busy machine. Lodestar 1.39.1 had no line changed, and `@chainsafe/enr` 5.0.0. Vero was 1.3.3.
+
+| test | code | result |
+| --- | --- | --- |
+| `real_chain.py`, twice | with the fixes of bugs 920 to 929, or most of them | **Stopped in slot 8 by its guard.** The spare had dropped block 1, for want of a peer to ask for its blobs. Lodestar asks only peers that came in the epoch before genesis or later, and here both were up sooner. The script now connects them in that epoch. |
+| `real_chain.py` | with 930's first half and 931 too | Passed, 13 of 13, through the pause, both kills and the restart. All 12,281 votes are in blocks. |
 
 ## Still open
 
