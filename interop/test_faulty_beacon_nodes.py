@@ -3522,3 +3522,48 @@ def test_929_a_quorum_of_orphaned_committees_is_not_announced_after_a_restart(ri
 @story
 def test_929_nor_once_the_chain_no_longer_tells_of_its_epoch(rig):
     assert_an_orphaned_quorum_stays_withdrawn(rig, away_for=6)
+
+
+@story
+def test_930_votes_by_a_reorgs_seats_in_a_slot_that_has_kept_the_old_are_not_called_unsigned(rig):
+    """The client's vote has the seat that validator 24 then gets."""
+    [only] = rig.beacon_nodes("main")
+    only.empty = {4}
+    node = rig.node(only, keys="24-31")
+    rig.until(4)
+    wait_for("a counted vote", lambda: node.post(SINGLES, [signed_vote(0, only.value(4))]).ok)
+    only.shuffling, only.empty = lambda epoch: int(epoch == 1), set()
+    rig.until(5.5)
+    assert any(it["attester_index"] == "24" for it in only.votes(4))
+    assert [it["outcome"] for it in node.data("/sealcast/v1/votes/4?id=24,25")] == ["unknown"] * 2
+
+
+@story
+def test_931_a_clients_stream_ends_once_the_spare_that_serves_it_is_stuck(rig):
+    first, spare = rig.beacon_nodes("main", "main")
+    node = rig.node(first, spare, keys=None)
+    wait_for("both", lambda: all(usable(node)) and first.streams)
+    first.fault = lambda path, *_: path == EVENTS and refuse(503)
+    with node.http.get(f"{node.url}{EVENTS}?topics=head", stream=True, timeout=8 * SECONDS) as stream:
+        assert stream.ok
+        spare.empty = set(range(int(max(rig.now(), 0)) + 1, 99))
+        # If it does not end, this times out.
+        list(events(stream))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a third node is told the latest slot, whatever its source")
+@story
+def test_known_issue_674_restarts_in_turn_end_a_wrong_time_at_three_nodes(rig):
+    """Node c has followed the wrong one, and b restarts before c does."""
+    own, ahead = rig.beacon_nodes("main", "main")
+    rig.network(own, "abc")
+    ahead.clock_ahead = 1200
+    wrong = rig.node(ahead, keys=None)
+    third = rig.node(wrong, own, name="c", keys=None)
+    slot_at = lambda node: int(node.data(SYNCING)["head_slot"])
+    wait_for("the later time", lambda: slot_at(third) > 1000)
+    rig.started["a"].kill()
+    wait_for("the failover", lambda: usable(third) == [False, True])
+    node = rig.node(own, third, name="b", keys=None)
+    wait_for("both", lambda: all(usable(node)))
+    assert slot_at(node) < 1000

@@ -22,4 +22,4 @@ The second `test_674_` failed without this, and the third guards the floor.
 **Its cost.** While such a head is kept, another node's question costs one small request, and up to an eighth of a slot if the source hangs. The restarted node knows as much of the time as it would with no such fallback.
 
 **Three in a ring.** A model that tested clients found that with three nodes that each name the other two, one round of restarts can leave the wrong time at one of them, which learns it again from the third.
-By reading, another restart of that node ends it. A third node's word may be the only thing that holds a signer's floor up, so this is the open part of [bug 32](32-spare-whose-clock-is-ahead.md). No test plays the ring.
+By reading, another restart of that node ends it. A third node's word may be the only thing that holds a signer's floor up, so this is the open part of [bug 32](32-spare-whose-clock-is-ahead.md). `test_known_issue_674_` plays the step that fails, and is expected to.

@@ -179,6 +179,18 @@ impl Pool {
         relayed.or_else(|error| refusals.lock().pop_first().map(refusal).ok_or(error))
     }
 
+    /// Resolves once a client should open this stream anew: another node is asked first, or the spare that serves it has got worse.
+    pub fn outdated(&self, stream: &Relayed) -> impl Future<Output = ()> + use<> {
+        let (failed_over, mut standings) = (self.failed_over(), self.standings.subscribe());
+        let spare = stream.rank.filter(|_| !stream.is_firsthand).map(|rank| (rank, self.standing(rank)));
+        async move {
+            tokio::select! {
+                () = failed_over => {}
+                _ = standings.wait_for(|all| spare.is_some_and(|(rank, was)| all[rank] < was)) => {}
+            }
+        }
+    }
+
     /// Only a block can show that another node's schedule of forks is the chain's, so its proposer must get through.
     async fn propose_on_other_fork(
         &self,

@@ -192,13 +192,10 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     if let Some(part) = posted_to.and_then(proposed_at).filter(|_| relayed.reply.status.is_success()) {
         pool.copy(part, slot, spec.slot_duration() / GOSSIP_DIVISOR, errand, &relayed);
     }
+    let outdated = pool.outdated(&relayed);
     let Reply { status, headers, body } = relayed.reply;
     // A client opens a stream again when it ends, and so comes to hear the beacon node that is followed then.
-    let body = if is_stream {
-        Body::from_stream(body.take_until(pool.failed_over()))
-    } else {
-        Body::from_stream(body)
-    };
+    let body = if is_stream { Body::from_stream(body.take_until(outdated)) } else { Body::from_stream(body) };
     Ok((status, end_to_end(&headers), is_stream.then_some(UNBUFFERED), body).into_response())
 }
 

@@ -260,8 +260,8 @@ impl fmt::Display for Fate {
                  node, and run `sealcast doctor`"
             }
             Self::OfAnotherFork => {
-                "the vote was signed and a beacon node took it, but no peer got it, since the schedule of forks changed \
-                 after the slot was prepared; check that all beacon nodes are upgraded"
+                "the vote was signed and a beacon node took it, but no peer got it, since the committees or the schedule of \
+                 forks changed after the slot was prepared; unless there was a reorg, check that all beacon nodes are upgraded"
             }
             Self::CutAcross => {
                 "a peer acknowledged the vote, but another of its batch also came by another way, so no sum could \
@@ -312,7 +312,11 @@ impl SlotRecord {
     pub(crate) fn fate(&self, vote: &OwnVote) -> Fate {
         let fate = Fate::of(vote, self.end.as_ref());
         let was_taken = fate.has_arrived() || vote.is_counted();
-        let fate = if !was_taken && vote.place.is_in(&self.aggregates) { Fate::FromElsewhere } else { fate };
+        let fate = if !was_taken && !self.has_old_seats && vote.place.is_in(&self.aggregates) {
+            Fate::FromElsewhere
+        } else {
+            fate
+        };
         if fate.outcome() == Outcome::Missed && (vote.may_vote_apart || self.is_estranged) {
             return Fate::MayVoteApart;
         }

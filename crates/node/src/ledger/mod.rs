@@ -154,6 +154,7 @@ impl Ledger {
     /// only if the slot `begins_anew`.
     pub(crate) fn reshuffled(&self, slot: Slot, committees: &Committees, begins_anew: bool) {
         if let Some(record) = self.slots.lock().get_mut(&slot).map(Arc::make_mut) {
+            record.has_old_seats = !begins_anew;
             record.votes.retain(|validator, vote| {
                 let duty = committees.assignment(*validator).filter(|duty| duty.slot == slot);
                 vote.place = duty.filter(|_| begins_anew).map_or(vote.place, Place::from);

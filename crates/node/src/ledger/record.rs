@@ -9,6 +9,8 @@ use crate::Best;
 pub(crate) struct SlotRecord {
     /// Whether a roster node ran with another network file, release or committees.
     pub(crate) is_estranged: bool,
+    /// Whether it has kept its committees through a reorg, so that a vote's place may be another's bit.
+    pub(super) has_old_seats: bool,
     pub(crate) votes: Votes,
     /// None while the slot is running.
     pub(crate) end: Option<SlotEnd>,

@@ -78,7 +78,7 @@ pub(crate) enum Stage {
     #[default]
     Due,
     NotSigned(Arc<signer::Refusal>),
-    /// It was signed after the schedule of forks had turned, and so is only for the beacon nodes.
+    /// It was signed after a reorg or a turn of the schedule of forks that its slot did not follow, and so is only for the beacon nodes.
     OfAnotherFork,
     Refused(Refusal),
     Counted,

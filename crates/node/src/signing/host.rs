@@ -249,7 +249,12 @@ impl Host for NodeHost {
         let (value, asked_at) = (Value::new(data.clone()), Time(0) + asked_at);
         let submission = |ballot: &Ballot| {
             let origin = Origin::Signer { asked_at, point: *ballot.signature() };
-            Some((Arc::new(message_of(&view, &value, ballot)?), origin))
+            let Some(message) = message_of(&view, &value, ballot) else {
+                // The slot has kept its committees through a reorg.
+                self.node.0.ledger.signed_under_another_fork(data.slot, ballot.voters().iter());
+                return None;
+            };
+            Some((Arc::new(message), origin))
         };
         let submissions: Vec<_> = ballots.iter().filter_map(submission).collect();
         // After a restart no peer could give them back, and the signer can only once its keystores are open.
