@@ -88,7 +88,10 @@ def test_506_a_vouch_for_a_restored_record_is_refused_whatever_a_client_has_sign
     assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr, "a beacon node that hangs has hidden the vote"
     if story.name == "signer":
         story.rig.until(lost + 2 * EPOCH + 1)
+        story.chain.fault = lambda path, *_: "committees" in path and "/head/" not in path and time.sleep(30)
+        began = time.monotonic()
         assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr, "the node still serves that vote"
+        assert time.monotonic() - began < 11, "the node has kept that back while it looked for more"
 
 
 @pytest.mark.parametrize("story", ["signer"], indirect=True)

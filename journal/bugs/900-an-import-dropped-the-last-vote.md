@@ -13,6 +13,6 @@ They have a file to themselves, since a running signer writes over its own note,
 
 **Cost.** A vouch is refused until the noted key's history has been imported, if that key has come.
 
-**Attacked.** At first a note that was a day ahead held up all keys of the new folder. The test is `another_folders_note_holds_up_only_...`.
+**Attacked.** At first a note that was a day ahead held up all keys of the new folder, and raised all in an export. Imports that ran side by side also failed over the file, and now take turns at it. The test is `another_folders_note_holds_up_only_...`.
 
 **Not taken.** To turn the note into imported history would need no second file. But the command has no network file, and so knows no epochs.

@@ -13,4 +13,7 @@ The signer also asks about eight epochs from its record's last vote, since that 
 
 **Cost.** A vouch for keys that have been silent for over two epochs can take 12 s longer, and asks the beacon node for up to 24 epochs. Nothing was measured beside a real one.
 
+**Attacked** by a model that had not written it. The longer check let it get a surround vote: a key that was posted meanwhile was covered too. Only the keys that were checked now are (`a_vouch_does_not_cover_...`).
+A node also kept back a vote that it had at once, until a remote signer had given up; it now answers with that. And a second vouch was told that no signer answers; it now takes the first one's place.
+
 **What is left.** An epoch that the beacon node cannot give within that time is not checked, and the node's log says so. To refuse then would let a slow or pruned beacon node silence a true vouch for good. That is [the rest of bug 506](506-a-vouch-was-not-checked.md).

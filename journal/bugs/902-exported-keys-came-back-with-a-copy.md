@@ -4,7 +4,7 @@
 
 | when | cause | fix |
 | --- | --- | --- |
-| Their next signer's keystores were copied back | Any later time in those passed for a return | A folder must know that very export. `.sealcast-added` has its folder's inode, and a copy's says that the keys are elsewhere |
+| Their next signer's keystores were copied back | Any later time in those passed for a return | A return counts only in the folder where it was made: `.sealcast-added` has that one's inode and time of birth |
 | The previous release had exported them, or the data disk was full, and then the keystores were restored | Only the keystores knew | A start copies the retirement beside the record. That release's stays in its own format, with the time in a second file, so it can still start and take the keys back. An export that cannot note it warns |
 | The other keys had moved to a new data folder, and then the keystores were restored | That folder never heard of the export | `import-history` and a start copy it there |
 | A `keys import` ran while they were exported, and then the keystores were restored | It took its time at its end | It takes it before it reads the folder's history. No test of ours has this race |
@@ -16,6 +16,8 @@
 
 **Cost.** Keystores that are imported in one place and then copied to the machine that exported them need another `keys import` there.
 So do keys that the previous release exported, this one started beside, and that release then took back by any means but `import-history`.
+
+**Attacked** again. The inode alone is the same for the roots of all volumes, and a copy without its hidden files passed by what its history had heard. Both are mended.
 
 **What is left.** Keystores that were restored before this release has ever started on them. Both folders are then as they would be had there been no export, so no rule can tell: `known_issue_831_an_exported_key_...`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Both knew the record's keys and those with a live keystore.
 
-**Fix.** Both also take a key whose keystore was set aside, and give it the most that it could have signed.
+**Fix.** Both also take a key whose keystore was deleted, and give it the most that it could have signed.
 
 **Tests.** `a_deletion_that_is_repeated_on_an_empty_disk_gives_the_keys_history` and `an_export_covers_a_deleted_key_that_its_record_lacks`.
 

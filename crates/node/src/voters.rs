@@ -17,7 +17,8 @@ use bls::ProvenKey;
 use chain::{Assignment, Committees, Registry};
 use rustc_hash::FxHashMap;
 use signer::manager::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 use types::{Epoch, PublicKeyBytes, Slot, Spec, ValidatorIndex};
 
@@ -78,7 +79,7 @@ impl Lookout for Handle {
     }
 
     async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<Seen> {
-        let (node, keys) = (self.clone(), keys.to_vec());
+        let (node, keys, began) = (self.clone(), keys.to_vec(), Instant::now());
         let prepared = tokio::task::spawn_blocking(move || {
             // A beacon chain's feed drops an epoch long before the node drops its aggregates. Validators keep their numbers.
             let running = node.chain().spec().epoch_of(node.current_slot()?);
@@ -90,17 +91,31 @@ impl Lookout for Handle {
         let Ok(Some((validators, committees))) = prepared.await else { return Vec::new() };
         let (asked, committees) = (Vec::from_iter(validators.keys().copied()), committees.as_ref());
         let until = Instant::now() + LOOK_FOR;
-        let (counted, older, blocks, live) = tokio::join!(
-            counted(self, epoch, committees, &asked, until),
-            in_older_blocks(self, epoch, &asked),
-            async {
-                timeout_at(until, in_blocks(self.beacon_chain()?, epoch, committees?, &asked))
-                    .await
-                    .ok()?
-                    .ok()
-            },
-            async { timeout_at(until, self.beacon_chain()?.pool.live(epoch, &asked)).await.ok() },
-        );
+        let has_found = Notify::new();
+        let recent = async {
+            let (counted, blocks, live) = tokio::join!(
+                counted(self, epoch, committees, &asked, until),
+                async {
+                    timeout_at(until, in_blocks(self.beacon_chain()?, epoch, committees?, &asked))
+                        .await
+                        .ok()?
+                        .ok()
+                },
+                async { timeout_at(until, self.beacon_chain()?.pool.live(epoch, &asked)).await.ok() },
+            );
+            if !counted.is_empty() || blocks.as_ref().is_some_and(|it| !it.voters.is_empty()) {
+                has_found.notify_one();
+            }
+            (counted, blocks, live)
+        };
+        // One vote refuses a vouch, and must not be lost by waiting for more.
+        let older = async {
+            tokio::select! {
+                voters = in_older_blocks(self, epoch, &asked, began + LOOK_BACK_FOR) => voters,
+                () = has_found.notified() => None,
+            }
+        };
+        let ((counted, blocks, live), older) = tokio::join!(recent, older);
         let is_plain =
             |it: &ValidatorIndex| blocks.as_ref().is_some_and(|read| !read.carried_over.contains(it));
         let (live, unclear) = live.into_iter().flat_map(|it| it.seen).partition(is_plain);
@@ -161,10 +176,11 @@ async fn in_older_blocks(
     node: &Handle,
     epoch: Epoch,
     asked: &[ValidatorIndex],
+    until: Instant,
 ) -> Option<Vec<ValidatorIndex>> {
     let (chain, spec) = (node.beacon_chain().filter(|_| !asked.is_empty())?, node.chain().spec());
     node.current_slot().filter(|now| epoch < spec.epoch_of(*now).saturating_sub(1))?;
-    let read = timeout(LOOK_BACK_FOR, chain.older_votes.among(&chain.pool, spec, epoch, asked)).await;
+    let read = timeout_at(until, chain.older_votes.among(&chain.pool, spec, epoch, asked)).await;
     let read = read.context("that takes too long").and_then(|it| it);
     read.inspect_err(|error| {
         warn!(epoch, error = format!("{error:#}"), "cannot check a vouch against this epoch's blocks");

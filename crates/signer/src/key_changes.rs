@@ -77,8 +77,10 @@ impl<S: Scheme> Signer<S> {
     pub fn add_keys(&mut self, keys: Vec<Key<S>>) -> Result<(), RecordError> {
         let names = Vec::from_iter(keys.iter().map(Key::name));
         let vouched = self.ids_of(&names) & &self.vouched_ahead;
+        let being_checked = self.ids_of(&names) & &self.being_vouched_for;
         self.enrol(&names)?;
         self.vouched |= vouched;
+        self.being_vouched_for |= being_checked;
         self.keyring.add(keys, &mut self.record);
         Ok(())
     }
@@ -92,6 +94,7 @@ impl<S: Scheme> Signer<S> {
         if !added.is_empty() {
             self.vouched -= &added;
             self.vouched_ahead -= &added;
+            self.being_vouched_for -= &added;
             self.arrivals.add(added, self.horizon.anew());
             self.keys_changed = true;
         }
@@ -131,6 +134,7 @@ impl<S: Scheme> Signer<S> {
         self.plans.values_mut().for_each(|plan| plan.remove(&leaving));
         self.keyring.remove(&leaving);
         self.shared -= &leaving;
+        self.being_vouched_for -= &leaving;
         self.keys_changed |= !held.is_empty();
         // Keys must be able to leave a signer whose disk has failed. The next sync then carries this.
         let _ = self.strike_from_note(&leaving);

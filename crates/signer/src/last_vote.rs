@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use chain::disk::{Draft, make_private_folder, sync_folder};
+use chain::disk::{Draft, sync_folder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes, Slot, Spec};
@@ -90,7 +90,6 @@ impl LastVote {
         if all == had {
             return Ok(());
         }
-        make_private_folder(to)?;
         let file = to.join(CARRIED_FILE);
         Draft::named(&file.with_added_extension("draft"), &file, 0o644)?
             .with(&serde_json::to_vec(&all)?)?
@@ -123,9 +122,13 @@ impl LastVote {
     }
 
     /// The slots from the last signature that the record is known to lack, in which that life may have signed: until its
-    /// keys' next votes. No record has all that another folder's signer did.
+    /// keys' next votes. Of another folder's signer it lacks all, unless it is that signer's own record.
     pub fn lost_in(&self, record: &Record, spec: &Spec) -> Option<Range<Slot>> {
-        let slot = if self.came_with.is_none() && self.is_in(record, spec) { self.gap? } else { self.slot };
+        let is_held = match self.came_with {
+            None => self.is_in(record, spec),
+            Some(_) => record.id_of(&self.key).is_some_and(|key| record.has_signed_in(key, self.slot)),
+        };
+        let slot = if is_held { self.gap? } else { self.slot };
         Some(slot..spec.first_slot(spec.epoch_of(slot)).saturating_add(2 * spec.slots_per_epoch))
     }
 

@@ -74,6 +74,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) vouched: KeySet,
     /// The same for keys that are still watched for. It counts once they are added.
     pub(crate) vouched_ahead: KeySet,
+    /// The keys that the last vouch is being checked for, and that have been here ever since.
+    pub(crate) being_vouched_for: KeySet,
     /// The keys that a [note](crate::stop) may name, which therefore cast nothing new before its `next_slot`.
     pub(crate) noted: Stop,
     /// What the keystores say of the last life.
@@ -136,6 +138,7 @@ impl<S: Scheme> Signer<S> {
             arrivals: Arrivals::default(),
             vouched: KeySet::new(),
             vouched_ahead: KeySet::new(),
+            being_vouched_for: KeySet::new(),
             noted: Stop::default(),
             earlier_votes: Vec::new(),
             gaps: [None; 2],

@@ -60,27 +60,30 @@ pub struct Vouched {
 impl<S: Scheme> Signer<S> {
     /// Takes the operator's word that the record holds the latest vote of each key that it now has.
     pub fn vouch(&mut self) -> Result<Vouched, RecordError> {
+        self.load()?;
+        self.being_vouched_for = self.to_vouch_for(&[]);
         self.vouch_with(&[])
     }
 
-    /// The same for `watched` keys too, which it will be given later.
-    fn vouch_with(&mut self, watched: &[PublicKeyBytes]) -> Result<Vouched, RecordError> {
+    /// The same for `watched` keys too, which it will be given later. It covers no key that has come during the check.
+    pub(crate) fn vouch_with(&mut self, watched: &[PublicKeyBytes]) -> Result<Vouched, RecordError> {
         self.load()?;
-        let held = self.keyring.ids();
-        self.vouched = &held & self.record.vouchable();
-        self.vouched_ahead = (self.ids_of(watched) - &held) & self.record.vouchable();
+        let (held, checked) = (self.keyring.ids(), &self.being_vouched_for & self.record.vouchable());
+        self.vouched = &held & &checked;
+        self.vouched_ahead = (self.ids_of(watched) - &held) & &checked;
         let all = held.len() + watched.len() as u64 - held.intersection_len(&self.ids_of(watched));
         let covered = self.vouched.len() + self.vouched_ahead.len();
         Ok(Vouched { covered, without_votes: all - covered })
     }
 
-    /// Recent epochs, each with the keys that cannot have voted in it if the record is current.
+    /// Begins the check of a vouch. Gives recent epochs, each with the keys that cannot have voted in it if the record is current.
     pub(crate) fn silent_by_the_record(
         &mut self,
         watched: &[PublicKeyBytes],
     ) -> Result<Vec<(Epoch, Vec<PublicKeyBytes>)>, RecordError> {
         self.load()?;
         let keys = self.to_vouch_for(watched);
+        self.being_vouched_for.clone_from(&keys);
         let now = self.spec.slot_at(self.horizon.time().latest).unwrap_or_default();
         let kept = self.spec.epoch_of(now.saturating_sub(SLOTS_KEPT))..=self.spec.epoch_of(now);
         let ends = self.horizon.earlier_lives().map(|it| it.target).into_iter().chain([*kept.end()]);
@@ -128,8 +131,9 @@ pub fn give(data_dir: &Path) -> Result<Vouched> {
     let [request, answer] = [REQUEST_FILE, ANSWER_FILE].map(|name| record_dir(data_dir).join(name));
     let asked = remove(&answer).and_then(|_| fs::write(&request, ""));
     asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
-    let began = Instant::now();
-    while began.elapsed() < TIMEOUT + if request.exists() { Duration::ZERO } else { LOOK_BACK_FOR } {
+    let (began, mut is_taken) = (Instant::now(), false);
+    while began.elapsed() < if is_taken { 2 * TIMEOUT + LOOK_BACK_FOR } else { TIMEOUT } {
+        is_taken |= !request.exists();
         // It stays, for another command that may be waiting too.
         if let Some(Answer { vouched, refusal }) =
             fs::read(&answer).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok())
@@ -138,7 +142,7 @@ pub fn give(data_dir: &Path) -> Result<Vouched> {
         }
         std::thread::sleep(LOOK_EVERY / 10);
     }
-    if !remove(&request)? {
+    if is_taken || !remove(&request)? {
         bail!(
             "the signer on {} has taken the vouch and not answered, so it may be in force until that signer stops; \
              see its log, and check that its disk works",
@@ -172,20 +176,36 @@ impl Inbox {
         watched: impl Fn() -> W,
         lookout: &impl Lookout,
     ) {
+        self.next().await;
+        loop {
+            let answering = async {
+                let taken = async {
+                    let answer = serde_json::to_vec(&take(signer, watched().await, lookout).await?)?;
+                    let file = self.0.with_file_name(ANSWER_FILE);
+                    anyhow::Ok(spawn_blocking(move || fs::write(file, answer)).await??)
+                };
+                if let Err(error) = taken.await {
+                    warn!(error = format!("{error:#}"), "cannot take a vouch");
+                }
+                std::future::pending().await
+            };
+            // One that is given again takes the place of the one that is being checked.
+            tokio::select! {
+                () = answering => {}
+                () = self.next() => {}
+            }
+        }
+    }
+
+    /// Waits for a vouch, and removes it.
+    async fn next(&self) {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
-            let taken = async {
-                let (request, file) = (self.0.clone(), self.0.with_file_name(ANSWER_FILE));
-                if spawn_blocking(move || if request.exists() { remove(&request) } else { Ok(false) })
-                    .await??
-                {
-                    let answer = serde_json::to_vec(&take(signer, watched().await, lookout).await?)?;
-                    spawn_blocking(move || fs::write(file, answer)).await??;
-                }
-                anyhow::Ok(())
-            };
-            if let Err(error) = taken.await {
-                warn!(error = format!("{error:#}"), "cannot take a vouch");
+            let request = self.0.clone();
+            match spawn_blocking(move || if request.exists() { remove(&request) } else { Ok(false) }).await {
+                Ok(Ok(true)) => return,
+                Ok(Err(error)) => warn!(%error, "cannot take a vouch"),
+                _ => {}
             }
         }
     }

@@ -4,67 +4,67 @@
 //! mark that names it, which only such a return removes. It is a file of its own, which no older backup can overwrite.
 //!
 //! Earlier releases know nothing of marks. But their Keymanager API writes a key's keystore as `0xKEY.json.draft`, and
-//! renames that. So a mark has that as a second name, its *decoy*. Such a return then writes over the mark, and a restore
-//! does not. Without the decoy the key stays deleted.
+//! renames that. So a mark also identifies an empty file of that name, its *decoy*, and ends if that has become the keystore.
+//! No restore does that, and without the decoy the key stays deleted.
 
 use std::fs::OpenOptions;
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use chain::disk::folder_of;
 use rustc_hash::FxHashSet;
+use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
 use super::files;
 use super::finding::{entries_of, keystore_paths, name_of, read_keystore};
-use super::marks::{id_of, is_deleted_in, mark_of};
+use super::marks::{id_of, line_for, mark_in, mark_of, posted_as};
 use crate::keystore::Keystore;
 
 /// Marks a keystore and sets it aside, durably.
 pub(super) fn delete(path: &Path) -> Result<(), KeyError> {
     if let (Ok(keystore), Ok(aside)) = (read_keystore(path), files::next_aside_name(path)) {
         // Keys must be able to leave a full disk.
-        let _ = write_mark(&mark_of(folder_of(path), &keystore), &aside);
+        let _ = std::fs::write(mark_of(folder_of(path), &keystore), name_of(&aside));
     }
     files::set_aside(path).map_err(blame(path))
 }
 
-/// An old one may have become another name of a keystore, and this one may too.
-fn write_mark(mark: &Path, aside: &Path) -> std::io::Result<()> {
-    let _ = std::fs::remove_file(mark);
-    OpenOptions::new()
-        .write(true)
-        .create_new(true)
-        .mode(0o600)
-        .open(mark)?
-        .write_all(name_of(aside).as_bytes())
+fn decoy_of(dir: &Path, keystore: &Keystore) -> Option<PathBuf> {
+    posted_as(dir, keystore).map(|it| files::draft_of(&it))
 }
 
-fn decoy_of(dir: &Path, keystore: &Keystore) -> Option<PathBuf> {
-    Some(files::draft_of(&dir.join(format!("{}.json", keystore.public_key()?))))
+/// Each key's later ones come first, as a rule.
+fn deleted_keystores(dir: &Path) -> impl Iterator<Item = (PathBuf, Keystore)> {
+    let files = entries_of(dir).into_iter().flatten().rev().filter(|it| files::is_an_aside_name(it));
+    files.filter_map(|file| read_keystore(&file).ok().map(|keystore| (file, keystore)))
+}
+
+/// The keys that have ever been deleted in a folder.
+pub fn deleted_in(dir: &Path) -> FxHashSet<PublicKeyBytes> {
+    deleted_keystores(dir).filter_map(|(_, keystore)| keystore.public_key()).collect()
 }
 
 /// Gives each deleted key that is not among the `live` a mark, though an earlier release deleted it, and a decoy.
 pub(super) fn mark_all<'a>(dir: &Path, live: impl Iterator<Item = &'a Keystore>) -> std::io::Result<()> {
     let (live, mut done, mut has_written) =
         (FxHashSet::from_iter(live.map(id_of)), FxHashSet::default(), false);
-    for aside in entries_of(dir).into_iter().flatten().rev().filter(|it| files::is_an_aside_name(it)) {
-        let Some(keystore) = read_keystore(&aside).ok().filter(|it| done.insert(id_of(it))) else { continue };
+    for (aside, keystore) in deleted_keystores(dir).filter(|(_, it)| done.insert(id_of(it))) {
         let mark = mark_of(dir, &keystore);
         if live.contains(&id_of(&keystore)) {
-            // It may be a copy of the keystore by now.
             let _ = std::fs::remove_file(&mark);
             continue;
         }
-        if !is_deleted_in(dir, &keystore) {
-            write_mark(&mark, &aside)?;
+        let (old, decoy) = (mark_in(dir, &keystore), decoy_of(dir, &keystore));
+        // Whatever is posted will have its mode.
+        let make =
+            |path: &PathBuf| OpenOptions::new().append(true).create(true).mode(0o600).open(path).is_ok();
+        let decoy = decoy.filter(make).and_then(|it| line_for(&it)).unwrap_or_default();
+        if old.as_ref().is_none_or(|(_, old)| *old != decoy) {
+            let aside =
+                old.map(|(name, _)| name).filter(|it| !it.is_empty()).unwrap_or_else(|| name_of(&aside));
+            std::fs::write(&mark, format!("{aside}\n{decoy}"))?;
             has_written = true;
-        }
-        if let Some(decoy) =
-            decoy_of(dir, &keystore).filter(|_| mark.metadata().is_ok_and(|it| it.nlink() == 1))
-        {
-            let _ = (std::fs::remove_file(&decoy), std::fs::hard_link(&mark, &decoy));
         }
     }
     if has_written { files::sync_folder(dir) } else { Ok(()) }
@@ -86,7 +86,7 @@ pub fn undelete<E: From<KeyError>>(
     if !mark.exists() {
         return write();
     }
-    // A write that fails must leave the mark as it is.
+    // A write that fails must not end the mark.
     if let Some(decoy) = decoy_of(dir, keystore).filter(|it| it.exists()) {
         std::fs::remove_file(&decoy).map_err(blame(&decoy))?;
     }

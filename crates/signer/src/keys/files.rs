@@ -1,6 +1,8 @@
 //! Writing, removing and setting aside files of secrets, so that a crash leaves each whole or absent.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 use std::{fs, io};
 
 use chain::disk::{Draft, folder_of};
@@ -51,6 +53,14 @@ pub(super) fn next_aside_name(path: &Path) -> io::Result<PathBuf> {
 pub(super) fn aside_names(path: &Path) -> impl Iterator<Item = PathBuf> {
     let numbered = (2..u32::MAX).map(|number| format!("deleted-{number}"));
     ["deleted".into()].into_iter().chain(numbered).map(|it| path.with_added_extension(it))
+}
+
+/// Its inode and its time of birth, which it keeps when it is renamed or mounted elsewhere, and which a copy lacks.
+/// Inodes alone are used again, and the roots of all volumes have the same.
+pub(super) fn identity_of(path: &Path) -> Option<(u64, u64)> {
+    let file = path.metadata().ok()?;
+    let born = file.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|it| !it.is_zero())?;
+    Some((file.ino(), born.as_nanos() as u64))
 }
 
 pub(super) fn is_an_aside_name(path: &Path) -> bool {

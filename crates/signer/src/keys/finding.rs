@@ -11,6 +11,7 @@ use types::PublicKeyBytes;
 use super::cache::CACHE_FILE;
 use super::error::{KeyError, blame};
 use super::history::{ADDED_FILE, GUARD_FILE, HISTORY_FILE};
+use super::lock::NOTES_LOCK_FILE;
 use super::marks::{DELETED, is_a_mark, is_deleted};
 use crate::keystore::Keystore;
 use crate::last_vote::{CARRIED_FILE, LAST_OTHER_FILE, LAST_VOTE_FILE};
@@ -109,7 +110,7 @@ fn other_than_a_keystore(json: &Value) -> Option<&'static str> {
 
 /// Whether it is one of the files that we keep beside keystores.
 pub(super) fn is_a_signers_note(path: &Path) -> bool {
-    [HISTORY_FILE, GUARD_FILE, ADDED_FILE, LAST_VOTE_FILE, LAST_OTHER_FILE, CARRIED_FILE]
+    [HISTORY_FILE, GUARD_FILE, ADDED_FILE, LAST_VOTE_FILE, LAST_OTHER_FILE, CARRIED_FILE, NOTES_LOCK_FILE]
         .iter()
         .any(|name| path.ends_with(name))
         || is_a_mark(path)

@@ -10,7 +10,6 @@ use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
 use super::finding::{Found, drafts_in, find_own, keystore_paths, read_keystore};
-use super::foreign::set_aside_in;
 use super::history::KeptHistory;
 use super::lock::{KeystoresLock, WeakLock};
 use super::passwords::Passwords;
@@ -275,9 +274,9 @@ impl Folder {
         found.chain(self.opened.iter().map(|it| (it.key.name(), it.path.clone()))).collect()
     }
 
-    /// The keys that have a deleted or renamed keystore.
-    pub(crate) fn set_aside(&self) -> FxHashSet<PublicKeyBytes> {
-        set_aside_in(&self.dir)
+    /// The keys that have a deleted keystore.
+    pub(crate) fn deleted(&self) -> FxHashSet<PublicKeyBytes> {
+        deletion::deleted_in(&self.dir)
     }
 
     /// Sets aside these keys' keystores, those that were copied in by hand since the start too, and then their
@@ -298,8 +297,12 @@ impl Folder {
             self.names.retain(|key| !gone.contains(key));
             self.own_passwords.retain(|key, _| !gone.contains(key));
             self.refresh_cache();
-            let live = find_own(&self.dir).unwrap_or_default().keystores;
-            if let Err(error) = deletion::mark_all(&self.dir, live.iter().map(|(_, it)| it)) {
+            let marked = find_own(&self.dir).and_then(|found| {
+                let opened = self.opened.iter().map(|it| &it.keystore);
+                let live = found.keystores.iter().map(|(_, it)| it).chain(opened);
+                deletion::mark_all(&self.dir, live).map_err(blame(&self.dir))
+            });
+            if let Err(error) = marked {
                 warn!(%error, "cannot mark the deleted keys, so until the next start a restore of their keystores may undo that");
             }
         }

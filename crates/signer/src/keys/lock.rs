@@ -10,6 +10,8 @@ use super::error::{KeyError, blame};
 use crate::record::is_at;
 use crate::record_dir;
 
+pub(super) const NOTES_LOCK_FILE: &str = ".sealcast-notes-lock";
+
 /// Keeps other signers from a folder of keystores for as long as it lives. The lock on the record does not, since
 /// they may have another data folder.
 pub struct KeystoresLock {
@@ -55,6 +57,13 @@ impl KeystoresLock {
         }
         Ok(lock(dir)?.map(|new| folders.push(new)).is_some())
     }
+}
+
+/// Waits until no other `keys import` is changing the notes in `dir`. They can run side by side, and beside a signer.
+pub fn lock_notes(dir: &Path) -> Option<File> {
+    let path = dir.join(NOTES_LOCK_FILE);
+    let file = File::create(&path).or_else(|_| File::open(&path)).ok()?;
+    file.lock().ok().map(|()| file)
 }
 
 fn lock(dir: &Path) -> Result<Option<File>, KeyError> {

@@ -20,7 +20,7 @@ mod tests;
 mod unlock;
 
 pub use cache::CACHE_FILE;
-pub use deletion::undelete;
+pub use deletion::{deleted_in, undelete};
 pub use error::KeyError;
 pub(crate) use error::blame;
 #[cfg(test)]
@@ -32,7 +32,7 @@ pub(crate) use folder::{Folder, Newcomer, NotAdded};
 pub use foreign::{Foreign, Incoming, set_aside_in};
 pub use history::{HISTORY_FILE, KeptHistory};
 pub use interop::InteropKeys;
-pub use lock::KeystoresLock;
+pub use lock::{KeystoresLock, lock_notes};
 pub use passwords::Passwords;
 pub use retirement::DataFolder;
 pub use returning::{Returns, Stop, carried_along};

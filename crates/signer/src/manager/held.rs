@@ -308,7 +308,7 @@ impl HeldKeys {
         let stored: FxHashSet<_> = folder.keystores().into_iter().map(|(key, _)| key).collect();
         let (mut held, mut absent): (Vec<_>, Vec<_>) = leaving.iter().partition(|key| stored.contains(key));
         // The reply to an earlier life's deletion may have been lost together with its record.
-        let deleted = if absent.is_empty() { FxHashSet::default() } else { folder.set_aside() };
+        let deleted = if absent.is_empty() { FxHashSet::default() } else { folder.deleted() };
         absent.retain(|key| deleted.contains(key));
         signer.call(move |signer| {
             signer.load()?;

@@ -203,6 +203,24 @@ fn a_deletion_that_is_repeated_on_an_empty_disk_gives_the_keys_history() {
 }
 
 #[test]
+fn a_deletion_beside_a_broken_keystore_marks_no_key_that_has_come_back() {
+    let machine = Machine::new();
+    let mut life = machine.start("data").unwrap();
+    assert_eq!(machine.import(&mut life, false), Status::Imported);
+    assert_eq!(machine.delete(&mut life).0, Status::Deleted);
+    assert_eq!(machine.import(&mut life, false), Status::Imported);
+    let (other, broken) = (SecretKey::interop(7), machine.folder().join("half-copied.json"));
+    let keystore = Keystore::encrypt(&other, &Password::new("any"), Stretch::Pbkdf2);
+    fs::write(machine.folder().join("other.json"), json!(keystore).to_string()).unwrap();
+    fs::write(&broken, "{").unwrap();
+    let removed = life.keys.remove(life.service.mailbox(), &[other.public_key().into()]).unwrap();
+    assert_eq!(removed.0, [Status::Deleted]);
+    drop(life);
+    fs::remove_file(broken).unwrap();
+    assert_eq!(machine.start("data").unwrap().holds(), (1, 1));
+}
+
+#[test]
 fn an_import_that_failed_is_not_there_at_the_next_start() {
     let machine = Machine::new();
     let mut life = machine.start("data").unwrap();

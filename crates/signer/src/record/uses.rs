@@ -2,7 +2,7 @@
 //!
 //! It bars no signature. Without an entry, a key's sign of life only passes for a vote that the record lacks.
 
-use types::{Epoch, Spec};
+use types::{Epoch, Slot, Spec};
 
 use super::history::History;
 use super::{KeyId, KeySet, Record, Row};
@@ -40,6 +40,14 @@ impl Record {
     /// The keys with a vote for this target or a later one.
     pub(crate) fn voted_since(&self, epoch: Epoch) -> KeySet {
         self.targets().filter(|(target, _)| *target >= epoch).fold(KeySet::new(), |all, (_, keys)| all | keys)
+    }
+
+    /// Whether the key has signed a vote, a block or a seal with this very record in a slot that is not pruned.
+    pub(crate) fn has_signed_in(&self, key: KeyId, slot: Slot) -> bool {
+        let seals =
+            self.history.seals.get(&slot.saturating_add(1)).into_iter().flat_map(|it| it.by_batcher.values());
+        self.votes(slot).map(|(_, keys)| keys).chain(seals).any(|keys| keys.contains(key))
+            || self.history.blocks.get(&slot).is_some_and(|blocks| blocks.contains_key(&key))
     }
 
     /// That of the latest vote of any of these keys.

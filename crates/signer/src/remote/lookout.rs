@@ -41,12 +41,12 @@ impl Lookout for Nodes {
         let mut asking = Vec::new();
         for node in &self.nodes {
             for some in keys.chunks(ASKED_AT_ONCE) {
-                asking.push(timeout(looks_for + LOOK_FOR / 2, async {
+                asking.push(async move {
                     timeout(LOOK_FOR * 3 / 2, node.check_network(&self.spec)).await??;
-                    node.signs(epoch, some).await
-                }));
+                    timeout(looks_for + LOOK_FOR * 3 / 2, node.signs(epoch, some)).await?
+                });
             }
         }
-        join_all(asking).await.into_iter().filter_map(|answer| answer.ok()?.ok()).flatten().collect()
+        join_all(asking).await.into_iter().flatten().flatten().collect()
     }
 }

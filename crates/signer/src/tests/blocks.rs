@@ -319,6 +319,19 @@ fn another_folders_note_holds_up_only_the_keys_that_came_from_there() {
 }
 
 #[test]
+fn another_folders_note_holds_up_no_key_on_the_record_that_it_was_made_with() {
+    let (rig, [theirs, ours]) = (beside_a_chain(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let mut signer = running(&rig, 40).noting_in(Some(theirs.path().into())).unwrap();
+    signer.sign_block(&key(2), Slot(40), Hash256::ZERO).unwrap();
+    signer.stop();
+    LastVote::carry([theirs.path()], ours.path(), &[key(0), key(2)]).unwrap();
+    let mut signer = rig.start_in(Slot(30), 0).after(LastVote::read(ours.path(), &rig.spec));
+    signer.heed_carried_votes();
+    rig.enter(&mut signer, Slot(31));
+    assert!(propose(&mut signer, 31, 1).is_ok());
+}
+
+#[test]
 fn what_a_lost_disk_had_is_not_signed_again_under_a_slow_clock_though_the_next_disk_has_later_votes() {
     let (rig, keystores) = (beside_a_chain(), TempDir::new().unwrap());
     let votes = |began, slot, head| {

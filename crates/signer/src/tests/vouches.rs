@@ -260,6 +260,20 @@ async fn a_vouch_is_refused_if_the_noted_key_has_since_left_unless_the_note_is_a
 }
 
 #[test]
+fn a_vouch_does_not_cover_a_key_that_comes_while_it_is_checked() {
+    for was_here_at_first in [false, true] {
+        let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)));
+        let (mut signer, names) = (rig.start_in(Slot(8), 0), [key.name()]);
+        assert_eq!(rig.refused(&mut signer, Slot(10), &ALL), []);
+        signer.drop_keys(if was_here_at_first { &[] } else { &names });
+        signer.silent_by_the_record(&[]).unwrap();
+        signer.drop_keys(&names);
+        signer.add_keys(vec![key]).unwrap();
+        assert_eq!(signer.vouch_with(&[]).unwrap().covered, ALL.len() as u64 - 1);
+    }
+}
+
+#[test]
 fn a_block_or_an_aggregate_explains_only_a_beacon_nodes_word_in_its_own_epoch_and_does_so_in_later_lives() {
     use manager::Sign::*;
     let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)).name());

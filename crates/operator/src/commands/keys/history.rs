@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use chain::Network;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
-use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in, set_aside_in};
+use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, deleted_in, keystores_in};
 use signer::{LastVote, RECORD_FILE, Record, record_dir};
 use types::{PublicKeyBytes, Spec};
 
@@ -126,7 +126,7 @@ impl History {
         let known = HashSet::<_>::from_iter(record.export().data.iter().map(|it| it.pubkey));
         let knows_some = held.iter().any(|key| known.contains(key));
         // A record that is old or empty may lack even a key that has since been deleted.
-        let deleted = set_aside_in(keystores).into_iter().filter(|key| !known.contains(key));
+        let deleted = deleted_in(keystores).into_iter().filter(|key| !known.contains(key));
         record.include(&Vec::from_iter(held.iter().copied().chain(deleted)));
         ensure!(
             !is_vouched || !record.has_only_imports(),
@@ -290,6 +290,8 @@ impl History {
             kept.save().context(
                 "cannot keep the history with the keys; make their folder writable, and try again",
             )?;
+            // Its loss lets no key sign.
+            let _ = kept.note_taken_back(&returns.back);
             reach = format!("it is also kept with the keys in {}", std::path::absolute(dir)?.display());
         }
         // Keys that had keystores come back only together with those.

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use signer::LastVote;
-use signer::keys::{Foreign, Found, Incoming, KeptHistory, KeystoresLock, Stop, carried_along, set_aside_in};
+use signer::keys::{
+    Foreign, Found, Incoming, KeptHistory, KeystoresLock, Stop, carried_along, lock_notes, set_aside_in,
+};
 use signer::keystore::{Keystore, Stretch};
 use types::PublicKeyBytes;
 
@@ -55,8 +57,12 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     }
     let (_lock, back) = bring_history(&folder.keystores, &sources, &coming)?;
     let names = Vec::from_iter(coming.iter().copied());
+    chain::disk::make_private_folder(&folder.keystores)
+        .with_context(|| format!("cannot make folder {}", folder.keystores.display()))?;
+    let turn = lock_notes(&folder.keystores);
     LastVote::carry(folders.iter().copied().filter(|it| !is_ours(it)), &folder.keystores, &names)
         .with_context(|| format!("cannot note these keys' last votes in {}", folder.keystores.display()))?;
+    drop(turn);
 
     let (mut new, own_passwords) = (Vec::new(), folder.own_passwords()?);
     for incoming in keys {
@@ -82,6 +88,7 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         (keystore.cloned().unwrap_or_else(encrypt), password.clone())
     })?;
     // Only the data folder may know of their export, and then a return has no other effect.
+    let _turn = lock_notes(&folder.keystores);
     let mut history = KeptHistory::read(&folder.keystores)?;
     let noted =
         history.note_added(&names, time).and_then(|()| history.note_added(&back, history.next_time()));

@@ -70,6 +70,26 @@ fn the_next_signers_keystores_do_not_sign_when_they_are_copied_back() {
 }
 
 #[test]
+fn a_return_in_another_folder_does_not_count_when_that_is_copied_back_without_its_hidden_files() {
+    let (desk, _) = started();
+    desk.run("keys export-history out.json");
+    desk.copy("keystores", "next");
+    desk.run("keys import next --keystores next --password-file password");
+    desk.copy("next/sealcast-history", HISTORY);
+    assert_eq!(desk.signing(STORED), 0);
+}
+
+#[test]
+fn a_data_folder_that_is_restored_to_the_middle_of_a_backup_still_has_its_keys() {
+    let (desk, _) = started();
+    desk.run("keys export-history out.json");
+    desk.copy("data", "saved");
+    desk.run("keys import-history out.json");
+    desk.copy("saved/.", "data");
+    assert_eq!(desk.signing(STORED), 1);
+}
+
+#[test]
 fn keys_that_come_back_with_their_next_signers_folder_and_its_export_sign() {
     let ((desk, _), there) = (started(), "--keystores next --data-dir next-data");
     desk.run("keys export-history out.json");

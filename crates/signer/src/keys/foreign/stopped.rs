@@ -11,7 +11,7 @@ use super::lighthouse::{self, DEFINITIONS_FILE};
 use crate::keys::error::KeyError;
 use crate::keys::finding::{entries_of, is_hidden, keystore_paths, name_of, stated_key};
 use crate::keys::history::{HISTORY_FILE, KeptHistory};
-use crate::keys::marks::is_deleted_in;
+use crate::keys::marks::mark_in;
 use crate::keys::returning::Stop;
 use crate::keystore::Keystore;
 
@@ -62,7 +62,7 @@ impl Surroundings {
     ) -> bool {
         let here =
             signers_folder(path).and_then(|folder| self.signers.get(&folder)).zip(keystore.public_key());
-        let mut deleted_in = folders.iter().filter(|(folder, _)| is_deleted_in(folder, keystore));
+        let mut deleted_in = folders.iter().filter(|(folder, _)| mark_in(folder, keystore).is_some());
         deleted_in.any(|(_, there)| here.is_none_or(|((here, _), key)| !here.has_more_of(&key, there)))
     }
 

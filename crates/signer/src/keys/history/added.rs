@@ -15,20 +15,28 @@ use crate::keys::{KeyError, blame, files};
 
 pub(in crate::keys) const ADDED_FILE: &str = ".sealcast-added";
 
+/// Its [identity](files::identity_of), or else its inode and its device.
+type FolderId = (u64, u64);
+
+fn id_of(dir: &Path) -> FolderId {
+    files::identity_of(dir).or_else(|| dir.metadata().ok().map(|it| (it.ino(), it.dev()))).unwrap_or_default()
+}
+
 /// The keys that one command brought.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Arrival {
     /// In Unix microseconds.
     pub(super) time: u64,
-    /// The folder's inode, which it keeps when it is renamed or mounted elsewhere, and which a copy lacks.
-    folder: u64,
+    folder: FolderId,
+    /// Whether it was an import of history, which holds only while the folder has that history.
+    pub(super) is_by_history: bool,
     pub(super) keys: Vec<PublicKeyBytes>,
 }
 
 /// See the [module](self).
 pub(super) struct Added {
     file: PathBuf,
-    folder: u64,
+    folder: FolderId,
     /// Oldest first. Each is the latest of some key.
     pub(super) arrivals: Vec<Arrival>,
     /// Each key's place among those.
@@ -41,7 +49,7 @@ fn latest_among(arrivals: &[Arrival]) -> FxHashMap<PublicKeyBytes, usize> {
 
 impl Added {
     pub(super) fn read(dir: &Path) -> Self {
-        let (file, folder) = (dir.join(ADDED_FILE), dir.metadata().map_or(0, |it| it.ino()));
+        let (file, folder) = (dir.join(ADDED_FILE), id_of(dir));
         let arrivals: Vec<_> =
             text::read(&file).ok().and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default();
         Added { file, folder, latest: latest_among(&arrivals), arrivals }
@@ -52,11 +60,16 @@ impl Added {
         self.latest.get(key).map(|at| &self.arrivals[*at]).map(|it| (it.time, it.folder == self.folder))
     }
 
-    pub(super) fn note(&mut self, keys: &[PublicKeyBytes], time: u64) -> Result<(), KeyError> {
+    pub(super) fn note(
+        &mut self,
+        keys: &[PublicKeyBytes],
+        time: u64,
+        is_by_history: bool,
+    ) -> Result<(), KeyError> {
         if keys.is_empty() {
             return Ok(());
         }
-        self.arrivals.push(Arrival { time, folder: self.folder, keys: keys.into() });
+        self.arrivals.push(Arrival { time, folder: self.folder, is_by_history, keys: keys.into() });
         let (needed, mut places) = (FxHashSet::from_iter(latest_among(&self.arrivals).into_values()), 0..);
         self.arrivals.retain(|_| places.next().is_some_and(|at| needed.contains(&at)));
         self.latest = latest_among(&self.arrivals);

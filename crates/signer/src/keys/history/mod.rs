@@ -228,6 +228,11 @@ impl KeptHistory {
 
     /// Notes that one command has brought these keys, as of a [time](Self::next_time) at which it knew of all their exports.
     pub fn note_added(&mut self, keys: &[PublicKeyBytes], time: u64) -> Result<(), KeyError> {
-        self.added.note(keys, time)
+        self.added.note(keys, time, false)
+    }
+
+    /// Notes that their history has just brought these keys back, for a data folder that is restored to before that.
+    pub fn note_taken_back(&mut self, keys: &[PublicKeyBytes]) -> Result<(), KeyError> {
+        self.added.note(keys, self.next_time(), true)
     }
 }

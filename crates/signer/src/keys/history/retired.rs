@@ -296,7 +296,7 @@ impl KeptHistory {
         }));
         let undated = unshared.iter().map(|(_, it)| it.pubkey).filter(|key| !self.heard.contains_key(&key.0));
         let time = self.next_time().max(beside.next_time());
-        beside.added.note(&Vec::from_iter(undated), time)?;
+        beside.added.note(&Vec::from_iter(undated), time, false)?;
         for (_, ours) in unshared {
             beside.entry(ours.genesis_validators_root, ours.pubkey).exported.clone_from(&ours.exported);
             beside.exports.extend(ours.exported.as_ref().and_then(Retirement::export));
@@ -310,7 +310,7 @@ impl KeptHistory {
         self.heard.get(&key.0).copied().max(self.added.of(key).map(|(time, _)| time))
     }
 
-    /// It accounts for an export that it was told of, and for keys that have since been added to this very folder: by a
+    /// It accounts for an export that it still tells of, and for keys that have since been added to this very folder: by a
     /// command that was only for keys which left together, or from one that was told. What their next signer's folder has heard shows nothing.
     fn missed(&self, beside: &KeptHistory, folder: &DataFolder) -> Vec<Entry> {
         let left = || beside.entries.values().filter(|it| it.bars(folder));
@@ -319,7 +319,7 @@ impl KeptHistory {
         let is_mixed = |keys: &[PublicKeyBytes]| {
             keys.iter().any(|key| !stops.contains_key(key) || stops.get(key) != stops.get(&keys[0]))
         };
-        let mixed = self.added.arrivals.iter().filter(|it| is_mixed(&it.keys));
+        let mixed = self.added.arrivals.iter().filter(|it| it.is_by_history || is_mixed(&it.keys));
         let mixed = FxHashSet::from_iter(mixed.map(|it| it.time));
         let knows_all = beside.exports.is_subset(&self.exports);
         let is_missed = |it: &&Entry| {
@@ -328,10 +328,11 @@ impl KeptHistory {
             };
             let ours = self.entries.get(&(it.genesis_validators_root.0, it.pubkey.0));
             let has_heard = self.heard.get(&it.pubkey.0) >= Some(&left_at);
+            let knows_it = theirs.export().map_or(knows_all, |it| self.exports.contains(&it));
             match self.added.of(&it.pubkey).filter(|(time, _)| *time > left_at) {
                 _ if theirs.is_of_version_1() && ours.is_some_and(|it| it.bars(folder)) => false,
                 Some((time, is_here)) => !is_here || mixed.contains(&time) && !has_heard,
-                None => !has_heard || !theirs.export().map_or(knows_all, |it| self.exports.contains(&it)),
+                None => !has_heard || !knows_it || ours.is_none_or(|it| it.exported.is_none()),
             }
         };
         left().filter(is_missed).cloned().collect()
