@@ -100,8 +100,12 @@ impl Detours {
                 }
             }
         }
+        // On a large roster it is the last resort, and serves a split from its second slot on.
+        let is_last_resort = !knows_go_between && io.now >= scene.times.deadline;
+        let may_seek = scene.place.roster.len() <= LARGE_ROSTER || is_last_resort;
         let has_guests = !io.memory.guests().is_empty() || !io.linked_guests.is_empty();
-        let may_be_unheard = has_guests && io.ways.deaf.iter().any(|node| io.peers.is_lost(*node));
+        let may_be_unheard =
+            may_seek && has_guests && io.ways.deaf.iter().any(|node| io.peers.is_lost(*node));
         self.unheard_since.take_if(|_| !may_be_unheard);
         if !io.peers.is_troubled()
             && !may_be_unheard
@@ -110,9 +114,7 @@ impl Detours {
             return NEVER;
         }
         if self.ask_at <= io.now {
-            // On a large roster it is the last resort, and serves a split from its second slot on.
-            let is_last_resort = !knows_go_between && io.now >= scene.times.deadline;
-            let has_asked = self.ask(scene.place.roster.len() <= LARGE_ROSTER || is_last_resort, scene, io);
+            let has_asked = self.ask(may_seek, scene, io);
             self.ask_at =
                 io.now + if has_asked { scene.view.length / ASKS_PER_SLOT } else { scene.times.round() };
         }
