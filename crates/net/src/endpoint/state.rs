@@ -189,11 +189,15 @@ impl Endpoint {
         self.from_roster =
             Share::from_roster(&self.config.limits, roster.len()).continuing(&self.from_roster);
         self.relayed = Share::relayed(self.config.uplink, roster.len()).continuing(&self.relayed);
+        let was_on_roster = self.is_on_roster();
         for peer in self.peers.set_roster(now.steady, roster) {
             self.report(Event::Left(peer));
         }
         if self.is_on_roster() {
             self.fellows = Fellows::default();
+        } else if was_on_roster {
+            // The nodes that we were calling close their paths now, and would drop our payloads until the next hello.
+            self.calls = Calls::default();
         }
     }
 

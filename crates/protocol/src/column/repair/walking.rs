@@ -67,6 +67,14 @@ impl<P: Point> Duty<P> {
         self.shown = Shown::by(self.walk.supplier.filter(|_| !self.walk.has_total() && self.walk.steps == 0));
     }
 
+    /// A node that gives a guest a new link has forgotten who followed it, as when that guest has just left the roster.
+    /// Until the deadline, the rounds of repair find that out.
+    pub(crate) fn follow_again(&mut self, node: NodeId, scene: &Scene, io: &Io<P>) {
+        if scene.place.me.is_none() && self.walk.supplier == Some(node) && io.now >= scene.times.deadline {
+            self.visit(node, WantKind::Follow, scene, io);
+        }
+    }
+
     /// Whether we have one that may be in reach. One of which that is no longer known is probed.
     fn has_supplier(&self, scene: &Scene, io: &mut Io<P>) -> bool {
         let Some(node) = self.walk.supplier.filter(|node| !io.peers.is_silent(*node)) else { return false };

@@ -242,3 +242,15 @@ fn a_vote_that_comes_by_three_quarters_slot_is_pushed_as_due_to_everyone_whateve
     node.run_until(3300);
     assert!(node.who_got(|item| *item == sum(200..201, LateWave)).contains(&0));
 }
+
+#[test]
+fn after_the_deadline_a_guest_follows_its_supplier_again_when_that_gives_it_a_new_link() {
+    for (me, millis, follows) in [(100_000, 2900, true), (100_000, 2000, false), (FOLLOWER, 2900, false)] {
+        let mut node = Node::without(Small, me, []).with_total();
+        node.run_until(millis);
+        let supplier = node.supplier();
+        node.tell(crate::Input::LinkUp(peer(supplier)));
+        node.run_for(20);
+        assert_eq!(node.asked(WantKind::Follow).contains(&supplier), follows, "node {me} at {millis} ms");
+    }
+}
