@@ -11,3 +11,7 @@
 **Test.** `a_node_whose_clock_has_just_been_put_back_denies_no_vote_that_it_has_counted`.
 
 **Cost.** If it was the earlier reading that was wrong, and the node ran slots by it, it gives 503 for coming duties until it has dropped those slots, after 64 at most.
+
+**What it missed.** Models that attacked the fix found two more ways. Nobody was asked about a slot that the clock had gone back before, so a vote that only another node had was denied. And a node that started on an empty disk with a slow clock took past duties for coming ones.
+Now an inquiry covers all slots that the node has run, and a duty is to come only once peers have borne out the clock, or if there are none. So a node that has heard nobody gives 503 for coming duties too
+(`a_node_that_has_heard_nobody_takes_no_duty_for_a_coming_one`).

@@ -6,10 +6,12 @@
 
 **Cause.** A batch names its members by their places in a committee, and the node was never told that epoch's.
 
-**Fix.** Such a batch stands for all keys that have its batcher's operator, or like it have none.
+**Fix.** Such a batch stands for all keys that have its batcher's operator. If that has none, it stands for those with none that this node has named before.
 
 **Test.** `a_vote_whose_client_gives_up_before_its_slot_is_prepared_is_not_denied`, which used to look only at the batcher.
 
 **Cost.** That operator's idle keys are `unknown` in the batch's epoch, and in the one in which it came.
 
-**Not chosen.** To name every key would let one node whose feed is stuck hold up all watches. So a member with another operator than its batcher's is still not named, and a node off the roster, whose word nobody takes, cannot prove such a batch.
+**What failed.** At first it stood for all keys with no operator. Under `--homes index` one node whose feed was stuck then held up every watch, as a model that attacked the fix found (`a_batch_of_keys_with_no_operator_at_a_node_whose_chain_is_down_holds_up_no_other`).
+
+**Left.** To name every key would do the same. So a member with another operator than its batcher's is still not named, and a node off the roster, whose word nobody takes, cannot prove such a batch.

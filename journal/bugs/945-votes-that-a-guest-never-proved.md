@@ -12,6 +12,9 @@
 **Tests.** `a_vote_at_a_stranger_whose_chain_is_down_is_not_denied`, `many_votes_all_leave_in_time_and_take_bounded_room`,
 `a_stranger_that_nobody_answers_proves_its_votes_to_nodes_that_it_can_call` and `a_last_vote_at_a_stranger_whose_clock_is_half_a_second_behind_is_not_denied`.
 
-**Cost.** Up to 20 kB a second to each of three nodes, and 2 MiB of waiting proofs.
+**What it broke.** At first those last votes waited in one line with the refused. A model that attacked the fix posted 1,200, and a refused one behind them was denied.
+They now have a line of their own, which ends with the slot (`a_strangers_refused_vote_does_not_wait_for_its_many_counted_ones`).
+
+**Cost.** Up to 40 kB a second to each of three nodes, and 2 MiB of waiting proofs.
 
 **Left.** Recipients give proofs 2% of a core, so of thousands of late singles most are proved only after their epoch was first asked about. A node that has had no epoch since it started talks to nobody, and is [as one that is cut off](940-denied-behind-a-cut.md).

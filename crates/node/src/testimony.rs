@@ -47,6 +47,8 @@ impl Testimony {
         validators: &[ValidatorIndex],
     ) -> Result<Self, Unasked> {
         let (spec, now) = (node.chain().spec(), node.current_slot().unwrap_or_default());
+        // A clock that was put back makes no slot one that is still to come.
+        let now = node.0.history.lock().last_run().map_or(now, |last| now.max(last + 1));
         let end = now.min(spec.first_slot(epoch.saturating_add(1)));
         let slot = end.checked_sub(1).filter(|slot| spec.epoch_of(*slot) == epoch);
         let Some((slot, lowest)) = slot.zip(validators.iter().min()) else { return Ok(Self(None)) };

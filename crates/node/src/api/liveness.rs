@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use chain::{Assignment, Committees, Registry};
 use serde::{Deserialize, Serialize};
+use signer::PeersTime;
 use types::{Epoch, Slot, ValidatorIndex};
 
 use super::duties::draw;
@@ -16,6 +17,7 @@ use super::quoted::Quoted;
 use super::state::Api;
 use crate::health;
 use crate::history::{Best, Coverage, Held, Standing};
+use crate::inquiry::WIDEST_GAP;
 use crate::ledger::Place;
 use crate::testimony::Testimony;
 use crate::voters::in_blocks;
@@ -104,6 +106,8 @@ struct Sight {
     now: Slot,
     /// By a clock that is behind, slots seem still to come that are over for everybody else.
     is_behind: bool,
+    /// Whether peers have borne out its clock in this life, or there are none.
+    knows_the_time: bool,
 }
 
 impl Sight {
@@ -112,11 +116,16 @@ impl Sight {
         let (last_run, now) = (api.node.0.history.lock().last_run(), api.slot());
         let is_behind =
             last_run >= Some(now) || health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
-        Self { now, is_behind }
+        let knows_the_time = match api.node.peers_time() {
+            PeersTime::Alone => true,
+            PeersTime::Told(time) if time <= api.now() + WIDEST_GAP => true,
+            _ => api.node.is_witnessing(),
+        };
+        Self { now, is_behind, knows_the_time }
     }
 
     fn is_to_come(&self, api: &Api, slot: Slot) -> bool {
-        !self.is_behind && (slot > self.now || api.node.current_slot().is_none())
+        self.knows_the_time && !self.is_behind && (slot > self.now || api.node.current_slot().is_none())
     }
 
     /// Fails unless a vote for this duty would be in `held`, had it been cast on Sealcast.

@@ -55,6 +55,8 @@ pub(super) struct Proofs {
     /// When the running slot's owed votes should all have been confirmed, until then.
     pub(super) due: Option<Time>,
     pub(super) unproved: Unproved,
+    /// The running slot's last counted votes. They have a line of their own, so that no refused one waits for them.
+    pub(super) unproved_last: Unproved,
     /// When more of those may leave.
     pub(super) unproved_due: Option<Time>,
     pub(super) waiting: FairQueue<Vec<u8>>,
@@ -75,6 +77,7 @@ impl Proofs {
         Self {
             due,
             unproved,
+            unproved_last: Unproved::default(),
             unproved_due: None,
             waiting,
             begun,

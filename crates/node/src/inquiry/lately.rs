@@ -8,8 +8,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use types::{NodeId, Spec};
 
-/// For so many slots after a node was last heard, an epoch that begins needs its answer.
-const SLOTS_AWAITED: u32 = 64;
+/// For so many slots after a node was last heard, an epoch that begins needs its answer. For about as long, a node that is
+/// cut off may still look well to its clients.
+const SLOTS_AWAITED: u32 = 3;
 
 pub(crate) struct Lately {
     span: Duration,

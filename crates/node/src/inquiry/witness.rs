@@ -114,6 +114,15 @@ impl Witness {
         }
     }
 
+    /// In any epoch that it keeps.
+    pub(crate) fn all_named(&self) -> RoaringBitmap {
+        self.epochs
+            .iter()
+            .map(|(_, named)| named)
+            .chain(self.earlier.values())
+            .fold(RoaringBitmap::new(), |all, it| all | it)
+    }
+
     /// Whether anybody may still ask about the slot's epoch.
     pub(crate) fn may_note(&self, slot: Slot, now: Slot) -> bool {
         let kept_slots = self.room as u64 * self.spec.slots_per_epoch;

@@ -433,12 +433,27 @@ fn a_node_whose_clock_has_just_been_put_back_denies_no_vote_that_it_has_counted(
         let slot = wait_for("a vote", || {
             Some(net.slot().max(1)).filter(|slot| has_voted(&net, *slot, 0) == [Some(true); 3])
         });
+        wait_for("a doubt", || {
+            (post_vote(&net, 0, 2, slot)?.0 == 400 && has_voted(&net, slot, 2) == [None; 3]).then_some(())
+        });
         let before_it = net.network.spec.slot_start(Slot(slot - 1)) + Duration::from_millis(100);
         error_us.store(-((unix_time() - before_it).as_micros() as i64), Relaxed);
         let (status, reply) =
             net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!(["0"])).unwrap();
         assert_eq!((status, &reply["data"][0]["is_live"]), (200, &json!(true)), "{reply}");
+        let (status, reply) =
+            net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!(["2"])).unwrap();
+        assert_eq!(status, 503, "{reply}");
     });
+}
+
+#[test]
+fn a_node_that_has_heard_nobody_takes_no_duty_for_a_coming_one() {
+    let mut net = pair();
+    net.start(1);
+    assert_eq!(wait_for("a reply", || liveness(&net, net.slot() + 1)), 503);
+    net.start(0);
+    wait_for("a plain answer", || liveness(&net, net.slot() + 1).filter(|status| *status == 200));
 }
 
 #[test]
