@@ -256,7 +256,11 @@ fn a_lone_node_still_votes_after_a_restart_with_a_new_peer_that_is_absent() {
     let (mut net, votes) = (network_of(1), &Votes::default());
     let remote = &keystores(&mut net);
     let lone = Life { net: &net, votes, remote, head: 0, slots_behind: 0 };
-    run(&lone, |_| fs::metadata(net.path("node-0/known-time")).is_ok_and(|note| note.len() > 0));
+    // A node that stops while its keystores open leaves that to a thread, which keeps its lock unless the process ends.
+    run(&lone, |_| {
+        let has_opened = net.metric(0, "sealcast_signer_keys{state=\"signing\"}").is_some();
+        has_opened && fs::metadata(net.path("node-0/known-time")).is_ok_and(|note| note.len() > 0)
+    });
     let address = format!("/ip4/127.0.0.1/udp/{}", free_address().port()).parse().unwrap();
     let peer = node::identity::peer_id(&node::identity::Identity::generate());
     net.network.roster.add(chain::RosterNode::new(peer, address)).unwrap();
