@@ -15,9 +15,12 @@ So each answer also names one such node that has fallen silent, under an id that
 A member or builder cannot ask a node that has since left the roster, and so cannot tell for that node's epochs. The audit's clause for idle keys demanded the old answer, and now demands the new one.
 
 **What was tried.** The wait was first 64 slots, which covers most cuts, and passed its tests. But if each of 2,500 nodes has one long outage a month, that stops every watch for a quarter of the time with 4 s slots (calculated). With 3 slots it is under 2%.
+At first any frame counted as being heard. A model that attacked the fix made one node deaf, and that stopped every watch without end. Now only a prompt answer to a comparison counts
+(`a_roster_node_whose_clock_is_far_behind_is_not_waited_for`).
 
 **Not chosen.** A node could withhold its 200 until a peer has the vote. But the vote is counted and served there all the same, and its key is running, so the denial would be as wrong and as dangerous. Nor would it bind a node's own signer.
 
 **Left, with no fix.** A node that is cut off sends what a dead one does, so any end to the wait is too soon for some cut, and with no end one dead node stops every watch.
+An asker that has just started can miss a lost node if its peers name others, as when several fall silent together. In a large network few nodes have lately compared with it.
 Members and builders are not waited for at all. Anyone can make up any number of them and fall silent.
 The tests are `known_issue_940_a_vote_at_a_roster_node_that_has_long_been_cut_off_is_not_denied` and `known_issue_940_a_vote_at_a_guest_that_is_cut_off_is_not_denied`.

@@ -122,11 +122,6 @@ impl Inquiries {
         self.began.elapsed().saturating_sub(age)
     }
 
-    /// A frame has come from it.
-    pub(super) fn heard(&mut self, node: NodeId) {
-        self.lately.heard(node, self.began.elapsed());
-    }
-
     /// An asker that has only just started has heard of no such node. An answer has room for one.
     fn with_a_lost_node(&self, answer: Answer) -> Answer {
         let began = self.epoch_began(answer.question.slot);
@@ -269,7 +264,12 @@ impl Inquiries {
             }
         };
         match (compared_slot(answer), witness) {
-            (Some(slot), Peer::Node(node)) if witness == from => self.closing.take(node, slot, answer),
+            (Some(slot), Peer::Node(node)) if witness == from => {
+                if self.closing.has_just_begun(slot, self.began.elapsed()) {
+                    self.lately.heard(node, self.began.elapsed());
+                }
+                self.closing.take(node, slot, answer)
+            }
             _ => self.asker.take(witness, &Answer::decode(answer)?),
         }
         None

@@ -1,7 +1,9 @@
 //! The roster nodes that were heard a short while ago. One of them that falls silent may be cut off, and taking any key's
 //! votes, so no key is called idle without its answer.
 //!
-//! One that is down looks the same, and a large network always has some. So that wait ends. Times are by a steady clock.
+//! One that is down looks the same, and a large network always has some. So that wait ends. Only a prompt answer to a
+//! [comparison](super::closing) counts as being heard, or a node that is deaf or slow would be waited for without end.
+//! Times are by a steady clock.
 
 use std::time::Duration;
 

@@ -78,6 +78,7 @@ struct Comparison {
     without_head: usize,
     tries_left: u32,
     due: Duration,
+    first_asked: Option<Duration>,
     found: Compared,
 }
 
@@ -136,6 +137,7 @@ impl Closing {
             without_head: 0,
             tries_left: TRIES,
             due: Duration::ZERO,
+            first_asked: None,
             found: Compared::default(),
         });
     }
@@ -157,6 +159,7 @@ impl Closing {
                 wire::encode_question(open.ours.slot, &open.ours.marks, open.ours.values.first().copied());
             open.silent().for_each(|node| send(node, &question));
             open.tries_left -= 1;
+            open.first_asked.get_or_insert(now);
             let pause = (open.view.length / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             open.due =
                 now + if open.tries_left > 0 { pause } else { LONGEST_COMPARISON - pause * (TRIES - 1) };
@@ -213,6 +216,12 @@ impl Closing {
         let is_head_rare = 2 * over.without_head > over.sample.len() - over.silent().count();
         let still_in_reach = if is_head_rare { 0.0 } else { over.share_answering() };
         Some((over.view.slot, Compared { still_in_reach, ..over.found }))
+    }
+
+    /// Whether a peer that answers about this slot now would also be in time for an inquiry's last wave.
+    pub(crate) fn has_just_begun(&self, slot: Slot, now: Duration) -> bool {
+        let open = self.open.iter().filter(|it| it.view.slot == slot);
+        open.filter_map(|it| it.first_asked).any(|at| now <= at + super::WIDEST_GAP)
     }
 
     pub(crate) fn is_comparing(&self, slot: Slot) -> bool {

@@ -51,6 +51,8 @@ fn a_vote_at_a_roster_node_that_was_lately_cut_off_is_not_denied_nor_by_a_node_t
             net.configs[0] = connected.clone();
             net.start(0);
             net.wait_for_slot(net.slot() + 2);
+            // By now its peers have compared the last slot with it.
+            wait_until(&net, net.slot(), 0.1);
             cut_off(&mut net, 0);
             if is_asker_new {
                 net.stop(1, Signal::KILL);
@@ -98,6 +100,16 @@ fn a_node_that_has_been_down_for_a_while_keeps_only_its_own_keys_from_being_call
     let mut net = idle_network();
     net.stop(0, Signal::KILL);
     assert_eq!(has_voted(&net, wait_for_a_plain_no(&net, 9), 0), [None; 3]);
+}
+
+#[test]
+fn a_roster_node_whose_clock_is_far_behind_is_not_waited_for() {
+    let mut net = without_keys(Shape { nodes: 7, validators: 21, committees: 1, ..Shape::default() });
+    (1..7).for_each(|node| net.start(node));
+    with_hooks(&net.configs[0], Hooks { clock: Clock::skewed(|| -1_500_000), ..Hooks::default() }, || {
+        net.wait_for_slot(net.slot() + 5);
+        wait_for_a_plain_no(&net, 9);
+    });
 }
 
 /// Node 3 is on the roster for three epochs and then off it for three, and is no key's operator.
