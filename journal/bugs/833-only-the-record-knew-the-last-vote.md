@@ -8,7 +8,7 @@
 
 **Fix.** A signer [promptly](906-the-note-was-late-and-knew-only-votes.md) notes the slot of its last durable vote and one of its keys in `.sealcast-last-vote`, beside the keystores. If a later life's record lacks that vote:
 
-- a vouch is refused if the signer has that key or its record knows it, and so is `export-history --vouch`;
+- a vouch is refused if the signer has that key or it has voted with this record, and so is `export-history --vouch`;
 - if that slot had not come when this life began, it signs nothing until the epoch after it has ended, and an export reaches as far.
 
 With right clocks, or a current record, the note bars no slot.

@@ -7,7 +7,7 @@
 | A lone signer whose clock had been fast voted twice after an orderly stop and the loss of its record | The note was written four times a second, and not at the stop. With one key, the one before is an epoch old | The signer hands each vote to a thread once it is durable, and a stop waits up to a second for that |
 | It signed two blocks for a slot | The last vote was before the next life's start, and the block after it | The last block or seal has a note of its own |
 | It voted twice under a slow clock on its own record, which had replaced a lost one | That record had the noted vote by then, and allows an earlier one | Each later note keeps the slot of the one that was lost |
-| A vouch for a restored record was taken | The noted key had since been deleted | It is enough that the record knows that key |
+| A vouch for a restored record was taken | The noted key had since been deleted | It is enough that the key has voted with this record. That the record knew it refused true vouches, as another model found |
 
 **Tests.** `what_was_signed_just_before_a_stop_...`, `what_a_lost_disk_had_...` and `a_vouch_is_refused_if_the_noted_key_has_since_left_...`.
 

@@ -106,14 +106,17 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// The epoch and the key of a vote that is noted beside the keystores, and that the record lacks.
-    fn lost_by_the_keystores(&self, watched: &[PublicKeyBytes]) -> Option<(Epoch, PublicKeyBytes)> {
+    pub(crate) fn lost_by_the_keystores(
+        &self,
+        watched: &[PublicKeyBytes],
+    ) -> Option<(Epoch, PublicKeyBytes)> {
         let is_held = |key: &PublicKeyBytes| {
             watched.contains(key) || !self.ids_of(&[*key]).is_disjoint(&self.keyring.ids())
         };
-        // A record that was begun anew for other keys has never heard of the noted one.
+        // A record that was begun anew for other keys has no vote of the noted one, or only an imported one.
         let is_lost = |vote: &&LastVote| {
             vote.belies(&self.record, &self.spec, is_held)
-                && (is_held(&vote.key) || self.record.id_of(&vote.key).is_some())
+                && (is_held(&vote.key) || !self.ids_of(&[vote.key]).is_disjoint(&self.record.own_voters()))
         };
         let lost = self.earlier_votes.iter().find(is_lost)?;
         // A record from before that key came is old for the others too.

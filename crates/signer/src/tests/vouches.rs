@@ -260,6 +260,16 @@ async fn a_vouch_is_refused_if_the_noted_key_has_since_left_unless_the_note_is_a
 }
 
 #[test]
+fn the_noted_vote_of_a_key_that_has_left_refuses_no_vouch_for_a_record_that_it_never_voted_with() {
+    let (rig, gone) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)).name());
+    let mut signer = rig.start_in(Slot(8), 0);
+    assert_eq!(rig.refused(&mut signer, Slot(10), &ALL[1..]), []);
+    let noted = signer.last_signed(false).map(|it| LastVote { key: gone, ..it });
+    signer.drop_keys(&[gone]);
+    assert_eq!(signer.after(noted).lost_by_the_keystores(&[]), None);
+}
+
+#[test]
 fn a_vouch_does_not_cover_a_key_that_comes_while_it_is_checked() {
     for was_here_at_first in [false, true] {
         let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)));
