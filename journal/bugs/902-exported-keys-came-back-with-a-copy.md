@@ -17,6 +17,8 @@
 **Cost.** Keystores that are imported in one place and then copied to the machine that exported them need another `keys import` there.
 So do keys that the previous release exported, this one started beside, and that release then took back by any means but `import-history`.
 
+And if a data folder is restored to between an export and its return, while the keystores have been copied to another disk, the keys wait for `import-history` (`known_issue_902_...`). Those are much like their next signer's.
+
 **Attacked** again. The inode alone is the same for the roots of all volumes, and a copy without its hidden files passed by what its history had heard. Both are mended.
 
 **What is left.** Keystores that were restored before this release has ever started on them. Both folders are then as they would be had there been no export, so no rule can tell: `known_issue_831_an_exported_key_...`.

@@ -11,7 +11,7 @@
 
 **Tests.** The second half of `keys/copies.rs`. The tester's cases were run with the previous release's own program.
 
-**Cost.** One more empty file for each deleted key. On a file system with no times of birth, a key that is posted to that release stays silent. A start reads the deleted keystores.
+**Cost.** One more empty file for each deleted key. On a file system with no times of birth, or if the folder is copied before the upgrade, a key that is posted to that release stays silent. A start reads the deleted keystores.
 A key that has come back, and whose keystore is then away for one start, looks as if an earlier release had deleted it again, and needs another import.
 
 **What failed.** At first that draft was a file of its own, without which the mark did not count. A model that attacked this tidied it away, and a restored key voted. Then it was a second name of the mark, which that release so filled with the keystore: a backup of it undid a later deletion, and a restore wrote through it. Another found that, and that a deletion beside an unreadable keystore marked every key that had ever come back. That is mended too.

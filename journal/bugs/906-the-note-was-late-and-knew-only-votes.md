@@ -11,7 +11,7 @@
 
 **Tests.** `what_was_signed_just_before_a_stop_...`, `what_a_lost_disk_had_...` and `a_vouch_is_refused_if_the_noted_key_has_since_left_...`.
 
-**Cost.** One more thread, and one more small write in a slot with a seal or a block. No signature waits for either.
+**Cost.** One more thread, and one more small write in a slot with a seal or a block. No signature waits for either. If a record is lost while the clock is ahead, its keys later wait for those slots even on the record that replaced it.
 
 **Not taken.** To refuse every vote below a key's highest would silence a signer with a current record for as long as its clock and chain were once ahead.
 

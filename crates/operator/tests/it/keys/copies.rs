@@ -90,6 +90,19 @@ fn a_data_folder_that_is_restored_to_the_middle_of_a_backup_still_has_its_keys()
 }
 
 #[test]
+#[should_panic(expected = "the key is silent")]
+fn known_issue_902_that_data_folder_has_its_keys_though_the_keystores_have_moved_to_another_disk() {
+    let (desk, _) = started();
+    desk.run("keys export-history out.json");
+    desk.copy("data", "saved");
+    desk.run("keys import-history out.json");
+    desk.copy("saved/.", "data");
+    desk.rename("keystores", "old-disk");
+    desk.copy("old-disk", "keystores");
+    assert_eq!(desk.signing(STORED), 1, "the key is silent");
+}
+
+#[test]
 fn keys_that_come_back_with_their_next_signers_folder_and_its_export_sign() {
     let ((desk, _), there) = (started(), "--keystores next --data-dir next-data");
     desk.run("keys export-history out.json");
