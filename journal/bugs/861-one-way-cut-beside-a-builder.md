@@ -28,3 +28,6 @@ Each request now counts as what it says (`when_a_one_way_cut_turns_round_the_oth
 
 **A few deaf nodes.** If under a quarter were deaf, the others had lost too few to ask for a detour. Now a node also asks once it has heard a lost node for two rounds, which one that is merely back does not last.
 `votes_cross_a_builder_to_a_few_nodes_that_hear_no_others` was an expected failure. Its scenario missed on 12 seeds of 12, and now on none (simulated).
+
+That also woke nodes of a large roster in each round before they may ask, which flipped `a_full_network_delivers_as_a_tenth_is_cut_off` by seven misses. They now wake only when they may ask.
+The traced miss was [bug 57](57-full-size-under-faults.md)'s: the source with the fullest uplink was on the small side, and reached a live gatherer only after the last call. So that test passes with little to spare.
