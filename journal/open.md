@@ -16,7 +16,7 @@ In the node:
 
 - `cargo bench -p sealcast-operator --bench restart` [fails](bugs/774-slow-to-be-ready.md): with nearly all peers down, a node took up to 2.4 s to be ready, where 2 s is the aim.
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)).
-- A watch's quiet epochs need not be consecutive. Builders offer detours to nodes of the previous release, which drop them.
+- Builders offer detours to nodes of the previous release, which drop them.
 - Late votes that a Sealcast fallback has handed over are posted again, and hold up a stop.
 - A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there. Under Gloas a beacon node is called slow only after a quarter of a slot.
 - An epoch without changes gets its 200 while the disk fails, and is only listed as unsaved. A stored aggregate is served unverified if the chain no longer gives its committees.
@@ -42,7 +42,6 @@ In the checks:
 
 - **On real machines at full size:** attacks, a fifth of a core, slots under 2 s, a million validators, and machines of one core.
 - **Detours through a builder** on over 24 real nodes.
-- **Not fuzzed:** the list of heads in a frame, and the snapshot and index of a chain's changes.
 - **`larchmont-open`** has been [simulated](drawn-mergers.md#larchmont-open-still-misses) only at three tenths of its size. The whole needs over 63 GB.
 - **The attacks `outbid`, `wave` and `turns`** [won on an older core](attacking-the-core.md), and have no figures for this one.
 - **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md), `real_chain.py` passed through its failovers with unchanged Lodestar, three times of three. `real_restarts.py` has [passed whole](bugs/755-real-restarts-overloaded-its-client.md) once, with slots of 8 s. With its own 3 s it failed on three busy cores.

@@ -1,6 +1,6 @@
 # 972. With no fault, no total fitted a follower until the deadline had passed
 
-**Fixed.** Found by the audit's run `shared-keys`, on real processes. We first blamed too few cores, until a model that checked the audit got the same miss twice from one seed.
+**Fixed.** Found by the audit's run `shared-keys`, on real processes. We first blamed too few cores, until a model that checked the audit got the same miss twice from seed 261968455.
 
 **How it showed.** Two signers that shared keys voted for different heads, and one died before it split its batches. One follower of twelve nodes lacked that one's eleven honest votes at the deadline (measured).
 
@@ -10,5 +10,7 @@ It had also been sent a vote in a sum of late ones, and that vote then turned ou
 **Fix.** Rule 5. Where a late vote has turned out to be owed, and an answer is still stuck after two requests or near the last call, the total has the late votes too.
 
 **Test.** `honest_votes_in_an_equivocators_batch_reach_everyone`. Its three seeds are those of 1,600 that missed without the fix. None of the 1,600 does with it.
+
+**What failed.** Three earlier models of that slot never missed. The record then showed that the two signers' heads differed.
 
 **Cost.** That follower takes those late votes for owed ones, so its digests can differ from its peers' until late votes are compared too.

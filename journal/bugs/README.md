@@ -56,6 +56,11 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 845 to 859 | beacon nodes that differ on a fork |
 | 860 to 879 | paused nodes, and one-way cuts |
 | 880 to 889 | misses that no test showed |
+| 900 to 919 | vouches, notes beside the keystores, and keys that had left; most are risks of slashing |
+| 920 to 939 | reorgs, stuck beacon nodes and restarts |
+| 940 to 959 | votes that were denied, and nodes that join or leave |
+| 960 to 969 | the audit and the checks |
+| 970 to 979 | delivery with fast clocks or keys that vote twice |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.
