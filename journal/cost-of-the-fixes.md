@@ -2,7 +2,22 @@
 
 **They cost a sixth to a quarter more CPU, and a sixth to a third more frames.**
 
-Measured with real processes on an idle virtual machine of 32 AMD EPYC cores. `a812170d` and `c27ed750` ran in turn, on seeds 81270201 to 81270203.
+Measured with real processes on a virtual machine of 32 AMD EPYC cores that ran nothing else. `a812170d` and `ac685a74` ran in turn, on the fresh seeds 208417391, 577203864 and 915662048. These are all the runs.
+
+| scenario | version | misses | settle p99, ms | frames | kB | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `box-128` | before | 0, 0, 0 | 390, 395, 401 | 341, 349, 358 | 62, 71, 69 | 214, 227, 233 |
+| | after | 0, 0, 0 | 399, 396, 394 | 446, 439, 470 | 77, 83, 85 | 275, 276, 283 |
+| `box-160-day` | before | 1, 1, 0 | 946, 852, 922 | 439, 416, 433 | 123, 118, 121 | 397, 375, 383 |
+| | after | **4,** 0, **468** | 1,107, 913, 1,520 | 525, 499, 600 | 138, 130, 160 | 465, 458, 513 |
+
+No run lost a late vote, or broke another clause. The day owes about 116,000 aggregates, and none of its misses is traced.
+The 468 fell in that run's last three slots. In that turn the machine's cores waited 102 s in all for their host, against 2 to 9 s in the other five, so we infer a stall. The old version met no such stall, and may or may not have borne it better.
+The sentence at the top leaves that run out.
+
+## At `c27ed750`
+
+On such a machine, `a812170d` and `c27ed750` ran in turn, on seeds 81270201 to 81270203.
 
 ```bash
 sealcast devnet scenarios/box-128.toml --slots 6 --seed 81270201
