@@ -15,3 +15,4 @@
 **What it missed.** Models that attacked the fix found two more ways. Nobody was asked about a slot that the clock had gone back before, so a vote that only another node had was denied. And a node that started on an empty disk with a slow clock took past duties for coming ones.
 Now an inquiry covers all slots that the node has run, and a duty is to come only once peers have borne out the clock, or if there are none. So a node that has heard nobody gives 503 for coming duties too
 (`a_node_that_has_heard_nobody_takes_no_duty_for_a_coming_one`).
+At first slots of any later epoch counted for that, so a clock that had been ahead cost 64 slots of answers (`a_node_whose_clock_was_far_ahead_soon_says_again_who_did_not_vote`).

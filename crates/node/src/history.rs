@@ -363,10 +363,10 @@ impl History {
         self.slots.iter().rfind(|(kept, ..)| *kept == slot).map(|(_, held, _)| held.clone())
     }
 
-    /// The latest kept slot that has ended, and that a clock has not merely leapt over.
-    pub(crate) fn last_run(&self) -> Option<Slot> {
+    /// The kept slots that have ended, and that a clock has not merely leapt over.
+    pub(crate) fn run(&self) -> impl Iterator<Item = Slot> {
         let was_run = |held: &Held| held.standing != Standing::Missed || !held.aggregates.is_empty();
-        self.slots.iter().filter(|(_, held, _)| was_run(held)).map(|(slot, ..)| *slot).max()
+        self.slots.iter().filter(move |(_, held, _)| was_run(held)).map(|(slot, ..)| *slot)
     }
 
     /// How many slots have ended so far.

@@ -48,11 +48,12 @@ impl Testimony {
     ) -> Result<Self, Unasked> {
         let (spec, now) = (node.chain().spec(), node.current_slot().unwrap_or_default());
         // A clock that was put back makes no slot one that is still to come.
-        let now = node.0.history.lock().last_run().map_or(now, |last| now.max(last + 1));
-        let end = now.min(spec.first_slot(epoch.saturating_add(1)));
+        let next_epoch = spec.first_slot(epoch.saturating_add(1));
+        let last_run = node.0.history.lock().run().filter(|slot| *slot < next_epoch).max();
+        let end = last_run.map_or(now, |last| now.max(last + 1)).min(next_epoch);
         let slot = end.checked_sub(1).filter(|slot| spec.epoch_of(*slot) == epoch);
         let Some((slot, lowest)) = slot.zip(validators.iter().min()) else { return Ok(Self(None)) };
-        let is_kept = now.0 - slot.0 <= room(spec.slots_per_epoch as usize) as u64;
+        let is_kept = now.0.saturating_sub(slot.0) <= room(spec.slots_per_epoch as usize) as u64;
         let info = node.chain().feed().epoch(epoch).filter(|_| is_kept).ok_or(Unasked::NotKept)?;
         if info.registry.count() <= lowest.0 {
             return Ok(Self(None));

@@ -113,7 +113,7 @@ struct Sight {
 impl Sight {
     fn of(api: &Api) -> Self {
         // In this order, only a clock that was put back is in a slot which has ended. Peers tell of that only later.
-        let (last_run, now) = (api.node.0.history.lock().last_run(), api.slot());
+        let (last_run, now) = (api.node.0.history.lock().run().max(), api.slot());
         let is_behind =
             last_run >= Some(now) || health::out_of_step(&api.node).is_some_and(|ahead| ahead < 0.0);
         let knows_the_time = match api.node.peers_time() {

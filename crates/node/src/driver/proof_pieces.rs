@@ -56,6 +56,11 @@ impl Begun {
             return None;
         }
         let validators = validators.iter().map(ValidatorIndex).collect();
-        Some(Signed { data: AttestationData::from_ssz_bytes(data).ok()?, signature: *signature, validators })
+        Some(Signed {
+            data: AttestationData::from_ssz_bytes(data).ok()?,
+            signature: *signature,
+            validators,
+            places: None,
+        })
     }
 }

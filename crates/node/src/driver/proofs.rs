@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::{Decode, Encode};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
-use types::{AttestationData, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, Bitlist, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
 
 use super::last_votes::LastVotes;
 use super::proof_pieces::{Begun, cut};
@@ -34,6 +34,8 @@ const BYTES_AT_ONCE: usize = 32 << 10;
 pub(super) const RECIPIENTS: usize = 3;
 /// To how many such groups at one time.
 const LOTS: usize = 8;
+/// In the place of a count, before a committee and its bits. No proof has room for so many.
+const BY_PLACES: [u8; 2] = [0xff, 0xfe];
 /// A false proof costs a pairing for each.
 const FORKS_TRIED: usize = 4;
 pub(super) const QUEUED_PER_SENDER: usize = 16;
@@ -126,21 +128,42 @@ pub(super) fn voters<'a>(
 /// It takes as many as one recipient is sent at a time.
 pub(super) fn encode(originals: impl IntoIterator<Item = Signed>) -> Vec<Vec<u8>> {
     let (mut proofs, mut originals) = (Vec::<Vec<u8>>::new(), originals.into_iter());
-    while proofs.iter().map(Vec::len).sum::<usize>() < BYTES_AT_ONCE
+    let mut by_places = Vec::new();
+    while proofs.iter().chain(&by_places).map(Vec::len).sum::<usize>() < BYTES_AT_ONCE
         && let Some(original) = originals.next()
     {
+        if let Some((committee, bits)) = &original.places {
+            let (value, bits) = (original.data.as_ssz_bytes(), bits.as_ssz_bytes());
+            by_places.push(
+                [&value[..], &original.signature, &BY_PLACES, &committee.to_be_bytes(), &bits].concat(),
+            );
+            continue;
+        }
         let indices = Vec::from_iter(original.validators.iter().flat_map(|it| it.0.to_be_bytes()));
         let entry = [&original.signature[..], &((indices.len() / 4) as u16).to_be_bytes(), &indices].concat();
         let value = original.data.as_ssz_bytes();
         match proofs.iter_mut().find(|it| it.starts_with(&value) && it.len() + entry.len() <= USUAL_BYTES) {
             Some(proof) => proof.extend(entry),
             None if value.len() + entry.len() > MAX_SPLIT_PAYLOAD => {
-                return [proofs, cut(&original)].concat();
+                return [proofs, by_places, cut(&original)].concat();
             }
             None => proofs.push([value, entry].concat()),
         }
     }
-    proofs
+    [proofs, by_places].concat()
+}
+
+/// A batch whose sender lacked its committee, if these bytes are one and it fits ours.
+pub(super) fn by_places(bytes: &[u8], view_of: impl FnOnce(Slot) -> Option<Arc<SlotView>>) -> Option<Signed> {
+    let (data, rest) = bytes.split_at_checked(<AttestationData as Decode>::ssz_fixed_len())?;
+    let (signature, rest): (&SignatureBytes, _) = rest.split_first_chunk()?;
+    let (index, bits) = rest.strip_prefix(&BY_PLACES)?.split_first_chunk()?;
+    let (data, bits) = (AttestationData::from_ssz_bytes(data).ok()?, Bitlist::from_ssz_bytes(bits).ok()?);
+    let view = view_of(data.slot)?;
+    let committee = view.committee(u16::from_be_bytes(*index)).filter(|it| it.size() == bits.len())?;
+    let validators =
+        bits.positions().filter_map(|at| committee.seat_at(at)).map(|it| committee.validator(it));
+    Some(Signed { data, signature: *signature, validators: validators.collect(), places: None })
 }
 
 /// Gives `send` proofs for the first few of these nodes, and of what those have no room for, for the next few.
@@ -166,15 +189,11 @@ pub(super) struct Proof {
 impl Proof {
     /// The one that these bytes are, or complete.
     pub(super) fn read(from: Peer, bytes: &[u8], begun: &mut Begun) -> Option<Self> {
-        let Some(Signed { data, signature, validators }) = begun.add(from, bytes) else {
-            return Self::decode(bytes);
-        };
-        Some(Self {
-            data,
-            signatures: vec![(signature, validators.len())],
-            new: validators.clone(),
-            validators,
-        })
+        begun.add(from, bytes).map(Self::of).or_else(|| Self::decode(bytes))
+    }
+
+    pub(super) fn of(Signed { data, signature, validators, .. }: Signed) -> Self {
+        Self { data, signatures: vec![(signature, validators.len())], new: validators.clone(), validators }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
@@ -264,8 +283,12 @@ mod tests {
     fn the_largest_batch_is_proved_in_pieces_that_may_come_in_any_order() {
         for count in [9_527, 9_528, 10_000, types::MAX_COMMITTEE_SIZE] {
             let validators = Vec::from_iter((0..count).map(|it| ValidatorIndex(64 * it)));
-            let batch =
-                Signed { data: Default::default(), signature: [0; 96], validators: validators.clone() };
+            let batch = Signed {
+                data: Default::default(),
+                signature: [0; 96],
+                validators: validators.clone(),
+                places: None,
+            };
             let (pieces, mut begun) = (super::encode([batch]), Begun::default());
             assert!(
                 pieces.len() <= QUEUED_PER_SENDER && pieces.iter().all(|it| it.len() <= MAX_SPLIT_PAYLOAD)
@@ -277,7 +300,8 @@ mod tests {
 
     #[test]
     fn singles_that_one_node_has_no_room_for_are_proved_to_others() {
-        let single = |it| Signed { data: Default::default(), signature: [0; 96], validators: vec![it] };
+        let single =
+            |it| Signed { data: Default::default(), signature: [0; 96], validators: vec![it], places: None };
         let (nodes, mut proved) = (Vec::from_iter((0..30).map(NodeId)), FxHashSet::default());
         deal(ValidatorIndex::all(2000).map(single).collect(), &nodes, |_, it| {
             proved.extend(Proof::decode(it).unwrap().new)

@@ -15,8 +15,12 @@ const BYTES: Rate = Rate { per_second: 20_000, burst: 30_000 };
 /// Each proof costs a pairing, so a long line leaves in lots of so many bytes at least.
 const LOT: u64 = 4000;
 
+/// What one counts as more that is a proof by itself.
+const ALONE: usize = 2000;
+
 fn bytes_of(vote: &Signed) -> u64 {
-    (size_of_val(&vote.signature) + 2 + 4 * vote.validators.len()) as u64
+    let voters = vote.places.as_ref().map_or(4 * vote.validators.len(), |(_, bits)| ALONE + bits.len() / 8);
+    (size_of_val(&vote.signature) + 2 + voters) as u64
 }
 
 /// Times are by a steady clock.
@@ -71,6 +75,7 @@ mod tests {
                 data: Default::default(),
                 signature: [0; 96],
                 validators: vec![validator],
+                places: None,
             });
         }
         unproved

@@ -2,14 +2,16 @@
 
 use bls::{KeySum, Signature};
 use chain::Registry;
-use protocol::{Message, SignatureBytes, SlotView};
-use types::{AttestationData, Spec, ValidatorIndex};
+use protocol::{CommitteeIndex, Message, SignatureBytes, SlotView};
+use types::{AttestationData, Bitlist, Spec, ValidatorIndex};
 
 /// Its signature may be unchecked.
 pub(crate) struct Signed {
     pub(crate) data: AttestationData,
     pub(crate) signature: SignatureBytes,
     pub(crate) validators: Vec<ValidatorIndex>,
+    /// Of a batch that this node cannot read: its committee and bits. The `validators` are then only those that it knows.
+    pub(crate) places: Option<(CommitteeIndex, Bitlist)>,
 }
 
 impl Signed {
@@ -17,7 +19,12 @@ impl Signed {
         let members = view.committee(original.committee)?.validators();
         let validators =
             original.seats.iter().filter_map(|seat| members.get(seat.index()).copied()).collect();
-        Some(Self { data: original.value.data.clone(), signature: original.signature, validators })
+        Some(Self {
+            data: original.value.data.clone(),
+            signature: original.signature,
+            validators,
+            places: None,
+        })
     }
 
     /// Whether its keys have signed it, under whichever fork is near to ours.

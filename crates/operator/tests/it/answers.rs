@@ -448,6 +448,28 @@ fn a_node_whose_clock_has_just_been_put_back_denies_no_vote_that_it_has_counted(
 }
 
 #[test]
+fn a_node_whose_clock_was_far_ahead_soon_says_again_who_did_not_vote() {
+    let mut net = pair();
+    net.start(0);
+    let (error_us, mut config) = (Arc::new(AtomicI64::new(3_600_000_000)), net.configs[1].clone());
+    config.signer.interop_keys = "7".parse().unwrap();
+    let of_clock = error_us.clone();
+    with_hooks(
+        &config,
+        Hooks { clock: Clock::skewed(move || of_clock.load(Relaxed)), ..Hooks::default() },
+        || {
+            wait_for("the API", || net.get(1, "/metrics"));
+            net.wait_for_slot(net.slot() + 5);
+            error_us.store(0, Relaxed);
+            let last = net.slot() + 50;
+            wait_for("its return", || net.metric(1, "sealcast_slot").filter(|slot| *slot < last as f64));
+            wait_for("a plain answer", || (has_voted(&net, net.slot(), 1) == [Some(false); 3]).then_some(()));
+            assert!(net.slot() < last);
+        },
+    );
+}
+
+#[test]
 fn a_node_that_has_heard_nobody_takes_no_duty_for_a_coming_one() {
     let mut net = pair();
     net.start(1);

@@ -11,7 +11,7 @@ use super::witnessed::wait_until;
 use super::{misdirect, network, start_apart, wait_for_a_plain_no};
 use crate::answers::{has_voted, post_vote, with_hooks};
 use crate::api::batch_in;
-use crate::own_chain::{fed_from_outside, tell, tell_epochs};
+use crate::own_chain::{CHAIN, fed_from_outside, tell, tell_epochs};
 use crate::signer::without_keys;
 use crate::support::wait_for;
 use crate::testnet::{Shape, Testnet};
@@ -195,6 +195,7 @@ fn assert_only_those_are_doubted_with_its_chain_down(
     });
     net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
     net.network.registry.operators.clear();
+    net.network.development = CHAIN;
     net.network.save(&net.configs[0].network).unwrap();
     (0..4).for_each(|node| net.start(node));
     net.wait_for_slot(0);
@@ -218,6 +219,11 @@ fn a_vote_at_a_stranger_whose_chain_is_down_is_not_denied() {
 
 fn post_batch(net: &Testnet, slot: u64) -> Option<u16> {
     Some(net.post(3, "/sealcast/v1/batches", None, &json!(batch_in(net, slot, &[0, 1])))?.0)
+}
+
+#[test]
+fn a_batch_at_a_stranger_whose_chain_is_down_is_not_denied() {
+    assert_only_those_are_doubted_with_its_chain_down(1, post_batch);
 }
 
 #[test]
