@@ -18,4 +18,7 @@ Now the file `addresses` in the data folder keeps what names have resolved to. T
 Tests: `a_name_has_its_address_from_before_a_restart_until_it_resolves` and `at_a_start_a_good_name_waits_neither_for_silent_domains_nor_if_it_is_recalled_for_any_names`. A peer that moved meanwhile is sent to its old address until its lookup ends.
 
 **Left.** At a node's first start, over 512 silent domains still hold up a good name: `known_issue_640_at_a_first_start_no_number_of_silent_domains_holds_up_a_good_name`.
-Nothing tells such names apart before they are tried, so any bound on lookups leaves some such number. A resolver that needs no thread for each lookup would raise it, but would not go by the system's settings for names. That was not built.
+Nothing tells such names apart before they are tried, so any bound on lookups leaves some such number. 
+**What was tried.** We [lifted the bound](../../experiments/wider-bounds/README.md), so that each name may have a thread. That passed the test, and behind 2,500 silent names a good one was found after 4.5 s.
+But the process then had 2,503 threads, as many open files, and 65 MB of memory and page tables, which is half of a node's ceiling before its validators (measured). With a limit of 1,024 files it used up nearly all, which the API needs too, and took 21 s.
+Any outage of the node's own name server at a start would cost as much, so the old bug is the lesser. A resolver that needs no threads would not go by the system's settings for names.

@@ -14,7 +14,8 @@ So among n forgers a member is found after n/2 checks on average, whatever the o
 **Floods were narrowed.** One machine with a /48 counted as 65,536 hosts, each of which stayed small. The filter now shuts out subnets too (`a_subnet_is_shut_out_whose_hosts_each_stay_small`), and with them a newcomer that shares one with eight flooders.
 Wider blocks would stop the test's flood, but let a forger shut out whole countries. Against forged addresses no filter can work: only the tag tells such a datagram from a peer's, and that takes reading it.
 
-**Why not let only known addresses in during a flood?** A flood of 10 Mbit/s, which a node bears, would then keep out every new member, and every signer after the node's restart. That was reasoned, and not built.
+**What was tried.** We [let only known addresses in](../../experiments/wider-bounds/README.md) during a flood from many. Under 10 Mbit/s from 1,000 subnets, which a node bears, the filter closed, and kept an honest newcomer out too.
+With 1,000 peers or more the kernel refused so long a list, and the flood was read as before (measured, with the real filter on a socket). So it shuts out every new member of a small network, and does nothing for a large one.
 
 A stranger that shares an address with a signer is spared with it. Its connections are accepted, and once that address has shown the token, its handshakes are outside the share.
 
