@@ -17,7 +17,7 @@
 **Cost.** Keystores that are imported in one place and then copied to the machine that exported them need another `keys import` there.
 So do keys that the previous release exported, this one started beside, and that release then took back by any means but `import-history`.
 
-And if a data folder is restored to between an export and its return, while the keystores have been copied to another disk, the keys wait for `import-history` (`known_issue_902_...`). Those are much like their next signer's.
+And if a data folder is restored to between an export and its return, while the keystores have been copied to another disk, the keys wait for `import-history` (`known_issue_902_...`). No rule serves that and the copy back: if both folders were cloned after the export, the clone took the keys, and its keystores were copied back, the files are the same. So it refuses.
 
 **Attacked** again. The inode alone is the same for the roots of all volumes, and a copy without its hidden files passed by what its history had heard. Both are mended.
 
