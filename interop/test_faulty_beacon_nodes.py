@@ -3567,3 +3567,52 @@ def test_known_issue_674_restarts_in_turn_end_a_wrong_time_at_three_nodes(rig):
     node = rig.node(own, third, name="b", keys=None)
     wait_for("both", lambda: all(usable(node)))
     assert slot_at(node) < 1000
+
+
+@story
+def test_924_a_reorg_is_found_by_its_blocks_while_duties_are_slow(rig):
+    [only] = rig.beacon_nodes("main")
+    only.silent_streams, only.shuffling = 99, lambda epoch: int(only.branch == "other")
+    only.dependent_root = lambda epoch: only.block(max(4 * epoch - 5, 0))
+    rig.node(only)
+    rig.until(7.9)
+    only.branch, only.fault = "other", lambda path, *_: "/duties/" in path and time.sleep(0.2 * SECONDS)
+    rig.until(9.5)
+    assert {int(it["attester_index"]) for it in only.votes(8)} <= set(only.members(8))
+    assert only.votes(8) + only.votes(9)
+
+
+@story
+def test_924_an_outage_with_no_reorg_puts_nothing_in_doubt_though_duties_are_refused(rig):
+    [only] = rig.beacon_nodes("main")
+    node = rig.node(only)
+    wait_for("a slot's votes", lambda: rig.until(4.7) or is_offered(node, 4))
+    only.is_syncing, only.fault = True, lambda path, *_: "/duties/" in path and refuse(503)
+    rig.until(5.8)
+    assert is_offered(node, 4)
+    only.is_syncing = False
+    rig.assert_all_voted(only, range(7, 8))
+
+
+@story
+def test_923_a_sealcast_fallbacks_old_block_leaves_no_first_behind(rig):
+    [only] = rig.beacon_nodes("main")
+    only.empty = {3}
+    rig.network(only, "ab")
+    fallback = rig.node(only, name="b", keys=None)
+    rig.until(3.02)
+    rig.node(only, fallback, keys=None)
+    rig.until(5)
+    assert "lacks a block" not in rig.log("a")
+
+
+@story
+def test_929_no_quorum_waits_for_an_ended_epoch_that_the_beacon_node_will_not_list(rig):
+    [only] = rig.beacon_nodes("main")
+    slot = max(quorums_after(node := rig.node(only), 5, until=6))
+    rig.until(8)
+    rig.started["a"].terminate()
+    rig.started["a"].wait()
+    only.fault = lambda path, query, _: path.endswith("/committees") and query["epoch"] == "1" and refuse(400)
+    rig.start("a", *rig.started["a"].args)
+    assert slot in wait_for("the quorums", lambda: quorums_after(node, 5, until=slot)) and rig.now() < 11.5

@@ -27,6 +27,8 @@ The one miss was not traced. Where all nodes know every head, the rule sends not
 **What failed.** At first a follower followed every merger that it was referred to, and one hostile merger made a node send 118 kB in place of 8. Now only its own supplier can move it, four times at most, and that is 28 kB.
 A merger that waited a round for the block made a builder's late votes miss.
 
+**Beside a beacon chain** it was tried on 24 real nodes in rows of four, of which four had a block that the others got only later. None of 48 readings at the deadline lacked a vote, and 2 of 24 did at `a812170d` (measured).
+
 **Strangers.** Anyone could make up a stranger's votes, and each referral goes to every node, so there is none for them. The guest looks for a node that knows the head instead, and that node carries its votes.
 The test is `a_strangers_votes_on_a_small_fork_arrive_in_time`, which was an expected failure. It tries 256 nodes at most, so it finds a head that one node in 100 knows 92 times in 100 (calculated).
 Guests cannot exchange votes for a head that no roster node knows.

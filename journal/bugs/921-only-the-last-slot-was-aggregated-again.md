@@ -11,3 +11,5 @@
 **Test.** `test_921_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
 **Cost.** After a restart, beacon nodes get up to 16 slots' aggregates that they mostly have already. They hold only this signer's votes.
+
+**Attacked** by a model that did not write the fix, on real processes. After a reorg, a remote signer whose node restarted published older slots' votes again under [the new seats](926-bits-by-the-new-seats.md). It now leaves out the slots whose aggregates the chain has taken in its life. Only the tester's script shows that.

@@ -12,4 +12,4 @@
 
 **Cost.** Two stories of bugs 30 and 366 demanded the new seats, and were replaced. Their reorg changed the committees and left the votes' target on the chain, which cannot happen: the deciding block is an ancestor of the target.
 
-**What is left.** A signer that restarts after such a reorg no longer knows the old seats, since its record has only values and keys. It can publish such an aggregate, which is refused and displaces nothing. `test_known_issue_926_` is expected to fail. No fix was built.
+**What is left.** A signer that restarts after such a reorg no longer knows the old seats, since its record has only values and keys. It can publish such aggregates for the last epoch's slots, and so can one whose aggregates have waited over three slots for a beacon node. They are refused, and displace nothing. `test_known_issue_926_` is expected to fail. No fix was built.

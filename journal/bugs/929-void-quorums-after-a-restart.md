@@ -11,3 +11,6 @@
 **Test.** The three `test_929_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
 **Cost.** After a restart, stored quorums of the last two epochs wait for a beacon node.
+
+**Attacked** by a model that did not write the fix, on real processes. Readers waited a whole epoch beside a beacon node that lists no ended epoch; the next epoch's deciding block now does as well, and the fourth `test_929_` failed without that.
+And beside a dead spare, true quorums were passed over; the last life's verdict now also ends with a newer block. Only the tester's script shows that one.

@@ -326,7 +326,11 @@ impl BeaconFeed {
     /// Takes the answer of beacon node `rank` about `slot`.
     pub(crate) fn report(&self, rank: usize, slot: Slot, report: Report) -> Result<()> {
         self.check(slot, &report.value)?;
-        self.add_to(slot, |reports| reports.add(&self.spec, rank, report));
+        self.add_to(slot, |reports| {
+            let is_punctual = report.has_block && self.now() < self.spec.aggregates_due(slot);
+            reports.punctual.extend(is_punctual.then_some(rank));
+            reports.add(&self.spec, rank, report);
+        });
         Ok(())
     }
 
@@ -381,6 +385,14 @@ impl BeaconFeed {
     /// The block that decides the committees of `epoch`, if the last event of beacon node `rank` named it.
     pub(crate) fn decider(&self, rank: usize, epoch: Epoch) -> Option<Hash256> {
         self.state.read().deciders.get(&rank)?.iter().find(|(of, _)| *of == epoch).map(|(_, root)| *root)
+    }
+
+    /// The block that decides the committees of `epoch` on the chain of this head, if its ancestors are known so far. None too
+    /// unless the one that is held is a known block, which shows that the beacon nodes go by the same rule.
+    pub(crate) fn traced_decider(&self, head: Hash256, epoch: Epoch) -> Option<Hash256> {
+        let (state, after) = (self.state.read(), self.spec.first_slot(epoch.saturating_sub(1)));
+        state.ancestry.line(state.epochs.get(&epoch)?.seed).next()?;
+        state.ancestry.line(head).find(|it| it.slot < after).map(|it| it.root)
     }
 
     pub(crate) fn set_head(&self, rank: usize, block: Hash256) {
@@ -462,7 +474,14 @@ impl BeaconFeed {
                     || state.ancestry.line(block).any(|it| it.parent == *head)
             })
         };
-        latest.into_values().chain(traced).map(|(slot, block)| (slot, builds_on_it(block))).collect()
+        // A Sealcast node's old block can pass for a new one.
+        let is_other = |(_, block): &(Slot, Hash256)| state.heads.get(&rank) != Some(block);
+        latest
+            .into_values()
+            .chain(traced)
+            .filter(is_other)
+            .map(|(slot, block)| (slot, builds_on_it(block)))
+            .collect()
     }
 
     /// Whether beacon node `rank` has given a value for `since` or a later slot.

@@ -31,7 +31,7 @@ pub(crate) struct Reports {
     pub values: Vec<AttestationData>,
     /// By the beacon node's place in the list.
     pub latest: BTreeMap<usize, Report>,
-    /// Those that had the slot's block before the votes were due.
+    /// Those that had the slot's block before its aggregates were due.
     pub punctual: BTreeSet<usize>,
     /// That of a beacon node that lacks blocks, once the others have failed to give any.
     pub last_resort: Option<Report>,
@@ -48,7 +48,6 @@ impl Reports {
             self.count(AttestationData { index: value.index ^ 1, ..value.clone() }, MAX_VALUES / 2);
         }
         self.hear_of(value.beacon_block_root);
-        self.punctual.extend((report.has_block && !report.is_last).then_some(rank));
         self.latest.insert(rank, report);
     }
 

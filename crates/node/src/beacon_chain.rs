@@ -141,10 +141,10 @@ impl BeaconChain {
     }
 
     /// Whether the slot was run under another fork than the chain's, in whichever life. The last life's verdict stands until
-    /// every beacon node has been heard.
+    /// every beacon node has been heard, or a block has come.
     pub(crate) fn has_other_fork(&self, slot: Slot) -> bool {
         !self.forks.agrees_with(self.feed.spec(), slot)
-            || (self.forks.had_lost(slot) && !self.feed.knows_all_forks())
+            || (self.forks.had_lost(slot, self.pool.latest_block()) && !self.feed.knows_all_forks())
     }
 
     pub(crate) fn has_other_committees(&self, slot: Slot) -> bool {

@@ -54,7 +54,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         slots.iter().chain(&served).map(|(slot, _)| *slot).chain(votes.iter().map(|it| it.data().slot));
     let written = BTreeSet::from_iter(written);
     if let Some(chain) = node.beacon_chain() {
-        forks.last().inspect(|(_, last)| chain.forks.inherit_last(last.clone()));
+        forks.last().inspect(|(slot, last)| chain.forks.inherit_last(*slot, last.clone()));
         chain.forks.inherit(forks.into_iter().filter(|(slot, _)| written.contains(slot)));
         let of_served = served.iter().flat_map(|(_, ended)| ended.aggregates.iter().map(|it| &it.value.data));
         chain.feed.inherit(votes.iter().map(KeptVote::data).chain(of_served));

@@ -20,7 +20,7 @@ pub(crate) struct SlotForks {
     fixed: Mutex<VecDeque<(Slot, Spec)>>,
     /// None until the disk has been read, or has had its time.
     inherited: Mutex<Option<BTreeMap<Slot, Spec>>>,
-    last_lifes: OnceLock<Spec>,
+    last_lifes: OnceLock<(Slot, Spec)>,
 }
 
 /// A copy that does not follow the chain's schedule any further.
@@ -44,15 +44,19 @@ impl SlotForks {
         *self.inherited.lock() = Some(stored.into_iter().map(|(slot, forks)| (slot, with(forks))).collect());
     }
 
-    /// Takes the last schedule that an earlier life went by.
-    pub(crate) fn inherit_last(&self, forks: Vec<Fork>) {
-        _ = self.last_lifes.set(Spec { forks: forks.into(), ..self.chains.clone() });
+    /// Takes the last schedule that an earlier life went by, and the slot that it was for.
+    pub(crate) fn inherit_last(&self, slot: Slot, forks: Vec<Fork>) {
+        _ = self.last_lifes.set((slot, Spec { forks: forks.into(), ..self.chains.clone() }));
     }
 
-    /// Whether an earlier life ran the slot, and then saw its fork lose.
-    pub(crate) fn had_lost(&self, slot: Slot) -> bool {
+    /// Whether an earlier life ran the slot, and then saw its fork lose, and the chain's `latest_block` is no news since.
+    pub(crate) fn had_lost(&self, slot: Slot, latest_block: Option<Slot>) -> bool {
         let is_stored = self.inherited.lock().as_ref().is_some_and(|it| it.contains_key(&slot));
-        is_stored && self.last_lifes.get().is_some_and(|last| !self.agrees_with(last, slot))
+        is_stored
+            && self
+                .last_lifes
+                .get()
+                .is_some_and(|(until, last)| latest_block < Some(*until) && !self.agrees_with(last, slot))
     }
 
     /// An earlier release's votes of this slot have verified under `spec`. Returns whether that is news.

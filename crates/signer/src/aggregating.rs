@@ -186,14 +186,15 @@ impl Signer {
         Some(seating)
     }
 
-    /// Aggregates of its votes in a slot that has ended. One that still has a plan has its aggregators, unless their work `is_void`.
+    /// Aggregates of its votes in a slot that has ended. None where this life's aggregators have had it, or still do, unless their
+    /// work `is_void`.
     pub(crate) fn aggregates_left_behind(
         &mut self,
         slot: Slot,
         now: &[Duty],
         is_void: bool,
     ) -> Vec<SignedAggregateAndProof> {
-        if self.plans.contains_key(&slot) && !is_void {
+        if (self.plans.contains_key(&slot) || self.aggregated.contains(&slot)) && !is_void {
             return Vec::new();
         }
         let committees =
@@ -264,6 +265,8 @@ impl Signer {
 
     pub(crate) fn note_aggregated(&mut self, slot: Slot) {
         self.plans.entry(slot).and_modify(|plan| plan.is_aggregated = true);
+        self.aggregated.retain(|other| other.0.abs_diff(slot.0) <= self.spec.slots_per_epoch);
+        self.aggregated.push(slot);
     }
 
     /// Its recorded votes in these committees, summed for each value, where none of `held` has them all. It signs nothing new.

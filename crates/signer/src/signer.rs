@@ -87,6 +87,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) last_noted: [Option<LastVote>; 2],
     /// Whether a beacon chain has been offered the last life's votes again.
     pub(crate) has_repeated: bool,
+    /// The last epoch's slots whose aggregates a beacon chain has taken. Their plans may be gone.
+    pub(crate) aggregated: Vec<Slot>,
     /// Whether keys have come or gone since the host was last told.
     pub(crate) keys_changed: bool,
     /// Whether the feed may know of a later time than it has told. Only for the length of a client's request.
@@ -145,6 +147,7 @@ impl<S: Scheme> Signer<S> {
             scribe: None,
             last_noted: Default::default(),
             has_repeated: false,
+            aggregated: Vec::new(),
             keys_changed: false,
             is_feed_silent: false,
             plans: BTreeMap::new(),

@@ -134,6 +134,11 @@ impl Pool {
         self.last_blocks.lock()[rank]
     }
 
+    /// The slot of the last block of the one that is asked first.
+    pub fn latest_block(&self) -> Option<Slot> {
+        self.preferred().map(|rank| self.last_block(rank))
+    }
+
     pub(crate) fn note_deciders(&self, rank: usize, deciders: Vec<(Epoch, Hash256)>) {
         self.deciders[rank].send_replace(deciders);
     }

@@ -255,8 +255,9 @@ impl Handle {
     /// Whether the chain is yet to say if a reorg has replaced the committees of a quorum that was found.
     fn awaits_committees(&self, slot: Slot) -> bool {
         let epoch = self.chain().spec().epoch_of(slot);
-        self.beacon_chain()
-            .is_some_and(|it| it.feed.awaits_committees(slot) || self.chain().feed().epoch(epoch).is_none())
+        // The next epoch's deciding block descends from this one's, and not every beacon node tells of an epoch that has ended.
+        let is_unread = || [epoch, epoch + 1].iter().all(|it| self.chain().feed().epoch(*it).is_none());
+        self.beacon_chain().is_some_and(|it| it.feed.awaits_committees(slot) || is_unread())
             && self.may_learn_stakes(slot)
             && self.0.weighing.found.lock().quorums.iter().any(|it| it.data.slot == slot)
     }
