@@ -3551,6 +3551,17 @@ def test_931_a_clients_stream_ends_once_the_spare_that_serves_it_is_stuck(rig):
         list(events(stream))
 
 
+@story
+def test_931_and_after_an_epoch_in_any_case(rig):
+    first, spare = rig.beacon_nodes("main", "other")
+    node = rig.node(first, spare, keys=None)
+    wait_for("both", lambda: all(usable(node)) and first.streams)
+    first.fault = lambda path, *_: path == EVENTS and refuse(503)
+    with node.http.get(f"{node.url}{EVENTS}?topics=head", stream=True, timeout=8 * SECONDS) as stream:
+        opened_at = rig.now()
+        assert stream.ok and all(rig.now() < opened_at + 7 for _ in events(stream))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a third node is told the latest slot, whatever its source")
 @story
 def test_known_issue_674_restarts_in_turn_end_a_wrong_time_at_three_nodes(rig):

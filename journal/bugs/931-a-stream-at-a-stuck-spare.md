@@ -6,8 +6,8 @@
 
 **Cause.** A stream ended only when another node came to be asked first.
 
-**Fix.** A spare's stream also ends when that spare's standing falls. The client then opens it again.
+**Fix.** A spare's stream also ends when that spare's standing falls, and after an epoch in any case, since a spare on another branch stays usable. The client then opens it again.
 
-**Test.** `test_931_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
+**Test.** Both `test_931_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
-**Cost.** None known.
+**Cost.** While the first refuses events, a client opens its stream once an epoch. Until then it can hear another branch's heads.

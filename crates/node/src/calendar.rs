@@ -93,7 +93,9 @@ impl Calendar {
             }
             let wait = (self.start_of(slot) - length.mul_f64(1.0 - PREPARE_AT)).since(self.handle.now());
             if has_begun && !wait.is_zero() {
-                self.rest(wait.min(LONGEST_SLEEP));
+                // Peers that have seen a turn in time must all follow it.
+                let may_turn = slot > current + 1 && self.handle.beacon_chain().is_some();
+                self.rest(wait.min(if may_turn { ASK_FEED_EVERY } else { LONGEST_SLEEP }));
             } else if reusing_pages(|| self.prepare(slot)) {
                 has_begun = true;
             } else {

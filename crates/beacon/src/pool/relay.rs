@@ -179,13 +179,16 @@ impl Pool {
         relayed.or_else(|error| refusals.lock().pop_first().map(refusal).ok_or(error))
     }
 
-    /// Resolves once a client should open this stream anew: another node is asked first, or the spare that serves it has got worse.
+    /// Resolves once a client should open this stream anew: another node is asked first, or the spare that serves it has got
+    /// worse or has had it for an epoch. That one may be on another branch by then.
     pub fn outdated(&self, stream: &Relayed) -> impl Future<Output = ()> + use<> {
         let (failed_over, mut standings) = (self.failed_over(), self.standings.subscribe());
         let spare = stream.rank.filter(|_| !stream.is_firsthand).map(|rank| (rank, self.standing(rank)));
+        let epoch = self.slot.saturating_mul(self.spec.slots_per_epoch.try_into().unwrap_or(u32::MAX));
         async move {
             tokio::select! {
                 () = failed_over => {}
+                () = sleep(epoch), if spare.is_some() => {}
                 _ = standings.wait_for(|all| spare.is_some_and(|(rank, was)| all[rank] < was)) => {}
             }
         }
