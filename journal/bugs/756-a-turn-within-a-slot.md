@@ -17,4 +17,4 @@ Peers that have not turned would also ban the node for it. `test_known_issue_756
 
 **The next slot** used to keep its fork too, once it was prepared. It now follows a turn, with its links, until half a second before it begins, unless a client has announced a batch for it: by then a peer may be sending, or seals have been checked.
 Batches that were sealed before the turn go as singles. `test_756_a_slot_that_is_prepared_and_has_not_begun_follows_a_turn` failed without this.
-At first a node looked for a turn only every 250 ms, and that story failed once, since one node followed and the other did not. It now looks every 20 ms.
+That story then failed twice, since one node followed in time and the other did not. A new schedule could wait 200 ms for the event stream to open again, and the calendar looked only every 250 ms. It is now taken at once, and the calendar looks every 20 ms.
