@@ -20,3 +20,4 @@ Only a complete slot is witnessed. In a partial one the node still asks who vote
 A reading just after the end waits a round trip, or up to a second if a peer has just gone. Where votes come in the last quarter, most nodes of a large network now say `false`.
 
 **Left.** A vote that no sampled peer has heard of does not spoil the mark. A peer of the last release shows only that it is in reach.
+Its answer is the same whatever it holds, and to count it as silent would leave no slot witnessed during an upgrade (`known_issue_580_a_last_vote_is_found_at_peers_of_the_previous_release`).

@@ -8,7 +8,7 @@
 
 **Fix.** A node gives its disk each forward before it sends it, unsynced, and the next life reads those. As a merger it then pushes no new cell that adds no vote to them.
 The earlier one may never have arrived, so it offers its column those votes, and may push the very same message again. Cells with a new vote leave as ever, which is what the first attempt below lacked.
-On that attempt's network and seeds, misses of attackers' honest validators went from 2,201 to 2,020, and late votes lost from 353 to 392 (simulated, with [861](861-one-way-cut-beside-a-builder.md)'s change; seeds differ by more).
+On that attempt's network and seeds, misses of attackers' honest validators went from 2,201 to 2,020, and late votes lost from 353 to 392 (simulated, together with a first form of [861](861-one-way-cut-beside-a-builder.md)'s last change; seeds differ by more).
 
 **Cost.** About 160 bytes of disk for each forward, in three files that are used in turn.
 

@@ -19,4 +19,7 @@
 **Streams** without the token fall behind for the same reason. Off loopback, with 64 committees in 1 s slots, 16 of them were 12 slots behind after 30 s, and 48 were 25 behind. On loopback 48 kept up (measured).
 Their events come to about two and seven times the strangers' eighth of the uplink. `known_issue_726_many_streams_without_the_token_keep_up` shows it.
 
+**What was tried.** We [compressed those streams](../../experiments/wider-bounds/README.md). Events became 4.8 times smaller, but after 20 slots 48 streams were 14 behind in place of 16, and took 17 MB more (measured once, on a busy machine).
+We infer that the strangers' share of CPU binds next. It would also help only clients that ask for it.
+
 **No fix.** The promises give all strangers together a fixed share, so some number of them cannot all be served. To send the newest slot first would still miss each deadline, and skip slots. To refuse the later readers would let one squatter keep out all others.

@@ -17,4 +17,4 @@ They now have a line of their own, which ends with the slot (`a_strangers_refuse
 
 **Cost.** Up to 40 kB a second to each of three nodes, and 2 MiB of waiting proofs.
 
-**Left.** Recipients give proofs 2% of a core, so of thousands of late singles most are proved only after their epoch was first asked about. A node that has had no epoch since it started talks to nobody, and is [as one that is cut off](940-denied-behind-a-cut.md).
+**Left.** Recipients give proofs 2% of a core, so of thousands of late singles most are proved only after their epoch was first asked about (`known_issue_945_thousands_of_late_singles_are_proved_before_anybody_asks`). The promises fix what strangers may cost, so some number always will be. A node that has had no epoch since it started talks to nobody, and is [as one that is cut off](940-denied-behind-a-cut.md).

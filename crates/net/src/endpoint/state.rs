@@ -196,7 +196,7 @@ impl Endpoint {
         if self.is_on_roster() {
             self.fellows = Fellows::default();
         } else if was_on_roster {
-            // The nodes that we were calling close their paths now, and would drop our payloads until the next hello.
+            // The nodes that we were calling close their paths now, and the next hello could be a second away.
             self.calls = Calls::default();
         }
     }

@@ -82,6 +82,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "votes still wait")]
+    fn known_issue_945_thousands_of_late_singles_are_proved_before_anybody_asks() {
+        let mut unproved = with_singles(3000);
+        unproved.take(Duration::ZERO, Slot(1));
+        unproved.take(Duration::from_millis(250), Slot(1));
+        assert!(unproved.is_empty(), "votes still wait");
+    }
+
+    #[test]
     fn many_votes_all_leave_in_time_and_take_bounded_room() {
         let (mut unproved, mut now, mut lots) = (with_singles(1000), Duration::ZERO, Vec::new());
         assert!(unproved.take(now, Slot(0)).is_empty());

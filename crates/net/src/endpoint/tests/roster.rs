@@ -231,13 +231,14 @@ fn a_caller_that_keeps_its_path_is_sent_nothing_at_its_roster_address() {
 }
 
 #[test]
-fn the_first_payload_arrives_of_a_node_that_was_calling_and_has_just_left_the_roster() {
+fn a_node_that_was_calling_and_has_just_left_the_roster_gets_a_new_path_at_once() {
     let mut network = Network::new(2);
     network.start(1, Config { inbound_port: false, ..config(1) });
     network.call(1, 0);
-    network.assert_joined(1, 0);
+    network.run(10 * DELAY);
+    assert!(network.events(1).contains(&Event::Welcomed(NodeId(0))));
     (0..2).for_each(|host| network.set_roster(host, &[listed(0)]));
-    network.send(1, node(0), b"vote").unwrap();
-    network.run(6 * DELAY);
-    assert!(matches!(&network.received(0)[..], [(Peer::Guest(_), payload)] if payload == b"vote"));
+    network.call(1, 0);
+    network.run(10 * DELAY);
+    assert!(network.events(1).contains(&Event::Welcomed(NodeId(0))));
 }

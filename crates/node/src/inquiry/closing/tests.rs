@@ -138,3 +138,16 @@ fn no_answer_names_a_seat_that_there_is_not() {
         );
     }
 }
+
+/// That release takes a comparison for a question about validators beyond the last, and names none.
+#[test]
+#[should_panic(expected = "a vote that they hold does not show")]
+fn known_issue_580_a_last_vote_is_found_at_peers_of_the_previous_release() {
+    let (view, spec) = (view(4), Spec::larchmont());
+    let (mut witness, later) = (Witness::new(&spec, 64), spec.slot_start(Slot(1)));
+    witness.note(Slot(0), [ValidatorIndex(8)]);
+    let (found, _) = compare(&view, &voters(0, 0..8), |_, question| {
+        Some(witness.answer(Question::decode(question)?, (later, later), None)?.encode())
+    });
+    assert!(found.has_more || found.still_in_reach < 1.0, "a vote that they hold does not show");
+}

@@ -306,3 +306,25 @@ fn a_last_vote_at_a_stranger_whose_clock_is_half_a_second_behind_is_not_denied()
         });
     });
 }
+
+/// Node 3 is told no epoch after the first. Validator 0 is node 0's, and validator 2 is node 1's.
+#[test]
+#[should_panic(expected = "a member of the batch is called idle")]
+fn known_issue_944_no_member_is_denied_of_a_batch_that_spans_operators_at_a_node_whose_chain_is_down() {
+    let mut net = fed_from_outside(Shape { nodes: 4, validators: 8, committees: 1, ..Shape::default() });
+    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
+    (0..4).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    tell(&net, &[0, 1, 2, 3], Some(net.slot()), &[]);
+    let unfed = net.slot() + 4;
+    let answers = wait_for("a slot in which another key is called idle", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        tell(&net, &[0, 1, 2], Some(slot), &[]);
+        tell_epochs(&net, &[0, 1, 2], Some(slot + 1), &[]);
+        (slot >= unfed).then_some(())?;
+        net.post(3, "/sealcast/v1/batches", None, &batch_in(&net, slot, &[0, 2]))?;
+        (has_voted(&net, slot, 4) == [Some(false); 3]).then(|| has_voted(&net, slot, 2))
+    });
+    assert_eq!(answers, [None; 3], "a member of the batch is called idle");
+}
