@@ -10,6 +10,9 @@ mod client;
 #[path = "../../crates/signer/src/remote/status.rs"]
 #[allow(dead_code, reason = "the signer uses more of it")]
 mod status;
+mod lookout {
+    pub(crate) use signer::manager::{Blind, Seen, Sign};
+}
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -18,7 +21,7 @@ use bls::SecretKey;
 use futures::StreamExt;
 use signer::{
     Backing, CommitteeAggregate, Duty, Key, Membership, Monotonic, Options, PeersClocks, PeersTime, Progress,
-    Signer, credentials, manager,
+    Signer, credentials,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
