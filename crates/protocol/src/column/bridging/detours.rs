@@ -100,12 +100,10 @@ impl Detours {
                 }
             }
         }
-        // On a large roster it is the last resort, and serves a split from its second slot on.
-        let is_last_resort = !knows_go_between && io.now >= scene.times.deadline;
-        let may_seek = scene.place.roster.len() <= LARGE_ROSTER || is_last_resort;
+        let is_large = scene.place.roster.len() > LARGE_ROSTER;
         let has_guests = !io.memory.guests().is_empty() || !io.linked_guests.is_empty();
         let may_be_unheard =
-            may_seek && has_guests && io.ways.deaf.iter().any(|node| io.peers.is_lost(*node));
+            !is_large && has_guests && io.ways.deaf.iter().any(|node| io.peers.is_lost(*node));
         self.unheard_since.take_if(|_| !may_be_unheard);
         if !io.peers.is_troubled()
             && !may_be_unheard
@@ -114,7 +112,9 @@ impl Detours {
             return NEVER;
         }
         if self.ask_at <= io.now {
-            let has_asked = self.ask(may_seek, scene, io);
+            // On a large roster it is the last resort, and serves a split from its second slot on.
+            let is_last_resort = !knows_go_between && io.now >= scene.times.deadline;
+            let has_asked = self.ask(!is_large || is_last_resort, scene, io);
             self.ask_at =
                 io.now + if has_asked { scene.view.length / ASKS_PER_SLOT } else { scene.times.round() };
         }
@@ -144,7 +144,9 @@ impl Detours {
         // A node that is heard and answers nothing is not down, however few such there are. One that is back soon answers.
         let hears_some = lost.iter().any(|node| io.ways.deaf.contains(node));
         self.unheard_since = self.unheard_since.or(Some(io.now)).filter(|_| hears_some);
-        let are_some_deaf = self.unheard_since.is_some_and(|since| since + 2 * scene.times.round() <= io.now);
+        // On a large roster, lost frames make some seem so all the time.
+        let are_some_deaf = scene.place.roster.len() <= LARGE_ROSTER
+            && self.unheard_since.is_some_and(|since| since + 2 * scene.times.round() <= io.now);
         let are_many = peers.is_troubled() && 4 * lost.len() >= peers.tried().count();
         let has_lost_a_side = (are_many || are_some_deaf) && !peers.are_busy();
         let lost = if has_lost_a_side && may_seek { lost } else { Vec::new() };
