@@ -74,7 +74,8 @@ impl Scene {
         if self.place.me.is_none() && !io.peers.has_been_troubled() {
             self.times.wait_as_guest();
         }
-        if !io.has_late_waves || io.clock.is_disputed() {
+        // Stalls make clocks seem wrong, and a network that lags needs its waves.
+        if !io.has_late_waves || (io.clock.is_disputed() && !self.times.is_lagging()) {
             self.times.drop_late_waves();
         } else if !(self.effort.is_small || io.peers.has_been_troubled() || io.memory.is_alarmed(self.slot()))
         {

@@ -112,6 +112,14 @@ impl Detours {
             return NEVER;
         }
         if self.ask_at <= io.now {
+            // One lost probe makes a node seem deaf too.
+            if may_be_unheard && self.unheard_since.is_none() {
+                for node in
+                    Vec::from_iter(io.ways.deaf.iter().copied().filter(|node| io.peers.is_lost(*node)))
+                {
+                    io.probe(node, scene.slot(), Turn::Request);
+                }
+            }
             // On a large roster it is the last resort, and serves a split from its second slot on.
             let is_last_resort = !knows_go_between && io.now >= scene.times.deadline;
             let has_asked = self.ask(!is_large || is_last_resort, scene, io);

@@ -213,6 +213,14 @@ impl<P: Point> Pool<P> {
         tallies.flat_map(|tally| tally.touching(seats).map(move |piece| (tally, piece)))
     }
 
+    /// Whether a piece that holds any of these seats has a voter that is counted for another value too.
+    pub(crate) fn has_equivocator_beside(&self, seats: &Seats) -> bool {
+        let values_of = |piece: &Piece<P>| {
+            self.tallies.iter().filter(|it| !it.total.seats.is_disjoint(&piece.seats)).count()
+        };
+        self.touching(seats).any(|(_, piece)| values_of(piece) > 1)
+    }
+
     /// The pieces that have been made since the pool was at this serial.
     pub(crate) fn since(&self, serial: u32) -> impl Iterator<Item = (&Tally<P>, &Piece<P>)> {
         let made = self.made.iter().zip(0..).skip(serial as usize);

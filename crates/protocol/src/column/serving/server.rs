@@ -395,8 +395,9 @@ impl<P: Point> Stock<'_, P> {
             return whole();
         }
         let mut answer = answer::rest(want, self.pool, &late.union(self.held_back), size, may_cover);
-        // The asker may have had an owed vote in one sum with late ones. Then no total fits that leaves those out.
-        if self.were_any_late && !may_cover && !answer.stuck.is_empty() {
+        // No other head's single cuts a piece, so only a total will do. The asker may have had an owed vote in one sum
+        // with late ones, and then none fits that leaves those out.
+        if self.were_any_late && !may_cover && self.pool.has_equivocator_beside(&answer.stuck) {
             return whole();
         }
         if want.kind == WantKind::Follow || scene.minds_late {
