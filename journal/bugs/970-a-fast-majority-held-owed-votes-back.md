@@ -7,7 +7,7 @@ The simulator showed that it needs no such distance: 40 nodes in three ordinary 
 
 **Cause.** The timetable goes by the median clock. By that the votes were late, so they waited 533 ms for their wave. Slow mergers then waited for the end of that wave by their own timetable, which may move by only 250 ms.
 
-**Fix.** Rule 2. Late waves need a common timetable. A node that finds over an eighth of its peers' clocks 180 ms from its own timetable has none in that slot, as beside a beacon chain.
+**Fix.** Rule 2. Late waves need a common timetable. A node that finds over an eighth of its peers' clocks 180 ms from its own timetable has none in that slot, as beside a beacon chain. A network that lags keeps them.
 
 | misses in 40 seeds of two slots (simulated), if this share is fast | 0.5 | 0.6 | 0.8 | 0.93 |
 | --- | --- | --- | --- | --- |
@@ -23,3 +23,5 @@ The second and third failed because the slow mergers still waited. The two misse
 
 **Cost.** In such a slot the eight nodes send 494 frames for 416, and the 40 fewer than before. Two seeds each of `day/short` and `day/stalled` have the same figures as before, so load does not set it off.
 An eighth of the peers can set it off by lying. `rules-128-mislead` then sends 1,672 frames for 1,643, and has no miss.
+
+**Stalls.** Machines that lose half their time do set it off. On twelve seeds that gave 8,147 misses for 9,542, but on one a signer then voted too late. Hence the exception for lag, which the table was made without.
