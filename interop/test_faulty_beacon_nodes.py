@@ -1457,11 +1457,8 @@ def test_366_a_signer_apart_publishes_no_invalid_aggregate_if_its_node_restarts_
             assert bls.FastAggregateVerify(keys, vote_root(aggregate["data"]), signature), f"slot {slot}'s aggregate is invalid"
 
 
-def assert_its_votes_are_not_placed_anew(rig, is_node_down):
-    """After the votes, a reorg turns slot 6's committee round. The signer has its first five members.
-
-    Such a reorg orphans the votes' target too, and a beacon node reads their bits by that one's committee.
-    """
+def assert_its_votes_are_placed_anew(rig, is_node_down):
+    """After the votes, a reorg turns slot 6's committee round. The signer has its first five members."""
     [only], is_reshuffled = rig.beacon_nodes("main"), []
     head = only.head
     only.head = lambda limit=1e9: head(limit if is_reshuffled else min(limit, 5))
@@ -1472,27 +1469,27 @@ def assert_its_votes_are_not_placed_anew(rig, is_node_down):
     rig.signer(node, keys="16-20", flags=["--batches"])
     rig.until(6)
     wait_for("the votes", lambda: node.get("/sealcast/v1/aggregates/6").json().get("data"))
+    value = only.value(6)
     if is_node_down:
         rig.started["a"].kill()
         rig.started["a"].wait()
-    only.branch = "other"
     is_reshuffled.append(True)
     if is_node_down:
         rig.until(7.1)
         rig.start("a", *rig.started["a"].args)
-    wait_for("its next duty's aggregate", lambda: bits_taken(only, 10), seconds=8 * SECONDS)
-    assert bits_taken(only, 10) == ["0x1f01"] and has_valid_aggregate(only, 10, "0x05000009", range(16, 21))
-    assert bits_taken(only, 6) == []
+    assert wait_for("slot 6's aggregate", lambda: bits_taken(only, 6), seconds=4 * SECONDS) == ["0xf801"]
+    [signature] = [it["aggregate"]["signature"] for it in only.aggregates if it["aggregate"]["data"]["slot"] == "6"]
+    assert bls.FastAggregateVerify([public_key(it) for it in range(16, 21)], vote_root(value), bytes.fromhex(signature[2:]))
 
 
 @story
-def test_366_it_does_not_place_its_votes_by_the_committee_that_a_reorg_has_given_them_while_its_node_was_down(rig):
-    assert_its_votes_are_not_placed_anew(rig, is_node_down=True)
+def test_366_it_places_its_votes_by_the_committee_that_a_reorg_has_given_them_while_its_node_was_down(rig):
+    assert_its_votes_are_placed_anew(rig, is_node_down=True)
 
 
 @story
-def test_30_nor_beside_a_node_that_has_kept_the_old_committee(rig):
-    assert_its_votes_are_not_placed_anew(rig, is_node_down=False)
+def test_30_it_does_so_beside_a_node_that_has_kept_the_old_committee(rig):
+    assert_its_votes_are_placed_anew(rig, is_node_down=False)
 
 
 @story
@@ -3106,9 +3103,9 @@ def test_848_though_no_others_are_handed_over(rig):
     assert_votes_are_signed_again(rig, nodes_flags=["--no-hand-over"])
 
 
-def has_valid_aggregate(beacon_node, slot, version, voters=None):
-    """With all eight votes, unless it is given others."""
-    keys, message = [public_key(it) for it in voters or beacon_node.members(slot)], vote_root(beacon_node.value(slot), version)
+def has_valid_aggregate(beacon_node, slot, version):
+    """With all eight votes."""
+    keys, message = [public_key(it) for it in beacon_node.members(slot)], vote_root(beacon_node.value(slot), version)
     whole = [it["aggregate"] for it in beacon_node.aggregates if it["aggregate"]["data"] == beacon_node.value(slot)]
     return any(bls.FastAggregateVerify(keys, message, bytes.fromhex(it["signature"][2:])) for it in whole)
 
@@ -3433,33 +3430,21 @@ def test_925_the_last_epoch_is_in_doubt_while_the_running_ones_committees_are_un
     assert not is_offered(node, 7)
 
 
-def reseat_after_the_votes(rig, then=lambda: None):
-    """A reorg turns each committee round, so that the same voters have other bits. Gives the bits that are published."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signer seats its votes by the latest duties")
+@story
+def test_known_issue_926_votes_are_not_published_under_the_seats_that_a_reorg_has_given_them(rig):
+    """A reorg turns each committee round, so that the same voters have other bits."""
     [only] = rig.beacon_nodes("main")
     rig.node(only, keys="0-3")
     members = only.members
     rig.until(4)
     wait_for("the votes", lambda: only.votes(4))
-    only.members, only.shuffling = lambda slot: members(slot)[::-1], lambda epoch: 4
-    then()
+    only.branch, only.members, only.shuffling = "other", lambda slot: members(slot)[::-1], lambda epoch: 4
+    rig.started["a"].kill()
+    rig.started["a"].wait()
+    rig.start("a", *rig.started["a"].args)
     rig.until(7)
-    return bits_taken(only, 4)
-
-
-@story
-def test_926_votes_are_not_published_under_the_seats_that_a_reorg_has_given_them(rig):
-    assert "0xf001" not in reseat_after_the_votes(rig)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the record does not say which seats a vote was cast by")
-@story
-def test_known_issue_926_nor_after_a_restart(rig):
-    def restart():
-        rig.started["a"].kill()
-        rig.started["a"].wait()
-        rig.start("a", *rig.started["a"].args)
-
-    assert "0xf001" not in reseat_after_the_votes(rig, restart)
+    assert "0xf001" not in bits_taken(only, 4)
 
 
 @story

@@ -60,7 +60,7 @@ While it runs, that slot still gets a 503.
 
 ## Seats
 
-A signer reads its duties again if the node lacks its votes, or may have lost them. It places its own sum and chooses its aggregators by those, and leaves its plan as it is, so no second membership is signed. (Since [926](bugs/926-bits-by-the-new-seats.md) a vote whose seat has changed is left out.)
+A signer reads its duties again if the node lacks its votes, or may have lost them. It places its own sum and chooses its aggregators by those, and leaves its plan as it is, so no second membership is signed.
 It offers that sum if the node may have lost its votes, or offers nothing, as in a slot that has kept its old committees. A healthy slot asks nothing more. The node's `committees` would not do, since that lists the old ones for a slot that has kept them. If the sum is needed and the duties cannot be read, it tries for an epoch.
 
 A real beacon node checks gossip by the shuffle of the fork that a vote names. So it may refuse the sum of votes for an orphaned head under any bits; only made-up beacon nodes were tried.

@@ -11,3 +11,5 @@
 **Test.** `test_920_` in `interop/test_faulty_beacon_nodes.py` failed without the fix.
 
 **Cost.** A brief turn in which nothing was signed also has the last epoch's votes repeated.
+
+**Also mended.** A fork that was scheduled during a signer's life counted as a turn when it began, so valid votes were repeated. `test_gloas.py` showed that, once aggregates were repeated too.

@@ -85,22 +85,20 @@ struct Member {
 }
 
 impl Seating {
-    /// With the slot's duties as they are `now`, one whose seat a reorg has changed is left out. A beacon node reads bits by the
-    /// committees of the vote's own branch, and the chain's blocks by theirs.
+    /// With the slot's duties as they are `now`, each sits where those say, and one that they lack is left out.
     fn new(plan: &Plan<Bls>, now: Option<&[Duty]>) -> Self {
         let now = now.map(|now| {
             FxHashMap::from_iter(now.iter().filter(|it| it.is_sound()).map(|it| (it.validator, *it)))
         });
-        let seat = |it: &Duty| (it.committee, it.committee_size, it.position);
-        let is_seated = |Voter { duty, .. }: &&Voter| {
-            now.as_ref().is_none_or(|now| now.get(&duty.validator).map(seat) == Some(seat(duty)))
-        };
         let mut members = Vec::new();
         for group in &plan.groups {
             let batch = group.batch.as_ref().filter(|batch| batch.membership.is_some());
-            members.extend(group.voters.iter().filter(is_seated).map(|&voter| Member {
-                voter,
-                is_batched: batch.is_some_and(|it| it.keys.contains(voter.key)),
+            members.extend(group.voters.iter().filter_map(|&Voter { duty, key }| {
+                let duty = now.as_ref().map_or(Some(duty), |now| now.get(&duty.validator).copied())?;
+                Some(Member {
+                    voter: Voter { duty, key },
+                    is_batched: batch.is_some_and(|it| it.keys.contains(key)),
+                })
             }));
         }
         members.sort_by_key(|it| it.voter.duty.committee);
@@ -271,7 +269,7 @@ impl Signer {
 
     /// Its recorded votes in these committees, summed for each value, where none of `held` has them all. It signs nothing new.
     ///
-    /// A reorg may have moved the voters since, so it goes by the slot's duties as they are `now`.
+    /// A reorg may have moved the voters since, so their bits are placed by the slot's duties as they are `now`.
     pub(crate) fn own_sums(
         &mut self,
         slot: Slot,
