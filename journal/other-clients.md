@@ -95,8 +95,8 @@ These are all the runs (measured), with debug builds on three cores of a busy ma
 | --- | --- | --- |
 | `real_chain.py`, twice | with the fixes of bugs 920 to 929, or most of them | **Stopped in slot 8 by its guard.** The spare had dropped block 1, for want of a peer to ask for its blobs. Lodestar asks only peers that came in the epoch before genesis or later, and here both were up sooner. The script now connects them in that epoch. |
 | `real_chain.py` | with 930's first half and 931 too | Passed, 13 of 13, through the pause, both kills and the restart. All 12,281 votes are in blocks. |
+| `real_restarts.py`, with its own 3 s slots | `ae3fa0e9` | Passed, 5 of 5. No client skipped a slot. |
 
 ## Still open
 
-- `real_restarts.py` has [passed whole](bugs/755-real-restarts-overloaded-its-client.md) only with longer slots.
 - No real client or beacon node has been run under Gloas. Prysm, Teku and Nimbus have only been read.

@@ -9,3 +9,4 @@
 **Fix.** Six clients share those keys, and have longer to start. A new test demands that they lose nothing, so a machine that is too busy shows as such. No other assertion changed.
 
 **Result.** On three cores of a busy machine, all five tests passed in one run with slots of 8 s. With the script's 3 s the six clients skipped 20 slots each, and all failed. It needs more cores, or quiet ones.
+Later it [passed with those 3 s](../other-clients.md#after-the-last-fixes-beside-beacon-nodes), in one run on three cores.
