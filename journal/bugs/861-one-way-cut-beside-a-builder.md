@@ -26,10 +26,10 @@ Two more ways to waste a detour were read from the code, and shown only by tests
 **What it broke.** At first a node kept its kind of place for as long as it renewed it. A model that attacked the fix turned the cut round, and the newly unheard side then found none.
 Each request now counts as what it says (`when_a_one_way_cut_turns_round_the_other_side_gets_the_places_of_the_unheard`).
 
-**A few deaf nodes.** If under a quarter were deaf, the others had lost too few to ask for a detour. Now a node also asks once it has heard a lost node for two rounds, which one that is merely back does not last.
+**A few deaf nodes.** If under a quarter were deaf, the others had lost too few to ask for a detour. So a node also asked once it had heard a lost node for two rounds.
 `votes_cross_a_builder_to_a_few_nodes_that_hear_no_others` was an expected failure. Its scenario missed on 12 seeds of 12, and now on none (simulated).
 
 **What that broke.** One lost probe made a healthy node seem deaf, so healthy networks took detours, and two saved tests flipped: a tenth of 2,500 nodes cut off (7 and then 63 misses), and a split in a network that lags.
-A node now probes the other again first. On a roster of over 512 the rule is off, so the bug stays there, with no test.
+To probe the other again first flipped two other tests. Now a node is deaf only once it has left three probes in a row unanswered, which changes nothing in a healthy slot. On a roster of over 512 the rule is off, so the bug stays there, with no test.
 
 The traced miss at 2,500 nodes was [bug 57](57-full-size-under-faults.md)'s. The source with the fullest uplink was on the small side, and reached a live gatherer only after the last call. Sending its roll call ahead of its copies left 5 to 66 of the 63. So that test passes with little to spare.

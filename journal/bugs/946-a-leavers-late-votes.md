@@ -14,3 +14,6 @@ Of 6 leavers in a run, 1 to 4 slots lost a vote in each of 4 runs, and now none 
 **Cost.** One more request and total for such a link.
 
 **Not chosen.** To change over at a slot's start would put owed votes at risk in place of late ones. Clocks that are further apart than a round trip were not tried: the new link may then come too early.
+
+**What it broke.** At first a guest also asked again on its first link to a supplier. That flipped `a_tidy_day_of_128_nodes_is_delivered_under_attack`, which had passed by 8 ms: one censored node had four committees 69 ms late, as in [bug 60](60-censoring-fifth.md).
+It now asks again only a supplier that has answered in that slot. The real runs above were made before that.

@@ -30,13 +30,13 @@ const LARGE_ROSTER: usize = 2 * PAIRS;
 const GUEST_CLIENTS: usize = 16;
 /// The requests that a guest tests in one slot, beyond each peer's first while it has tested fewer peers than this.
 const TESTS_PER_SLOT: usize = 32;
+/// Lost frames do not explain so many unanswered probes in a row.
+const DEAF_AFTER: u8 = 3;
 
 /// One slot's requests for a detour.
 #[derive(Debug, Default)]
 pub(crate) struct Detours {
     ask_at: Time,
-    /// Since when we have heard a node that is lost.
-    unheard_since: Option<Time>,
     /// How often we have asked each guest.
     asked: FxHashMap<Peer, usize>,
     /// As a guest: whom each peer has last named, and when. None are left once it has had its offer.
@@ -100,29 +100,16 @@ impl Detours {
                 }
             }
         }
-        let is_large = scene.place.roster.len() > LARGE_ROSTER;
-        let has_guests = !io.memory.guests().is_empty() || !io.linked_guests.is_empty();
-        let may_be_unheard =
-            !is_large && has_guests && io.ways.deaf.iter().any(|node| io.peers.is_lost(*node));
-        self.unheard_since.take_if(|_| !may_be_unheard);
         if !io.peers.is_troubled()
-            && !may_be_unheard
+            && !are_some_deaf(scene, io)
             && io.ways.offers.values().all(|renewed| *renewed == scene.slot())
         {
             return NEVER;
         }
         if self.ask_at <= io.now {
-            // One lost probe makes a node seem deaf too.
-            if may_be_unheard && self.unheard_since.is_none() {
-                for node in
-                    Vec::from_iter(io.ways.deaf.iter().copied().filter(|node| io.peers.is_lost(*node)))
-                {
-                    io.probe(node, scene.slot(), Turn::Request);
-                }
-            }
             // On a large roster it is the last resort, and serves a split from its second slot on.
             let is_last_resort = !knows_go_between && io.now >= scene.times.deadline;
-            let has_asked = self.ask(!is_large || is_last_resort, scene, io);
+            let has_asked = self.ask(scene.place.roster.len() <= LARGE_ROSTER || is_last_resort, scene, io);
             self.ask_at =
                 io.now + if has_asked { scene.view.length / ASKS_PER_SLOT } else { scene.times.round() };
         }
@@ -149,14 +136,8 @@ impl Detours {
     /// Asks the next guests if a side is lost and we `may_seek` a way, and else those that we still need for their offers again.
     fn ask<P>(&mut self, may_seek: bool, scene: &Scene, io: &mut Io<P>) -> bool {
         let (peers, lost) = (&io.peers, lost(io));
-        // A node that is heard and answers nothing is not down, however few such there are. One that is back soon answers.
-        let hears_some = lost.iter().any(|node| io.ways.deaf.contains(node));
-        self.unheard_since = self.unheard_since.or(Some(io.now)).filter(|_| hears_some);
-        // On a large roster, lost frames make some seem so all the time.
-        let are_some_deaf = scene.place.roster.len() <= LARGE_ROSTER
-            && self.unheard_since.is_some_and(|since| since + 2 * scene.times.round() <= io.now);
-        let are_many = peers.is_troubled() && 4 * lost.len() >= peers.tried().count();
-        let has_lost_a_side = (are_many || are_some_deaf) && !peers.are_busy();
+        let has_lost_a_side = !peers.are_busy()
+            && ((peers.is_troubled() && 4 * lost.len() >= peers.tried().count()) || are_some_deaf(scene, io));
         let lost = if has_lost_a_side && may_seek { lost } else { Vec::new() };
         let mut guests = match scene.place.me {
             Some(_) => io.memory.guests().to_vec(),
@@ -166,7 +147,7 @@ impl Detours {
         guests.sort_by_key(|guest| (self.asked.get(guest).copied(), guest.is_stranger()));
         guests.truncate(ASKED_AT_ONCE);
         guests.extend(io.ways.offers.iter().filter(|it| *it.1 != scene.slot()).map(|it| *it.0));
-        let unheard = scene.place.me.filter(|_| hears_some && !lost.is_empty());
+        let unheard = scene.place.me.filter(|_| lost.iter().any(|node| io.ways.deaf.contains(node)));
         let mut has_asked = false;
         for guest in guests {
             let unreached = Vec::from_iter(io.ways.behind(guest).chain(lost.iter().copied()));
@@ -204,6 +185,13 @@ fn lost<P>(io: &Io<P>) -> Vec<NodeId> {
     let mut lost = Vec::from_iter(io.peers.tried().filter(|node| io.peers.is_lost(*node)));
     lost.sort_unstable();
     lost
+}
+
+/// A node that is heard and leaves probe after probe unanswered is not down, however few such there are.
+fn are_some_deaf<P>(scene: &Scene, io: &Io<P>) -> bool {
+    let has_guests = !io.memory.guests().is_empty() || !io.linked_guests.is_empty();
+    let is_deaf = |node: &NodeId| io.peers.is_lost(*node) && io.peers.probes_in_vain(*node) >= DEAF_AFTER;
+    has_guests && scene.place.roster.len() <= LARGE_ROSTER && io.ways.deaf.iter().any(is_deaf)
 }
 
 fn node_of(peer: Peer) -> Option<NodeId> {

@@ -41,6 +41,8 @@ struct Contact {
     is_excused: bool,
     /// How many probes in a row it has left unanswered, while nothing came from it.
     unanswered: u8,
+    /// The same, whatever came from it.
+    in_vain: u8,
     /// When the first probe left of those that it has not answered.
     silent_since: Time,
     /// How long it has taken in this slot to answer after it was given up. It is busy, and is given longer.
@@ -220,6 +222,7 @@ impl Peers {
                 continue;
             }
             (contact.probed_at, contact.unanswered) = (None, contact.unanswered.saturating_add(1));
+            contact.in_vain = if contact.is_silent { contact.in_vain.saturating_add(1) } else { 1 };
             if std::mem::replace(&mut contact.is_silent, true) {
                 self.returns = 0;
                 continue;
@@ -289,6 +292,11 @@ impl Peers {
             it.probed_at.is_some_and(|at| now < at + self.distance(it.region) + 2 * TICK + self.delays.usual)
         };
         self.contacts.get(&node).is_some_and(is_young)
+    }
+
+    /// How many probes in a row a silent node has left unanswered.
+    pub(crate) fn probes_in_vain(&self, node: NodeId) -> u8 {
+        self.contacts.get(&node).map_or(0, |it| it.in_vain)
     }
 
     pub(crate) fn probes_under_way(&self) -> usize {

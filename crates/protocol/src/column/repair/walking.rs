@@ -70,7 +70,9 @@ impl<P: Point> Duty<P> {
     /// A node that gives a guest a new link has forgotten who followed it, as when that guest has just left the roster.
     /// Until the deadline, the rounds of repair find that out.
     pub(crate) fn follow_again(&mut self, node: NodeId, scene: &Scene, io: &Io<P>) {
-        if scene.place.me.is_none() && self.walk.supplier == Some(node) && io.now >= scene.times.deadline {
+        let was_linked =
+            self.walk.supplier == Some(node) && io.peers.has_answered_since(node, scene.view.start);
+        if scene.place.me.is_none() && was_linked && io.now >= scene.times.deadline {
             self.visit(node, WantKind::Follow, scene, io);
         }
     }
