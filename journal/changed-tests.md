@@ -793,3 +793,13 @@ By the same model. It read every hunk that removes a line of a test, and ran non
 | `a_clock_is_out_of_step_` | stricter | It demands that a wider gap is tolerated, and 0.6 s is still out. |
 | `a_vote_whose_client_gives_up_before_`, `a_restarted_mergers_row_` | stricter | One more key, and one more disk. |
 | `an_import_changes_no_nodes_key`, `an_export_from_an_old_record_`, the vouches' notes, `free_ports` | as strict | Helpers and signatures. |
+
+Changed after that reading, up to `a480ab1e`:
+
+| test | verdict | note |
+| --- | --- | --- |
+| `test_366_it_places_` and `test_30_it_does_so_` | as at `c305bc52` | [Their fix was undone](bugs/926-bits-by-the-new-seats.md), and its own test is an expected failure. |
+| `a_vote_at_a_roster_node_that_was_lately_cut_off_` | **looser, with cause** | The wait is now three slots, which a busy machine can miss. So it tries until one try succeeds, and a node that usually denied the vote would pass. Its check of `--stopped-node` is gone. |
+| `a_node_that_has_been_down_for_a_while_` | changed with its rule | It no longer demands a doubt after 35 slots. |
+| The audit's `outcomes_if_idle` | changed with that rule | It demands `not_seen` again once a node has been silent for four slots, and `unknown` in fewer cases. **`restarts` and `pauses` were not played with this form.** |
+| `a_lone_node_still_votes_`, `a_vote_at_a_stranger_whose_chain_is_down_`, `real_chain.py` | as strict | Only their set-up changed. The last was not read. |

@@ -15,7 +15,97 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores. `SEALCAST` and `SEALCAST_LAB` name binaries that are built already. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
 
-## The last check, at `49c3eb68` and `ee5a4dc0`
+## The last check, at `e6b1e7cd` and `73dac337`
+
+A model that wrote none of these fixes played all 45 runs, and 41 passed. No signer signed a conflict, no aggregate was false, and nothing confirmed was lost. `simulated` was not played.
+`plain`, `shared-keys` and `flood` had `73dac337`. `restarts`, `beacon`, `unseen` and `asked` had `fa090fc3`, and the rest `e6b1e7cd`. **None had the fixes that came after `73dac337`,** some of them to the core.
+Those three and `rest` had four cores of a busy machine. The others shared two cores with one more run. `shared-keys` and `flood` had the seeds on which they had failed, and all other seeds are fresh.
+
+- `together` fails by [bug 801](bugs/801-builders-never-met.md), and `spares` by [a limit](../docs/limits.md#clocks), as before.
+- `starved` had six misses, all in the slot in which three nodes restarted, and one signer was late just after its restart. It asks for four cores of its own. **That is not traced,** and it was not played again.
+- All the undecided cases of `restarts` are of its first slot, in which no reading came in time.
+- `shared-keys` passes on the seed that twice showed [bug 972](bugs/972-no-total-fitted-a-follower.md). `flood` passes on the seed that twice failed on two cores, with 4 misses and with 157, so we take those for short CPU.
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 774707888 | PASS |  |
+| asked | 868123062 | PASS |  |
+| beacon | 346895402 | PASS |  |
+| beacons | 387446189 | PASS |  |
+| behind | 674806271 | PASS |  |
+| bridges | 270951871 | PASS |  |
+| builders | 609290055 | PASS |  |
+| changes | 403703919 | PASS |  |
+| confirmed | 930722893 | PASS |  |
+| crashes | 686207263 | PASS |  |
+| doubled | 700657327 | PASS |  |
+| flood | 281299441 | PASS |  |
+| harsh | 705098926 | PASS |  |
+| honest | 175628661 | PASS |  |
+| hostile | 659833998 | PASS |  |
+| introduced | 205604867 | PASS |  |
+| keys | 922554703 | PASS |  |
+| lab | 355210993 | PASS |  |
+| last-follower | 249342939 | PASS |  |
+| last-holder | 752531743 | PASS |  |
+| late | 749451421 | PASS |  |
+| leaps | 224606609 | PASS |  |
+| members | 117441280 | PASS |  |
+| mergers | 461758739 | PASS |  |
+| newcomers | 749629352 | PASS |  |
+| one-way | 527440672 | PASS |  |
+| operators | 197843421 | PASS |  |
+| overlaps | 397809176 | PASS |  |
+| pauses | 322944747 | PASS |  |
+| plain | 78888638 | PASS |  |
+| quorums | 777510584 | PASS |  |
+| rebooted | 205312212 | PASS |  |
+| rest | 411015764 | PASS |  |
+| restarts | 194851826 | UNDECIDED | `delivered_by_two_thirds` 0 and 22 of 2,256 |
+| restored | 180743125 | PASS |  |
+| rosters | 493879802 | PASS |  |
+| shared-keys | 261968455 | PASS |  |
+| skew | 984234034 | PASS |  |
+| small | 638645341 | PASS |  |
+| spares | 917224518 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| starved | 856364877 | FAIL | `delivered_by_two_thirds` 6 and 4 of 1,392; `signers_vote` 1 and 0 of 287 |
+| stops | 83536473 | PASS |  |
+| together | 847521617 | FAIL | `delivered_by_two_thirds` 7 and 0 of 392; `late_votes_spread` 9 and 0 of 392 |
+| unseen | 465430797 | PASS |  |
+| upgraded | 539577174 | PASS |  |
+
+### Before those fixes
+
+At `c305bc52`, on two shared cores, these passed: asked 340542596, beacon 876461748, behind 737261914, builders 717467341, changes 202074189, confirmed 841394365, crashes 203439731, harsh 176109888, honest 91522219, introduced 546613875, lab 66358436, leaps 142943872, mergers 768754917, operators 237238667, pauses 424097986, restored 537058966, rosters 502052635, skew 122484338, small 576293555, stops 380659428. These did not:
+
+| run | seed | what showed | why |
+| --- | --- | --- | --- |
+| shared-keys | 261968455 | one miss, and one late reading | Bug 972, which we had put down to short CPU. A slower build of `fa090fc3` that logged one slot did not show it, and had 81 misses in seven other slots |
+| flood | 281299441 | 157 misses, 160 undecided, and late signers, probes and digests | Simulations and tests shared its two cores |
+| restored | 774769785 | one clause was not tried | [The audit's own fault](bugs/960-the-audit-put-back-a-deleted-key.md) |
+| rest | 303662595 | 3 misses of 217 across a bridge | Not traced. Its 24 nodes shared two cores with another run, and [bug 49](bugs/49-bridges.md) is open |
+| alone | 538572694 | one node did not witness one slot | It did lack 204 votes of a node whose cut ended with that slot, so `false` was the truth. The clause counts no such node as a peer |
+| restarts | 835715899 | twelve nodes did not witness each of two slots | In one, a restarted node took a vote 15 ms before the end, and served nothing that the clause could compare. So `false` was the truth. In the other, all nodes ended the slot 430 ms late, so we infer a stall |
+
+Those two clauses were left as they are.
+
+### A tester's own record
+
+A model that tested `c305bc52` played 12 random runs under faults and 38 stories, and judged the record with a checker of its own. Its beacon nodes were made up, and it had no hostile peer, real client or large network.
+Of 200 promises, 77 held, 92 held in the part that it plays, 15 were not played, and **16 broke:**
+
+| promises | what broke | bug |
+| --- | --- | --- |
+| 1 | A forward after a restart added no validator | [624](bugs/624-forwards-across-a-restart.md) |
+| 2 | Far nodes with clocks at the edge of the minimum missed the deadline | [970](bugs/970-a-fast-majority-held-owed-votes-back.md) |
+| 3 | With such clocks no slot was witnessed, and a watch never ended | [941](bugs/941-clocks-half-a-second-apart.md) |
+| 2 | Keys that had missed a vote lost another after a crash | [907](bugs/907-a-missed-vote-cost-the-next.md) |
+| 4 | After a lost data folder, a deleted key's history was in no reply or export | [905](bugs/905-a-deleted-key-was-not-found.md) |
+| 4 | A vote was denied under a slow clock, or behind a cut | [942](bugs/942-denied-after-the-clock-was-put-back.md), [940](bugs/940-denied-behind-a-cut.md) |
+
+That is its second full run, with three stories mended and played again alone. The first also broke two promises once, because the tester's chain was late.
+
+## The check at `49c3eb68` and `ee5a4dc0`
 
 20 of the 45 runs were played on fresh seeds, and 16 passed. The model that played them also wrote the fix of bug 597. It had two cores of a busy machine, where `shared-keys` asks for five and `flood` for six.
 `upgraded`, `keys`, `quorums`, `members`, `newcomers`, `unseen`, `beacons`, `spares` and `rebooted` had `ee5a4dc0`, and the rest `49c3eb68`. **None had the last fixes.**

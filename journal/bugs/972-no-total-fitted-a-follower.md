@@ -10,6 +10,7 @@ It had also been sent a vote in a sum of late ones, and that vote then turned ou
 **Fix.** Rule 5. Where a late vote has turned out to be owed, and an answer is still stuck on a piece with such keys after two requests or near the last call, the total has the late votes too.
 
 **Test.** `honest_votes_in_an_equivocators_batch_reach_everyone`. Its three seeds are those of 1,600 that missed without the fix. None of the 1,600 did with the rule's first form.
+The audit's run passed on its seed at `73dac337` (measured, once). A slower build had not shown the miss without the fix either, so that alone proves little.
 
 **What failed.** Three earlier models of that slot never missed. The record then showed that the two signers' heads differed.
 The rule first held for any piece. That gave seed 4 of `box-128-thin` a miss at the deadline, so it now holds only where no single can cut the piece.
