@@ -96,6 +96,7 @@ These are all the runs (measured), with debug builds on three cores of a busy ma
 | `real_chain.py`, twice | with the fixes of bugs 920 to 929, or most of them | **Stopped in slot 8 by its guard.** The spare had dropped block 1, for want of a peer to ask for its blobs. Lodestar asks only peers that came in the epoch before genesis or later, and here both were up sooner. The script now connects them in that epoch. |
 | `real_chain.py` | with 930's first half and 931 too | Passed, 13 of 13, through the pause, both kills and the restart. All 12,281 votes are in blocks. |
 | `real_restarts.py`, with its own 3 s slots | `ae3fa0e9` | Passed, 5 of 5. No client skipped a slot. |
+| `real_chain.py`, twice | `142ca077` | The first **stopped in slot 24 by its guard:** a Lodestar had dropped block 22 for want of its columns, as before. The second passed, 13 of 13, with all 12,281 votes in blocks. |
 
 ## Still open
 
