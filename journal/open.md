@@ -9,6 +9,8 @@ The promises that are known to break are the [known issues](../docs/known-issues
 - **Overload is gentle only from its second slot.** In the first, a tenth of a core [raises frames](../docs/performance.md#too-little-cpu) by two thirds, where a quarter was the goal.
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
 - **The simulator** predicts frames and bytes, but [not misses](full-size.md#the-simulator-against-them).
+- **Leads that nobody traced,** all from single random runs beside made-up beacon nodes: lost client votes, mostly under `--no-hand-over`; missing quorums; and one `is_live: false` for an outside vote that a reorg had just orphaned. With 1,200 singles at a member, an idle key gets a 503 in half of the slots.
+- **Fixes that nobody has attacked:** the last forms of 861, 907, 921, 923, 924, 929, 940 and 970, and all of 930, 931, 946, 972 and 944's proof by bits. That proof has not been fuzzed either.
 
 ## Weak
 
@@ -29,7 +31,7 @@ In the checks:
 
 - `outlives_restart` is not tried in simulations, or after a script's kill. The simulator charges nothing for hellos.
 - `late_delivered` owes a second value that an attacker's key signs in a second signer on an honest node, though that validator is dishonest.
-- Random seed 156, and the two seeds of the day under `withhold`, pass with little to spare, so any change to the core may flip them.
+- Random seed 156, the day under `withhold`, the tidy day under attack, the cut-off tenth of 2,500 nodes and the long tests of overload pass with little to spare, so any change to the core may flip them.
 - The checker takes the ceiling of frames, bytes and signatures from the core that it judges.
 - A real node's syncs are on record only if a disk fault is planned for it, so `durable` judges the others only by what they reproduce after a restart.
 - The excuse for overlaps is wide: one doubled key beyond a cut cost two nodes 107 votes ([audit](audit.md), finding 3).
