@@ -15,6 +15,23 @@ No run lost a late vote, or broke another clause. The day owes about 116,000 agg
 The 468 fell in that run's last three slots. In that turn the machine's cores waited 102 s in all for their host, against 2 to 9 s in the other five, so we infer a stall. The old version met no such stall, and may or may not have borne it better.
 The sentence at the top leaves that run out.
 
+## The other scenarios on one machine
+
+Measured at `c914f434` on such a machine: its first three runs, on the fresh seeds 341906257, 668023119 and 829514473. The old version was not run beside them. In each turn of 700 s the cores waited 98, 25 and 49 s for their host.
+The last changes to the core came after both this and `ac685a74`.
+
+| `box-128-` | misses | of attackers' own validators | late | settle p99, ms | frames | kB | CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `faults` | 0, 0, 0 | | 0 | 754, 770, 791 | 679, 728, 671 | 112, 120, 111 | 317, 305, 307 |
+| `burst` | 0, 0, 0 | | 0 | 663, 601, 678 | 418, 407, 424 | 90, 86, 92 | 432, 404, 448 |
+| `thin` | 0, 0, 0 | | 0 | 730, 726, 698 | 779, 774, 775 | 205, 203, 198 | 474, 462, 468 |
+| `open` | 0, 0, 0 | | 0 | 482, 476, 452 | 585, 591, 595 | 98, 101, 97 | 263, 272, 271 |
+| `attacks` | 0, 0, **11** | 6,086, 11,984, 8,973 | 6, 256, 124 | 1,024, 968, 1,017 | 994, 1,193, 1,144 | 219, 253, 242 | 401, 413, 411 |
+| `siege` | **1,** 0, 0 | 4,144, 2,547, 3,582 | 180, 0, 184 | 953, 768, 608 | 1,212, 1,114, 1,300 | 208, 176, 225 | 304, 304, 296 |
+| `day-attacks` | **1,323, 2,080, 4,033** | 8,640, 12,200, 10,378 | 834, 1,156, 4,462 | 1,348, 1,452, 1,848 | 1,440, 1,543, 1,666 | 427, 451, 479 | 589, 616, 642 |
+
+**The day under attacks is no better than at `c69ac67d`,** which had 1,053, 3,577 and 610 misses on other seeds, and takes about a sixth more CPU. None of these misses is traced.
+
 ## At `c27ed750`
 
 On such a machine, `a812170d` and `c27ed750` ran in turn, on seeds 81270201 to 81270203.
