@@ -160,3 +160,29 @@ Measured at `0a67dd1f` on those seeds, `box-160-day` broke no clause. Its p99 wa
 | `box-128-siege` | 56226375 | 1 → 5 | 17 → 89 | 750 → 792 | 1,433 → 1,497 | 269 → 321 |
 
 In the last two, attackers' own validators also had 8,438 → 8,942 and 3,570 → 3,767 misses, nearly all in the slots of `overlap`.
+
+## After bugs 900 to 972
+
+`c305bc52` → `a480ab1e`, simulated on the fresh seed 368541966. The rows that are left out had no miss and lost no late vote, before or after.
+
+| row | misses | late |
+| --- | --- | --- |
+| `day-2s/ample` | 0 → 0 | 11,451 → 14,364 |
+| `bridges/ample` | 663 → 153 | 48,628 → 50,877 |
+| `overlap/ample` | 0 → 0 | 648 → 648 |
+| `censor/ample` | 52 → 52 | 1,158 → 1,192 |
+| `day-attacks/ample` | 386 → 213 | 275 → 405 |
+| `day-2s/short` | 98,301 → 98,469 | 102,400 → 102,400 |
+| `half-split/short` | 675 → 194 | 39 → 25 |
+| `bridges/short` | 49,177 → 49,222 | 51,172 → 51,178 |
+| `heal/short` | 28 → 30 | 0 → 0 |
+| `overlap/short` | 1 → 0 | 729 → 735 |
+| `censor/short` | 23,046 → 19,868 | 81,927 → 81,599 |
+| `day-attacks/short` | 6,718 → 6,320 | 12,241 → 10,014 |
+| `day-2s/stalled` | 369 → 2,675 | 18,165 → 31,642 |
+| `half-split/stalled` | 1 → 802 | 0 → 1 |
+| `random` | 0 → 2 | 16 → 80 |
+
+Three rows are worse: `half-split/stalled`, `day-2s/stalled` and `random`. Their counts are the same with bug 970's rule off, and we did not trace them further.
+On the next three seeds, `half-split/stalled` went from 0, 15 and 6 misses to 0, 2 and 5. Of 2,000 small networks from seed 9700000 on, two miss before and after, and 26 → 21 lose a late vote. So we infer chance.
+This seed also loses many late votes with ample CPU in `day-2s` and `overlap`, before and after, where earlier seeds lost one at most. That is not traced either.

@@ -24,4 +24,4 @@ The second and third failed because the slow mergers still waited. The two misse
 **Cost.** In such a slot the eight nodes send 494 frames for 416, and the 40 fewer than before. Two seeds each of `day/short` and `day/stalled` have the same figures as before, so load does not set it off.
 An eighth of the peers can set it off by lying. `rules-128-mislead` then sends 1,672 frames for 1,643, and has no miss.
 
-**Stalls.** Machines that lose half their time do set it off. On twelve seeds that gave 8,147 misses for 9,542, but on one a signer then voted too late. Hence the exception for lag, which the table was made without.
+**Stalls.** Machines that lose half their time do set it off. On twelve seeds that gave 8,147 misses for 9,542, but on one a signer then voted too late. Hence the exception for lag, which the table was made without. With it, the last row is 1, 0, 2 and 3.
