@@ -10,7 +10,7 @@ The promises that are known to break are the [known issues](../docs/known-issues
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
 - **The simulator** predicts frames and bytes, but [not misses](full-size.md#the-simulator-against-them).
 - **Leads that nobody traced,** all from single random runs beside made-up beacon nodes: lost client votes, mostly under `--no-hand-over`; missing quorums; and one `is_live: false` for an outside vote that a reorg had just orphaned. With 1,200 singles at a member, an idle key gets a 503 in half of the slots.
-- **Fixes that nobody has attacked:** the last forms of 861, 907, 921, 923, 924, 929, 940 and 970, and all of 930, 931, 946, 972 and 944's proof by bits. That proof has not been fuzzed either.
+- **Fixes that nobody has attacked:** the last forms of 907, 921, 923, 924, 929, 940, 946 and 970, and all of 930, 931, 972 and 944's proof by bits. That proof has not been fuzzed either.
 
 ## Weak
 

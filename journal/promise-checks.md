@@ -1165,3 +1165,15 @@ Each clause of `beacons` and `honest` failed on one of them, and so did six of t
 | `digests_are_as_documented` | A node that gained votes during an exchange need not agree in it. It is asked again, up to four times in all, and the last time always counts | Its marks lag what it has, and it rightly does not agree then. All six such cases had gained votes. A second reader [accepted it](changed-tests.md#the-rest-since-f1aaf83) |
 | `cuts_and_evidence_keep_to_their_quota` | Its merger connects just before its first slot. The limits are the same | It found no case, probably since nodes shun one that has supplied nothing before (834015203, 477252246, but not 289524297). Then it found 8 in each of four runs |
 | the last readings, and ending a process | They include the slot in which the run ends. A signal no longer reaps a process | The audit could not see that votes were counted under another value, and once lost an exit code |
+
+## After the last fixes
+
+A model that wrote none of the code repeated the check of all 200 promises at `a480ab1e`, on small networks of real processes and beside made-up beacon nodes.
+
+| | held | in part | broke | not played |
+| --- | --- | --- | --- | --- |
+| `c305bc52` | 77 | 92 | 16 | 15 |
+| `a480ab1e` | 87 | 96 | 2 | 15 |
+
+The same scripts and checker broke none. The two are Q12 and Q13, delivery, in one more case: [a few deaf nodes beside a builder](bugs/861-one-way-cut-beside-a-builder.md).
+Bugs 624 and 940 did not show in this one run, but their rests are open. An upgrade of 11 nodes from `a812170d`, one at a time, lost nothing.

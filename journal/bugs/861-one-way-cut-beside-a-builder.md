@@ -33,3 +33,7 @@ Each request now counts as what it says (`when_a_one_way_cut_turns_round_the_oth
 To probe the other again first flipped two other tests. Now a node is deaf only once it has left three probes in a row unanswered, which changes nothing in a healthy slot. On a roster of over 512 the rule is off, so the bug stays there, with no test.
 
 The traced miss at 2,500 nodes was [bug 57](57-full-size-under-faults.md)'s. The source with the fullest uplink was on the small side, and reached a live gatherer only after the last call. Sending its roll call ahead of its copies left 5 to 66 of the 63. So that test passes with little to spare.
+
+**Still open for a few deaf nodes.** The rule of three probes passes the simulator's test, but not on real processes. A model that repeated the check of the promises made one or three of 24 nodes deaf.
+The cut's first slot missed in 11 of 24 runs, and four slots in 11 of 12. With the rule of two rounds, at `73dac337`, none did (measured, in turn). We infer that nothing sends a lost node three probes soon enough.
+The next thing to try is to probe such a node in each round. That came too late for a full CI, and each form of this rule has flipped saved tests. No test in the project shows it.
