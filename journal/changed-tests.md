@@ -803,3 +803,5 @@ Changed after that reading, up to `a480ab1e`:
 | `a_node_that_has_been_down_for_a_while_` | changed with its rule | It no longer demands a doubt after 35 slots. |
 | The audit's `outcomes_if_idle` | changed with that rule | It demands `not_seen` again once a node has been silent for four slots, and `unknown` in fewer cases. **`restarts` and `pauses` were not played with this form.** |
 | `a_lone_node_still_votes_`, `a_vote_at_a_stranger_whose_chain_is_down_`, `real_chain.py` | as strict | Only their set-up changed. The last was not read. |
+
+The planted bug `keystore-deletion-unsynced` was no longer caught, since marking a deleted key now syncs its folder a second time. The plant takes out both syncs, and the same clause catches it again. Nobody else has read that change.
