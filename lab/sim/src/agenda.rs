@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use node::Inquiry;
 use protocol::{Aggregate, Input, Message};
 use types::Slot;
 
@@ -18,6 +19,8 @@ pub(super) enum Letter {
     Datagrams(Bytes),
     /// The same, for a frame that is sent both directly and through a guest.
     Twin(Box<Twin>),
+    /// A question or an answer of the comparison at a slot's end.
+    Inquiry(Inquiry),
     /// A vote posted to the API.
     Vote(Arc<Message>),
 }
@@ -37,6 +40,8 @@ pub(super) enum Happening {
     Letter(Letter),
     /// A frame has passed the downlink, and perhaps this guest before.
     Received(Address, Bytes, Option<Address>),
+    /// So has a question or an answer.
+    Inquiry(Address, Inquiry),
     /// A fault begins or ends.
     FaultEdge,
     /// The disks are copied, to come back at this time.
@@ -135,4 +140,5 @@ impl Mailbox {
 pub(super) enum Errand {
     Input(Input<StandIn>),
     Frame(Address, Bytes),
+    Inquiry(Address, Inquiry),
 }

@@ -80,6 +80,8 @@ pub(super) enum Cause {
     FarProbes,
     /// 9: replies to probes
     Acks,
+    /// the node's questions and answers after a slot's end
+    Comparisons,
     /// slot numbers, value names, datagram headers, and frames with none of the above
     Framing,
 }

@@ -18,9 +18,13 @@ impl Contacts {
         self.met.contains(&peer)
     }
 
+    pub(super) fn bars(&self, peer: Address, now: Time) -> bool {
+        self.barred_until.get(&peer).is_some_and(|until| now < *until)
+    }
+
     /// Adds a peer unless it is barred. Returns whether it is new.
     pub(super) fn meet(&mut self, peer: Address, now: Time) -> bool {
-        self.barred_until.get(&peer).is_none_or(|until| *until <= now) && self.met.insert(peer)
+        !self.bars(peer, now) && self.met.insert(peer)
     }
 
     /// Forgets a peer, and will not meet it again before `until`. Returns whether it had been met.

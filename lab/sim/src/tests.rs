@@ -295,6 +295,17 @@ fn an_attack_that_makes_the_core_compute_shows_in_its_cpu_time() {
     assert!(for_sets(&[overlap]) > 2.0 * for_sets(&[]).max(0.1));
 }
 
+/// Each of the four nodes has one batch in each of the two committees, and hands both over at once.
+#[test]
+fn a_signer_pays_once_for_verifying_its_votes_and_each_of_its_seals() {
+    let own_checks = |unsealed| {
+        let few = ["operators={ nodes = 4 }", "chain={ validators = 80, committees = 2 }", "slots=1"];
+        let scenario = ordinary(&[&few[..], &[&format!("votes={{ unsealed = {unsealed} }}")]].concat());
+        simulate(scenario, Options::default(), |_| {}).usage.count(Work::OwnChecks)
+    };
+    assert_eq!([1, 0].map(own_checks), [4, 4 * (1 + 2 * 2)]);
+}
+
 #[test]
 fn datagrams_that_are_lost_stay_lost() {
     let run = |loss: &str| {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use check::record::Signing;
 use protocol::{Membership, Message, Time, Value};
+use rustc_hash::FxHashSet;
 use signer::worker::{Host, Routine, Turn, Worker};
 use signer::{Ballot, Changes, Duty, Options, Progress, RecordError, Refusal, Row, Scheme, Signer, Store};
 use types::{AttestationData, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex};
@@ -17,6 +18,7 @@ use types::{AttestationData, Hash256, PublicKeyBytes, Slot, Spec, ValidatorIndex
 use crate::cpu::Pace;
 use crate::stand_in::Key;
 use crate::timetable::SlotTable;
+use crate::usage::Work;
 use crate::world::World;
 use crate::{Costs, Micros, StandIn};
 
@@ -26,7 +28,7 @@ pub(crate) type Disk = BTreeMap<Row, Vec<u8>>;
 /// One thing that a step did.
 pub(super) enum Cue {
     /// So many signatures, and microseconds of a core.
-    Work(usize, f64),
+    Work(Work, usize, f64),
     /// Microseconds of signing that other cores did meanwhile.
     Helped(f64),
     /// Nothing further happens before this time.
@@ -62,16 +64,47 @@ pub(super) struct State {
     cores: f64,
     spec: Spec,
     costs: Costs,
+    /// The memberships of one slot that were verified ahead of their votes.
+    verified: Vec<Arc<signer::Membership<StandIn>>>,
 }
 
 impl State {
     fn work(&mut self, signatures: usize, micros: f64) {
+        self.work_on(Work::Signing, signatures, micros);
+    }
+
+    fn work_on(&mut self, kind: Work, signatures: usize, micros: f64) {
         let Moment { now, rate, pace, .. } = &mut self.moment;
         *now = pace.finish(*now, now.saturating_add((micros / *rate) as Micros));
         match self.cues.back_mut() {
-            Some(Cue::Work(count, total)) => (*count, *total) = (*count + signatures, *total + micros),
-            _ => self.cues.push_back(Cue::Work(signatures, micros)),
+            Some(Cue::Work(last, count, total)) if *last == kind => {
+                (*count, *total) = (*count + signatures, *total + micros)
+            }
+            _ => self.cues.push_back(Cue::Work(kind, signatures, micros)),
         }
+    }
+
+    /// Charges as a node verifies its signer's votes: one plain sum, against the sum of the voters' keys.
+    fn verify_votes(&mut self, ballots: &[Ballot<StandIn>]) {
+        let Costs { hash_alone, check, pairing, weight, weight_few, add, key, .. } = self.costs;
+        let each = ballots.iter().map(|ballot| add + key * ballot.voters().len() as f64);
+        let micros = hash_alone + check + pairing + weight + weight_few + each.sum::<f64>();
+        self.work_on(Work::OwnChecks, 1, micros);
+    }
+
+    /// The same for those memberships that it has not verified yet: one sum, and two messages for each. Returns them.
+    fn verify_seals<'a>(
+        &mut self,
+        memberships: impl Iterator<Item = &'a Arc<signer::Membership<StandIn>>>,
+    ) -> Vec<Arc<signer::Membership<StandIn>>> {
+        let verified = FxHashSet::from_iter(self.verified.iter().map(Arc::as_ptr));
+        let new = Vec::from_iter(memberships.filter(|it| !verified.contains(&Arc::as_ptr(it))).cloned());
+        let Costs { hash, check, pairing, weight, weight_few, add, key, .. } = self.costs;
+        let each = new.iter().map(|it| 2.0 * (hash + pairing + add) + key * (it.members.len() + 1) as f64);
+        if !new.is_empty() {
+            self.work_on(Work::OwnChecks, 2 * new.len(), check + weight + weight_few + each.sum::<f64>());
+        }
+        new
     }
 
     pub(super) fn table(&self, slot: Slot) -> Option<&Arc<SlotTable>> {
@@ -88,8 +121,8 @@ impl Desk {
         let (spec, costs) = (world.spec.clone(), world.options.costs.clone());
         let own = world.plan.nodes[world.plan.signers[index].node as usize].cores;
         let cores = if world.options.machines.is_some() { 1.0 } else { (own - 2.0).max(1.0) };
-        let (cues, tables) = Default::default();
-        Desk(Arc::new(Mutex::new(State { moment, cues, tables, disk, index, cores, spec, costs })))
+        let (cues, tables, verified) = Default::default();
+        Desk(Arc::new(Mutex::new(State { moment, cues, tables, disk, index, cores, spec, costs, verified })))
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, State> {
@@ -247,7 +280,15 @@ impl Host<Desk> for Desk {
         Some(self.lock().table(slot)?.values[0].data.clone())
     }
 
+    fn check_ahead(&mut self, slot: Slot, drafts: Vec<Arc<signer::Membership<StandIn>>>) {
+        let mut state = self.lock();
+        state.verified.retain(|it| it.slot == slot);
+        let new = state.verify_seals(drafts.iter());
+        state.verified.extend(new);
+    }
+
     fn announce(&mut self, slot: Slot, memberships: Vec<Arc<signer::Membership<StandIn>>>) {
+        self.check_ahead(slot, memberships.clone());
         let mut state = self.lock();
         let Some(view) = state.table(slot).map(|table| &table.view) else { return };
         let memberships =
@@ -257,6 +298,11 @@ impl Host<Desk> for Desk {
 
     fn submit(&mut self, data: &AttestationData, ballots: Vec<Ballot<StandIn>>, asked_at: Duration) {
         let mut state = self.lock();
+        state.verify_votes(&ballots);
+        state.verify_seals(ballots.iter().filter_map(|ballot| match ballot {
+            Ballot::Batch(membership, _) => Some(membership),
+            Ballot::Single(..) => None,
+        }));
         let Some(view) = state.table(data.slot).map(|table| &table.view) else { return };
         let value = Value::new(data.clone());
         let vote =

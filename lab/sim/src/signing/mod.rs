@@ -75,8 +75,8 @@ impl Node {
         loop {
             let cue = self.process.signers[number].desk.lock().cues.pop_front();
             match cue {
-                Some(Cue::Work(signatures, micros)) => {
-                    let work = self.observer.usage.worked(Work::Signing, signatures, micros);
+                Some(Cue::Work(kind, signatures, micros)) => {
+                    let work = self.observer.usage.worked(kind, signatures, micros);
                     return self.process.cpu.start(Thread::Signer(number), work);
                 }
                 Some(Cue::Helped(micros)) => drop(self.observer.usage.worked(Work::Signing, 0, micros)),

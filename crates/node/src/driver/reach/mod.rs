@@ -22,20 +22,20 @@ use crate::KEPT_SLOTS;
 const SEATS_PER_NODE: usize = 16;
 
 /// What a slot showed of the roster.
-pub(super) struct Reach {
+pub struct Reach {
     /// The share of it that was in reach.
     share: f64,
     /// Those among them that the core has dealt with.
-    pub(super) peers: Vec<NodeId>,
+    pub peers: Vec<NodeId>,
     /// Those that were out of reach for a while, and answer again.
-    pub(super) returned: Vec<NodeId>,
+    pub returned: Vec<NodeId>,
     /// The nodes of the rows that were mostly out of reach, in order.
     pub(super) unheard: Arc<[NodeId]>,
 }
 
 impl Reach {
     /// Whether over two thirds of the roster are in reach, if this share of those who were `still` are.
-    pub(super) fn has_quorum(&self, still: f64) -> bool {
+    pub fn has_quorum(&self, still: f64) -> bool {
         // Exactly two thirds must not pass by a rounding.
         3.0 * self.share * still > 2.0 + 1e-9
     }
@@ -43,7 +43,7 @@ impl Reach {
 
 /// The core's word on its peers, taken several times in the running slot, since a split may heal before the end.
 #[derive(Default)]
-pub(super) struct Looks {
+pub struct Looks {
     last: Option<(Slot, Time)>,
     /// Whether each that was tried had answered, at the last look.
     answered: BTreeMap<NodeId, bool>,
@@ -52,7 +52,8 @@ pub(super) struct Looks {
 }
 
 impl Looks {
-    pub(super) fn look(&mut self, view: &SlotView, now: Time, peers: impl FnOnce() -> Vec<PeerHealth>) {
+    /// Asks for the core's `peers` if a look is due.
+    pub fn look(&mut self, view: &SlotView, now: Time, peers: impl FnOnce() -> Vec<PeerHealth>) {
         let last = self.last.filter(|(slot, at)| *slot == view.slot && *at <= now);
         if last.is_none() {
             *self = Self::default();
@@ -82,7 +83,8 @@ impl Looks {
         self.last.filter(|_| are_silent).map(|(_, at)| at)
     }
 
-    pub(super) fn ended(
+    /// Takes the slot's votes and the core's last word, and begins afresh.
+    pub fn ended(
         &mut self,
         view: &SlotView,
         us: Option<NodeId>,

@@ -16,11 +16,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::{CommitteeIndex, SlotView};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use types::{Hash256, NodeId, Seats, Slot};
 
 use self::wire::Mark;
-pub(crate) use self::wire::{ValueTag, Voters, compared_slot, tag_of};
+pub(crate) use self::wire::{ValueTag, tag_of};
+pub use self::wire::{Voters, compared_slot};
 
 /// How many are asked beside the mergers.
 const OTHERS: usize = 16;
@@ -42,7 +45,7 @@ pub(crate) fn union(mut voters: Voters, others: &Voters) -> Voters {
 
 /// What the sample has said.
 #[derive(Debug, PartialEq)]
-pub(crate) struct Compared {
+pub struct Compared {
     /// The share of those in reach during the slot who still were afterwards. It is 0 if most of these did not know our head.
     pub(crate) still_in_reach: f64,
     /// Whether one of them has a vote that this node lacks.
@@ -106,17 +109,29 @@ impl Comparison {
 }
 
 /// This node's comparisons, and its part in those of others.
-#[derive(Default)]
-pub(crate) struct Closing {
+pub struct Closing {
     /// Newest first.
     tallies: VecDeque<Arc<Tally>>,
     /// Oldest first.
     open: VecDeque<Comparison>,
+    /// Draws the samples.
+    rng: StdRng,
+}
+
+impl Default for Closing {
+    fn default() -> Self {
+        Self::seeded(rand::random())
+    }
 }
 
 impl Closing {
+    /// One seed always draws the same samples.
+    pub fn seeded(seed: u64) -> Self {
+        Self { tallies: VecDeque::new(), open: VecDeque::new(), rng: StdRng::seed_from_u64(seed) }
+    }
+
     /// A slot has ended, and this node knows of these votes. It knew the values with these `roots`, its head first.
-    pub(crate) fn ended(&mut self, view: &SlotView, voters: &Voters, roots: &[Hash256]) {
+    pub fn ended(&mut self, view: &SlotView, voters: &Voters, roots: &[Hash256]) {
         let committees = 0..view.committees.len() as CommitteeIndex;
         let seats = Vec::from_iter(committees.map(|index| voters.get(&index).cloned().unwrap_or_default()));
         let marks = seats.iter().map(|seats| Mark::of(view.slot, seats)).collect();
@@ -126,9 +141,9 @@ impl Closing {
     }
 
     /// Compares the slot that has just [ended](Self::ended) with some of the peers that were `in_reach` in it.
-    pub(crate) fn compare(&mut self, view: &Arc<SlotView>, us: Option<NodeId>, in_reach: Vec<NodeId>) {
+    pub fn compare(&mut self, view: &Arc<SlotView>, us: Option<NodeId>, in_reach: Vec<NodeId>) {
         let Some(ours) = self.tallies.front().cloned() else { return };
-        let asked = sample(view, in_reach).into_iter().map(|node| (node, false));
+        let asked = sample(view, in_reach, &mut self.rng).into_iter().map(|node| (node, false));
         self.open.push_back(Comparison {
             view: view.clone(),
             ours,
@@ -143,17 +158,17 @@ impl Closing {
     }
 
     /// Adds peers that were out of reach for a part of that slot. They are the likeliest to have other votes.
-    pub(crate) fn compare_also(&mut self, mut returned: Vec<NodeId>) {
+    pub fn compare_also(&mut self, mut returned: Vec<NodeId>) {
         let Some(open) = self.open.back_mut() else { return };
         returned.retain(|node| !open.sample.contains_key(node));
-        returned.shuffle(&mut rand::rng());
+        returned.shuffle(&mut self.rng);
         returned.truncate(OTHERS);
         open.sample.extend(returned.iter().map(|node| (*node, false)));
         open.returned = returned;
     }
 
     /// Gives `send` the questions that are due.
-    pub(crate) fn ask(&mut self, now: Duration, mut send: impl FnMut(NodeId, &[u8])) {
+    pub fn ask(&mut self, now: Duration, mut send: impl FnMut(NodeId, &[u8])) {
         for open in self.open.iter_mut().filter(|it| it.tries_left > 0 && it.due <= now) {
             let question =
                 wire::encode_question(open.ours.slot, &open.ours.marks, open.ours.values.first().copied());
@@ -167,7 +182,7 @@ impl Closing {
     }
 
     /// To a question about a `slot` that is over here. If this life did not run it, an earlier one may have had any vote.
-    pub(crate) fn answer(&self, slot: Slot, question: &[u8]) -> Vec<u8> {
+    pub fn answer(&self, slot: Slot, question: &[u8]) -> Vec<u8> {
         let Some(Tally { seats, marks, values, .. }) =
             self.tallies.iter().map(|it| &**it).find(|it| it.slot == slot)
         else {
@@ -188,7 +203,7 @@ impl Closing {
     }
 
     /// Takes a peer's first answer.
-    pub(crate) fn take(&mut self, from: NodeId, slot: Slot, answer: &[u8]) {
+    pub fn take(&mut self, from: NodeId, slot: Slot, answer: &[u8]) {
         let awaits_it = |it: &&mut Comparison| it.view.slot == slot && it.sample.get(&from) == Some(&false);
         let Some(open) = self.open.iter_mut().find(awaits_it) else { return };
         open.sample.insert(from, true);
@@ -205,7 +220,7 @@ impl Closing {
     }
 
     /// The oldest comparison, once all have answered or have had their time.
-    pub(crate) fn next_result(&mut self, now: Duration) -> Option<(Slot, Compared)> {
+    pub fn next_result(&mut self, now: Duration) -> Option<(Slot, Compared)> {
         self.open.front().filter(|it| it.is_over(now))?;
         self.give_up()
     }
@@ -229,16 +244,16 @@ impl Closing {
     }
 
     /// When to [ask](Self::ask) again, or to look for a result.
-    pub(crate) fn next_due(&self) -> Option<Duration> {
+    pub fn next_due(&self) -> Option<Duration> {
         let later = self.open.iter().skip(1).filter(|it| it.tries_left > 0);
         self.open.front().into_iter().chain(later).map(|it| it.due).min()
     }
 }
 
 /// Some of these nodes from each row in turn, and a merger of every committee that those do not merge.
-fn sample(view: &SlotView, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+fn sample(view: &SlotView, mut nodes: Vec<NodeId>, rng: &mut StdRng) -> Vec<NodeId> {
     let (topology, mut taken) = (view.topology(), BTreeMap::<_, usize>::new());
-    nodes.shuffle(&mut rand::rng());
+    nodes.shuffle(rng);
     nodes.sort_by_cached_key(|node| {
         *taken.entry(topology.row_of(*node)).and_modify(|it| *it += 1).or_default()
     });

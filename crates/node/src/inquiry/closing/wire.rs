@@ -11,7 +11,7 @@ use types::{Hash256, Seat, Seats, Slot};
 use crate::inquiry::wire::{Answer, Question};
 
 /// Some of a slot's seats, by committee.
-pub(crate) type Voters = BTreeMap<CommitteeIndex, Seats>;
+pub type Voters = BTreeMap<CommitteeIndex, Seats>;
 
 const NO_VALIDATOR: u32 = u32::MAX;
 /// With so many, a question is one datagram, and so is an answer.
@@ -34,7 +34,7 @@ impl Mark {
 }
 
 /// The slot of a question or an answer, if it is a comparison's.
-pub(crate) fn compared_slot(bytes: &[u8]) -> Option<Slot> {
+pub fn compared_slot(bytes: &[u8]) -> Option<Slot> {
     Question::decode(bytes).filter(|it| it.from == NO_VALIDATOR).map(|it| it.slot)
 }
 
