@@ -3,8 +3,8 @@
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, batch, request, sum};
 use super::*;
-use crate::column::counting::queue::{Entry, Lane, Queue, Taken};
-use crate::column::io::votes;
+use crate::column::egress::votes;
+use crate::column::verify::{Entry, Lane, Queue, Taken};
 use crate::wire::Delivery::{Answer, Urgent, Wave};
 
 const STRANGER: Peer = Peer::Guest(Peer::NAMED_GUESTS);

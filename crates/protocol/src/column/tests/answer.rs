@@ -2,7 +2,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
-use crate::column::serving::answer::rest;
+use crate::column::server::rest;
 
 /// The sums of the answer, and the seats that it is stuck on.
 fn answer(pool: &Pool<Sum>, want: &Want, held_back: Seats) -> (Vec<Seats>, Seats) {

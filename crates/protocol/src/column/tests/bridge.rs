@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, batch, request, sum};
 use super::*;
-use crate::column::serving::server::Server;
+use crate::column::server::Server;
 use crate::wire::Delivery::{Answer, Urgent, Wave};
 use crate::wire::WantKind::{Cover, Gather, Only};
 use crate::{Event, Refusal};

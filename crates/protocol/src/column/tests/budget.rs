@@ -1,6 +1,6 @@
 use super::*;
-use crate::column::quotas::WANTS_PER_DUTY;
-use crate::column::serving::budget::{Account, Fund};
+use crate::column::policy::WANTS_PER_DUTY;
+use crate::column::server::{Account, Fund};
 
 /// How many answers of 1,000 bytes are paid for.
 fn drain(fund: &mut Fund, account: &mut Account, scene: &Scene, now: Time) -> usize {

@@ -1,10 +1,9 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::column::hops::carrier::Carrier;
-use crate::column::hops::forwards::Forwards;
-use crate::column::place::WITNESSES;
-use crate::column::times::NEVER;
+use crate::column::egress::Forwards;
+use crate::column::policy::{NEVER, WITNESSES};
+use crate::column::source::Carrier;
 
 /// A node with one vote, whose home is row 3. That row's mergers are 3 and 13.
 struct Sender {

@@ -1,7 +1,7 @@
 use super::*;
-use crate::column::hops::cells::{Cells, Wave};
-use crate::column::hops::forwards::Forwards;
-use crate::column::quotas::MERGES_PER_DUTY;
+use crate::column::egress::Forwards;
+use crate::column::merger::{Cells, Wave};
+use crate::column::policy::MERGES_PER_DUTY;
 
 /// Node 3, which gathers the seats from 48 to 63.
 struct Merger {

@@ -1,8 +1,8 @@
 use super::scripted::Size::Large;
 use super::scripted::{FOLLOWER, MERGER, Node};
 use super::*;
-use crate::column::network::clock::Clock;
-use crate::column::times::SKEW;
+use crate::column::policy::SKEW;
+use crate::column::watch::Clock;
 
 /// Our lead in milliseconds, once we have probed at `start` peers whose clocks are behind ours by these.
 fn lead(start: u64, behind: impl IntoIterator<Item = i64>) -> i64 {

@@ -1,7 +1,8 @@
 use super::*;
 use crate::Refusal;
-use crate::column::quotas::DIGESTS_PER_SLOT;
-use crate::column::repair::digests::{Digests, History, Likeness, Reply};
+use crate::column::fetcher::{Digests, Likeness, Reply};
+use crate::column::policy::DIGESTS_PER_SLOT;
+use crate::column::tally::History;
 
 /// A node with two committees. The first holds nothing.
 struct Node {

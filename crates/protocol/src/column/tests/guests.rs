@@ -1,8 +1,8 @@
 //! What a guest does on the roster's behalf, and how much of the roster it calls.
 
 use super::*;
-use crate::column::bridging::detours::Detours;
-use crate::column::network::roll_call::RollCall;
+use crate::column::bridge::Detours;
+use crate::column::watch::RollCall;
 
 const GUEST: u32 = 100_000;
 

@@ -1,6 +1,6 @@
 use super::*;
-use crate::column::hops::carrier::Carrier;
-use crate::column::repair::holding::Holding;
+use crate::column::source::Carrier;
+use crate::column::tally::Holding;
 
 #[test]
 fn a_piece_is_owed_as_a_whole() {

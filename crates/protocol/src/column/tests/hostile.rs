@@ -6,7 +6,7 @@ use proptest::sample::select;
 
 use super::super::{Column, MERGES_PER_DUTY};
 use super::*;
-use crate::column::io::votes;
+use crate::column::egress::votes;
 use crate::wire::{Delivery, Mark, Subject};
 use crate::{BatchProof, Claim, Event, Input, Membership, Origin, Outcome, Output, Strategy as _};
 
@@ -166,7 +166,7 @@ fn acks_that_nobody_asked_for_lengthen_no_patience() {
 
 #[test]
 fn strangers_leave_room_on_the_shelf() {
-    let mut shelf = crate::column::counting::shelf::Shelf::default();
+    let mut shelf = crate::column::tally::Shelf::default();
     for nth in 0..10_000 {
         let from = Source::Peer(Peer::Guest(Peer::NAMED_GUESTS + nth / 100));
         shelf.put_finer(Waiting { from, ..answer_from(1, 1..2) });

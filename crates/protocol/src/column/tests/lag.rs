@@ -1,7 +1,7 @@
 use super::scripted::{FOLLOWER, Node, Size};
 use super::*;
-use crate::column::network::lag::Lag;
-use crate::column::times::TICK;
+use crate::column::policy::TICK;
+use crate::column::watch::Lag;
 
 /// Runs jobs of votes from a time on, each of so much CPU time and so long, with a rest between them.
 fn work(lag: &mut Lag, from: u64, jobs: u64, cpu: u64, took: u64) {

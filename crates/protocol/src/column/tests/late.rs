@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, Size, request, sum};
 use super::*;
-use crate::column::place::WITNESSES;
+use crate::column::policy::WITNESSES;
 use crate::wire::Delivery::{Last, Late, LateAnswer, LateWave, Wave};
 use crate::wire::Mark;
 

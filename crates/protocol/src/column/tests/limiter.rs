@@ -1,6 +1,6 @@
 use super::*;
 use crate::Ceiling;
-use crate::column::limiter::{Favour, Limiter, Need};
+use crate::column::egress::{Favour, Limiter, Need};
 
 const SLOT: Duration = Duration::from_secs(4);
 

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use super::*;
-use crate::column::network::memory::{Memory, Shown};
+use crate::column::watch::{Memory, Shown};
 
 fn nodes(numbers: Range<u32>) -> BTreeSet<NodeId> {
     numbers.map(NodeId).collect()

@@ -3,7 +3,7 @@
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, Node, Size, request, sum};
 use super::*;
-use crate::column::times::{SLACK, TICK};
+use crate::column::policy::{SLACK, TICK};
 use crate::wire::Delivery::Answer;
 
 fn follower(size: Size) -> Node {

@@ -50,14 +50,13 @@ use std::time::Duration;
 use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::Role;
-use super::counting::pool::Pool;
-use super::counting::queue::{Route, Waiting};
-use super::duty::Duty;
-use super::io::Io;
-use super::network::clock::stamp;
-use super::place::Place;
-use super::repair::allowance::Allowance;
-use super::scene::Scene;
+use crate::column::egress::Io;
+use crate::column::fetcher::Allowance;
+use crate::column::policy::{Place, Scene};
+use crate::column::shell::Duty;
+use crate::column::tally::Pool;
+use crate::column::verify::{Route, Waiting};
+use crate::column::watch::stamp;
 use crate::wire::{Frame, Item, Want, WantKind};
 use crate::{
     Form, Homes, Message, Peer, Point, Shape, SignatureBytes, SlotView, Source, Time, Topology, Value,

@@ -1,7 +1,5 @@
 use super::*;
-use crate::column::io::votes;
-use crate::column::limiter::Limiter;
-use crate::column::outbox::{Outbox, Turn};
+use crate::column::egress::{Limiter, Outbox, Turn, votes};
 use crate::wire::Delivery;
 
 fn put(outbox: &mut Outbox, to: u32, slot: u64, turn: Turn) {

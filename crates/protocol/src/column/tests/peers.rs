@@ -1,5 +1,5 @@
 use super::*;
-use crate::column::network::peers::Peers;
+use crate::column::watch::Peers;
 
 /// Probes these nodes at `start`, and lets those answer for which `answers` holds.
 fn call(peers: &mut Peers, nodes: Range<u32>, start: u64, answers: impl Fn(u32) -> bool) {

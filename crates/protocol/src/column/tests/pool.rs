@@ -6,7 +6,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::Misfit;
-use crate::column::counting::pool::{Fit, Tally};
+use crate::column::tally::{Fit, Tally};
 
 fn under_another_value(run: Range<u16>) -> Arc<Message> {
     let value = Value::new(AttestationData { index: 1, ..AttestationData::default() });

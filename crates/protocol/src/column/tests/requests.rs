@@ -1,8 +1,6 @@
 use super::*;
-use crate::column::place::WITNESSES;
-use crate::column::quotas::WANTS_PER_DUTY;
-use crate::column::repair::requests::Ask;
-use crate::column::times::NEVER;
+use crate::column::fetcher::Ask;
+use crate::column::policy::{NEVER, WANTS_PER_DUTY, WITNESSES};
 
 /// Node 9, which is no witness for row 0.
 struct Merger {

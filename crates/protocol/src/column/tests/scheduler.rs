@@ -3,9 +3,8 @@
 use super::scripted::Size::Large;
 use super::scripted::{FOLLOWER, MERGER, Node, request, sum};
 use super::*;
-use crate::column::repair::doubt::{Doubt, Finding};
-use crate::column::repair::requests::Ask;
-use crate::column::state::SlotState;
+use crate::column::fetcher::{Ask, Doubt, Finding};
+use crate::column::shell::SlotState;
 use crate::wire::{Delivery, Mark};
 
 #[test]

@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::super::Column;
 use super::hostile::check;
 use super::*;
-use crate::column::io::votes;
-use crate::column::outbox::Turn;
-use crate::column::times::Times;
+use crate::column::egress::{Turn, votes};
+use crate::column::policy::Times;
 use crate::wire::{Delivery, Mark};
 use crate::{BatchProof, Event, Input, Origin, Output, Strategy as _};
 

@@ -1,7 +1,7 @@
 use super::*;
 use crate::Refusal;
-use crate::column::quotas::WANTS_PER_DUTY;
-use crate::column::serving::server::{Server, Stock};
+use crate::column::policy::WANTS_PER_DUTY;
+use crate::column::server::{Server, Stock};
 
 /// Node 3 after one-third slot. Node 13 is its twin, 4 is in its column, and 23 follows it.
 struct Merger {

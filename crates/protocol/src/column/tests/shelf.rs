@@ -1,6 +1,6 @@
 use super::*;
-use crate::column::counting::shelf::Shelf;
-use crate::column::quotas::{CROSSING_PER_SENDER, SHELVED_PER_DUTY};
+use crate::column::policy::{CROSSING_PER_SENDER, SHELVED_PER_DUTY};
+use crate::column::tally::Shelf;
 
 #[test]
 fn a_sum_that_crosses_a_piece_comes_off_the_shelf_when_that_is_cut() {

@@ -1,7 +1,7 @@
 use super::*;
 use crate::Output;
-use crate::column::quotas::SPLITS_PER_BATCH;
-use crate::column::repair::splits::Splits;
+use crate::column::policy::SPLITS_PER_BATCH;
+use crate::column::source::Splits;
 
 /// Our one batch has the seats from 10 to 99.
 fn with_batch() -> (Splits, Io<Sum>) {

@@ -3,8 +3,7 @@
 use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node};
 use super::*;
-use crate::column::network::peers::Peers;
-use crate::column::network::roll_call::alert;
+use crate::column::watch::{Peers, alert};
 
 fn peers(roster_size: usize) -> Peers {
     let mut peers = Peers::default();

@@ -1,6 +1,6 @@
 use super::*;
-use crate::column::hops::waves::{Arrivals, Progress, Waves};
-use crate::column::times::NEVER;
+use crate::column::merger::{Arrivals, Progress, Waves};
+use crate::column::policy::NEVER;
 
 /// When the cells are due, if so many of 20 sources have voted, 10 ms apart from `start` on.
 fn first_cells(start: u64, voted: usize) -> Time {

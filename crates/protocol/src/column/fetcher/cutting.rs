@@ -1,0 +1,255 @@
+//! Rule 8: what a node does about sums that cut across each other: it has the piece in the way cut finer.
+//!
+//! It asks whoever gave it that piece, and the piece's gatherers (`cuts`).
+
+use types::{NodeId, Seats};
+
+use super::requests::Ask;
+use crate::column::egress::Io;
+use crate::column::policy::{SLACK, Scene, TICK, WITNESSES};
+use crate::column::server::Needs;
+use crate::column::shell::Duty;
+use crate::column::verify::{Route, Waiting};
+use crate::wire::WantKind;
+use crate::{Form, Peer, Point, Source};
+
+/// About a large batch. Each node of a row may be asked for its part of such a piece.
+const SMALL_PIECE: usize = 64;
+
+impl<P: Point> Duty<P> {
+    /// Keeps a message that cuts across our pieces, and asks for what would let it in.
+    pub(crate) fn set_aside(&mut self, waiting: Waiting, scene: &Scene, io: &mut Io<P>) {
+        let (message, from, route) = (waiting.message.clone(), waiting.from, waiting.route);
+        if !self.shelf.put_crossing(waiting) {
+            return;
+        }
+        let (seats, times) = (&message.seats, &scene.times);
+        let home = scene.committee(self.committee).common_home(seats);
+        if let (Source::Peer(peer), Route::Answer) = (from, route) {
+            if matches!(peer, Peer::Node(_))
+                && self.links.crossed(peer, seats, home.is_some() || scene.effort.has_heads, io.now)
+            {
+                return;
+            }
+            let is_piece = self.requests.covers_piece(peer, seats);
+            // A sum of several homes is an answer for the rest, though its sender was also asked for pieces of it.
+            if !self.i_merge && (!is_piece || home.is_none()) {
+                let ours = self
+                    .pool
+                    .in_the_way(&message)
+                    .filter(|piece| piece.seats.is_subset(self.carrier.loose()));
+                ours.for_each(|piece| self.tangled.add(&piece.seats));
+            }
+            if !self.i_merge && !is_piece {
+                // Until our supplier knows what we hold, each of its sums may cut across what another merger gave us.
+                if self.walk.crossed(from, times, io.now) {
+                    self.requests.plan_rest(WantKind::Follow, peer);
+                }
+                return;
+            }
+        }
+        // Builders that are cut off together have no merger to do this for them.
+        let is_fellows = scene.place.me.is_none() && matches!(from, Source::Peer(Peer::Guest(_)));
+        if !self.serves(scene, io.peers.is_troubled()) && !is_fellows {
+            return;
+        }
+        self.ask_givers(seats, false, scene, io);
+        let Source::Peer(peer) = from else { return };
+        if route == Route::Answer && message.form == Form::Merge {
+            self.requests.insist(peer);
+        } else if route != Route::Column {
+            self.cuts.seek(seats);
+            self.requests.plan(Ask::Cut, peer, seats, io.now);
+            self.requests.plan(
+                Ask::ShownAgain,
+                peer,
+                seats,
+                io.now + scene.patience(peer, &io.peers) + SLACK,
+            );
+            self.wake(io.now);
+        } else if (scene.place.row_of(peer) == home || scene.sums_orphans())
+            && !(io.memory.shuns_peer(peer) && home.is_some_and(|row| self.cells.has_heard_from(row)))
+        {
+            // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
+            let is_much = 4 * seats.difference(self.pool.seen()).len() >= seats.len();
+            let earliest = if is_much { times.third } else { times.first_total - SLACK };
+            self.requests.plan(Ask::Shown, peer, seats, io.now.max(earliest) + 2 * TICK);
+        }
+    }
+
+    /// Asks for the `wanted` part of each piece that holds other seats too. Whoever gave it to us could be reached then,
+    /// and has it finer or knows who has. The column's sums are left to their gatherers, unless `of_any`.
+    pub(crate) fn ask_givers(&mut self, wanted: &Seats, of_any: bool, scene: &Scene, io: &Io<P>) {
+        // Only sums cross a large network's bridge, so a request for part of one goes back the way that it came.
+        let is_bridged = self.is_bridged(scene);
+        for piece in self.pool.tallies().iter().flat_map(|tally| tally.straddling(wanted)) {
+            let batch = piece.original.as_ref().and_then(|it| it.membership());
+            let mut givers = Vec::from_iter(batch.iter().flat_map(|batch| self.rivals.senders(batch)));
+            if let (Source::Peer(giver), true) = (piece.from, piece.is_first_hand || of_any || is_bridged) {
+                let is_silent = matches!(giver, Peer::Node(node) if io.peers.is_silent(node));
+                givers.push(self.links.way_out.filter(|_| is_silent).unwrap_or(giver));
+                // A sum may have left its side before the split, and then a go-between's giver is on the wrong one.
+                if is_bridged && self.links.is_followed() && of_any {
+                    givers.extend(scene.place.column(self.committee).map(Peer::Node));
+                }
+            }
+            let part = piece.seats.intersection(wanted);
+            // Whoever sent a batch that has a rival may have shelved its client's singles, and no other node has those.
+            givers.extend(self.rivals.contested(&part).flat_map(|batch| self.rivals.senders(batch)));
+            for giver in givers {
+                self.cuts.seek_of_giver(&part);
+                self.requests.plan(Ask::Cut, giver, &part, io.now);
+            }
+        }
+    }
+
+    /// A shelved original may hold votes that nobody will send again, so the part that we have counted is cut out.
+    fn make_room_for_originals(&mut self, scene: &Scene, io: &Io<P>) {
+        let (place, members) = (&scene.place, scene.committee(self.committee));
+        // It has not been checked, and anyone can be a stranger.
+        let is_known = |from| !matches!(from, Source::Peer(peer) if peer.is_stranger() && !peer.is_member());
+        let mut wants = Vec::new();
+        for Waiting { from, message, .. } in self.shelf.with_unseen(&self.pool) {
+            let part = message.seats.intersection(self.pool.seen());
+            if message.form != Form::Merge
+                && is_known(*from)
+                && let (Some(home), Some(first)) = (members.common_home(&part), part.first())
+            {
+                // As a rule only the home's mergers have the piece, and a far one that is busy may seem silent.
+                let heard = place.gatherers(home, self.committee).filter(|it| !io.peers.is_silent(*it));
+                let operator = members.operator(first).filter(|it| place.topology.row_of(*it).is_some());
+                let nodes =
+                    heard.take(WITNESSES / 2).chain(place.mergers(home, self.committee)).chain(operator);
+                wants.extend(nodes.map(|node| (node, part.clone())));
+            }
+        }
+        self.ask_for_cuts(wants, scene, io);
+    }
+
+    /// After a fault, a lost peer's sum may hold votes that nobody can send in another form. So what is in its way is cut.
+    fn make_room_for_sums(&mut self, scene: &Scene, io: &mut Io<P>) {
+        let (place, mut shared, mut wants) = (&scene.place, Seats::new(), Vec::new());
+        for Waiting { message, .. } in self.shelf.with_unseen(&self.pool).filter(|it| io.has_lost(it.from)) {
+            for piece in self.pool.in_the_way(message) {
+                shared.add(&piece.seats.intersection(&message.seats));
+                // If its giver is lost too, only a source has a part of it, and a key's second signer may be in any row.
+                if self.i_merge && io.has_lost(piece.from) && piece.seats.len() <= SMALL_PIECE {
+                    let row = place.topology.members(place.row).iter().copied();
+                    let heard = row.chain(place.anyone(0)).filter(|it| !io.peers.is_silent(*it));
+                    let part = piece.seats.intersection(&message.seats);
+                    for node in heard.take(scene.effort.searched).filter(|it| !place.is_me(*it)) {
+                        // Its own source splits it only for a request that names a part.
+                        if !self.requests.covers_piece(Peer::Node(node), &part) {
+                            self.requests.plan(Ask::CutAgain, Peer::Node(node), &part, io.now);
+                        }
+                        wants.push((node, piece.seats.clone()));
+                    }
+                }
+            }
+        }
+        self.ask_for_cuts(wants, scene, io);
+        self.ask_givers(&shared, true, scene, io);
+        self.splits.split_out(&shared, io);
+    }
+
+    fn ask_for_cuts(&mut self, wants: Vec<(NodeId, Seats)>, scene: &Scene, io: &Io<P>) {
+        for (node, seats) in wants.into_iter().filter(|(node, _)| !scene.place.is_me(*node)) {
+            self.cuts.seek_of_giver(&seats);
+            self.requests.plan(Ask::Cut, Peer::Node(node), &seats, io.now);
+        }
+    }
+
+    /// A lost peer's sum may have come to us alone. It fits once it is joined with what it leaves out of the pieces in its
+    /// way, and our supplier, whose pieces are finer, can give that as one sum.
+    fn complete_lost_sum(&mut self, scene: &Scene, io: &Io<P>) {
+        let lost = self.shelf.with_unseen(&self.pool).filter(|it| io.has_lost(it.from));
+        let fullest = lost.map(|it| &it.message).max_by_key(|it| it.seats.len());
+        let (Some(sum), Some(supplier)) = (fullest, self.walk.supplier) else { return };
+        let left_out = self.pool.left_out_by(sum);
+        if !left_out.is_empty() && self.cuts.may_complete(io.now, scene.times.round()) {
+            self.cuts.seek_of_giver(&left_out);
+            self.requests.plan(Ask::CutAgain, Peer::Node(supplier), &left_out, io.now);
+        }
+    }
+
+    /// Seeks the cuts that are needed. Answers are `stuck` on some votes, and peers have asked for the `pieces` of others.
+    /// Returns the messages that are now worth a check.
+    pub(crate) fn seek_cuts(
+        &mut self,
+        Needs { stuck, pieces }: Needs,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<Waiting> {
+        let members = scene.committee(self.committee);
+        let is_idle = stuck.is_empty() && pieces.is_empty() && self.shelf.crossing().next().is_none();
+        let is_owing = !is_idle && self.owes_cuts(scene, io);
+        if !is_idle && io.now >= scene.times.third && (io.peers.has_been_troubled() || self.links.is_any()) {
+            if is_owing || self.is_bridged(scene) {
+                self.ask_givers(&stuck, self.is_bridged(scene), scene, io);
+            }
+            if is_owing && io.peers.has_been_troubled() {
+                self.splits.split_out(&stuck, io);
+            }
+            if is_owing {
+                self.make_room_for_sums(scene, io);
+            }
+            self.complete_lost_sum(scene, io);
+        }
+        if !is_idle && io.now >= scene.times.first_round {
+            self.make_room_for_originals(scene, io);
+        }
+        let stuck = if is_owing { stuck } else { Seats::new() };
+        self.shelf.review_repeats(&self.pool, members.size());
+        // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
+        let needed = if self.i_merge && scene.is_forearmed && io.now + 4 * SLACK < scene.times.third {
+            members.all()
+        } else if is_owing {
+            stuck.union(&self.shelf.finer_seats().intersection(&pieces))
+        } else {
+            Seats::new()
+        };
+        self.cuts.ask_gatherers(self.committee, &needed, &stuck, &mut self.requests, scene, io);
+
+        if io.now < scene.times.third && self.walk.drop_hasty(io.turnout * members.size() as f64) {
+            self.follow_more(1, scene, io);
+        }
+        let mut useful = self.walk.end_turn(io.now, &scene.times);
+        useful.extend(self.shelf.take_useful(&self.pool, &self.worth_a_check(&stuck, &pieces, scene, io)));
+        self.repair_at = self.cuts.next_due().min(self.walk.next_due(&scene.times));
+        useful
+    }
+
+    /// A follower that is asked in passing leaves cuts to the column, unless it may have to make up for a short one.
+    fn owes_cuts(&self, scene: &Scene, io: &Io<P>) -> bool {
+        let (place, is_troubled) = (&scene.place, io.peers.is_troubled());
+        let is_heard = |node: &NodeId| !io.peers.is_silent(*node);
+        let stands_in = || {
+            let mut witnesses = place.gatherers(place.row, self.committee).filter(is_heard).take(WITNESSES);
+            let is_needed =
+                is_troubled || self.links.is_followed() || witnesses.any(|node| place.is_me(node));
+            (scene.effort.has_few_rows && is_needed)
+                || !place.column(self.committee).any(|node| is_heard(&node))
+        };
+        self.i_merge || (self.serves(scene, is_troubled) && stands_in())
+    }
+
+    /// The seats whose shelved originals are to be checked, so that they cut our pieces.
+    fn worth_a_check(&self, stuck: &Seats, pieces: &Seats, scene: &Scene, io: &Io<P>) -> Seats {
+        let mut sought = stuck.union(pieces);
+        if !io.peers.is_troubled() {
+            let subtree = scene.committee(self.committee).subtree(scene.place.row);
+            sought = sought.intersection(&self.cuts.overdue().union(&subtree.into()));
+        }
+        // No merger can give what a client has sent to us alone.
+        sought.add(&pieces.intersection(self.shelf.clients_seats()));
+        // A key in two signers can make an original that lies inside another, and cuts the rest of that out.
+        let nested = self.shelf.finer_seats().difference(&sought);
+        let around = self
+            .pool
+            .touching(&nested)
+            .filter(|(_, it)| it.original.is_some() && !it.seats.is_disjoint(&sought));
+        let sought = around.fold(sought.clone(), |all, (_, piece)| all.union(&piece.seats));
+        // What nobody has asked for would not be checked, and a client's original is shelved only once.
+        sought.difference(&self.shelf.clients_seats().difference(&self.asked_of_us))
+    }
+}

@@ -1,0 +1,24 @@
+//! Every time, fan-out and quota, and who stands where in the grid.
+
+mod effort;
+mod place;
+mod quotas;
+mod scene;
+mod times;
+
+pub(crate) use self::effort::Effort;
+pub(crate) use self::place::{ENOUGH_MERGERS, Place, WITNESSES};
+pub(crate) use self::quotas::{
+    BAN_SLOTS, COMMITTEES_OF_SEATS, COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, CROSSING_PER_DUTY,
+    CROSSING_PER_SENDER, DIGESTS_PER_SLOT, EARLY, EARLY_PER_NODE, ECHOES_PER_DUTY, EVIDENCE_PER_SENDER,
+    EVIDENCE_PER_SLOT, FOLLOWING_STRANGERS, GUESTS, HELD_PER_SENDER, HELD_PER_SLOT, HOLDERS_PER_DUTY,
+    JOINS_PER_DUTY, NOTES_PER_DUTY, OVERLAPS_PER_DUTY, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE,
+    REMNANTS_PER_SENDER, RIVALS_PER_BATCH, RIVALS_PER_SLOT, SHELVED_PER_DUTY, SHELVED_PER_SENDER,
+    SPLITS_PER_BATCH, STRANGERS_ANSWERS, STRAY_DUTIES, TINY_COMMITTEE, UNKNOWN_VALUES_PER_DUTY,
+    WANTS_PER_DUTY, payer, quota, spend,
+};
+pub use self::quotas::{MERGES_PER_DUTY, answers_for};
+pub(crate) use self::scene::Scene;
+#[cfg(test)]
+pub(crate) use self::times::Trips;
+pub(crate) use self::times::{LONGEST_TRIP, NEVER, SKEW, SLACK, TICK, Times};

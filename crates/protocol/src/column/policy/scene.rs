@@ -1,0 +1,142 @@
+//! What the parts read of their slot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use types::{NodeId, Slot};
+
+use super::effort::Effort;
+use super::place::Place;
+use super::times::{LONGEST_TRIP, SLACK, Times, Trips};
+use crate::column::egress::Io;
+use crate::column::watch::Peers;
+use crate::{Committee, CommitteeIndex, Peer, Row, SlotView};
+
+const USUAL_SLOT: Duration = Duration::from_secs(4);
+
+pub(crate) struct Scene {
+    pub(crate) view: Arc<SlotView>,
+    pub(crate) place: Arc<Place>,
+    pub(crate) times: Times,
+    pub(crate) effort: Effort,
+    /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
+    pub(crate) rows: Vec<Row>,
+    /// Whether we were told of the slot only after it had begun, as after a restart.
+    pub(crate) is_joined_late: bool,
+    /// Whether we also missed the slot before. If not, our calendar was only short of CPU.
+    pub(crate) is_after_gap: bool,
+    /// Rule 9: whether a censor has lately been at work.
+    pub(crate) is_alarmed: bool,
+    /// Whether committees are also so small that mergers then fetch all their pieces ahead.
+    pub(crate) is_forearmed: bool,
+
+    /// Whether late votes are repaired too, because the owed ones are all in or the deadline has passed.
+    pub(crate) minds_late: bool,
+}
+
+impl Scene {
+    pub(crate) fn new<P>(view: Arc<SlotView>, place: Arc<Place>, io: &mut Io<P>) -> Self {
+        let times = Times::new(&view, Trips { near: LONGEST_TRIP, far: LONGEST_TRIP }, 0, Duration::ZERO);
+        let mut rows: Vec<Row> = place.rows().collect();
+        rows.shuffle(&mut io.rng);
+        let is_joined_late = io.now > view.start + SLACK;
+        let mut scene = Scene {
+            effort: Effort::of(&place, view.committees.len()),
+            view,
+            place,
+            times,
+            rows,
+            is_joined_late,
+            is_after_gap: is_joined_late,
+            is_alarmed: false,
+            is_forearmed: false,
+            minds_late: false,
+        };
+        scene.measure(io);
+        scene.sort_rows(&io.peers);
+        scene
+    }
+
+    /// Draws up the timetable from what is now known of the network.
+    pub(crate) fn measure<P>(&mut self, io: &Io<P>) {
+        let far =
+            self.place.regions().filter_map(|region| io.peers.measured(region)).max().unwrap_or_default();
+        let near = io.peers.distance(self.place.region(self.place.row)).min(far);
+        // A real fault needs every round that there is time for. But in a network that is far behind, any peer may seem lost.
+        let has_fault = io.peers.is_troubled() && !io.peers.are_busy() && !io.peers.lag.is_worst();
+        let lag = if has_fault { Duration::ZERO } else { io.peers.lag.agreed() };
+        self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead(), lag);
+        if io.has_timed_sources {
+            self.times.wait_for_timed_sources();
+        }
+        // In trouble a guest uses its wait to ask more suppliers, since little time is left once they may answer.
+        if self.place.me.is_none() && !io.peers.has_been_troubled() {
+            self.times.wait_as_guest();
+        }
+        // Stalls make clocks seem wrong, and a network that lags needs its waves.
+        if !io.has_late_waves || (io.clock.is_disputed() && !self.times.is_lagging()) {
+            self.times.drop_late_waves();
+        } else if !(self.effort.is_small || io.peers.has_been_troubled() || io.memory.is_alarmed(self.slot()))
+        {
+            self.times.spare_last_wave();
+        }
+
+        if io.peers.has_been_troubled() {
+            self.times.mend(!self.effort.is_small);
+        }
+    }
+
+    pub(crate) fn sort_rows(&mut self, peers: &Peers) {
+        let (place, ours) = (&self.place, self.place.region(self.place.row));
+        self.rows.sort_by_key(|row| {
+            (*row != place.row, place.region(*row) != ours, peers.distance(place.region(*row)))
+        });
+    }
+
+    /// Rule 9: whether the network lags and we are busy too. Repair would then only delay what is on its way.
+    pub(crate) fn is_congested<P>(&self, io: &Io<P>) -> bool {
+        self.times.is_lagging() && io.peers.lag.is_busy(io.now)
+    }
+
+    /// Rule 4: whether a stand-in pushes a lost row's votes as one sum. A long column could not check them all apart.
+    pub(crate) fn sums_orphans(&self) -> bool {
+        self.times.is_mending && !self.effort.has_few_rows
+    }
+
+    /// Rule 11. A builder can pass on only originals, and could not check those of a large network.
+    pub(crate) fn may_go_between(&self, is_guest: bool) -> bool {
+        !is_guest || self.effort.has_few_rows
+    }
+
+    /// Rounds are no further apart in a long slot, so a quota that they use grows with it.
+    pub(crate) fn for_all_rounds(&self, quota: usize) -> usize {
+        quota * self.view.length.div_duration_f64(USUAL_SLOT).ceil().max(1.0) as usize
+    }
+
+    pub(crate) fn slot(&self) -> Slot {
+        self.view.slot
+    }
+
+    pub(crate) fn committee(&self, committee: CommitteeIndex) -> &Committee {
+        &self.view.committees[usize::from(committee)]
+    }
+
+    /// Whether a peer's reply takes more than a round.
+    pub(crate) fn is_far(&self, node: NodeId, peers: &Peers) -> bool {
+        let region = self.place.region_of(node);
+        // Load lengthens round trips, and asking more peers for that reason would add to it.
+        region != self.place.region(self.place.row)
+            && peers.distance(region).min(self.times.trips.far) + SLACK > self.times.round()
+    }
+
+    /// How long a peer's reply may take.
+    pub(crate) fn patience(&self, peer: Peer, peers: &Peers) -> Duration {
+        let measured = self
+            .place
+            .row_of(peer)
+            .map(|row| self.place.region(row))
+            .filter(|it| peers.measured(*it).is_some());
+        measured.map_or(self.times.trips.far + SLACK, |region| peers.patience(region))
+    }
+}

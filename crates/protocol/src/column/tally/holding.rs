@@ -1,0 +1,97 @@
+//! Rules 2 and 6: which of one duty's votes may be owed, and what digests say that we hold.
+
+use types::Seats;
+
+use super::marks::{History, covers_late};
+use super::pool::Pool;
+use crate::Point;
+use crate::column::source::Carrier;
+
+#[derive(Debug, Default)]
+pub(crate) struct Holding {
+    /// The seats that anyone has sent as timely. Each piece lies wholly inside or outside them.
+    owed: Seats,
+    /// Whether any of them had been counted as late before that.
+    were_any_late: bool,
+    /// The late seats that anyone has sent as due to everyone by the slot's end.
+    due_by_end: Seats,
+    /// The seats of the sums that wait for their check. A slow node would else ask for them again, and mislead its peers.
+    coming: Seats,
+    /// What we have held of the owed votes, and of all.
+    histories: [History; 2],
+}
+
+impl Holding {
+    pub(crate) fn owed(&self) -> &Seats {
+        &self.owed
+    }
+
+    pub(crate) fn were_any_late(&self) -> bool {
+        self.were_any_late
+    }
+
+    pub(crate) fn coming(&self) -> &Seats {
+        &self.coming
+    }
+
+    pub(crate) fn history(&self, with_late: bool) -> &History {
+        &self.histories[usize::from(with_late)]
+    }
+
+    /// What a digest with this salt is compared with.
+    pub(crate) fn history_for(&self, salt: u16) -> &History {
+        self.history(covers_late(salt))
+    }
+
+    /// These votes may be owed, and so may any that share a piece with them. Nobody's word makes a vote late again.
+    pub(crate) fn owe<P: Point>(&mut self, seats: &Seats, pool: &Pool<P>) {
+        if !seats.is_subset(&self.owed) {
+            let counted = seats.difference(&self.owed).intersection(pool.seen());
+            pool.touching(&counted).for_each(|(_, piece)| self.owed.add(&piece.seats));
+            self.owed.add(seats);
+        }
+    }
+
+    /// The same for a message that has yet to be counted.
+    pub(crate) fn owe_ahead<P: Point>(&mut self, seats: &Seats, pool: &Pool<P>) {
+        self.were_any_late = self.were_any_late || !seats.difference(&self.owed).is_disjoint(pool.seen());
+        self.owe(seats, pool);
+    }
+
+    /// These late votes may have been cast by three-quarters slot. Returns those that have been taken for stragglers.
+    pub(crate) fn owe_by_end(&mut self, seats: &Seats) -> Seats {
+        let news = self.stragglers(seats);
+        self.due_by_end.add(&news);
+        news
+    }
+
+    /// Those of these seats that were cast later than that, by the word of all who have sent them.
+    pub(crate) fn stragglers(&self, seats: &Seats) -> Seats {
+        seats.difference(&self.owed).difference(&self.due_by_end)
+    }
+
+    /// Records what digests compare: the votes that the network has, as far as we know.
+    pub(crate) fn note(&mut self, seen: &Seats, carrier: &Carrier) {
+        let held = seen.union(&self.coming).difference(carrier.held_back()).difference(carrier.unshown());
+        self.histories[0].note(held.intersection(&self.owed));
+        self.histories[1].note(held);
+    }
+
+    /// A sum of these seats waits for its check. Returns how many are new.
+    pub(crate) fn expect(&mut self, seats: &Seats, seen: &Seats, carrier: &Carrier) -> usize {
+        let before = self.history(true).now().len();
+        self.coming.add(seats);
+        self.note(seen, carrier);
+        self.history(true).now().len().saturating_sub(before)
+    }
+
+    /// A message of these seats will not be counted.
+    pub(crate) fn expect_no_more(&mut self, seats: &Seats, seen: &Seats, carrier: &Carrier) {
+        if !seats.is_disjoint(&self.coming) && !seats.intersection(&self.coming).is_subset(seen) {
+            self.coming.remove(seats);
+            let held = seen.union(&self.coming);
+            self.histories.iter_mut().for_each(|history| history.keep_within(&held));
+            self.note(seen, carrier);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Rule 9: finding out who can be reached.
+//!
+//! A fault must not go unnoticed until something is missed, and probes are what a network under load needs least. So
+//! each node probes only a few of its row. One that misses many of them, or many cells, is *alert*: it calls its whole
+//! row and says why, and a few such calls alert the others.
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rustc_hash::FxHashSet;
+use types::NodeId;
+
+use crate::column::egress::{Io, Turn};
+use crate::column::policy::{LONGEST_TRIP, NEVER, Scene};
+use crate::wire::Item;
+use crate::{CommitteeIndex, Peer, Time};
+
+/// Enough to tell a half of the network from a tenth, and all of a small one.
+const SAMPLE: usize = 32;
+/// How many silent peers are tried again in each round, to notice when a partition heals.
+const RETRIES: usize = 4;
+/// A node with no inbound port also says a few hellos to each that answers. So that they fit its ceiling, it calls so
+/// many at a time, and more only if few have answered.
+const LOT: usize = 2560;
+/// How many peers a pulse probes.
+pub(crate) const PULSE: usize = 8;
+/// So many missing acks of a pulse alert a node, and so many alert nodes of its row.
+const MANY: usize = 3;
+
+/// One slot's probes: pulses, our row once we are alert, a sample at the first trouble, and everyone if few answer.
+#[derive(Debug, Default)]
+pub(crate) struct RollCall {
+    pulse_at: Time,
+    /// From when to when those of the last pulse should answer, and who they are.
+    pulse: Option<(Range<Time>, Vec<NodeId>)>,
+    alerted_by: FxHashSet<NodeId>,
+    /// Whether most totals have come, which shows as much as a pulse would.
+    pub(crate) is_supplied: bool,
+    /// Whether all but one at most answered the last pulse in time.
+    pub(crate) was_all_well: bool,
+    was_uneasy: bool,
+    has_sampled: bool,
+    is_rearmed: bool,
+    /// The change of the network after which everyone was last called. An answer from before one says nothing.
+    called_for: Option<Time>,
+    /// When the next lot of them is due, if any is left.
+    lot_at: Option<Time>,
+    retry_at: Time,
+}
+
+impl RollCall {
+    /// A node says that it is alert.
+    pub(crate) fn alerted<P>(&mut self, by: NodeId, scene: &Scene, io: &mut Io<P>) {
+        if io.now >= scene.times.third
+            && scene.place.topology.row_of(by) == Some(scene.place.row)
+            && self.alerted_by.insert(by)
+            && self.alerted_by.len() >= MANY
+            && !io.peers.has_been_troubled()
+        {
+            alert(scene, io);
+        }
+    }
+
+    /// Returns when it is next due.
+    pub(crate) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+        // Trouble that has passed, as after a stall, must not have used up the calls that a true fault needs.
+        if self.has_sampled && !self.is_rearmed && !io.peers.is_troubled() && !io.peers.is_uneasy() {
+            (self.was_uneasy, self.has_sampled, self.is_rearmed) = (false, false, true);
+        }
+        // A node that deals with few peers would else not notice that many are gone.
+        if io.peers.is_uneasy() && !std::mem::replace(&mut self.was_uneasy, true) {
+            call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, scene, io);
+            call(SAMPLE / 4, scene, io);
+        }
+        if !io.peers.is_troubled() {
+            return if io.peers.has_been_troubled() { NEVER } else { self.beat(scene, io) };
+        }
+        if !std::mem::replace(&mut self.has_sampled, true) {
+            // With many rows the search for suppliers tries many too, and a network that lags can afford no more.
+            let count = if io.peers.is_loaded() && !scene.effort.has_few_rows { SAMPLE / 4 } else { SAMPLE };
+            call(count.saturating_sub(io.peers.probes_under_way()), scene, io);
+        }
+        let change = io.peers.changed_at();
+        if io.peers.is_scarce() && self.called_for.replace(change) != Some(change) {
+            self.lot_at.get_or_insert(io.now);
+        }
+        if self.lot_at.take_if(|at| *at <= io.now && io.peers.is_scarce()).is_some() {
+            let is_reachable = scene.place.me.is_some_and(|me| scene.place.topology.is_reachable(me));
+            let lot = if is_reachable { usize::MAX } else { LOT };
+            self.lot_at = (call(lot, scene, io) == lot).then_some(io.now + LONGEST_TRIP);
+        }
+        if self.retry_at <= io.now {
+            self.retry_at = io.now + scene.times.round();
+            let peers = &io.peers;
+            let given_up = peers.tried().filter(|node| peers.is_silent(*node) && !peers.is_probed(*node));
+            for node in given_up.choose_multiple(&mut io.rng, RETRIES) {
+                io.probe(node, scene.slot(), Turn::Repair);
+            }
+        }
+        self.retry_at
+    }
+
+    /// The pulses, from one-third slot until the digests do their work. Returns when the next step is due.
+    fn beat<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+        if let Some((time, called)) = self.pulse.take_if(|(time, _)| time.end <= io.now) {
+            let missed =
+                called.iter().filter(|node| !io.peers.has_answered_since(**node, time.start)).count();
+            self.was_all_well = called.len() - missed >= PULSE - 1;
+            if missed >= MANY {
+                alert(scene, io);
+            }
+        }
+        let (times, far) = (&scene.times, scene.effort.far_probes);
+        if self.is_supplied && self.was_all_well {
+            self.pulse_at = self.pulse_at.max(times.first_round);
+        }
+        let pulses = times.pulses(io.now);
+        if self.pulse_at <= io.now && pulses.contains(&io.now) {
+            self.pulse_at = times.next_pulse(io.now).min(pulses.end);
+            let due = io.now + io.peers.least_patience(scene.place.region(scene.place.row));
+            self.pulse.get_or_insert((io.now..due, call_row(PULSE - far, scene, io)));
+            sample(far, scene, io);
+        }
+        let from = self.pulse_at.max(io.now);
+        let pulses = times.pulses(from);
+        let next = if from < pulses.end { from.max(pulses.start) } else { NEVER };
+        self.pulse.as_ref().map_or(next, |(time, _)| next.min(time.end))
+    }
+}
+
+/// Many peers may be gone. Our own row answers soonest, and has our suppliers and as a rule our gatherers.
+pub(crate) fn alert<P>(scene: &Scene, io: &mut Io<P>) {
+    if !std::mem::replace(&mut io.peers.is_alert, true) {
+        // Nobody deals with a node that merges nothing, so it would never be told.
+        let (place, committees) = (&scene.place, 0..scene.view.committees.len() as CommitteeIndex);
+        let is_idle = |node: NodeId| {
+            !committees.clone().take(place.topology.columns()).any(|it| place.merges(node, it))
+        };
+        let row = place.topology.members(place.row).iter().copied().filter(|it| !place.is_me(*it));
+        for node in Vec::from_iter(
+            row.filter(|it| io.peers.is_live(*it) || (is_idle(*it) && !io.peers.is_silent(*it))),
+        ) {
+            io.probe(node, scene.slot(), Turn::Request);
+            io.outbox.put(Peer::Node(node), scene.slot(), &Item::Unreached(Vec::new()), Turn::Request);
+        }
+    }
+}
+
+/// Probes so many of our row that we have heard from, and returns them.
+fn call_row<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+    let row = scene.place.topology.members(scene.place.row).iter().copied();
+    let live = row.filter(|node| io.peers.is_live(*node) && !io.peers.is_probed(*node));
+    let called = live.choose_multiple(&mut io.rng, count);
+    called.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Request));
+    called
+}
+
+/// Probes peers at random. A split may leave each row whole, and a go-between takes several round trips to find.
+pub(crate) fn sample<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
+    let peers = &io.peers;
+    let nodes = scene.place.anyone(0).filter(|node| !peers.is_silent(*node) && !peers.is_probed(*node));
+    for node in if count == 0 { Vec::new() } else { nodes.choose_multiple(&mut io.rng, count) } {
+        io.probe(node, scene.slot(), Turn::Request);
+    }
+}
+
+/// Returns how many there were.
+fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> usize {
+    let unknown =
+        scene.place.anyone(io.rng.random::<u32>() as usize).filter(|node| io.peers.is_unknown(*node));
+    let called = Vec::from_iter(unknown.take(count));
+    called.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Bulk));
+    called.len()
+}
