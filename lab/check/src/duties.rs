@@ -12,6 +12,7 @@ use crate::record::{
 use crate::shuffle::shuffled;
 use crate::tickets::{Planned, Tickets};
 use crate::timeline::{MS, Moments};
+use crate::waits::Starts;
 
 /// One slot's committees, drawn by the checker's own shuffle.
 #[derive(Debug)]
@@ -24,6 +25,7 @@ pub struct Duties {
     pub(crate) voters: Vec<Runs>,
     /// No settle time begins before this, so summaries need not say when earlier votes came.
     pub(crate) quiet_until: Micros,
+    pub(crate) starts: Starts,
     /// Whether a fault or an attack may have begun by now, as on many hosts a fault from outside always may. Until then
     /// no vote can be cut off from its signer.
     pub(crate) disturbed: bool,
@@ -79,6 +81,7 @@ impl Duties {
 
         Self {
             quiet_until: quiet_until(run, &plan, &voters, &hostile_since),
+            starts: Starts::new(run, &plan, &committees),
             disturbed: !run.hosts.is_empty()
                 || run.faults.iter().any(|fault| fault.from < moments.end)
                 || hostile_since.iter().any(|since| *since < moments.end),

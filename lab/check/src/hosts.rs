@@ -16,7 +16,7 @@ use crate::record::{NodeId, Run};
 use crate::{Claim, Duties, Error, InteropKeys, Judge, NodeJudge, Report, Statement, Summary, outside};
 
 /// Changes with the layout of [`HostSummary`].
-const MAGIC: &[u8] = b"sealcast summary 3\n";
+const MAGIC: &[u8] = b"sealcast summary 4\n";
 /// What all hosts' summaries of a run take together unless told otherwise, besides the copies of its description.
 pub const SUMMARIES_MIB: f64 = 60.0;
 const MIB: f64 = (1 << 20) as f64;
@@ -72,7 +72,7 @@ pub fn summarise_host(dir: &Path, host: u32, all_mib: f64) -> Result<HandedIn, E
     whole
         .iter_mut()
         .filter(|summary| summary.slot < run.first_scored_slot())
-        .for_each(|it| it.duties.clear());
+        .for_each(|it| (it.duties, it.waits) = Default::default());
     let findings = whole.iter().flat_map(|summary| summary.verdicts.findings.clone()).collect();
     let hosts = run.hosts.len().max(1) as f64;
     let (packed, exact) = slots.pack(&run, &whole, (all_mib * MIB / hosts) as usize);

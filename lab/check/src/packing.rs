@@ -37,17 +37,19 @@ pub(crate) struct Detail {
     pieces: bool,
     /// Without this, a vote that a node held later is presumed to have come in time, if its signer is [near](Sides).
     arrivals: bool,
+    /// Waits are rounded up to so many milliseconds.
+    wait_grain: usize,
 }
 
 impl Detail {
-    pub(crate) const ALL: Self = Self { step_runs: usize::MAX, pieces: true, arrivals: true };
+    pub(crate) const ALL: Self = Self { step_runs: usize::MAX, pieces: true, arrivals: true, wait_grain: 1 };
     /// From the most to the least. What decides a verdict goes last.
     pub(crate) const LEVELS: [Self; 5] = [
         Self::ALL,
         Self { step_runs: 64, ..Self::ALL },
-        Self { step_runs: 0, ..Self::ALL },
-        Self { step_runs: 0, pieces: false, arrivals: true },
-        Self { step_runs: 0, pieces: false, arrivals: false },
+        Self { step_runs: 0, wait_grain: 10, ..Self::ALL },
+        Self { step_runs: 0, pieces: false, arrivals: true, wait_grain: 10 },
+        Self { step_runs: 0, pieces: false, arrivals: false, wait_grain: 50 },
     ];
 }
 
@@ -178,6 +180,7 @@ fn give_up(sides: &Sides<'_>, summary: &mut Summary, detail: Detail) {
     if !detail.arrivals {
         presume(sides, summary);
     }
+    summary.waits.coarsen(detail.wait_grain);
     let moments = sides.duties.moments;
     for (holding, votes) in summary.duties.iter_mut().zip(sides.votes(summary.node)) {
         for reached in [&mut holding.by_third, &mut holding.by_three_quarters] {
@@ -225,8 +228,13 @@ fn shorten(holding: &mut Holding, mut runs: usize, Votes { near, far }: &Votes, 
     steps.splice(..=last, kept);
 }
 
-/// Gives the first of these nodes what reached any of them from peers, and all their pieces.
+/// Gives the first of these nodes what reached any of them from peers, and all their pieces and waits.
 fn pool(members: &mut [&mut Summary]) {
+    // One that has restarted may not be owed votes yet, and its waits then do not count.
+    let mut waits = members.iter_mut().filter(|it| it.restarted.is_none()).map(|it| &mut it.waits);
+    if let Some(first) = waits.next() {
+        waits.for_each(|other| *first += &std::mem::take(other));
+    }
     let [first, others @ ..] = members else { return };
     for other in others {
         (first.is_pooled, other.is_pooled) = (true, true);

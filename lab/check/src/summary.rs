@@ -11,6 +11,7 @@ use crate::clause::Verdicts;
 use crate::conflicts::Conflicts;
 use crate::record::{Cost, Micros, NodeId, Runs, Signature, Slot};
 use crate::timeline::Span;
+use crate::waits::Waits;
 
 /// Points on the curve of votes held against time in the slot.
 pub(crate) const CURVE_POINTS: usize = 60;
@@ -42,6 +43,8 @@ pub struct Summary {
     pub(crate) answers: u64,
     /// When it came to hold two thirds of the slot's validators.
     pub(crate) quorum: Option<u32>,
+    /// Of the votes that it counted. Those of several nodes may be [pooled](crate::packing) at one.
+    pub(crate) waits: Waits,
     /// How many more validators it held at each of [`CURVE_POINTS`] than at the one before.
     pub(crate) curve: Vec<u32>,
     /// Votes that came for values which the chain does not know.

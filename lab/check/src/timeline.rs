@@ -178,6 +178,14 @@ impl Troubles {
         steps().chain([moment]).map(catches_up).filter(stays).min()
     }
 
+    /// The first true time at which the node's clock shows `moment` or later, and no fault holds it down.
+    pub(crate) fn first_running(&self, moment: Micros) -> Option<Micros> {
+        let edges = || self.0.iter().flat_map(|(when, _)| [when.from, when.until]).chain([0]);
+        let reaches = |since: Micros| moment.saturating_add_signed(-self.skew_ms(since) * 1_000).max(since);
+        let is_due = |&at: &Micros| at.saturating_add_signed(self.skew_ms(at) * 1_000) >= moment;
+        edges().map(reaches).filter(is_due).filter(|&at| !self.at(at).any(FaultKind::holds_down)).min()
+    }
+
     /// Whether faults put the node below the minimum at some moment of `span`.
     pub(crate) fn below_minimum(&self, cores: f64, span: Span) -> bool {
         self.starved(cores, span) || self.has_wrong_clock(span)

@@ -241,8 +241,9 @@ fn fault_options(table: &str, fault: &Fault) -> Verdict {
 }
 
 fn figure(path: &str) -> Verdict {
-    let groups: [(&str, &[&str], &[&str]); 6] = [
+    let groups: [(&str, &[&str], &[&str]); 7] = [
         ("settle_ms", &[""], &["p50", "p99", "max", "builders_max"]),
+        ("wait_ms", &[""], &["p50", "p99"]),
         ("quorum_ms", &[""], &["p50", "p99"]),
         ("slot_end_coverage", &[""], &["mean", "min"]),
         ("rss_mb", &[""], &["mean", "max"]),

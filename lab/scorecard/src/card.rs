@@ -59,6 +59,8 @@ pub(crate) struct Figures {
     pub(crate) late_lost: u64,
     /// `None` for never.
     pub(crate) settle_p99_ms: Option<f64>,
+    /// That of the slot in which it was longest. Of many runs, the median.
+    pub(crate) wait_p99_ms: Option<f64>,
     pub(crate) frames: Option<f64>,
     pub(crate) bytes: Option<f64>,
     pub(crate) cpu_ms: Option<f64>,
@@ -120,6 +122,7 @@ impl Figures {
             misses: count(Clause::Delivered, "broken"),
             late_lost: count(Clause::LateDelivered, "broken"),
             settle_p99_ms: trial.figure("settle_ms.p99"),
+            wait_p99_ms: longest_wait_p99(trial),
             frames: trial.figure("per_node_slot.frames_sent.mean"),
             bytes: trial.figure("per_node_slot.bytes_sent.mean"),
             cpu_ms: trial.figure("per_node_slot.cpu_ms.mean"),
@@ -130,14 +133,17 @@ impl Figures {
         }
     }
 
-    /// Counts are summed and costs averaged. The settle time is the median run's, since one "never" has no mean.
+    /// Counts are summed and costs averaged. Times are the median run's, since one "never" has no mean.
     pub(crate) fn of_many(runs: &[Figures]) -> Self {
         let mean = |figure: fn(&Figures) -> Option<f64>| {
             let all: Vec<f64> = runs.iter().filter_map(figure).collect();
             (!all.is_empty()).then(|| all.iter().sum::<f64>() / all.len() as f64)
         };
-        let mut settled: Vec<f64> = runs.iter().filter_map(|it| it.settle_p99_ms).collect();
-        settled.sort_by(f64::total_cmp);
+        let median = |time: fn(&Figures) -> Option<f64>| {
+            let mut times: Vec<f64> = runs.iter().filter_map(time).collect();
+            times.sort_by(f64::total_cmp);
+            times.get(runs.len() / 2).copied()
+        };
         let mut also_broken = BTreeMap::new();
         for (clause, count) in runs.iter().flat_map(|it| &it.also_broken) {
             *also_broken.entry(clause.clone()).or_default() += count;
@@ -146,7 +152,8 @@ impl Figures {
             owed: runs.iter().map(|it| it.owed).sum(),
             misses: runs.iter().map(|it| it.misses).sum(),
             late_lost: runs.iter().map(|it| it.late_lost).sum(),
-            settle_p99_ms: settled.get(runs.len() / 2).copied(),
+            settle_p99_ms: median(|it| it.settle_p99_ms),
+            wait_p99_ms: median(|it| it.wait_p99_ms),
             frames: mean(|it| it.frames),
             bytes: mean(|it| it.bytes),
             cpu_ms: mean(|it| it.cpu_ms),
@@ -159,6 +166,14 @@ impl Figures {
         let is_complete = !self.also_broken.contains_key(&Clause::Complete.to_string());
         self.owed > 0 && self.misses == 0 && self.settle_p99_ms.is_some() && is_complete
     }
+}
+
+/// `None` for never. A slow slot would vanish in the figure of a run that has quick ones too.
+fn longest_wait_p99(trial: &Trial) -> Option<f64> {
+    let report = trial.result.as_ref().ok()?.to_json();
+    let waits =
+        report["by_slot"].as_array()?.iter().map(|slot| &slot["wait_ms"]).filter(|it| it["samples"] != 0);
+    waits.map(|it| it["p99"].as_f64()).reduce(|one, other| Some(one?.max(other?)))?
 }
 
 #[cfg(test)]

@@ -28,18 +28,20 @@ macro_rules! case {
 }
 
 /// From the cheapest to simulate to the dearest, roughly.
-pub(crate) static CASES: [Case; 14] = [
+pub(crate) static CASES: [Case; 16] = [
     case!("tidy"),
     case!("day"),
     case!("late-block"),
     case!("column-crash"),
     case!("column-withhold"),
     case!("day-2s"),
+    case!("day-1500ms"),
     case!("small-side"),
     case!("fifth-crash"),
     case!("half-split"),
     case!("bridges"),
     case!("heal"),
+    case!("moments"),
     case!("overlap"),
     case!("censor"),
     case!("day-attacks", "scenarios/box-128-day-attacks.toml", "../box-128-day-attacks.toml"),

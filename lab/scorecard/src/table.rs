@@ -5,17 +5,22 @@ use crate::card::{Figures, Outcome, Row};
 /// A heading, the width of one figure, and how to show it.
 type Column = (&'static str, usize, fn(&Figures) -> String);
 
-const COLUMNS: [Column; 7] = [
+const COLUMNS: [Column; 8] = [
     ("misses", 6, |it| it.misses.to_string()),
     ("of", 6, |it| it.owed.to_string()),
     ("late", 6, |it| it.late_lost.to_string()),
-    ("p99 ms", 6, |it| it.settle_p99_ms.map_or("never".into(), |ms| format!("{ms:.0}"))),
+    ("p99 ms", 6, |it| time(it.settle_p99_ms)),
+    ("wait", 6, |it| time(it.wait_p99_ms)),
     ("frames", 6, |it| rounded(it.frames)),
     ("kB", 4, |it| rounded(it.bytes.map(|bytes| bytes / 1e3))),
     ("CPU ms", 6, |it| rounded(it.cpu_ms)),
 ];
 const NAME_WIDTH: usize = 22;
 const ARROW: &str = " > ";
+
+fn time(ms: Option<f64>) -> String {
+    ms.map_or("never".into(), |ms| format!("{ms:.0}"))
+}
 
 fn rounded(figure: Option<f64>) -> String {
     figure.map_or("-".into(), |it| format!("{it:.0}"))

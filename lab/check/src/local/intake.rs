@@ -189,18 +189,15 @@ impl<'a> Intake<'a> {
         let starved_of = self.require_late_votes_accepted(bench);
         self.require_tickets(bench);
 
-        let steps = self
-            .growth
-            .iter()
-            .filter(|growth| growth.at > duties.quiet_until && (born..died).contains(&growth.at));
-        let steps = steps.filter_map(|growth| {
-            let votes = tickets.of(growth.value, &growth.seats).intersection(&tickets.timely);
-            (!votes.is_empty()).then(|| Step {
-                at: moments.offset(growth.at),
-                votes: tickets.share(votes),
-                is_whole: true,
-            })
-        });
+        let (node, mut steps) = (bench.summary.node, Vec::new());
+        for Growth { at, value, seats, .. } in self.growth.iter().filter(|it| (born..died).contains(&it.at)) {
+            let votes = tickets.of(*value, seats);
+            duties.starts.counted(node, self.committee, &votes, *at, &mut bench.summary.waits);
+            if *at > duties.quiet_until && votes.intersects(&tickets.timely) {
+                let votes = tickets.share(votes.intersection(&tickets.timely));
+                steps.push(Step { at: moments.offset(*at), votes, is_whole: true });
+            }
+        }
         let reached = |arrivals: &Arrivals| Reached {
             direct: tickets.share(tickets.of_each(&arrivals.direct)),
             relayed: tickets.share(tickets.of_each(&arrivals.relayed)),
@@ -225,7 +222,7 @@ impl<'a> Intake<'a> {
             starved_of: tickets.share(starved_of),
             lacks_at_deadline: tickets.share(of_interest.minus(&at_deadline.minus(&self.not_served))),
             lacks_at_end: tickets.share(tickets.all.minus(&tickets.of_each(&at_end))),
-            steps: steps.collect(),
+            steps,
             lacks_steps: false,
             pieces: duties.disturbed.then(|| shared(&self.pieces)),
             late_pieces: shared(&self.late_pieces),

@@ -68,23 +68,11 @@ pub(super) fn groups_of(
     span: Span,
     open: Option<&Overlay>,
 ) -> Groups {
-    let cuts: Vec<_> =
-        faults.iter().filter(|fault| fault.span().overlaps(span)).filter_map(Cut::new).collect();
+    let cuts = cuts_in(faults, span);
     let able = |node: &NodeId| summaries.get(*node as usize).is_some_and(|it| it.is_up(span) && fit(it));
     let nodes: Vec<NodeId> = (0..summaries.len() as u32).filter(able).collect();
     let reach = |a: NodeId, b: NodeId| !cuts.iter().any(|cut| cut.parts(a, b));
-
-    // Nodes on the same side of every cut reach each other, so one of each kind stands for the rest.
-    let mut joined = Joined::new(summaries.len());
-    let mut kinds = FxHashMap::default();
-    for &node in &nodes {
-        let sides: Vec<_> = cuts.iter().map(|cut| cut.side(node)).collect();
-        joined.join(*kinds.entry(sides).or_insert(node), node);
-    }
-    for &a in kinds.values() {
-        kinds.values().filter(|&&b| reach(a, b)).for_each(|&b| joined.join(a, b));
-    }
-    let reachable = joined.groups(&nodes);
+    let reachable = reachable_groups(faults, &nodes, span);
     let Some(open) = open else { return reachable };
 
     let mut joined = Joined::new(summaries.len());
@@ -100,6 +88,26 @@ pub(super) fn groups_of(
             .for_each(|&node| joined.join(main, node));
     }
     joined.groups(&nodes)
+}
+
+/// The groups that the partitions in `span` make of these nodes, which are in order.
+pub(crate) fn reachable_groups(faults: &[Fault], nodes: &[NodeId], span: Span) -> Groups {
+    let cuts = cuts_in(faults, span);
+    // Nodes on the same side of every cut reach each other, so one of each kind stands for the rest.
+    let mut joined = Joined::new(nodes.last().map_or(0, |last| *last as usize + 1));
+    let mut kinds = FxHashMap::default();
+    for &node in nodes {
+        let sides: Vec<_> = cuts.iter().map(|cut| cut.side(node)).collect();
+        joined.join(*kinds.entry(sides).or_insert(node), node);
+    }
+    for &a in kinds.values() {
+        kinds.values().filter(|&&b| !cuts.iter().any(|cut| cut.parts(a, b))).for_each(|&b| joined.join(a, b));
+    }
+    joined.groups(nodes)
+}
+
+fn cuts_in(faults: &[Fault], span: Span) -> Vec<Cut> {
+    faults.iter().filter(|fault| fault.span().overlaps(span)).filter_map(Cut::new).collect()
 }
 
 /// A partition. One that loses traffic only one way still keeps its sides from reaching *each other*.

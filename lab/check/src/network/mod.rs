@@ -7,8 +7,8 @@ mod readiness;
 
 use std::sync::Arc;
 
-pub(crate) use connected::Cut;
 use connected::Overlay;
+pub(crate) use connected::{Cut, reachable_groups};
 use delivery::{Delivery, Referee, Scene};
 use rayon::prelude::*;
 
@@ -155,6 +155,8 @@ impl Judge {
             slot.settled.extend(&delivery.settled);
             slot.is_end_in_doubt |= delivery.is_end_in_doubt;
             slot.are_excuses_in_doubt |= delivery.are_excuses_in_doubt;
+            slot.waits.never += delivery.never_counted;
+            slot.was_any_asked |= delivery.was_any_asked;
             slot.at_builders += delivery.at_builders;
             delivery
                 .not_owed
@@ -175,6 +177,8 @@ impl Judge {
         slot.coverage = with_votes.map(|&(due, lacks)| 1.0 - lacks.min(due) as f64 / due as f64).collect();
         slot.owed =
             scene.in_window.iter().flatten().copied().filter(|&node| scene.is_owed[node as usize]).collect();
+        let waiting = scene.to_end.iter().flatten().filter(|&&node| scene.is_owed[node as usize]);
+        waiting.for_each(|&node| slot.waits += &scene.summaries[node as usize].waits);
         slot.groups = scene.in_window.iter().map(Vec::len).collect();
         slot.last_ask = scene.last_ask;
         slot.misses = misses;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::settle::{Settle, time};
+use crate::waits::Waits;
 
 /// "at most" or "at least", by the figure's path in the report. A figure that is not here is exact.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -31,14 +32,17 @@ impl Doubts {
     }
 
     /// `misses` is the path under which they are counted.
-    pub(super) fn bounds(mut self, settle: &Settle, misses: &'static str) -> Bounds {
-        let least = Settle::of(&mut self.settled, self.slowest_builder);
+    pub(super) fn bounds(mut self, settle: &Settle, waits: &Waits, misses: &'static str) -> Bounds {
+        let least = Settle::of(&mut self.settled, self.slowest_builder, settle.tried);
+        let is_rounded = |hundredths| waits.is_coarse && waits.percentile(hundredths).is_some();
         let figures = [
             ("settle_ms.p50", least.p50 != settle.p50, "at most"),
             ("settle_ms.p99", least.p99 != settle.p99, "at most"),
             ("settle_ms.max", least.max != settle.max, "at most"),
             ("settle_ms.builders_max", least.builders_max != settle.builders_max, "at most"),
             ("settle_ms.never", least.never != settle.never, "at most"),
+            ("wait_ms.p50", is_rounded(50), "at most"),
+            ("wait_ms.p99", is_rounded(99), "at most"),
             (misses, self.misses, "at most"),
             ("slot_end_coverage", self.coverage, "at least"),
             ("not_owed", self.excuses, "at least"),
@@ -56,6 +60,8 @@ impl Bounds {
     /// Median, p99, longest and the builders' longest.
     pub(super) fn show_settle(&self, settle: &Settle) -> [String; 4] {
         [("p50", settle.p50), ("p99", settle.p99), ("max", settle.max), ("builders_max", settle.builders_max)]
-            .map(|(name, ms)| self.show(&format!("settle_ms.{name}"), time(ms)))
+            .map(|(name, ms)| {
+                if settle.tried { self.show(&format!("settle_ms.{name}"), time(ms)) } else { "-".to_owned() }
+            })
     }
 }

@@ -8,10 +8,12 @@ use super::bounds::{Bounds, Doubts};
 use super::builders::AtBuilders;
 use super::misses::Misses;
 use super::settle::{NEVER, Settle, Settled, ms};
+use super::wait::Wait;
 use crate::clause::{Clause, Verdicts};
 use crate::record::{NodeId, Run, Slot};
 use crate::summary::CURVE_POINTS;
 use crate::timeline::Span;
+use crate::waits::Waits;
 use crate::{Duties, Summary};
 
 /// Findings kept for each clause over the whole run.
@@ -24,6 +26,8 @@ pub(crate) struct SlotFigures {
     validators: usize,
     pub(crate) verdicts: Verdicts,
     pub(crate) settled: Vec<Settled>,
+    pub(crate) was_any_asked: bool,
+    pub(crate) waits: Waits,
     pub(crate) is_end_in_doubt: bool,
     pub(crate) are_excuses_in_doubt: bool,
     pub(crate) coverage: Vec<f64>,
@@ -67,10 +71,13 @@ pub(crate) struct Figures {
     pub(super) slots: Vec<SlotReport>,
     pub(super) settled: Vec<u32>,
     pub(super) slowest_builder: Option<u32>,
+    pub(super) waits: Waits,
     pub(super) bounded: usize,
     pub(super) doubts: Doubts,
     pub(super) quorums: Vec<u32>,
     pub(super) coverage: Vec<f64>,
+    /// For each node and slot, the share of all validators with a duty whose votes it held at the end.
+    pub(super) turnout: Vec<f64>,
     pub(super) at_builders: AtBuilders,
     pub(super) not_owed: BTreeMap<&'static str, u64>,
     pub(super) counters: BTreeMap<String, u64>,
@@ -90,6 +97,8 @@ impl SlotFigures {
             validators: duties.committees.iter().map(|committee| committee.size()).sum(),
             verdicts: Verdicts::default(),
             settled: Vec::new(),
+            was_any_asked: false,
+            waits: Waits::default(),
             is_end_in_doubt: false,
             are_excuses_in_doubt: false,
             coverage: Vec::new(),
@@ -138,6 +147,7 @@ impl Figures {
                 }
             }
         }
+        let mut turnout = Vec::new();
         for summary in slot.owed.iter().map(|&node| &summaries[node as usize]) {
             self.quorums.push(summary.quorum.unwrap_or(NEVER));
             let mut held = 0;
@@ -145,7 +155,10 @@ impl Figures {
                 held += more;
                 lacking.add(1.0 - f64::from(held) / slot.validators.max(1) as f64);
             }
+            turnout.push(f64::from(held) / slot.validators.max(1) as f64);
         }
+        self.turnout.extend(&turnout);
+        self.waits += &slot.waits;
         let builders = || slot.settled.iter().filter(|it| run.nodes[it.node as usize].builder);
         let slowest_builder = builders().map(|it| it.most).max();
         let mut settled: Vec<u32> = slot.settled.iter().map(|it| it.most).collect();
@@ -167,17 +180,19 @@ impl Figures {
 
         let broken = slot.verdicts.counts().filter(|(_, count)| count.broken > 0);
         let slowest = slot.settled.iter().max_by_key(|it| it.most);
-        let settle_ms = Settle::of(&mut settled, slowest_builder);
+        let settle_ms = Settle::of(&mut settled, slowest_builder, slot.was_any_asked);
         self.slots.push(SlotReport {
             slot: slot.slot,
             scored,
             nodes_owed: slot.owed.len(),
             groups: slot.groups,
             last_ask_ms: ms(slot.last_ask),
-            bounds: doubts.bounds(&settle_ms, "misses"),
+            bounds: doubts.bounds(&settle_ms, &slot.waits, "misses"),
             settle_ms,
+            wait_ms: Wait::of(&slot.waits),
             slowest_node: slowest.map(|it| it.node),
             slot_end_coverage: Coverage::of(&slot.coverage),
+            slot_end_turnout: Coverage::of(&turnout),
             held_by_builders: slot.at_builders,
             misses: slot.misses,
             broken: broken.map(|(clause, count)| (clause, count.broken)).collect(),
@@ -233,9 +248,11 @@ pub struct SlotReport {
     pub(super) groups: Vec<usize>,
     pub(super) last_ask_ms: Option<f64>,
     pub(super) settle_ms: Settle,
+    pub(super) wait_ms: Wait,
     pub(super) bounds: Bounds,
     pub(super) slowest_node: Option<NodeId>,
     pub(super) slot_end_coverage: Coverage,
+    pub(super) slot_end_turnout: Coverage,
     pub(super) held_by_builders: AtBuilders,
     pub(super) misses: Misses,
     pub(super) broken: BTreeMap<Clause, u64>,

@@ -11,7 +11,11 @@ use super::{Judged, Report};
 use crate::clause::{Count, Verdict};
 
 pub(super) fn page(report: &Report) -> String {
-    let (class, verdict) = if report.passed { ("good", "passed") } else { ("bad", "failed") };
+    let (class, verdict) = match report.passed {
+        true if report.caveats.is_empty() => ("good", "passed".to_owned()),
+        true => ("", escape(&format!("passed{}", report.but()))),
+        false => ("bad", "failed".to_owned()),
+    };
     let (name, title, style) = (escape(&report.scenario), escape(&report.title()), include_str!("style.css"));
     let charts = [
         coverage(report),
@@ -57,10 +61,14 @@ fn cards(report: &Report) -> String {
             .map_or(String::new(), |figure| format!("a node and slot; at most {:.0}", figure.max / unit));
         card(name, "", &format!("{} {symbol}", mean(figure, unit)), &most)
     };
+    let [usual_wait, long_wait] = report.wait_ms.show(&report.bounds);
+    let [mean_of_all, least_of_all] = [report.slot_end_turnout.mean, report.slot_end_turnout.min].map(share);
     let figures = [
         card("settle, p99", "", &p99, &format!("p50 {p50}, max {max}")),
+        card("wait, p99", "", &long_wait, &format!("p50 {usual_wait}")),
         card("quorum, p99", "", &time(report.quorum_ms.p99), &format!("p50 {}", time(report.quorum_ms.p50))),
-        card("coverage at the end", "", &mean_held, &format!("at worst {least_held}")),
+        card("at the end, of all validators", "", &mean_of_all, &format!("at worst {least_of_all}")),
+        card("of the votes cast by 3/4 slot", "", &mean_held, &format!("at worst {least_held}")),
         cost("sent", "bytes_sent", 1e3, "kB"),
         cost("CPU", "cpu_ms", 1.0, "ms"),
     ];

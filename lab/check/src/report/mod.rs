@@ -10,6 +10,7 @@ mod peaks;
 mod plots;
 mod settle;
 mod text;
+mod wait;
 mod write;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,8 @@ use self::figures::{Coverage, MeanMax};
 use self::peaks::Peaks;
 use self::plots::Plots;
 use self::settle::{Settle, percentile};
+use self::text::share;
+use self::wait::Wait;
 use crate::clause::{Clause, Count, Finding, Promise, Verdict};
 use crate::record::{Fault, Mode, NodeId, Run, Strategy};
 
@@ -43,6 +46,8 @@ pub struct Report {
     seed: u64,
     passed: bool,
     passed_but_for_known_issues: bool,
+    /// What a reader of the verdict must know too. None of it breaks a promise.
+    caveats: Vec<String>,
     promises: BTreeMap<Promise, Judged>,
     /// Honest nodes banned by honest nodes.
     blame: Judged,
@@ -53,8 +58,11 @@ pub struct Report {
     bounds: Bounds,
     not_owed: BTreeMap<&'static str, u64>,
     settle_ms: Settle,
+    wait_ms: Wait,
     quorum_ms: Quorum,
+    /// Of the votes that were cast by three-quarters slot, and of all validators that had a duty.
     slot_end_coverage: Coverage,
+    slot_end_turnout: Coverage,
     held_by_builders: AtBuilders,
     per_node_slot: BTreeMap<&'static str, Option<MeanMax>>,
     busiest_node: Peaks,
@@ -84,6 +92,11 @@ struct Judged {
 struct Quorum {
     p50: Option<f64>,
     p99: Option<f64>,
+    /// One for each node that was owed votes, and slot.
+    #[serde(skip)]
+    samples: usize,
+    #[serde(skip)]
+    never: usize,
 }
 
 #[derive(Debug, Serialize)]
@@ -115,7 +128,8 @@ impl Report {
         let builders = run.nodes.iter().filter(|node| node.builder).count();
         let (costs, notes) = (figures.costs, notes(run, &figures));
         figures.quorums.sort_unstable();
-        let settle_ms = Settle::of(&mut figures.settled, figures.slowest_builder);
+        let was_any_asked = figures.slots.iter().any(|slot| slot.settle_ms.tried);
+        let settle_ms = Settle::of(&mut figures.settled, figures.slowest_builder, was_any_asked);
         let mut report = Self {
             scenario: run.scenario.clone(),
             strategy: run.strategy,
@@ -128,18 +142,27 @@ impl Report {
             seed: run.seed,
             passed: promises.values().all(|count| count.broken == 0),
             passed_but_for_known_issues: false,
+            caveats: Vec::new(),
             blame: promises.remove(&Promise::Blame).unwrap_or_default().into(),
             conduct: promises.remove(&Promise::Conduct).unwrap_or_default().into(),
             records: promises.remove(&Promise::Records).unwrap_or_default().into(),
             promises: promises.into_iter().map(|(promise, count)| (promise, count.into())).collect(),
             expect: Vec::new(),
-            bounds: std::mem::take(&mut figures.doubts).bounds(&settle_ms, "promises.delivery.broken"),
+            bounds: std::mem::take(&mut figures.doubts).bounds(
+                &settle_ms,
+                &figures.waits,
+                "promises.delivery.broken",
+            ),
             settle_ms,
+            wait_ms: Wait::of(&figures.waits),
             quorum_ms: Quorum {
                 p50: percentile(&figures.quorums, 50),
                 p99: percentile(&figures.quorums, 99),
+                samples: figures.quorums.len(),
+                never: figures.quorums.iter().filter(|&&at| at == NEVER).count(),
             },
             slot_end_coverage: Coverage::of(&figures.coverage),
+            slot_end_turnout: Coverage::of(&figures.turnout),
             held_by_builders: figures.at_builders,
             per_node_slot: BTreeMap::from([
                 ("bytes_sent", costs.bytes_sent.figure()),
@@ -163,12 +186,29 @@ impl Report {
             timeline: timeline(run, faults),
             by_slot: figures.slots,
         };
+        report.caveats = report.find_caveats();
         let json = report.to_json();
         report.expect =
             run.expect.iter().map(|(figure, &limit)| Expectation::new(&json, figure, limit)).collect();
         report.passed &= report.expect.iter().all(|expectation| expectation.held);
         report.passed_but_for_known_issues = report.passed_but_for(&Clause::KNOWN_ISSUES);
         report
+    }
+
+    fn find_caveats(&self) -> Vec<String> {
+        let Quorum { samples, never, .. } = self.quorum_ms;
+        let held = share(self.slot_end_turnout.mean);
+        let quorum = match never {
+            0 => None,
+            _ if never == samples => {
+                Some(format!("no quorum formed, as nodes held the votes of {held} of the validators"))
+            }
+            _ => Some(format!("a node ended a slot with no quorum {never} times in {samples}")),
+        };
+        let is_untried = self.promise(Promise::Delivery).checked == 0;
+        let deadline =
+            is_untried.then(|| "delivery was not tried, as no vote was owed by two-thirds slot".to_owned());
+        quorum.into_iter().chain(deadline).collect()
     }
 
     /// Whether no clause was broken and every expectation held.

@@ -24,10 +24,12 @@ pub(super) struct Settle {
     pub(super) builders_max: Option<f64>,
     pub(super) samples: usize,
     pub(super) never: usize,
+    /// False if no signer was asked by one-third slot, so that every sample is 0.
+    pub(super) tried: bool,
 }
 
 impl Settle {
-    pub(super) fn of(samples: &mut [u32], slowest_builder: Option<u32>) -> Self {
+    pub(super) fn of(samples: &mut [u32], slowest_builder: Option<u32>, tried: bool) -> Self {
         samples.sort_unstable();
         Self {
             p50: percentile(samples, 50),
@@ -36,6 +38,7 @@ impl Settle {
             builders_max: ms(slowest_builder.unwrap_or(0)),
             samples: samples.len(),
             never: samples.iter().rev().take_while(|&&sample| sample == NEVER).count(),
+            tried,
         }
     }
 }

@@ -15,12 +15,20 @@ impl Display for Report {
         writeln!(f, "{}", self.title())?;
         let bounds = &self.bounds;
         let [p50, p99, max, builders] = bounds.show_settle(&self.settle_ms);
-        writeln!(f, "  settle      p50 {p50}, p99 {p99}, max {max}, builders {builders}")?;
+        if self.settle_ms.tried {
+            writeln!(f, "  settle      p50 {p50}, p99 {p99}, max {max}, builders {builders}")?;
+        } else {
+            writeln!(f, "  settle      not tried")?;
+        }
+        let [p50, p99] = self.wait_ms.show(bounds);
+        writeln!(f, "  wait        p50 {p50}, p99 {p99}")?;
         writeln!(f, "  quorum      p50 {}, p99 {}", time(self.quorum_ms.p50), time(self.quorum_ms.p99))?;
-        let coverage = &self.slot_end_coverage;
+        let (coverage, turnout) = (&self.slot_end_coverage, &self.slot_end_turnout);
+        let [usual, least] = [turnout.mean, turnout.min].map(share);
+        writeln!(f, "  at the end  {usual} of all validators' votes on average, {least} at worst")?;
         writeln!(
             f,
-            "  at the end  {} of the votes on average, {} at worst",
+            "              {} of the votes cast by three-quarters slot, {} at worst",
             bounds.show("slot_end_coverage", share(coverage.mean)),
             bounds.show("slot_end_coverage", share(coverage.min))
         )?;
@@ -89,11 +97,11 @@ impl Display for Report {
         for slot in self.by_slot.iter().filter(|slot| slot.misses.total > 0).take(12) {
             writeln!(f, "  misses in {}: {}", slot.name(), slot.misses)?;
         }
-        f.write_str(match (self.passed, self.passed_but_for_known_issues) {
-            (true, _) => "PASSED",
-            (false, true) => "FAILED, in clauses that docs/known-issues.md lists",
-            (false, false) => "FAILED",
-        })
+        match (self.passed, self.passed_but_for_known_issues) {
+            (true, _) => write!(f, "PASSED{}", self.but()),
+            (false, true) => f.write_str("FAILED, in clauses that docs/known-issues.md lists"),
+            (false, false) => f.write_str("FAILED"),
+        }
     }
 }
 
@@ -104,6 +112,11 @@ impl Report {
             "{scenario}, {strategy}, {mode}: {nodes} nodes, {builders} builders, {validators} validators, \
              {slots} slots of {slot_ms} ms, seed {seed}"
         )
+    }
+
+    /// What follows the word "passed".
+    pub(super) fn but(&self) -> String {
+        if self.caveats.is_empty() { String::new() } else { format!(", but {}", self.caveats.join("; and ")) }
     }
 
     pub(super) fn verdicts(&self) -> impl Iterator<Item = (Promise, Count)> {
@@ -143,15 +156,17 @@ impl Display for SlotReport {
         write!(f, "{:<17}", self.name())?;
         if self.scored.is_some() {
             let [p50, p99, max, _] = self.bounds.show_settle(&self.settle_ms);
+            let [usual, long] = self.wait_ms.show(&self.bounds);
             write!(
                 f,
-                " settle {p50} / {p99} / {max}, {} misses,",
+                " settle {p50} / {p99} / {max}, wait {usual} / {long}, {} misses,",
                 self.bounds.show("misses", self.misses.total)
             )?;
             write!(
                 f,
-                " {} at the end,",
-                self.bounds.show("slot_end_coverage", share(self.slot_end_coverage.mean))
+                " at the end {} of those due and {} of all,",
+                self.bounds.show("slot_end_coverage", share(self.slot_end_coverage.mean)),
+                share(self.slot_end_turnout.mean)
             )?;
         }
         let [kb, frames, cpu] =

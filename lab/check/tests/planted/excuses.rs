@@ -119,7 +119,9 @@ fn a_run_in_which_nothing_was_owed_fails() {
     // The builder is fit and is judged, but no vote reaches it.
     let mut story = Story::asked();
     story.run.nodes.iter_mut().for_each(|node| node.below_minimum = !node.builder);
-    assert_eq!(story.breaks(&[SomethingOwed])["promises"]["delivery"]["checked"], 1);
+    let report = story.breaks(&[SomethingOwed]);
+    assert_eq!(report["by_slot"][0]["nodes_owed"], 1);
+    assert_eq!(report["promises"]["delivery"]["verdict"], "not_tried");
 }
 
 /// Validator 23's vote is released at `ms`, and every node but the builder gets it.

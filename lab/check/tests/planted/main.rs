@@ -17,3 +17,4 @@ mod signing;
 mod story;
 mod summaries;
 mod taps;
+mod waits;

@@ -39,6 +39,8 @@ fn the_json_has_every_field_that_scripts_may_rely_on() {
         |object: &str, keys: &str| numbers.extend(keys.split(' ').map(|key| format!("{object}/{key}")));
     add("settle_ms", "p50 p99 max builders_max");
     add("quorum_ms", "p50 p99");
+    add("wait_ms", "p50 p99");
+    add("by_slot/0/wait_ms", "p50 p99");
     add("slot_end_coverage", "mean min");
     add("not_owed", "dishonest_validator unknown_value only_in_hostile_merge inseparable_overlap");
     add("not_owed", "lost_with_disk below_minimum");

@@ -97,6 +97,23 @@ impl Referee<'_> {
         self.delivery.verdicts.absorb(&verdicts, 2);
     }
 
+    /// Counts, for each node of one group, the votes that were asked for in it and that the node never counted. Those
+    /// that a signer was right to refuse are left out.
+    pub(super) fn count_endless_waits(&mut self, group: &[NodeId]) {
+        let (scene, committee) = (self.scene, self.committee);
+        let is_due = |&(ticket, ballot): &(u32, u32)| {
+            let validator = committee.validators()[committee.tickets.seat(ticket) as usize];
+            scene.asks[ballot as usize].is_some_and(|ask| !ask.excused.contains(validator))
+                && group.binary_search(&scene.source(ballot)).is_ok()
+        };
+        let due = scene.duties.starts.awaited(self.index).filter(is_due);
+        let due = Runs::in_order(due.map(|(ticket, _)| ticket..ticket + 1));
+        let waiting = group.iter().filter(|&&node| scene.is_owed[node as usize]);
+        let lacks =
+            waiting.filter_map(|&node| Some(self.holding(node)?.lacks_at_end.intersection(&due).len()));
+        self.delivery.never_counted += lacks.sum::<usize>() as u64;
+    }
+
     /// The votes that had reached a group by three-quarters slot.
     fn due_by_end(&self, group: &[NodeId], doubt: Doubt) -> Runs {
         let mut due = Runs::default();
