@@ -982,7 +982,7 @@ paths:
       responses: &told
         "200": &how_far
           description: How many epochs with changes it has, its latest epoch, its latest slot since it started, and a nonce for the next post of a slot.
-          content:
+          content: &told_so_far
             application/json:
               schema:
                 type: object
@@ -1025,11 +1025,24 @@ paths:
     post:
       tags: [Chain]
       summary: Give an epoch's seed, and the changes that take effect at its first slot
-      description: It may be sent again. One that does not fit what the node has been told gets a 409.
+      description: |
+        It may be sent again. One that differs from what the node has replaces that epoch, and drops all later ones.
+        It gets a 409 if `changes_before` does not fit, or if it would drop changes.
       security: *write
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/EpochUpdate"}}}
+      responses:
+        "200": *how_far
+        "202": {description: "It has taken effect, and is not on the disk yet. Send it again after a restart.", content: *told_so_far}
+        default: *error
+  /sealcast/v1/chain/epochs/{epoch}:
+    delete:
+      tags: [Chain]
+      summary: Drop an epoch and all later ones, with their changes
+      description: It may be sent again. The chain then gives those epochs anew.
+      security: *write
+      parameters: [{name: epoch, in: path, required: true, schema: *uint}]
       responses: *told
   /sealcast/v1/chain/slots:
     post:

@@ -250,6 +250,7 @@ def test_the_chains_operations_are_as_described(tmp_path):
             }
             assert client.call(node, "post", "/sealcast/v1/chain/epochs", epoch)["data"]["changes"] == "1"
             client.call(node, "post", "/sealcast/v1/chain/epochs", epoch | {"exits": []}, status=409)
+            assert client.call(node, "delete", "/sealcast/v1/chain/epochs/{epoch}", epoch=1)["data"]["changes"] == "0"
             nonce = client.call(node, "get", "/sealcast/v1/chain")["data"]["nonce"]
             slot = {"nonce": nonce, "slot": "0", "values": [to_json(spec.AttestationData())]}
             client.call(node, "post", "/sealcast/v1/chain/slots", slot)

@@ -16,8 +16,8 @@ type Drawn = Arc<OnceLock<Arc<Committees>>>;
 pub struct Chain {
     spec: Spec,
     feed: Arc<dyn Feed>,
-    /// The least recently used first.
-    drawn: Mutex<VecDeque<(Epoch, Drawn)>>,
+    /// The least recently used first. Each has what it is drawn from, since a chain may replace an epoch.
+    drawn: Mutex<VecDeque<(Epoch, EpochInfo, Drawn)>>,
 }
 
 impl Chain {
@@ -57,22 +57,23 @@ impl Chain {
     /// The same, for an epoch that the feed has given as `info`.
     pub fn committees_of(&self, epoch: Epoch, info: &EpochInfo) -> Arc<Committees> {
         let draw = || Arc::new(Committees::draw(&self.spec, epoch, &info.seed, info.registry.validators()));
-        info.committees.clone().unwrap_or_else(|| self.cache_entry(epoch).get_or_init(draw).clone())
+        info.committees.clone().unwrap_or_else(|| self.cache_entry(epoch, info).get_or_init(draw).clone())
     }
 
     /// Frees the shuffles of earlier epochs, 8 bytes a validator each. One that is asked for after all is drawn again.
     pub fn forget_before(&self, epoch: Epoch) {
-        self.drawn.lock().unwrap_or_else(PoisonError::into_inner).retain(|(held, _)| *held >= epoch);
+        self.drawn.lock().unwrap_or_else(PoisonError::into_inner).retain(|(held, ..)| *held >= epoch);
     }
 
-    fn cache_entry(&self, epoch: Epoch) -> Drawn {
+    fn cache_entry(&self, epoch: Epoch, info: &EpochInfo) -> Drawn {
         let mut drawn = self.drawn.lock().unwrap_or_else(PoisonError::into_inner);
-        let held = drawn.iter().position(|(held, _)| *held == epoch).and_then(|at| drawn.remove(at));
-        let entry = held.map(|(_, entry)| entry).unwrap_or_default();
+        let held = drawn.iter().position(|(held, ..)| *held == epoch).and_then(|at| drawn.remove(at));
+        let entry =
+            held.filter(|(_, from, _)| from.shuffles_as(info)).map(|(.., entry)| entry).unwrap_or_default();
         if drawn.len() == CACHED_EPOCHS {
             drawn.pop_front();
         }
-        drawn.push_back((epoch, entry.clone()));
+        drawn.push_back((epoch, info.clone(), entry.clone()));
         entry
     }
 }

@@ -11,8 +11,8 @@ use types::{AttestationData, Checkpoint, Epoch, NodeId, Slot, Spec, ValidatorInd
 
 use crate::{Committees, Registry, Roster, Upgrade};
 
-/// Who takes part in an epoch. Once a feed has given it, it changes only if a beacon chain reorganises to
-/// other committees; slots that are prepared by then keep theirs.
+/// Who takes part in an epoch. Once a feed has given it, it changes only if a beacon chain reorganises to other
+/// committees, or a chain replaces it in an [`ExternalFeed`](crate::external::ExternalFeed).
 #[derive(Clone, Debug)]
 pub struct EpochInfo {
     /// The seed that its committees are shuffled with.
@@ -23,6 +23,13 @@ pub struct EpochInfo {
     pub registry: Arc<Registry>,
     /// Its nodes. Epochs with no change share the pointer.
     pub roster: Arc<Roster>,
+}
+
+impl EpochInfo {
+    /// Whether one epoch would be shuffled into the same committees under both.
+    pub fn shuffles_as(&self, other: &Self) -> bool {
+        self.seed == other.seed && self.registry.validators().are_active_as(other.registry.validators())
+    }
 }
 
 /// The chain's decisions so far. Every call answers at once, from memory.

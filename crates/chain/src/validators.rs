@@ -152,6 +152,11 @@ impl Validators {
         if validator.0 < self.count() { self.lifetimes.get(validator.index()).clone() } else { 0..0 }
     }
 
+    /// Whether the two have the same validators in every epoch, whatever their operators and stakes.
+    pub fn are_active_as(&self, other: &Self) -> bool {
+        self.count == other.count && self.lifetimes == other.lifetimes
+    }
+
     /// The validators that vote in `epoch`, in order.
     pub fn active_in(&self, epoch: Epoch) -> Vec<ValidatorIndex> {
         let mut active = Vec::with_capacity(self.count as usize);

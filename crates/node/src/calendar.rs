@@ -3,7 +3,7 @@
 //! This is a large cost, so it is done only once the slot before has passed its deadline. It does not give way to that
 //! slot's checks, or one slot's backlog would make the next one late. The core gets the committees as soon as they are
 //! drawn. Their keys, which are most of the work, are not needed before the first totals.
-//! After a reorg that changes committees, this slot and the next are prepared again at once.
+//! After a reorg that changes committees, or a [replaced](crate::replaced) epoch, this slot and the next are prepared again at once.
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Weak};
@@ -20,6 +20,7 @@ use crate::clock::LONGEST_SLEEP;
 use crate::handle::{Prepared, Request};
 use crate::own_validators::OwnValidators;
 use crate::pages::reusing_pages;
+use crate::replaced::Dated;
 use crate::stack::{GRID, Stack};
 use crate::upgrade::can_follow;
 use crate::verify::Verifier;
@@ -49,6 +50,8 @@ type Pending = oneshot::Sender<()>;
 
 impl Calendar {
     pub(crate) fn new(handle: Handle, stack: Arc<dyn Stack>, verifier: Arc<Verifier>) -> Self {
+        let reshuffles = channel();
+        _ = handle.0.replaced.calendar.set(reshuffles.0.clone());
         Self {
             handle,
             stack,
@@ -58,7 +61,7 @@ impl Calendar {
             own_validators: OwnValidators::default(),
             told: ToldSoFar::default(),
             unfit: None,
-            reshuffles: channel(),
+            reshuffles,
         }
     }
 
@@ -124,11 +127,16 @@ impl Calendar {
     fn redraw(&mut self, current: Slot) {
         for slot in [current, current + 1] {
             // Its keys are summed as they are needed, since votes are waiting.
-            if self.handle.beacon_chain().is_some_and(|chain| chain.has_other_committees(slot))
-                && let Some((prepared, committees)) = self.draw(slot)
+            let is_reshuffled =
+                self.handle.beacon_chain().is_some_and(|chain| chain.has_other_committees(slot));
+            if (is_reshuffled || self.handle.take_need_to_redraw(slot))
+                && let Some((prepared, committees, under)) = self.draw(slot)
             {
                 let view = prepared.view.clone();
                 self.handle.deliver(|pending| Request::Reshuffled(prepared, committees.clone(), pending));
+                if self.handle.view(slot).is_some_and(|taken| Arc::ptr_eq(&taken, &view)) {
+                    self.handle.note_redrawn(slot, under);
+                }
                 self.own_validators.expect(&self.handle, &view, &committees);
             }
         }
@@ -147,8 +155,9 @@ impl Calendar {
     /// False if the feed does not know the slot yet, or this release does not speak its wire.
     fn prepare(&mut self, slot: Slot) -> bool {
         let began = Instant::now();
-        let Some((prepared, committees)) = self.draw(slot) else { return false };
+        let Some((prepared, committees, under)) = self.draw(slot) else { return false };
         let view = prepared.view.clone();
+        self.handle.note_prepared(slot, under);
         self.handle.beacon_chain().inspect(|chain| chain.note_prepared(slot, committees.clone()));
         // The core can use the slot at once; the rest only makes its checks faster.
         self.handle.deliver(|pending| Request::Prepared(prepared, pending));
@@ -163,10 +172,11 @@ impl Calendar {
         true
     }
 
-    fn draw(&mut self, slot: Slot) -> Option<(Prepared, Arc<Committees>)> {
+    fn draw(&mut self, slot: Slot) -> Option<(Prepared, Arc<Committees>, Dated)> {
         let chain = self.handle.chain().clone();
         let epoch = chain.spec().epoch_of(slot);
-        let info = chain.feed().epoch(epoch).filter(|_| can_follow(&self.handle, epoch))?;
+        let under = self.handle.dated_epoch(slot).filter(|_| can_follow(&self.handle, epoch))?;
+        let info = under.info.clone();
         chain.forget_before(epoch.saturating_sub(1));
         let committees = chain.committees_of(epoch, &info);
         // Our own feeds refuse such an epoch, but that of a program around this node may not.
@@ -194,7 +204,7 @@ impl Calendar {
             .beacon_chain()
             .inspect(|chain| self.handle.recent().keep_forks(slot, chain.forks.fix(slot)));
         self.verifier.use_registry(&view, info.registry);
-        Some((Prepared { view, roster: info.roster, told }, committees))
+        Some((Prepared { view, roster: info.roster, told }, committees, under))
     }
 
     /// The epoch's homes, in a grid whose mergers are drawn if it has more nodes than places.

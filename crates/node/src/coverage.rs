@@ -22,7 +22,8 @@ impl Handle {
             }
             standing => standing == Standing::Witnessed,
         };
-        if !was_in_touch || held.estranged.is_some() || !held.overlapping.is_empty() {
+        if !was_in_touch || self.is_replaced(slot) || held.estranged.is_some() || !held.overlapping.is_empty()
+        {
             return Coverage::Unknown;
         }
         held.unchecked.coverage

@@ -29,6 +29,7 @@ use crate::history::{Ended, Held, History, Standing, Unchecked};
 use crate::inquiry::{Replies, Signed, Subject, Witness};
 use crate::ledger::Ledger;
 use crate::recent::Recent;
+use crate::replaced::state::Replaced;
 use crate::signing::SignerHandle;
 use crate::stake::state::Weighing;
 use crate::tasks::Tasks;
@@ -160,6 +161,7 @@ pub(crate) struct Shared {
     pub(crate) ledger: Ledger,
     pub(crate) admission: Admission,
     pub(crate) weighing: Weighing,
+    pub(crate) replaced: Replaced,
     /// Whether votes that an earlier life confirmed may still have to be counted again.
     pub(crate) is_restoring: AtomicBool,
     pub(crate) gate: Gate,
@@ -236,6 +238,7 @@ impl Handle {
             ledger: Ledger::default(),
             admission: Admission::default(),
             weighing: Weighing::new(),
+            replaced: Replaced::default(),
             is_restoring: AtomicBool::new(true),
             gate: Gate::default(),
             resumed: Mutex::default(),
@@ -451,7 +454,10 @@ impl Handle {
     pub(crate) fn restored(&self, slot: Slot) -> Option<Held> {
         let now = self.current_slot().filter(|now| slot < *now)?;
         let Ended { aggregates, committees, is_witnessed } = self.0.history.lock().restored(slot)?;
-        let fits = self.beacon_chain().is_none_or(|chain| chain.lists_no_others(slot, committees, now));
+        let fits = match self.beacon_chain() {
+            Some(chain) => chain.lists_no_others(slot, committees, now),
+            None => self.has_verified_earlier(slot),
+        };
         fits.then(|| Held::new(aggregates, if is_witnessed { Standing::Witnessed } else { Standing::Final }))
     }
 
@@ -468,7 +474,8 @@ impl Handle {
         committees: Vec<CommitteeIndex>,
     ) -> Result<Option<Held>, Busy> {
         self.verify_earlier(slot).await?;
-        let mut held = self.held_in_this_life(slot, &committees).await?;
+        let held = self.held_in_this_life(slot, &committees).await?;
+        let mut held = held.map(|held| self.unless_replaced(slot, held));
         if let Some(held) =
             held.as_mut().filter(|it| matches!(it.standing, Standing::Running | Standing::CatchingUp))
         {

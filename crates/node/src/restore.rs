@@ -17,6 +17,7 @@ use crate::Handle;
 use crate::gate::Awaited;
 use crate::handle::Request;
 use crate::recent::{KeptVote, Left};
+use crate::replaced::as_root;
 
 const TRY_EVERY: Duration = Duration::from_millis(20);
 /// A small part of the core's queue for the API, so that clients' new votes still fit.
@@ -47,7 +48,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             }
         }
     };
-    let Left { mut votes, forwards, slots, served, quorums, names, forks } = left.unwrap_or_default();
+    let Left { mut votes, forwards, slots, served, mut quorums, names, forks } = left.unwrap_or_default();
     // Ahead of all votes, which wait until this task lets them go.
     _ = node.tell(Request::Forwarded(forwards));
     let written =
@@ -72,6 +73,10 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         let mut history = node.0.history.lock();
         (history.taken_before, history.served_before) = (voters, served.into_iter().collect());
         history.restore(slots);
+    }
+    if node.external_feed().is_some() {
+        // Each life counts the chain's replacements anew.
+        quorums.iter_mut().for_each(|it| it.basis.1 = as_root(0));
     }
     node.0.weighing.restore(quorums);
     // A single keeps no batch out, and two batches that share a key fit only if its single is there before them.

@@ -150,7 +150,7 @@ async fn counted(
         let (held, earlier) = match timeout_at(until, node.held(slot)).await {
             // That has verified what earlier lives have left.
             Ok(Ok(held)) => (held, node.0.history.lock().earlier(slot)),
-            _ => (node.0.history.lock().get(slot), None),
+            _ => (node.ended(slot), None),
         };
         let now = node.current_slot().unwrap_or_default();
         let earlier = earlier.filter(|it| {
@@ -273,7 +273,7 @@ fn in_our_aggregates(node: &Handle, epoch: Epoch, validators: &Validators) -> Ve
     let Some(chains) = node.chain().committees(epoch) else { return Vec::new() };
     let mut voters = BTreeSet::new();
     for slot in slots(node.chain().spec(), epoch) {
-        let Some(held) = node.0.history.lock().get(slot) else { continue };
+        let Some(held) = node.ended(slot) else { continue };
         let committees = node.committees_in(slot, &chains);
         let has_voted = |validator: &&ValidatorIndex| {
             let duty = committees.assignment(**validator).filter(|duty| duty.slot == slot);

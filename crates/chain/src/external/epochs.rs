@@ -132,6 +132,16 @@ impl Epochs {
         self.held.keys().last().copied().max(self.last_of(self.change_count()).map(|it| it.epoch))
     }
 
+    /// The held epochs before `end` that have no changes.
+    pub(super) fn plain_before(&self, end: Epoch) -> Vec<EpochUpdate> {
+        self.held.range(..end).filter_map(|(_, held)| held.plain.clone()).collect()
+    }
+
+    /// Whether an update that is no repeat contradicts its own epoch, or the later ones that were built without it.
+    pub(super) fn are_contradicted_by(&self, update: &EpochUpdate) -> bool {
+        self.held.contains_key(&update.epoch) || (update.has_changes() && self.last() >= Some(update.epoch))
+    }
+
     /// What `update` builds on; none if it is a repeat, or too old to be held.
     pub(super) fn basis_for(
         &self,
@@ -141,20 +151,21 @@ impl Epochs {
     ) -> Result<Option<EpochInfo>, FeedError> {
         let (epoch, Place { changes_before: count, next: next_change }) = (update.epoch, place);
         let change = next_change.filter(|it| it.epoch == epoch).map(|it| it.digest);
-        let problem = match self.held.get(&epoch).map(|it| it.digest).or(change) {
-            Some(given) if given == digest => return Ok(None),
-            Some(_) => format!("epoch {epoch} was given otherwise before, and cannot change"),
-            None if update.has_changes() && self.last() >= Some(epoch) => {
-                format!("epoch {epoch} comes after a later one; send epochs in order")
-            }
-            None if update.changes_before == count as u64 => {
-                let basis = next_change.map_or(Some(&self.latest), |it| self.before_change.get(&it.epoch));
-                return Ok(basis.cloned());
-            }
-            None => format!(
+        if self.held.get(&epoch).map(|it| it.digest).or(change) == Some(digest) {
+            return Ok(None);
+        }
+        let problem = match next_change {
+            _ if update.changes_before != count as u64 => format!(
                 "changes_before is {}, and this node has {count} before it; send every epoch with changes, in order",
                 update.changes_before
             ),
+            Some(next) if change.is_some() || self.are_contradicted_by(update) => format!(
+                "epoch {epoch} differs from what this node was given, and to replace it would drop the changes of epoch \
+                 {}; if those are wrong, DELETE /sealcast/v1/chain/epochs/{epoch} first",
+                next.epoch
+            ),
+            Some(next) => return Ok(self.before_change.get(&next.epoch).cloned()),
+            None => return Ok(Some(self.latest.clone())),
         };
         Err(FeedError::Conflict(problem))
     }

@@ -12,6 +12,9 @@ pub enum FeedError {
     /// A change is acknowledged only once it is on the disk. It has taken effect all the same.
     #[error("cannot save the change: {0}; send it again")]
     Disk(#[from] std::io::Error),
+    /// Nothing is taken while epochs are being dropped.
+    #[error("this node is still dropping epochs; send it again")]
+    Busy,
 }
 
 pub(super) fn invalid(field: &str, problem: impl std::fmt::Display) -> FeedError {

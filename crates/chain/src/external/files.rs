@@ -39,15 +39,29 @@ impl Files {
         make_unsynced(dir, 0o777).map(|()| Files { folder: dir.into(), is_folder_synced: false.into() })
     }
 
+    pub(super) fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    fn change_paths(&self, first: usize) -> impl Iterator<Item = PathBuf> {
+        (first..).map(|number| self.folder.join(format!("change-{number:06}.json")))
+    }
+
     /// The changes that were saved in a file each, from number `first` up to the first that cannot be read.
     pub(super) fn changes_from(&self, first: usize) -> impl Iterator<Item = EpochUpdate> {
-        (first..).map(|number| self.folder.join(format!("change-{number:06}.json"))).map_while(|path| {
+        self.change_paths(first).map_while(|path| {
             let change = read(&path);
             if change.is_none() && path.exists() {
                 warn!(file = %path.display(), "a saved change cannot be read; the chain must send it again, and all later ones");
             }
             change
         })
+    }
+
+    /// Removes those files, the last first, so that a crash leaves no gap. The next save syncs that.
+    pub(super) fn remove_changes_from(&self, first: usize) -> io::Result<()> {
+        let paths = Vec::from_iter(self.change_paths(first).take_while(|path| path.exists()));
+        paths.into_iter().rev().try_for_each(fs::remove_file)
     }
 
     /// The held epochs that have no changes, and so are not in the log.

@@ -178,6 +178,12 @@ impl Log {
         written.and_then(|()| file.sync_data()).inspect_err(|_| drop(file.set_len(start)))
     }
 
+    /// Drops all that follows `end`. Gives the file, to be synced.
+    pub(super) fn cut_at(&self, end: &Position) -> io::Result<File> {
+        let file = File::options().write(true).create(true).truncate(false).open(&self.0)?;
+        file.set_len(end.bytes).map(|()| file)
+    }
+
     fn sync_name(&self) -> io::Result<()> {
         File::open(folder_of(&self.0))?.sync_all()?;
         sync_above(folder_of(&self.0))

@@ -1,8 +1,8 @@
 //! A feed that a real chain pushes to, in place of the development chain. `docs/guides/chain-team.md` is its manual.
 //!
-//! An epoch, once given, never changes, and changes are counted, so a node either has exactly the chain's registry
-//! and roster for an epoch or does not have the epoch at all. Every update may be sent again. Readers never wait
-//! for a signature check or the disk, and a change takes effect even while the disk fails.
+//! Changes are counted, so a node either has the registry and roster that its chain means for an epoch, or does not
+//! have the epoch at all. Every update may be sent again, and one that differs [replaces](replace) its epoch and all later
+//! ones. Readers never wait for a signature check or the disk, and a change takes effect even while the disk fails.
 
 mod change;
 mod epochs;
@@ -12,6 +12,8 @@ mod index;
 mod log;
 mod premises;
 mod present;
+mod replace;
+mod replacements;
 mod restore;
 mod snapshot;
 #[cfg(test)]
@@ -39,6 +41,7 @@ use self::index::{Index, Place};
 use self::log::{Log, Record};
 use self::premises::Genesis;
 use self::present::Present;
+use self::replacements::Replacements;
 pub use self::update::{EpochUpdate, Joiner, Move, SlotUpdate, StakeChange};
 use self::values::{SLOTS_KEPT, Values};
 pub use crate::NodeRecord;
@@ -72,6 +75,7 @@ struct State {
     unlogged: Vec<Unlogged>,
     /// The held epochs without changes that are not on the disk yet.
     unsaved_epochs: BTreeSet<Epoch>,
+    replacements: Replacements,
     values: Values,
     /// Never restored from the disk, which may be old: a signer takes this for having caught up.
     present: Option<Present>,
@@ -89,6 +93,8 @@ struct Unlogged {
 pub struct ExternalFeed {
     spec: Spec,
     genesis: Genesis,
+    /// Registry and roster by the network file.
+    first: EpochInfo,
     state: RwLock<State>,
     files: Files,
     log: Log,
@@ -102,32 +108,15 @@ impl ExternalFeed {
     pub fn open(network: &Network, dir: &Path, now: Duration) -> Result<Self, NetworkError> {
         let (registry, roster) = (Arc::new(network.open_registry()?), Arc::new(network.roster.clone()));
         let genesis = EpochInfo { seed: Hash256::ZERO, committees: None, registry, roster };
-        let (folder, digest) = (folder(network, dir), network.digest());
-        let at_genesis = || Epochs::new(digest, genesis.clone(), Index::empty(&folder));
-        let state = State {
-            epochs: at_genesis(),
-            saved: 0,
-            in_snapshot: 0,
-            unlogged: Vec::new(),
-            unsaved_epochs: BTreeSet::new(),
-            values: Values::default(),
-            present: None,
-        };
-        let feed = ExternalFeed {
-            spec: network.spec.clone(),
-            genesis: Genesis::new(network.roster.clone()),
-            state: RwLock::new(state),
-            files: Files::new(&folder).map_err(|error| NetworkError::FeedFolder(dir.into(), error))?,
-            log: Log::in_folder(&folder),
-            updating: Mutex::default(),
-            saving: Mutex::default(),
-        };
+        let files =
+            Files::new(&folder(network, dir)).map_err(|error| NetworkError::FeedFolder(dir.into(), error))?;
+        let feed = Self::at_genesis(network.spec.clone(), network.digest(), genesis, files);
         feed.log.sync_leftovers();
         let mut recent = feed.files.recent();
         let has_older_epochs = !recent.epochs.is_empty();
         recent.epochs.extend(feed.files.plain_epochs());
         recent.epochs.sort_by_key(|update| update.epoch);
-        feed.restore(&folder, at_genesis, &recent.epochs);
+        feed.restore(&recent.epochs);
         // Only the log can be given to a newcomer, and the operator may delete an earlier release's files after this start.
         if let Err(error) = feed.save_changes() {
             warn!(%error, "cannot move the chain's changes into their log; keep the files change-*.json");
@@ -136,6 +125,29 @@ impl ExternalFeed {
         feed.write().unsaved_epochs.retain(|_| has_older_epochs);
         recent.slots.into_iter().for_each(|update| drop(feed.write().values.take(&feed.spec, update, now)));
         Ok(feed)
+    }
+
+    fn at_genesis(spec: Spec, network_digest: Hash256, first: EpochInfo, files: Files) -> Self {
+        let state = State {
+            epochs: Epochs::new(network_digest, first.clone(), Index::empty(files.folder())),
+            saved: 0,
+            in_snapshot: 0,
+            unlogged: Vec::new(),
+            unsaved_epochs: BTreeSet::new(),
+            replacements: Replacements::default(),
+            values: Values::default(),
+            present: None,
+        };
+        ExternalFeed {
+            spec,
+            genesis: Genesis::new(Roster::clone(&first.roster)),
+            first,
+            state: RwLock::new(state),
+            log: Log::in_folder(files.folder()),
+            files,
+            updating: Mutex::default(),
+            saving: Mutex::default(),
+        }
     }
 
     /// Where a feed that is opened in `dir` keeps its log of changes.
@@ -216,6 +228,11 @@ impl ExternalFeed {
     /// Syncs the changes that are not on the disk yet, in order.
     pub fn save_changes(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
+        self.write_log()
+    }
+
+    /// The caller holds `saving`.
+    fn write_log(&self) -> std::io::Result<()> {
         let unlogged = self.read().unlogged.clone();
         let note = |it: &Unlogged| {
             self.files.save_last_node_premise(it.epoch, it.keeps_last_node.then(|| self.genesis.active()))
@@ -239,10 +256,12 @@ impl ExternalFeed {
     /// Gives how many changes came before it.
     fn add_epoch(&self, update: &EpochUpdate, current: Epoch) -> Result<usize, FeedError> {
         let epoch = update.epoch;
-        // A place before a change is final. So a disk that hangs over an old epoch holds up no new one.
-        let settled = Some(self.place(epoch)?).filter(|it| it.next.is_some());
+        // Only a replacement moves a place before a change. So a disk that hangs over an old epoch holds up no new one.
+        let (replacements, place) = (self.replacements(), self.place(epoch)?);
         let _one_at_a_time = self.updating.lock().unwrap_or_else(PoisonError::into_inner);
-        let place = settled.map_or_else(|| self.place(epoch), Ok)?;
+        self.read().replacements.check_idle()?;
+        let is_settled = place.next.is_some() && replacements == self.replacements();
+        let place = if is_settled { place } else { self.place(epoch)? };
         // Epochs up to the last one taken add no reach, and may be repeated whatever the clock says.
         if epoch.saturating_sub(EPOCHS_AHEAD) > current && self.read().epochs.last() < Some(epoch) {
             return Err(invalid(
@@ -257,7 +276,9 @@ impl ExternalFeed {
         if !update.has_changes() {
             let info = EpochInfo { seed: update.seed, ..before };
             let held = Held { info, digest, plain: Some(update.clone()) };
-            let State { epochs, unsaved_epochs, .. } = &mut *self.write();
+            let mut state = self.write();
+            state.make_way_for(update);
+            let State { epochs, unsaved_epochs, .. } = &mut *state;
             self.hold(epochs, epoch, held, current);
             unsaved_epochs.insert(epoch);
             unsaved_epochs.retain(|it| epochs.held.contains_key(it));
@@ -265,6 +286,7 @@ impl ExternalFeed {
         }
         let Checked { change, after, moved, refused } =
             Change::check(update, digest, &self.spec, &self.genesis, &before)?;
+        self.read().replacements.check_numbers(&before, &after)?;
         if let Some(Refused { field, message }) = refused.first() {
             warn!(
                 epoch,
@@ -276,7 +298,9 @@ impl ExternalFeed {
         }
         let mut end = self.read().epochs.end.clone();
         let record = end.encode(&change);
-        let State { epochs, unlogged, .. } = &mut *self.write();
+        let mut state = self.write();
+        state.make_way_for(update);
+        let State { epochs, unlogged, .. } = &mut *state;
         let keeps_last_node = refused.iter().any(|it| it.message == NO_NODE_LEFT);
         unlogged.push(Unlogged { epoch, record: Arc::new(record), keeps_last_node });
         epochs.before_change.insert(epoch, before);
@@ -315,12 +339,15 @@ impl ExternalFeed {
     /// Writes down the latest values, and syncs the epochs without changes. A restart then need not wait for the chain.
     pub fn save_recent(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
-        let unsaved = self.read().unsaved_epochs.clone();
+        let (replacements, unsaved) = (self.replacements(), self.read().unsaved_epochs.clone());
         if !unsaved.is_empty() {
-            let epochs =
-                Vec::from_iter(self.read().epochs.held.values().filter_map(|held| held.plain.clone()));
+            let epochs = self.read().epochs.plain_before(Epoch::MAX);
             self.files.save_plain_epochs(&epochs)?;
-            self.write().unsaved_epochs.retain(|it| !unsaved.contains(it));
+            let mut state = self.write();
+            // One that was replaced meanwhile is still to be saved.
+            if state.replacements.count == replacements {
+                state.unsaved_epochs.retain(|it| !unsaved.contains(it));
+            }
         }
         let slots = self.read().values.latest();
         self.files.save_recent(&Recent { epochs: Vec::new(), slots })?;

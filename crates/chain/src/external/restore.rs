@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::path::Path;
 
 use tracing::warn;
 use types::Epoch;
@@ -10,6 +9,7 @@ use types::Epoch;
 use super::change::Change;
 use super::epochs::{Epochs, Held};
 use super::error::{FeedError, invalid};
+use super::index::Index;
 use super::log::Position;
 use super::snapshot::Snapshot;
 use super::{EPOCHS_AHEAD, EpochUpdate, ExternalFeed};
@@ -20,7 +20,9 @@ const MISFIT: &str = "a saved change does not fit the network file; the chain mu
 
 impl ExternalFeed {
     /// Takes up the saved changes that fit the network file, and the `plain` epochs among them.
-    pub(super) fn restore(&self, folder: &Path, genesis: impl Fn() -> Epochs, plain: &[EpochUpdate]) {
+    pub(super) fn restore(&self, plain: &[EpochUpdate]) {
+        let (folder, digest) = (self.files.folder(), self.read().epochs.network_digest);
+        let genesis = || Epochs::new(digest, self.first.clone(), Index::empty(folder));
         if let Some(epochs) = self.files.snapshot().and_then(|it| it.resume(&genesis(), &self.log, folder)) {
             let mut state = self.write();
             (state.in_snapshot, state.epochs) = (epochs.change_count(), epochs);

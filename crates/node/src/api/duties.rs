@@ -63,11 +63,11 @@ pub(super) fn check_reach(api: &Api, epoch: Epoch) -> ApiResult<()> {
 
 pub(super) fn draw(api: &Api, epoch: Epoch) -> ApiResult<Arc<Committees>> {
     check_reach(api, epoch)?;
-    let info = api.epoch_info(epoch)?;
+    let (replacements, info) = (api.node.replacements(), api.epoch_info(epoch)?);
     // Questions about the past must not push the shuffles that the node needs out of their cache.
     let cached = (epoch + 1 >= api.epoch()).then(|| api.node.chain().committees(epoch)).flatten();
     let shuffle = || Arc::new(Committees::draw(api.spec(), epoch, &info.seed, info.registry.validators()));
-    let of_the_past = || api.memos.shuffles.get_or_make((epoch, info.seed), shuffle);
+    let of_the_past = || api.memos.shuffles.get_or_make((epoch, info.seed, replacements), shuffle);
     Ok(cached.or_else(|| info.committees.clone()).unwrap_or_else(of_the_past))
 }
 

@@ -9,8 +9,8 @@ use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::middleware::from_fn_with_state;
-use axum::response::Response;
-use axum::routing::{get, post};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get, post};
 use chain::Manifest;
 use chain::external::{EpochUpdate, ExternalFeed, FeedError, Refused, SlotUpdate};
 use futures::FutureExt;
@@ -24,7 +24,7 @@ use tracing::{info, warn};
 use types::{AttestationData, Hash256, Slot};
 
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, data};
+use super::format::{Body, Number, data};
 use super::guard::{self, Intake, Writers};
 use super::nonce::Nonces;
 use super::quoted::quoted;
@@ -77,6 +77,7 @@ pub(super) fn routes(config: &ApiConfig, node: &Handle) -> anyhow::Result<Router
         .route("/sealcast/v1/chain", get(async |State(inlet): State<Inlet>| inlet.status(&[])))
         .route("/sealcast/v1/chain/boot", post(boot))
         .route("/sealcast/v1/chain/epochs", post(epoch))
+        .route("/sealcast/v1/chain/epochs/{epoch}", delete(forget))
         .route("/sealcast/v1/chain/slots", post(slot))
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .route_layer(from_fn_with_state(Writers::Token(token.into()), guard::writers_only))
@@ -119,17 +120,22 @@ async fn epoch(State(inlet): State<Inlet>, body: Body) -> ApiResult {
         Ok((update, is_unsaved))
     })
     .await?;
+    // The slot's head may be the next post, and is then voted for under the right committees.
+    inlet.node.follow_replacements().await;
     if is_unsaved {
-        let (feed, hung) = (inlet.feed.clone(), |_| FeedError::Disk(io::ErrorKind::TimedOut.into()));
-        let saving = async {
-            let turn = inlet.disk.clone().lock_owned().await;
-            blocking(move || Ok((feed.save_changes().map_err(FeedError::Disk)?, turn))).await
-        };
-        timeout(CHANGE_PATIENCE, saving).await.map_err(hung)??;
+        inlet.write(ExternalFeed::save_changes).await?;
         info!(epoch = update.epoch, "the registry or roster changes");
     }
     inlet.save(EPOCH_PATIENCE).await;
-    blocking(move || Ok(inlet.status(&inlet.feed.refused_in(&update)?))).await
+    let may_be_lost = inlet.feed.unsaved_epochs().contains(&update.epoch);
+    let status = if may_be_lost { StatusCode::ACCEPTED } else { StatusCode::OK };
+    blocking(move || Ok((status, inlet.status(&inlet.feed.refused_in(&update)?)).into_response())).await
+}
+
+async fn forget(State(inlet): State<Inlet>, Number(epoch): Number) -> ApiResult {
+    inlet.write(move |feed| feed.forget_from(epoch)).await?;
+    inlet.node.follow_replacements().await;
+    Ok(inlet.status(&[]))
 }
 
 async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
@@ -146,6 +152,19 @@ async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
 }
 
 impl Inlet {
+    /// Writes the log of changes, in its turn. That goes on if it outlasts the patience.
+    async fn write(
+        &self,
+        work: impl FnOnce(&ExternalFeed) -> io::Result<()> + Send + 'static,
+    ) -> ApiResult<()> {
+        let (feed, hung) = (self.feed.clone(), |_| FeedError::Disk(io::ErrorKind::TimedOut.into()));
+        let saving = async {
+            let turn = self.disk.clone().lock_owned().await;
+            blocking(move || Ok((work(&feed).map_err(FeedError::Disk)?, turn))).await
+        };
+        timeout(CHANGE_PATIENCE, saving).await.map_err(hung)?.map(drop)
+    }
+
     /// One save at most waits behind the one that runs, and it writes what is then the latest.
     /// All who come meanwhile share it and its patience, so a disk that hangs holds up only the first few posts.
     async fn save(&self, patience: Duration) {
@@ -187,7 +206,7 @@ impl From<FeedError> for ApiError {
         let status = match error {
             FeedError::Invalid(_) => StatusCode::BAD_REQUEST,
             FeedError::Conflict(_) => StatusCode::CONFLICT,
-            FeedError::Disk(_) => StatusCode::SERVICE_UNAVAILABLE,
+            FeedError::Disk(_) | FeedError::Busy => StatusCode::SERVICE_UNAVAILABLE,
         };
         ApiError::new(status, error)
     }

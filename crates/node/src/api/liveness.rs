@@ -252,6 +252,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         super::duties::check_length(indices.len())?;
         let (committees, registry) = (draw(api, epoch)?, api.epoch_info(epoch)?.registry);
         let is_counted = counted_in(api, &held, &committees);
+        let replaced = held.keys().find(|slot| api.node.is_replaced(**slot));
         // Its "no" is what lets a client start signing, so that must not be a guess.
         let has_voted = |validator| {
             if is_counted(validator) {
@@ -262,6 +263,12 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
                 return Err(ApiError::unavailable(
                     "only a beacon node can say that a validator has not voted; give the epoch in plain digits",
                 ));
+            }
+            if let Some(slot) = replaced {
+                return Err(ApiError::unavailable(format!(
+                    "this node ran slot {slot} with committees that the chain has replaced; ask another node, or about a \
+                     later epoch"
+                )));
             }
             let Some(duty) = committees.assignment(validator) else { return Ok(false) };
             if api.node.0.history.lock().had_under_another_clock(validator, duty) {

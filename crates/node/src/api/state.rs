@@ -48,8 +48,8 @@ pub(super) enum Callers {
 /// What all callers share, since it is the same for all.
 #[derive(Default)]
 pub(super) struct Memos {
-    /// Shuffles of past epochs, by epoch and seed.
-    pub(super) shuffles: Memo<(Epoch, Hash256), Arc<Committees>, 2>,
+    /// Shuffles of past epochs, by epoch, seed and count of replacements.
+    pub(super) shuffles: Memo<(Epoch, Hash256, u64), Arc<Committees>, 2>,
     /// A reply takes 3.5 MB for 400,000 validators.
     pub(super) committees: Memo<Vec<(Slot, Shuffle)>, Encoded, 3>,
     /// By whether they are SSZ.

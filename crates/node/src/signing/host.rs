@@ -18,6 +18,7 @@ use super::ballots::{duty_in, membership_by_seat, message_of};
 use super::checking::Checker;
 use crate::handle::Submission;
 use crate::ledger::Fate;
+use crate::replaced::as_root;
 use crate::slot_forks::frozen;
 use crate::{Busy, Clock, Handle, hand_over, report};
 
@@ -207,7 +208,10 @@ impl Host for NodeHost {
     }
 
     fn dependent_root(&mut self, epoch: Epoch) -> Option<Hash256> {
-        Some(self.node.beacon_chain()?.feed.epoch(epoch)?.seed)
+        match self.node.beacon_chain() {
+            Some(chain) => Some(chain.feed.epoch(epoch)?.seed),
+            None => Some(self.node.redrawn()).filter(|it| *it > 0).map(as_root),
+        }
     }
 
     fn head(&mut self, slot: Slot) -> Option<AttestationData> {

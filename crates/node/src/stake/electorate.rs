@@ -10,7 +10,7 @@ use types::{Bitlist, Hash256, Slot, ValidatorIndex};
 
 use crate::best::Best;
 
-/// Tells one drawing of a slot's committees and stakes from another. Only a beacon chain's reorg makes a second.
+/// Tells one drawing of a slot's committees and stakes from another. A reorg or a replaced epoch makes a second.
 pub(crate) type Basis = (Hash256, Hash256);
 
 /// For each value and committee, one aggregate with its stake.

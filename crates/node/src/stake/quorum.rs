@@ -16,6 +16,7 @@ use super::state::Tallies;
 use super::tally::{Quorum, Tally};
 use crate::handle::{Busy, Handle};
 use crate::recent::KeptQuorum;
+use crate::replaced::as_root;
 
 /// The least time between two looks of one reader, so that a burst of growth is one question to the network thread.
 const REST: Duration = Duration::from_millis(4);
@@ -242,10 +243,11 @@ impl Handle {
         (!is_void).then_some(Quorum { data, stake: Stake(stake), total_stake: Stake(total_stake) })
     }
 
-    /// Whether a reorg has replaced the committees or stakes that it was weighed by.
+    /// Whether a reorg has replaced the committees or stakes that it was weighed by, or a chain of one's own may have.
     fn is_orphaned(&self, KeptQuorum { data, basis, .. }: &KeptQuorum) -> bool {
         let epoch = self.chain().spec().epoch_of(data.slot);
         self.chain().feed().epoch(epoch).is_some_and(|it| it.seed != basis.0)
+            || (self.external_feed().is_some() && basis.1 != as_root(self.replacements()))
             || self.beacon_chain().is_some_and(|chain| {
                 chain.has_other_committees(data.slot)
                     || chain.feed.dependent_root(epoch + 1).is_some_and(|it| it != basis.1)
@@ -263,10 +265,10 @@ impl Handle {
     }
 
     /// A later life may not be told the committees of their slots.
-    async fn withdraw_orphans(&self) {
+    pub(crate) async fn withdraw_orphans(&self) {
         let is_sure = |it: &KeptQuorum| {
             let next = it.data.slot + self.chain().spec().slots_per_epoch;
-            self.beacon_chain().is_some_and(|chain| {
+            self.beacon_chain().is_none_or(|chain| {
                 !chain.feed.awaits_committees(it.data.slot) && !chain.feed.awaits_committees(next)
             })
         };

@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use chain::{Committees, EpochInfo, Stakes};
 use protocol::CommitteeIndex;
 use tokio::time::sleep;
-use types::{Hash256, Slot};
+use types::Slot;
 
 use super::electorate::{Basis, Electorate};
 use crate::handle::{Busy, Handle};
 use crate::history::{Held, Standing};
+use crate::replaced::{Dated, as_root};
 
 /// How long a reader waits for a beacon node's effective balances, and how often it looks.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -53,9 +54,9 @@ impl Handle {
     /// None unless the node is sure of the slot's committees and stakes, and its aggregates are of those committees.
     pub(crate) fn source(&self, slot: Slot) -> Option<Source> {
         let epoch = self.chain().spec().epoch_of(slot);
-        let info = self.chain().feed().epoch(epoch)?;
+        let Dated { info, replacements } = self.dated_epoch(slot).filter(|_| !self.is_replaced(slot))?;
         let (stakes, decider) = match self.beacon_chain() {
-            None => (info.registry.validators().stakes().clone(), Hash256::ZERO),
+            None => (info.registry.validators().stakes().clone(), as_root(replacements)),
             Some(chain) => chain.balances.of(&chain.feed, slot).filter(|_| {
                 !chain.may_be_reshuffled(slot) && chain.feed.dependent_root(epoch) == Some(info.seed)
             })?,
@@ -65,7 +66,9 @@ impl Handle {
 
     /// Whether the chain may still tell the committees and stakes of a slot that has begun.
     pub(super) fn may_learn_stakes(&self, slot: Slot) -> bool {
-        let Some(chain) = self.beacon_chain() else { return self.external_feed().is_some() };
+        let Some(chain) = self.beacon_chain() else {
+            return self.external_feed().is_some() && !self.is_replaced(slot);
+        };
         let epoch_of = |slot| self.chain().spec().epoch_of(slot);
         let is_read = |now| (chain.feed.oldest_epoch()..=epoch_of(now)).contains(&epoch_of(slot));
         self.current_slot().is_some_and(is_read) && !chain.is_reshuffled(slot)

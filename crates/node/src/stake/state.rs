@@ -19,8 +19,9 @@ pub(crate) struct Weighing {
     pub(super) found: parking_lot::Mutex<Found>,
     /// Until which slot it looks for quorums with no reader, if it does.
     pub(super) follows_until: parking_lot::Mutex<Option<Slot>>,
-    /// The slots with stored aggregates, each with the fork under which those were last checked, and the turn to do so.
-    pub(crate) checked_under: parking_lot::Mutex<BTreeMap<Slot, Option<ForkVersion>>>,
+    /// The slots with stored aggregates, each with the fork and the count of replaced epochs under which those were last
+    /// checked, and the turn to do so.
+    pub(crate) checked_under: parking_lot::Mutex<BTreeMap<Slot, Option<(ForkVersion, u64)>>>,
     pub(super) verifying: Mutex<()>,
     /// The last that was asked for.
     pub(super) validator_set: parking_lot::Mutex<Arc<ValidatorSet>>,

@@ -1,30 +1,38 @@
 //! Checks the signatures that no core of this life has checked, before they are served.
 //!
 //! Stored aggregates have only a checksum. Verifying all at a start would take seconds of CPU from the votes, so a slot's
-//! are verified when it is first read. That takes its committees, and one whose epoch the chain has not given stays as it is.
+//! are verified when it is first read. That takes its committees, so one whose epoch the chain has not given is not served,
+//! unless it was stored beside a beacon chain, with a digest of them.
 //! Earlier releases stored no fork with them, so theirs is the first that they verify under as the schedule [turns](crate::slot_forks).
 
 use bls::{KeySum, Message, Signature, Statement, Verdict, check_jointly};
 use chain::EpochInfo;
 use rustc_hash::FxHashMap;
 use tracing::warn;
-use types::{Slot, Spec};
+use types::{ForkVersion, Slot, Spec};
 
 use super::source::committees_of;
 use crate::best::Best;
 use crate::handle::{Busy, Handle};
 use crate::recent::Counted;
+use crate::replaced::Dated;
 use crate::slot_forks::frozen;
 
 impl Handle {
-    /// Withholds what earlier lives had of a slot, for as long as any of it is false under the slot's fork.
+    /// Whether what earlier lives had of a slot has been checked under its present fork and epoch.
+    pub(crate) fn has_verified_earlier(&self, slot: Slot) -> bool {
+        let checked = self.0.weighing.checked_under.lock().get(&slot).copied();
+        checked == Some(Some((fork_in(&self.spec_in(slot), slot), self.replacements())))
+    }
+
+    /// Withholds what earlier lives had of a slot, for as long as any of it is false under the slot's fork and epoch.
     pub(crate) async fn verify_earlier(&self, slot: Slot) -> Result<(), Busy> {
-        let fork_in = move |spec: &Spec| Some(spec.version_at(spec.epoch_of(slot)));
-        let is_due = move |node: &Handle| {
-            let checked = node.0.weighing.checked_under.lock().get(&slot).copied();
-            checked.is_some_and(|fork| fork != fork_in(&node.spec_in(slot)))
+        let is_stored = self.0.weighing.checked_under.lock().contains_key(&slot);
+        let is_due = move |node: &Handle| is_stored && !node.has_verified_earlier(slot);
+        let Some(Dated { info, replacements }) = is_due(self).then(|| self.dated_epoch(slot)).flatten()
+        else {
+            return Ok(());
         };
-        let Some(info) = is_due(self).then(|| self.epoch_of(slot)).flatten() else { return Ok(()) };
         let verify = move |node: &Handle| {
             let spec = frozen(&node.spec_in(slot));
             let earlier = node.0.history.lock().stored(slot);
@@ -39,7 +47,7 @@ impl Handle {
                 return;
             };
             if node.valid(&spec, slot, &info, earlier.aggregates.to_vec()).len() < earlier.aggregates.len() {
-                warn!(%slot, "a stored aggregate does not verify, so its slot is withheld; unless the beacon nodes differ on a fork, check who can write to data_dir");
+                warn!(%slot, "a stored aggregate does not verify, so its slot is withheld; unless the chain has replaced its epoch or the beacon nodes differ on a fork, check who can write to data_dir");
                 node.0.history.lock().withhold_earlier(slot);
             } else {
                 if !earlier.aggregates.is_empty()
@@ -49,7 +57,7 @@ impl Handle {
                 }
                 node.0.history.lock().release_earlier(slot);
             }
-            node.0.weighing.checked_under.lock().insert(slot, fork_in(&spec));
+            node.0.weighing.checked_under.lock().insert(slot, Some((fork_in(&spec, slot), replacements)));
         };
         self.in_task(async move |node| {
             let _turn = node.0.weighing.verifying.lock().await;
@@ -122,4 +130,8 @@ impl Handle {
         let judged = sound.into_iter().zip(check_jointly(&statements));
         judged.filter(|(_, verdict)| *verdict == Verdict::Valid).map(|(best, _)| best).collect()
     }
+}
+
+fn fork_in(spec: &Spec, slot: Slot) -> ForkVersion {
+    spec.version_at(spec.epoch_of(slot))
 }

@@ -1,5 +1,7 @@
 //! A network fed by a chain of its own, whose validators and nodes come and go.
 
+mod replaced;
+
 use std::net::UdpSocket;
 use std::time::Duration;
 
@@ -30,7 +32,8 @@ pub(crate) fn fed_from_outside(shape: Shape) -> Testnet {
 
 fn post(node: usize, body: &Value, mut send: impl FnMut() -> Option<(u16, Value)>) {
     let (status, reply) = wait_for("the API", &mut send);
-    assert_eq!(status, 200, "node {node}: {body}: {reply}");
+    let is_unsaved = reply["data"]["unsaved_epochs"].as_array().is_some_and(|it| it.contains(&body["epoch"]));
+    assert!(status == 200 || (status == 202 && is_unsaved), "node {node}: {body}: {status} {reply}");
 }
 
 /// A fresh one, if the node answers.

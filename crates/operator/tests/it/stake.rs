@@ -17,7 +17,7 @@ use crate::testnet::{Shape, Testnet};
 const QUORUMS: &str = "/sealcast/v1/events?topics=quorum";
 
 /// The ids of the events, which are their slots.
-fn subscribe(net: &Testnet, node: usize, after: Option<u64>) -> impl Iterator<Item = u64> + use<> {
+pub(crate) fn subscribe(net: &Testnet, node: usize, after: Option<u64>) -> impl Iterator<Item = u64> + use<> {
     let request =
         || after.iter().fold(http().get(net.url(node, QUORUMS)), |it, id| it.header("Last-Event-ID", *id));
     let reply = wait_for("the API", || request().send().ok()).error_for_status().unwrap();
@@ -31,7 +31,7 @@ fn data(net: &Testnet, node: usize, path: &str) -> Value {
 }
 
 /// That with the most stake, checked against the root that node 1 gives.
-fn certificate(net: &Testnet, node: usize, slot: u64) -> Certificate {
+pub(crate) fn certificate(net: &Testnet, node: usize, slot: u64) -> Certificate {
     let root =
         serde_json::from_value(data(net, 1, &format!("validator_sets/{slot}"))["root"].take()).unwrap();
     let best = data(net, node, &format!("certificates/{slot}?proofs=true"))[0].take();

@@ -10,6 +10,7 @@ use crate::{Deposit, DevChain, KeyTable, PeerId, RegistrySection, Roster};
 
 mod growth;
 mod long_logs;
+mod replacing;
 mod restarts;
 
 /// The age of a nonce that was read just before its post.
@@ -152,7 +153,7 @@ fn a_node_that_missed_a_change_takes_no_epoch_until_it_has_it() {
     rig.give(&feed, 1, 0, json!({"exits": ["3"]})).unwrap();
     rig.give(&feed, 5, 1, json!({})).unwrap();
     assert_eq!(active(&feed, 5), Some(vec![0, 1, 2]));
-    for (epoch, before) in [(5, 1), (4, 1), (1, 0)] {
+    for (epoch, before) in [(5, 0), (4, 2), (1, 0)] {
         assert!(matches!(
             rig.give(&feed, epoch, before, json!({"exits": ["2"]})),
             Err(FeedError::Conflict(_))

@@ -26,10 +26,10 @@ fn a_node_that_is_upgraded_certifies_its_last_slots_in_this_life_and_the_next() 
                 }
                 // This has the feed's files written in the present form.
                 let epoch = json!({"epoch": life.to_string(), "seed": spec.genesis_validators_root, "changes_before": "1"});
-                assert_eq!(
-                    http().post(url("chain/epochs")).bearer_auth(TOKEN).json(&epoch).send().unwrap().status(),
-                    200
-                );
+                let give = || {
+                    http().post(url("chain/epochs")).bearer_auth(TOKEN).json(&epoch).send().unwrap().status()
+                };
+                assert_eq!(wait_for("the disk", || Some(give()).filter(|status| *status != 202)), 200);
             });
         }
     }
