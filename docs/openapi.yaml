@@ -468,7 +468,7 @@ paths:
     post:
       tags: [Signer]
       summary: What shows that any of these keys was in use in an epoch, for a signer that is being vouched for
-      description: The epoch may still be running. The node gives what it has found within 2 s, or 12 s for a beacon chain's epoch before the last, and asks no peer, so an empty list proves nothing.
+      description: The epoch may still be running. The node gives what it has found within 2 s, or 12 s for a beacon chain's epoch before the last, and asks no peer, so an empty list proves nothing about votes that no block holds.
       security: *write
       parameters:
         - {name: epoch, in: path, required: true, schema: *uint}
@@ -482,8 +482,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [data]
+                required: [data, complete]
                 properties:
+                  complete: {type: boolean, description: False if it could not read all of a beacon chain's blocks that may hold these keys' votes of the epoch.}
                   data:
                     type: array
                     items: {type: object, required: [sign, keys], properties: {sign: {enum: [voted, live, live_or_included]}, keys: {type: array, items: {type: string}}}}

@@ -59,8 +59,9 @@ class Story:
         assert self.signs("AGGREGATE_AND_PROOF_V2", aggregate_and_proof=message)
         self.live.add(slot // EPOCH)
 
-    def vouch(self):
-        return subprocess.run([SEALCAST, "keys", "vouch", "--data-dir", self.record.parent], capture_output=True, text=True, check=False)
+    def vouch(self, *flags):
+        command = [SEALCAST, "keys", "vouch", "--data-dir", self.record.parent, *flags]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
 
     def lose_a_vote(self):
         assert self.vouch().returncode == 0
@@ -137,10 +138,13 @@ def test_730_a_lost_vote_that_only_an_old_block_holds_is_found(story, epochs_dow
     assert f"voted in epoch {lost // EPOCH}" in story.vouch().stderr
 
 
-def test_730_a_true_vouch_is_taken_beside_a_beacon_node_that_hangs_over_old_states(story):
+def test_901_beside_a_beacon_node_that_cannot_give_old_epochs_a_true_vouch_needs_the_flag(story):
     story.restart(lambda: story.rig.until(story.last + 3 * EPOCH))
+    story.chain.fault = lambda path, *_: path.startswith("/eth/v2/beacon/blocks/") and refuse(500)
+    assert "--allow-unchecked" in story.vouch().stderr
     story.chain.fault = lambda path, *_: "committees" in path and "/head/" not in path and time.sleep(30)
-    assert (answer := story.vouch()).returncode == 0, answer.stderr
+    assert "--allow-unchecked" in story.vouch().stderr
+    assert (answer := story.vouch("--allow-unchecked")).returncode == 0, answer.stderr
 
 
 def test_512_a_clients_aggregate_explains_a_beacon_nodes_word_after_a_restart_but_only_in_its_epoch(story):

@@ -9,11 +9,14 @@
 **Fix.** For an epoch before the last, the node fetches the committees, and the blocks of that epoch and the next. It reads one epoch at a time, so that a beacon node replays one old state at a time.
 The signer also asks about eight epochs from its record's last vote, since that is where a restored record stops. It refuses as soon as any answer shows a lost vote.
 
-**Tests.** `test_730_a_lost_vote_that_only_an_old_block_holds_is_found`, which was the expected failure, and `test_730_a_true_vouch_is_taken_...`.
+**Tests.** `test_730_a_lost_vote_that_only_an_old_block_holds_is_found`, which was the expected failure, and `test_901_...`.
 
 **Cost.** A vouch for keys that have been silent for over two epochs can take 12 s longer, and asks the beacon node for up to 24 epochs. Nothing was measured beside a real one.
 
 **Attacked** by a model that had not written it. The longer check let it get a surround vote: a key that was posted meanwhile was covered too. Only the keys that were checked now are (`a_vouch_does_not_cover_...`).
 A node also kept back a vote that it had at once, until a remote signer had given up; it now answers with that. And a second vouch was told that no signer answers; it now takes the first one's place.
 
-**What is left.** An epoch that the beacon node cannot give within that time is not checked, and the node's log says so. To refuse then would let a slow or pruned beacon node silence a true vouch for good. That is [the rest of bug 506](506-a-vouch-was-not-checked.md).
+**Second fix.** An epoch that the beacon node could not give in time was not checked, and the vouch was taken. The argument was that a refusal would let a slow or pruned beacon node silence a true vouch for good. A model that read it again saw that a flag answers that.
+A node now says whether it read every block of the epoch, recent ones too, and the signer refuses unless one node has for each key. A node that is down, or of an earlier release, has not. `--allow-unchecked` lifts only that refusal (`a_vouch_that_cannot_be_checked_...`).
+
+**What is left.** A beacon node that answers 404 for a block that it has never had looks like one whose slot was empty. That is [the rest of bug 506](506-a-vouch-was-not-checked.md).

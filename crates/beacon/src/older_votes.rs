@@ -35,23 +35,24 @@ struct Read {
 }
 
 impl OlderVotes {
-    /// Those of the `asked` of whom a block that could be read holds a vote. The epoch after this one must have ended.
+    /// Those of the `asked` of whom a block that could be read holds a vote, and whether all could. The epoch after this
+    /// one must have ended.
     pub async fn among(
         &self,
         pool: &Pool,
         spec: &Spec,
         epoch: Epoch,
         asked: &[ValidatorIndex],
-    ) -> Result<Vec<ValidatorIndex>> {
+    ) -> Result<(Vec<ValidatorIndex>, bool)> {
         let mut kept = self.0.lock().await;
         kept.retain(|_, it| it.is_whole && it.at.elapsed() < KEPT_FOR);
-        let Read { has_voted, .. } = match kept.entry(epoch) {
+        let Read { has_voted, is_whole, .. } = match kept.entry(epoch) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
                 new.insert(pool.ask_again_after(SLOW, |node| read(node, spec, epoch)).await?)
             }
         };
-        Ok(asked.iter().copied().filter(|it| has_voted.get(it.index()) == Some(&true)).collect())
+        Ok((asked.iter().copied().filter(|it| has_voted.get(it.index()) == Some(&true)).collect(), *is_whole))
     }
 }
 

@@ -16,7 +16,7 @@ use beacon::attesters;
 use bls::ProvenKey;
 use chain::{Assignment, Committees, Registry};
 use rustc_hash::FxHashMap;
-use signer::manager::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign};
+use signer::manager::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign, Signs};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
@@ -78,7 +78,9 @@ impl Lookout for Handle {
         Ok(voters.iter().filter_map(|voter| validators.get(voter)).copied().collect())
     }
 
-    async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<Seen> {
+    async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Signs {
+        let running = self.current_slot().map(|slot| self.chain().spec().epoch_of(slot));
+        let has_no_blocks = self.beacon_chain().is_none() || Some(epoch) > running;
         let (node, keys, began) = (self.clone(), keys.to_vec(), Instant::now());
         let prepared = tokio::task::spawn_blocking(move || {
             // A beacon chain's feed drops an epoch long before the node drops its aggregates. Validators keep their numbers.
@@ -88,7 +90,9 @@ impl Lookout for Handle {
             let info = info.or_else(|| onward.into_iter().find_map(|it| node.chain().feed().epoch(it)))?;
             Some((identify(&info.registry, keys), node.chain().committees(epoch)))
         });
-        let Ok(Some((validators, committees))) = prepared.await else { return Vec::new() };
+        let Ok(Some((validators, committees))) = prepared.await else {
+            return Signs { seen: Vec::new(), is_complete: has_no_blocks };
+        };
         let (asked, committees) = (Vec::from_iter(validators.keys().copied()), committees.as_ref());
         let until = Instant::now() + LOOK_FOR;
         let has_found = Notify::new();
@@ -116,17 +120,21 @@ impl Lookout for Handle {
             }
         };
         let ((counted, blocks, live), older) = tokio::join!(recent, older);
+        let is_recent = Some(epoch.saturating_add(1)) >= running;
+        let is_read = older.as_ref().map_or(is_recent && blocks.is_some(), |(_, is_whole)| *is_whole);
         let is_plain =
             |it: &ValidatorIndex| blocks.as_ref().is_some_and(|read| !read.carried_over.contains(it));
         let (live, unclear) = live.into_iter().flat_map(|it| it.seen).partition(is_plain);
-        let in_blocks = older.into_iter().flatten().chain(blocks.into_iter().flat_map(|it| it.voters));
+        let in_blocks =
+            older.into_iter().flat_map(|it| it.0).chain(blocks.into_iter().flat_map(|it| it.voters));
         let voted = counted.into_iter().chain(in_blocks).collect();
         let named = |(sign, seen): (Sign, BTreeSet<ValidatorIndex>)| {
             let keys = Vec::from_iter(seen.iter().filter_map(|it| validators.get(it)).copied());
             (!keys.is_empty()).then_some(Seen { sign, keys })
         };
         let signs = [(Sign::Voted, voted), (Sign::Live, live), (Sign::LiveOrIncluded, unclear)];
-        signs.into_iter().filter_map(named).collect()
+        let is_complete = has_no_blocks || asked.is_empty() || is_read;
+        Signs { seen: signs.into_iter().filter_map(named).collect(), is_complete }
     }
 }
 
@@ -171,13 +179,13 @@ async fn counted(
     voters
 }
 
-/// The same by a beacon chain's blocks, for an epoch before the last.
+/// The same by a beacon chain's blocks, for an epoch before the last, and whether all of them were read.
 async fn in_older_blocks(
     node: &Handle,
     epoch: Epoch,
     asked: &[ValidatorIndex],
     until: Instant,
-) -> Option<Vec<ValidatorIndex>> {
+) -> Option<(Vec<ValidatorIndex>, bool)> {
     let (chain, spec) = (node.beacon_chain().filter(|_| !asked.is_empty())?, node.chain().spec());
     node.current_slot().filter(|now| epoch < spec.epoch_of(*now).saturating_sub(1))?;
     let read = timeout_at(until, chain.older_votes.among(&chain.pool, spec, epoch, asked)).await;

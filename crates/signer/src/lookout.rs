@@ -33,6 +33,25 @@ pub struct Seen {
     pub keys: Vec<PublicKeyBytes>,
 }
 
+/// What a node has found of some keys in an epoch. This is also its reply to a remote signer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Signs {
+    /// The keys with each sign.
+    #[serde(rename = "data")]
+    pub seen: Vec<Seen>,
+    /// Whether it has read all of a beacon chain's blocks that could hold their votes. Older nodes do not say.
+    #[serde(default, rename = "complete")]
+    pub is_complete: bool,
+}
+
+impl Signs {
+    /// From a node's answer about [voters](Lookout::voters).
+    pub(crate) fn of_voters(voters: Result<Vec<PublicKeyBytes>>) -> Self {
+        let is_complete = voters.is_ok();
+        Signs { seen: Vec::from_iter(voters.map(|keys| Seen { sign: Sign::Live, keys })), is_complete }
+    }
+}
+
 /// Why a node cannot tell, if it has no sign of the keys and only has not seen enough. Then another's "none" will do.
 /// Any other failure is a doubt, which no other node can lift.
 #[derive(Debug, thiserror::Error)]
@@ -48,9 +67,8 @@ pub trait Lookout: Send + Sync {
         keys: &[PublicKeyBytes],
     ) -> impl Future<Output = Result<Vec<PublicKeyBytes>>> + Send;
 
-    /// Whatever shows any of `keys` in an epoch, which may still be running. It waits for nothing that hangs, so that
-    /// it has found none proves nothing.
-    fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> impl Future<Output = Vec<Seen>> + Send {
-        async move { Vec::from_iter(self.voters(epoch, keys).await.map(|keys| Seen { sign: Sign::Live, keys })) }
+    /// Whatever shows any of `keys` in an epoch, which may still be running. It waits for nothing that hangs.
+    fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> impl Future<Output = Signs> + Send {
+        async move { Signs::of_voters(self.voters(epoch, keys).await) }
     }
 }

@@ -4,6 +4,7 @@
 //! is not justifying never offers one, and needs its validators most. The operator may then vouch for the record, which
 //! alone decides what would surround. The signer refuses that if its nodes or keystores know of a vote which the record lacks.
 //! A beacon node's word that a key was live counts as one, unless the record has a block or an aggregate of that very epoch.
+//! It also refuses if no node could look, unless the operator says that this [does not matter](Unchecked).
 //!
 //! A vouch is given to the running signer, and lives only in its memory. A flag could be left in a unit file, and
 //! would then vouch for a restored backup too. It travels as a file in the record's folder, so it needs no port, and
@@ -23,12 +24,14 @@ use tokio::task::spawn_blocking;
 use tracing::warn;
 use types::{Epoch, FeedKind, PublicKeyBytes};
 
-use crate::lookout::{LOOK_BACK_FOR, Lookout, Seen};
+use crate::lookout::{LOOK_BACK_FOR, Lookout, Seen, Signs};
 use crate::record::KeySet;
 use crate::service::Mailbox;
 use crate::{LastVote, RecordError, Scheme, Signer, record_dir};
 
 const REQUEST_FILE: &str = "vouch";
+/// That file's content for [`Unchecked::Allow`].
+const ALLOW_UNCHECKED: &str = "allow-unchecked";
 const ANSWER_FILE: &str = "vouch-answer";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// For the signer to take a vouch. Its answer may take as much longer as its nodes look.
@@ -40,6 +43,15 @@ const EPOCHS_CHECKED: u64 = 8;
 const SLOTS_KEPT: u64 = 64;
 /// In those, so many keys stand for all, since a restore takes all back alike. More would not be looked up in time.
 const SAMPLE: usize = 256;
+
+/// What becomes of a vouch if some epoch cannot be checked, as beside a beacon node that has pruned it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unchecked {
+    /// It is refused.
+    Refuse,
+    /// It is taken, unless a lost vote is found.
+    Allow,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Answer {
@@ -130,9 +142,12 @@ impl<S: Scheme> Signer<S> {
 }
 
 /// Vouches to the signer that runs on `data_dir`, and waits for its answer.
-pub fn give(data_dir: &Path) -> Result<Vouched> {
+pub fn give(data_dir: &Path, unchecked: Unchecked) -> Result<Vouched> {
     let [request, answer] = [REQUEST_FILE, ANSWER_FILE].map(|name| record_dir(data_dir).join(name));
-    let asked = remove(&answer).and_then(|_| fs::write(&request, ""));
+    let (draft, text) =
+        (request.with_extension("draft"), if unchecked == Unchecked::Allow { ALLOW_UNCHECKED } else { "" });
+    let asked =
+        remove(&answer).and_then(|_| fs::write(&draft, text)).and_then(|()| fs::rename(&draft, &request));
     asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
     let (began, mut is_taken) = (Instant::now(), false);
     while began.elapsed() < if is_taken { 2 * TIMEOUT + LOOK_BACK_FOR } else { TIMEOUT } {
@@ -179,11 +194,12 @@ impl Inbox {
         watched: impl Fn() -> W,
         lookout: &impl Lookout,
     ) {
-        self.next().await;
+        let mut unchecked = self.next().await;
         loop {
             let answering = async {
                 let taken = async {
-                    let answer = serde_json::to_vec(&take(signer, watched().await, lookout).await?)?;
+                    let answer =
+                        serde_json::to_vec(&take(signer, watched().await, lookout, unchecked).await?)?;
                     let file = self.0.with_file_name(ANSWER_FILE);
                     anyhow::Ok(spawn_blocking(move || fs::write(file, answer)).await??)
                 };
@@ -193,20 +209,25 @@ impl Inbox {
                 std::future::pending().await
             };
             // One that is given again takes the place of the one that is being checked.
-            tokio::select! {
-                () = answering => {}
-                () = self.next() => {}
-            }
+            unchecked = tokio::select! {
+                never = answering => never,
+                next = self.next() => next,
+            };
         }
     }
 
     /// Waits for a vouch, and removes it.
-    async fn next(&self) {
+    async fn next(&self) -> Unchecked {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let request = self.0.clone();
-            match spawn_blocking(move || if request.exists() { remove(&request) } else { Ok(false) }).await {
-                Ok(Ok(true)) => return,
+            let take = move || {
+                let is_allowed = fs::read(&request).is_ok_and(|it| it == ALLOW_UNCHECKED.as_bytes());
+                std::io::Result::Ok((request.exists() && remove(&request)?).then_some(is_allowed))
+            };
+            match spawn_blocking(take).await {
+                Ok(Ok(Some(true))) => return Unchecked::Allow,
+                Ok(Ok(Some(false))) => return Unchecked::Refuse,
                 Ok(Err(error)) => warn!(%error, "cannot take a vouch"),
                 _ => {}
             }
@@ -214,7 +235,12 @@ impl Inbox {
     }
 }
 
-async fn take(signer: &Mailbox, watched: Vec<PublicKeyBytes>, lookout: &impl Lookout) -> Result<Answer> {
+async fn take(
+    signer: &Mailbox,
+    watched: Vec<PublicKeyBytes>,
+    lookout: &impl Lookout,
+    unchecked: Unchecked,
+) -> Result<Answer> {
     let keys = watched.clone();
     let silent = signer.ask(move |signer| signer.silent_by_the_record(&keys)).await??;
     let mut asking = FuturesUnordered::new();
@@ -223,24 +249,40 @@ async fn take(signer: &Mailbox, watched: Vec<PublicKeyBytes>, lookout: &impl Loo
     }
     let keys = watched.clone();
     let mut lost = signer.ask(move |signer| signer.lost_by_the_keystores(&keys)).await?;
+    let mut unread = BTreeSet::new();
     while lost.is_none()
-        && let Some((epoch, signs)) = asking.next().await
+        && let Some((epoch, Signs { seen, is_complete })) = asking.next().await
     {
-        if !signs.is_empty() {
-            lost = signer.ask(move |signer| signer.lost_by(&signs, epoch)).await?.map(|key| (epoch, key));
+        unread.extend((!is_complete).then_some(epoch));
+        if !seen.is_empty() {
+            lost = signer.ask(move |signer| signer.lost_by(&seen, epoch)).await?.map(|key| (epoch, key));
         }
     }
-    if let Some((epoch, key)) = lost {
-        let why = format!(
+    let refusal = match (lost, unread.first().filter(|_| unchecked == Unchecked::Refuse)) {
+        (Some((epoch, key)), _) => Some(format!(
             "the key {key} voted in epoch {epoch}, and the record lacks that vote, so it cannot be vouched for; stop any \
              other signer of these keys, and wait for the chain to justify or import their current history"
-        );
+        )),
+        (None, Some(epoch)) => Some(format!(
+            "no node could check epoch {epoch} for votes that the record lacks ({} epochs in all); see that the nodes run \
+             this release and that their beacon nodes serve that epoch's blocks and committees, and try again. Only if \
+             this disk was surely never restored, give --allow-unchecked",
+            unread.len()
+        )),
+        (None, None) => None,
+    };
+    if let Some(why) = refusal {
         warn!(why, "refused a vouch");
         return Ok(Answer { vouched: Vouched::default(), refusal: Some(why) });
     }
     let vouched = signer.ask(move |signer| signer.vouch_with(&watched)).await??;
     let Vouched { covered, without_votes } = vouched;
-    warn!(covered, without_votes, "the operator vouches that the record is current, until this signer stops");
+    warn!(
+        covered,
+        without_votes,
+        unchecked_epochs = unread.len(),
+        "the operator vouches that the record is current, until this signer stops"
+    );
     Ok(Answer { vouched, refusal: None })
 }
 

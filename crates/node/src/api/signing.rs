@@ -3,6 +3,7 @@
 
 use std::sync::atomic::Ordering;
 
+use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -79,7 +80,7 @@ async fn keys_in(body: Body) -> ApiResult<Vec<PublicKeyBytes>> {
 }
 
 pub(super) async fn seen(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
-    Ok(data(api.node.signs(epoch, &keys_in(body).await?).await))
+    Ok(Json(api.node.signs(epoch, &keys_in(body).await?).await).into_response())
 }
 
 pub(super) async fn voted(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {

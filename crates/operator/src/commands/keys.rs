@@ -16,7 +16,7 @@ use chain::{Deposit, Network};
 use signer::InteropKeys;
 use signer::keys::{keystores_in, unlock};
 use signer::keystore::{Keystore, Stretch};
-use signer::vouch::Vouched;
+use signer::vouch::{Unchecked, Vouched};
 
 use self::folder::Folder;
 use self::history::{History, nothing_to_vouch_for};
@@ -170,6 +170,12 @@ enum Action {
         /// The data folder of the node or signer
         #[arg(long, value_name = "DIR", default_value = "data")]
         data_dir: PathBuf,
+        /// Vouch even if no node can check some epochs for lost votes, as beside a beacon node that has pruned them
+        // Off by default. It keeps a slow or pruned beacon node from silencing a true vouch for good; that was not
+        // measured. It is off because a restored disk's lost vote may be in just those epochs. Give it if the disk was
+        // surely never restored. See `journal/bugs/901-a-vouch-read-no-old-block.md`.
+        #[arg(long)]
+        allow_unchecked: bool,
     },
 }
 
@@ -195,7 +201,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
         Action::BeginRecord(args) => begin_record::run(args)?,
         Action::ConfirmTime { data_dir } => confirm_time(&data_dir)?,
-        Action::Vouch { data_dir } => vouch(&data_dir)?,
+        Action::Vouch { data_dir, allow_unchecked } => {
+            vouch(&data_dir, if allow_unchecked { Unchecked::Allow } else { Unchecked::Refuse })?
+        }
         Action::ImportHistory { history, keystores } => history.import(keystores.as_deref())?,
     }
     Ok(ExitCode::SUCCESS)
@@ -227,8 +235,8 @@ fn confirm_time(data_dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn vouch(data_dir: &Path) -> Result<()> {
-    let Vouched { covered, without_votes } = signer::vouch::give(data_dir)?;
+fn vouch(data_dir: &Path, unchecked: Unchecked) -> Result<()> {
+    let Vouched { covered, without_votes } = signer::vouch::give(data_dir, unchecked)?;
     ensure!(covered > 0, nothing_to_vouch_for(data_dir));
     println!("vouched for {covered} keys, until this signer stops");
     if without_votes > 0 {

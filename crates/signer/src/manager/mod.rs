@@ -25,7 +25,7 @@ use self::watch::Watch;
 use crate::keys::{
     CACHE_FILE, DataFolder, Folder, HISTORY_FILE, KeptHistory, KeystoresLock, blame, keeps_only_history,
 };
-pub use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign};
+pub use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign, Signs};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
 use crate::{Clock, Floors, Key, LastVote, Settings, Signer, record_dir};

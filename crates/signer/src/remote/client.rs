@@ -21,7 +21,7 @@ use types::{
 
 use super::status::{ROUGH_SLOT, Status};
 use crate::credentials::{Holder, Need};
-use crate::lookout::{Blind, Seen, Sign};
+use crate::lookout::{Blind, Signs};
 use crate::{CommitteeAggregate, Duty, Membership};
 
 pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
@@ -481,12 +481,12 @@ impl Client {
     }
 
     /// What shows any of the keys in an epoch. The caller sets the deadline.
-    pub(super) async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<Seen>> {
+    pub(super) async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Signs> {
         let request = self.http.post(self.at(&format!("/sealcast/v1/seen/{epoch}"))).json(keys);
-        match Self::data_in(self.with_token(request).send().await?).await {
-            Ok(Some(seen)) => Ok(seen),
+        match Self::json_in(self.with_token(request).send().await?).await {
+            Ok(Some(signs)) => Ok(signs),
             // A node of the previous release, or one whose proxy does not know the path.
-            _ => Ok(vec![Seen { sign: Sign::Live, keys: self.voters_among(epoch, keys).await? }]),
+            _ => Ok(Signs::of_voters(Ok(self.voters_among(epoch, keys).await?))),
         }
     }
 

@@ -6,7 +6,7 @@ use tokio::time::timeout;
 use types::{Epoch, FeedKind, PublicKeyBytes, Spec};
 
 use super::client::{ASKED_AT_ONCE, Client};
-use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen};
+use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Signs};
 
 pub(super) struct Nodes {
     pub nodes: Vec<Client>,
@@ -36,17 +36,22 @@ impl Lookout for Nodes {
         join_all(asking).await.into_iter().max_by_key(weight).context("there is no node")?
     }
 
-    async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<Seen> {
-        let looks_for = if self.spec.feed == FeedKind::Beacon { LOOK_BACK_FOR } else { LOOK_FOR };
+    /// It is complete if for each key some node's answer is.
+    async fn signs(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Signs {
+        let has_blocks = self.spec.feed == FeedKind::Beacon;
+        let looks_for = if has_blocks { LOOK_BACK_FOR } else { LOOK_FOR };
         let mut asking = Vec::new();
-        for node in &self.nodes {
-            for some in keys.chunks(ASKED_AT_ONCE) {
-                asking.push(async move {
-                    timeout(LOOK_FOR * 3 / 2, node.check_network(&self.spec)).await??;
-                    timeout(looks_for + LOOK_FOR * 3 / 2, node.signs(epoch, some)).await?
-                });
-            }
+        for some in keys.chunks(ASKED_AT_ONCE) {
+            asking.push(join_all(self.nodes.iter().map(|node| async move {
+                timeout(LOOK_FOR * 3 / 2, node.check_network(&self.spec)).await??;
+                timeout(looks_for + LOOK_FOR * 3 / 2, node.signs(epoch, some)).await?
+            })));
         }
-        join_all(asking).await.into_iter().flatten().flatten().collect()
+        let mut all = Signs { seen: Vec::new(), is_complete: true };
+        for answers in join_all(asking).await {
+            all.is_complete &= answers.iter().flatten().any(|it| it.is_complete || !has_blocks);
+            all.seen.extend(answers.into_iter().flatten().flat_map(|it| it.seen));
+        }
+        all
     }
 }

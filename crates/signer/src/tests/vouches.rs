@@ -7,7 +7,7 @@ use serde_json::json;
 use types::PublicKeyBytes;
 
 use super::*;
-use crate::vouch::{Inbox, Vouched};
+use crate::vouch::{Inbox, Unchecked, Vouched};
 
 /// The last epoch that the chain justifies.
 const JUSTIFIED: u64 = 4;
@@ -161,7 +161,8 @@ fn a_vouch_that_was_taken_and_not_answered_is_not_said_to_have_failed() {
     let folder = record_dir(data_dir.path());
     fs::create_dir(&folder).unwrap();
     let (error, was_taken) = std::thread::scope(|scope| {
-        let giving = scope.spawn(|| crate::vouch::give(data_dir.path()).unwrap_err().to_string());
+        let giving =
+            scope.spawn(|| crate::vouch::give(data_dir.path(), Unchecked::Refuse).unwrap_err().to_string());
         let mut was_taken = false;
         while !giving.is_finished() {
             was_taken |= fs::remove_file(folder.join("vouch")).is_ok();
@@ -192,6 +193,14 @@ async fn vouch_during_a_watch(lookout: SawIn) -> (anyhow::Result<Vouched>, bool)
 }
 
 async fn vouch_after(noted: Option<LastVote>, lookout: SawIn) -> (anyhow::Result<Vouched>, bool) {
+    vouch_with(noted, lookout, Unchecked::Refuse).await
+}
+
+async fn vouch_with(
+    noted: Option<LastVote>,
+    lookout: impl manager::Lookout,
+    unchecked: Unchecked,
+) -> (anyhow::Result<Vouched>, bool) {
     let (rig, key) = (Rig::on(FeedKind::Beacon, 1), Key::from(SecretKey::interop(0)));
     assert_eq!(rig.refused(&mut rig.start_in(Slot(8), 0), Slot(10), &ALL), []);
     rig.set_clock(Slot(13), 0);
@@ -208,7 +217,7 @@ async fn vouch_after(noted: Option<LastVote>, lookout: SawIn) -> (anyhow::Result
     let inbox = vouch::Inbox::open(&dir).unwrap();
     let answer = tokio::select! {
         () = inbox.serve(service.mailbox(), || async { vec![name] }, &lookout) => unreachable!("it never returns"),
-        answer = tokio::task::spawn_blocking(move || vouch::give(&dir)) => answer.unwrap(),
+        answer = tokio::task::spawn_blocking(move || vouch::give(&dir, unchecked)) => answer.unwrap(),
     };
     let add = move |signer: &mut Signer| signer.add_keys(vec![key]).map(|()| !signer.vouched.is_empty());
     (answer, service.mailbox().ask(add).await.unwrap().unwrap())
@@ -224,6 +233,28 @@ async fn a_vouch_covers_a_key_that_is_still_watched_for() {
 async fn a_vouch_is_refused_if_a_node_has_seen_a_vote_that_the_record_lacks() {
     let (answer, is_vouched) = vouch_during_a_watch(SawIn(12)).await;
     assert!(answer.unwrap_err().to_string().contains("voted in epoch 12") && !is_vouched);
+}
+
+/// The same, but it cannot read epoch 11.
+struct CannotRead(SawIn);
+
+impl manager::Lookout for CannotRead {
+    async fn voters(
+        &self,
+        epoch: types::Epoch,
+        keys: &[PublicKeyBytes],
+    ) -> anyhow::Result<Vec<PublicKeyBytes>> {
+        anyhow::ensure!(epoch != 11, "it is pruned");
+        self.0.voters(epoch, keys).await
+    }
+}
+
+#[tokio::test]
+async fn a_vouch_that_cannot_be_checked_is_taken_only_with_the_flag_which_hides_no_lost_vote() {
+    let (answer, is_vouched) = vouch_with(None, CannotRead(SawIn(10)), Unchecked::Refuse).await;
+    assert!(answer.unwrap_err().to_string().contains("could check epoch 11") && !is_vouched);
+    assert!(vouch_with(None, CannotRead(SawIn(10)), Unchecked::Allow).await.1);
+    assert!(!vouch_with(None, CannotRead(SawIn(12)), Unchecked::Allow).await.1);
 }
 
 #[tokio::test]
