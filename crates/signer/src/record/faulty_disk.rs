@@ -39,7 +39,7 @@ impl FaultyDisk {
         FaultyDisk { on_sync: Arc::new(on_sync), ..self }
     }
 
-    fn mount(&self, mut file: File) -> io::Result<impl StorageBackend> {
+    fn mount(&self, mut file: File) -> io::Result<Mounted> {
         let mut bytes = Vec::new();
         io::Read::read_to_end(&mut file, &mut bytes)?;
         Ok(Mounted { disk: self.clone(), file, cache: Mutex::new(Cache { bytes, unsynced: Vec::new() }) })
@@ -52,7 +52,7 @@ impl FaultyDisk {
 
 impl From<FaultyDisk> for Mount {
     fn from(disk: FaultyDisk) -> Self {
-        Arc::new(move |builder, file| Ok(builder.create_with_backend(disk.mount(file)?)?))
+        Arc::new(move |file| Ok(Box::new(disk.mount(file)?)))
     }
 }
 

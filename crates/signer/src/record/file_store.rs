@@ -9,11 +9,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use redb::{Builder, Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError};
 use types::Slot;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::header_last::HeaderLast;
+use super::quick_open;
 use super::store::{Changes, RecordError, Row, Store};
 
 /// The record's name inside the signer's folder.
@@ -58,8 +59,8 @@ fn table(row: Row) -> TableDefinition<'static, u64, &'static [u8]> {
     })
 }
 
-/// Opens the database in a file. The laboratory gives one of its own, to put a faulty disk in between.
-pub type Mount = Arc<dyn Fn(&Builder, File) -> Result<Database, redb::Error> + Send + Sync>;
+/// Gives the database its file. The laboratory has one of its own, to put a faulty disk in between.
+pub type Mount = Arc<dyn Fn(File) -> io::Result<Box<dyn StorageBackend>> + Send + Sync>;
 
 /// The record's file, in a folder that stays locked for as long as this lives.
 pub struct FileStore {
@@ -256,11 +257,8 @@ impl FileStore {
         // A synced file is still lost with the power if its name is not.
         if is_new {
             chain::disk::sync_above(&self.dir)?;
-        } else {
-            self.folder.sync_all()?;
-            if file.metadata()?.len() == 0 {
-                return Err(redb::Error::Corrupted("it is empty".into()));
-            }
+        } else if file.metadata()?.len() == 0 {
+            return Err(redb::Error::Corrupted("it is empty".into()));
         }
         let mut builder = Database::builder();
         // Without the check, redb verifies its checksums only after a crash.
@@ -279,10 +277,16 @@ impl FileStore {
         }
         // Not a clone, which would share the database's lock and could keep it past a failure.
         let handle = File::options().read(true).write(true).open(&path)?;
-        let opened = match &self.mount {
-            Some(mount) => mount(&builder, file),
-            None => builder.create_with_backend(HeaderLast::new(file)).map_err(Into::into),
+        let backend = match &self.mount {
+            Some(mount) => mount(file)?,
+            None => Box::new(HeaderLast::new(file)),
         };
+        // The name's sync runs beside the file's, since a vote from before a crash may be waiting for both.
+        let (opened, named) = std::thread::scope(|scope| {
+            let named = scope.spawn(|| if is_new { Ok(()) } else { self.folder.sync_all() });
+            (quick_open::open(&builder, backend, is_new), named.join())
+        });
+        named.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         if is_new && opened.is_err() {
             let _ = fs::remove_file(&path);
         }

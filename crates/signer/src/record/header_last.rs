@@ -33,13 +33,19 @@ impl HeaderLast {
     }
 }
 
+/// The locks of a backend that wraps another, called `file`.
 macro_rules! pass_on_locks {
+    () => {
+        pass_on_locks!(try_lock_range -> bool, try_lock_shared_range -> bool, query_lock_range -> bool);
+        pass_on_locks!(lock_range -> (), lock_shared_range -> (), unlock_range -> ());
+    };
     ($($name:ident -> $answer:ty),*) => {$(
         fn $name(&self, start: Bound<u64>, end: Bound<u64>) -> Result<$answer, BackendError> {
             self.file.$name(start, end)
         }
     )*};
 }
+pub(super) use pass_on_locks;
 
 impl StorageBackend for HeaderLast {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
@@ -70,8 +76,7 @@ impl StorageBackend for HeaderLast {
         self.whole().map(drop).and(self.file.close())
     }
 
-    pass_on_locks!(try_lock_range -> bool, try_lock_shared_range -> bool, query_lock_range -> bool);
-    pass_on_locks!(lock_range -> (), lock_shared_range -> (), unlock_range -> ());
+    pass_on_locks!();
 }
 
 #[cfg(test)]

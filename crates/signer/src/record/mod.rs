@@ -17,6 +17,7 @@ mod header_last;
 mod history;
 pub mod interchange;
 mod kept;
+mod quick_open;
 mod rows;
 mod store;
 mod uses;

@@ -386,3 +386,24 @@ fn a_write_that_a_full_disk_cut_short_is_not_called_damage_by_the_signer_that_sa
     }
     assert!(is_any_torn, "a new life cannot tell that from damage, and must say so");
 }
+
+#[test]
+fn a_recorded_vote_is_sent_again_after_exactly_one_sync_and_the_next_new_one_takes_one_more() {
+    for has_crashed in [true, false] {
+        let (rig, syncs) = (Rig::new(), Arc::new(AtomicU64::new(0)));
+        let mut signer = rig.start_in(Slot(2), 0);
+        assert_eq!(rig.refused(&mut signer, SLOT, &ALL), []);
+        rig.disk_ops.store(if has_crashed { 0 } else { u64::MAX }, Relaxed);
+        drop(signer);
+
+        let counter = syncs.clone();
+        let disk = FaultyDisk::new(DiskState::default).on_sync(move || _ = counter.fetch_add(1, Relaxed));
+        let store = FileStore::lock(rig.dir.path()).unwrap().through(Some(disk.into()));
+        let mut signer = rig.open_on(store, &ALL).unwrap();
+        identify(&mut signer);
+        for (slot, synced) in [(SLOT, 1), (SLOT + 1, 2)] {
+            assert_eq!(rig.refused(&mut signer, slot, &ALL), []);
+            assert_eq!(syncs.load(Relaxed), synced);
+        }
+    }
+}
