@@ -34,6 +34,13 @@ groups:
         annotations:
           summary: "Validators of {{ $labels.instance }} had a duty and cast no vote"
           description: Check that their validator client or signer runs. The node's page lists them.
+      - alert: SealcastLastVoteNotNoted
+        expr: sealcast_signer_note_unwritable == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} can note its last vote nowhere outside its data folder"
+          description: If that folder is lost, a wrong clock can cause a double vote. The log names the fix.
       - alert: SealcastOwnVotesLate
         expr: increase(sealcast_own_votes_late_total[15m]) > 0
         labels: { severity: warning }

@@ -25,7 +25,7 @@ After a reboot on the small side of a split, keystores need `keys confirm-time`.
 **Still open.** With no peer, nothing shows that clock and feed are wrong alike. `known_issue_500_a_signer_with_no_peer_whose_clock_and_feed_were_ahead_votes_once` shows it.
 No rule can mend that. Take a lone signer on an empty disk in slot 11, with a right clock. In one past it has never run. In the other an earlier life, five slots fast and just as alone, voted in slot 15.
 That life saw exactly what it would have seen in a true slot 15, so it had to vote, and this life sees the same in both pasts. Only something that outlives the disk could tell them apart, and a peer is that.
-So is [a note beside the keystores](833-only-the-record-knew-the-last-vote.md), if those can be written and are not lost or restored too.
+So is [a note beside the keystores](833-only-the-record-knew-the-last-vote.md), or [in a folder of its own](1041-the-unit-turned-the-note-off.md), unless that is lost or restored too.
 
 **What failed.** At first a built-in signer remembered for good that its node had once been alone. Every node seems so until its transport starts, so keystores that opened quickly could skip the wait. That was by reading, and no test can show it: a node makes its transport before its signer.
 
@@ -44,5 +44,5 @@ So is [a note beside the keystores](833-only-the-record-knew-the-last-vote.md), 
 | option | why not |
 | --- | --- |
 | In a tie, take the later time | One fast node of three would silence both others after each restart |
-| Make a roster of one wait for `confirm-time` | Each reboot of a healthy network would need its operator |
+| Make a roster of one wait for `confirm-time` | Each reboot of a healthy network would need its operator. It now does so [on an emptied disk](1041-the-unit-turned-the-note-off.md) |
 | Give peers the margin of 500 ms always | A peer 70 ms fast would bar a slot that is owed. So a gap of up to 250 ms is left if our clock and the peers' have all fallen behind since the last life, ours by 250 to 750 ms |

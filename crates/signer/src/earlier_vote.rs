@@ -1,9 +1,8 @@
 //! What a signer does with the [`LastVote`] of an earlier life, and how it notes its own.
 
 use std::ops::Range;
-use std::path::PathBuf;
 
-use types::Slot;
+use types::{PublicKeyBytes, Slot};
 
 use crate::horizon::Horizon;
 use crate::last_vote::{Scribe, genesis_of};
@@ -25,6 +24,26 @@ impl<S: Scheme> Signer<S> {
         if let Some((_, lost)) = own.into_iter().max_by_key(|(_, slots)| slots.start) {
             self.horizon = self.horizon_after(lost);
         }
+        if self.has_lost_its_record() {
+            tracing::warn!(
+                "these keystores have voted, and the signing record holds none of their votes; on a roster of one they \
+                 sign nothing until you have checked the clock and run `sealcast keys confirm-time`"
+            );
+            self.horizon.distrust_own_clock();
+        }
+    }
+
+    /// Whether its disk is empty though this is not its keys' first start.
+    fn has_lost_its_record(&self) -> bool {
+        let is_ours = |key: &PublicKeyBytes| {
+            self.keyring.all_public_keys().any(|it| S::name(it) == *key)
+                || self.keyring.watched.borrow().iter().any(|it| it.name() == *key)
+        };
+        self.record.own_voters().is_empty()
+            && self
+                .earlier_votes
+                .iter()
+                .any(|it| it.belies(&self.record, &self.spec, is_ours) && is_ours(&it.key))
     }
 
     /// The same for another signer, and only the keys that came from there. Call it once the horizon has been set up.
@@ -59,10 +78,10 @@ impl<S: Scheme> Signer<S> {
         horizon
     }
 
-    /// Has it note its own beside these keystores.
-    pub(crate) fn noting_in(mut self, keystores: Option<PathBuf>) -> std::io::Result<Self> {
-        self.scribe = keystores.map(Scribe::start).transpose()?;
-        Ok(self)
+    /// Has it note its own.
+    pub(crate) fn noting_by(mut self, scribe: Option<Scribe>) -> Self {
+        self.scribe = scribe;
+        self
     }
 
     /// Its last durable vote, or else block or seal, if that is later than what the start found.

@@ -155,6 +155,8 @@ pub(crate) struct Horizon {
     peers: Vec<PeersWord>,
     /// Whether the peers have yet to be heard, or given up on.
     awaits_peers: bool,
+    /// Whether it will not do that the node has no peers.
+    needs_a_word: bool,
     /// The floor that those make, and that of votes.
     first_slot: Slot,
     first_vote: Slot,
@@ -182,6 +184,7 @@ impl Horizon {
             bounds: Vec::new(),
             peers: Vec::new(),
             awaits_peers: false,
+            needs_a_word: false,
             first_slot: Slot(0),
             first_vote: Slot(0),
             resumes_at: None,
@@ -238,6 +241,15 @@ impl Horizon {
         }
         self.awaits_peers = words.is_none();
         self.read_clock();
+    }
+
+    /// Signs nothing new until a peer or the operator has told the time, even on a roster of one.
+    pub(crate) fn distrust_own_clock(&mut self) {
+        self.needs_a_word = true;
+    }
+
+    fn awaits_the_time(&self) -> bool {
+        self.awaits_peers || self.needs_a_word && self.peers.is_empty()
     }
 
     /// The earliest and the latest that the time can be now. Nothing else weighs clock, feeds and peers.
@@ -323,12 +335,12 @@ impl Horizon {
 
     /// Whether the feed has spoken, and the peers have been asked. Until then the floors may be too low.
     pub(crate) fn has_caught_up(&self) -> bool {
-        self.begun_by_feed.is_some() && !self.awaits_peers
+        self.begun_by_feed.is_some() && !self.awaits_the_time()
     }
 
     /// Why the peers' word, or the lack of it, keeps a slot shut.
     pub(crate) fn held_up_by_peers(&self, slot: Slot) -> Option<Refusal> {
-        if self.begun_by_feed.is_some() && self.awaits_peers {
+        if self.begun_by_feed.is_some() && self.awaits_the_time() {
             return Some(Refusal::TimeUnconfirmed);
         }
         (self.allowed_by_peers((self.monotonic)()) < self.spec.slot_start(slot))

@@ -1,9 +1,10 @@
-//! A signer's last vote, noted beside its keystores, by which a later life can tell that its record is old or empty.
-//! Its last block or seal is noted in the same way, since that may be much later.
+//! A signer's last vote, noted [apart from its record](crate::NotePlaces), by which a later life can tell that this is old or
+//! empty. Its last block or seal is noted in the same way, since that may be much later.
 //!
 //! The horizon needs no such proof while any source of the time is right, nor a vouch that is true. This is for the rest.
 //! So no vote waits for the note, it is never synced, and its absence shows nothing.
 
+use std::cmp::Reverse;
 use std::fs::OpenOptions;
 use std::io::Write;
 use std::ops::Range;
@@ -12,11 +13,12 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use chain::disk::{Draft, sync_folder};
+use prometheus_client::metrics::gauge::Gauge;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes, Slot, Spec};
 
-use crate::Record;
+use crate::{NO_PLACE_FIX, NotePlaces, Record};
 
 pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
 pub(crate) const LAST_OTHER_FILE: &str = ".sealcast-last-block-or-seal";
@@ -54,10 +56,14 @@ fn parse<T: DeserializeOwned>(file: &Path) -> Option<T> {
 }
 
 fn noted_in(keystores: &Path) -> impl Iterator<Item = LastVote> {
-    [LAST_VOTE_FILE, LAST_OTHER_FILE]
-        .into_iter()
-        .filter_map(|name| parse(&keystores.join(name)))
-        .chain(carried_to(keystores))
+    let (places, mut own) = (NotePlaces::of(keystores), Vec::<LastVote>::new());
+    for name in [LAST_VOTE_FILE, LAST_OTHER_FILE] {
+        own.extend(places.all().filter_map(|place| parse(&place.join(name))));
+    }
+    // A place that can no longer be written, or was restored, has an earlier one.
+    own.sort_by_key(|it| (it.is_other, it.genesis, Reverse(it.slot)));
+    own.dedup_by_key(|it| (it.is_other, it.genesis));
+    own.into_iter().chain(carried_to(keystores))
 }
 
 fn carried_to(keystores: &Path) -> Vec<LastVote> {
@@ -65,7 +71,7 @@ fn carried_to(keystores: &Path) -> Vec<LastVote> {
 }
 
 impl LastVote {
-    /// Those in this folder that are whole and of this network: its own, and any that have [come along](Self::carry).
+    /// Those for this folder that are whole and of this network: its own, and any that have [come along](Self::carry).
     pub fn read(keystores: &Path, spec: &Spec) -> Vec<Self> {
         noted_in(keystores).filter(|it| it.genesis == genesis_of(spec)).collect()
     }
@@ -132,12 +138,12 @@ impl LastVote {
         Some(slot..spec.first_slot(spec.epoch_of(slot)).saturating_add(2 * spec.slots_per_epoch))
     }
 
-    fn write(&self, keystores: &Path) -> std::io::Result<()> {
+    fn write(&self, place: &Path) -> std::io::Result<()> {
         let mut file = OpenOptions::new()
             .write(true)
             .create(true)
             .truncate(false)
-            .open(keystores.join(if self.is_other { LAST_OTHER_FILE } else { LAST_VOTE_FILE }))?;
+            .open(place.join(if self.is_other { LAST_OTHER_FILE } else { LAST_VOTE_FILE }))?;
         file.write_all(format!("{:LENGTH$}\n", serde_json::to_string(self)?).as_bytes())
     }
 }
@@ -149,11 +155,21 @@ pub(crate) struct Scribe {
 }
 
 impl Scribe {
-    pub(crate) fn start(keystores: PathBuf) -> std::io::Result<Self> {
+    /// `is_unwritable` is 1 while no note would outlive `data_dir`.
+    pub(crate) fn start(keystores: &Path, data_dir: PathBuf, is_unwritable: Gauge) -> std::io::Result<Self> {
+        let places = NotePlaces::of(keystores);
+        let report = move |has_place: bool| {
+            if is_unwritable.set((!has_place).into()) == 0 && !has_place {
+                tracing::warn!(
+                    "the last vote can be noted nowhere outside the data folder, so if that is lost, a wrong clock can \
+                     cause a double vote; {NO_PLACE_FIX}"
+                );
+            }
+        };
+        report(places.can_outlive(&data_dir));
         let ((notes, to_write), (running, has_ended)) = (channel::<LastVote>(), channel());
         std::thread::Builder::new().name("last vote".into()).spawn(move || {
-            // The keystores may be read-only.
-            to_write.iter().for_each(|note| drop(note.write(&keystores)));
+            to_write.iter().for_each(|note| report(places.write(&data_dir, |place| note.write(place))));
             drop(running);
         })?;
         Ok(Scribe { notes: Some(notes), has_ended })

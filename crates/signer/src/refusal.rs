@@ -22,8 +22,8 @@ pub enum Refusal {
     NotYet,
     /// Nothing shows that the clock and the chain are not both behind, as on a restored machine.
     #[error(
-        "too few roster peers have told the node the time since its machine booted, so the signer cannot tell which slots \
-         are over; let it reach half of them, or check the clock and run `sealcast keys confirm-time` on the node's data folder"
+        "too few roster peers have told the node the time since its machine booted, or it has none and the record is \
+         lost, so the signer cannot tell which slots are over; let it reach half of them, or check the clock and run `sealcast keys confirm-time` on the node's data folder"
     )]
     TimeUnconfirmed,
     /// Clock and chain may both be ahead. A later life with the right time would not know to bar the slot.

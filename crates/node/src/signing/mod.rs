@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use signer::keys::KeystoresLock;
-use signer::manager::{KEY_COUNTS_HELP, KeyManager};
+use signer::manager::{KEY_COUNTS_HELP, KeyManager, NOTE_UNWRITABLE_HELP};
 pub use signer::service::Busy;
 use signer::service::{Mailbox, Service};
 use signer::signing_api::SigningApi;
@@ -90,6 +90,7 @@ impl Signing {
         let (mut manager, keystores) =
             KeyManager::open(settings, data_dir, chain.spec(), options.clock.clone(), registry)?;
         node.metrics().register("signer_keys", KEY_COUNTS_HELP, manager.counts());
+        node.metrics().register("signer_note_unwritable", NOTE_UNWRITABLE_HELP, manager.note_unwritable());
         let help = "Changes with the set of keys that the signer has from keystores";
         node.metrics().register("signer_keystores_digest", help, manager.digest());
         let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options)

@@ -71,3 +71,20 @@ fn keys_that_are_watched_for_miss_no_duty() {
         (ended > 0 && net.metric(0, MISSED) == before).then_some(())
     });
 }
+
+#[test]
+fn it_fails_if_the_running_signer_can_note_its_last_vote_only_in_the_data_folder() {
+    let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
+    with_keystores(&mut net, 0..1);
+    // Permissions would not stop root.
+    std::fs::create_dir(net.path("keystores/.sealcast-last-vote")).unwrap();
+    for (state, fails) in [("data-0/state", true), ("state", false)] {
+        let mut command = net.command(0);
+        command.env("XDG_STATE_HOME", net.path(state));
+        net.start_as(0, command);
+        net.wait_for_votes(0, net.slot(), 1);
+        let (code, report) = doctor(&net, 0, None);
+        assert_eq!(code == 1 && report.contains("the running signer can note"), fails, "{report}");
+        net.stop(0, rustix::process::Signal::TERM);
+    }
+}

@@ -326,14 +326,50 @@ fn alone_after_a_life(slots_behind: i64) -> (Testnet, Votes, signer::Settings) {
 fn keystores_with_no_peer_vote_once_on_an_empty_disk_whichever_life_had_the_wrong_time() {
     for [first, slots_behind] in [[-3 * SLOTS_BEHIND, 0], [0, 3 * SLOTS_BEHIND]] {
         let (net, votes, remote) = &alone_after_a_life(first);
+        confirm_the_time(net, slots_behind);
         Life { net, votes, remote, head: 1, slots_behind }.votes_in(1);
         votes.assert_one_a_slot();
     }
 }
 
+/// For the second life, whatever its clock shows.
+fn confirm_the_time(net: &Testnet, slots_behind: i64) {
+    let behind = net.network.spec.slot_duration().as_secs_f64() * slots_behind as f64;
+    let now = Duration::from_secs_f64(unix_time().as_secs_f64() - behind);
+    node::known_time::confirm(&net.path("node-1"), now).unwrap();
+}
+
+#[test]
+fn on_a_roster_of_one_keystores_that_have_voted_wait_for_the_time_on_an_empty_disk_and_not_on_their_own() {
+    let (net, votes, remote) = &alone_after_a_life(0);
+    let life = Life { net, votes, remote, head: 0, slots_behind: 0 };
+    life.votes_in(1);
+    let emptied = Life { head: 1, ..life };
+    // A restart does not make the disk its own.
+    (0..2).for_each(|_| emptied.waits_for_the_time());
+    confirm_the_time(net, 0);
+    emptied.votes_in(1);
+}
+
+#[test]
+fn keystores_that_cannot_keep_the_note_vote_once_after_a_fast_clock_and_a_lost_disk() {
+    let (mut net, votes) = (network_of(1), &Votes::default());
+    let remote = &keystores(&mut net);
+    for folder in net.configs[0].signer.keystores.iter().chain(&remote.keystores) {
+        // Permissions would not stop root.
+        fs::create_dir(folder.join(".sealcast-last-vote")).unwrap();
+    }
+    let fast = Life { net: &net, votes, remote, head: 0, slots_behind: -3 * SLOTS_BEHIND };
+    fast.votes_in(2);
+    confirm_the_time(&net, 0);
+    Life { head: 1, slots_behind: 0, ..fast }.votes_in(1);
+    votes.assert_one_a_slot();
+}
+
 #[test]
 fn an_export_from_an_old_record_covers_what_the_keystores_signed_under_a_fast_clock() {
     let (net, votes, remote) = &alone_after_a_life(0);
+    confirm_the_time(net, -1000);
     Life { net, votes, remote, head: 1, slots_behind: -1000 }.votes_in(3);
     refuses(export(net, remote).arg("--vouch"), &["lacks the last vote"]);
     assert!(exported_target(net, remote) > net.slot() + 500);
@@ -363,6 +399,7 @@ fn keystores_that_are_imported_into_another_folder_and_on_from_there_vote_once_a
         import.arg("--keystores").arg(next).arg("--password-file").args(&remote.password_file);
         assert!(import.output().unwrap().status.success());
     }
+    confirm_the_time(net, 0);
     Life { net, votes, remote, head: 1, slots_behind: 0 }.votes_in(1);
     votes.assert_one_a_slot();
 }
@@ -372,7 +409,10 @@ fn keystores_that_are_imported_into_another_folder_and_on_from_there_vote_once_a
 #[should_panic(expected = "the export ends too early")]
 fn known_issue_506_an_export_from_an_old_record_under_a_slow_clock_covers_a_vote_that_nothing_has_noted() {
     let (net, votes, remote) = &alone_after_a_life(0);
+    confirm_the_time(net, -1000);
     Life { net, votes, remote, head: 1, slots_behind: -1000 }.votes_in(1);
-    fs::remove_file(remote.keystores.as_ref().unwrap().join(".sealcast-last-vote")).unwrap();
+    for place in signer::NotePlaces::of(remote.keystores.as_ref().unwrap()).all() {
+        let _ = fs::remove_file(place.join(".sealcast-last-vote"));
+    }
     assert!(exported_target(net, remote) > net.slot() + 500, "the export ends too early");
 }

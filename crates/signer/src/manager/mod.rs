@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use chain::Registry;
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Mutex;
 use types::Spec;
 
@@ -25,6 +26,7 @@ use self::watch::Watch;
 use crate::keys::{
     CACHE_FILE, DataFolder, Folder, HISTORY_FILE, KeptHistory, KeystoresLock, blame, keeps_only_history,
 };
+use crate::last_vote::Scribe;
 pub use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign, Signs};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
@@ -33,6 +35,10 @@ use crate::{Clock, Floors, Key, LastVote, Settings, Signer, record_dir};
 /// A signer that starts on the same folder signs nothing for longer than this.
 const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_millis(250);
 const COPY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// What [`KeyManager::note_unwritable`] says.
+pub const NOTE_UNWRITABLE_HELP: &str =
+    "1 while the last vote of its keystores can be noted nowhere outside the data folder";
 
 /// See the [module](self).
 pub struct KeyManager {
@@ -43,6 +49,8 @@ pub struct KeyManager {
     /// The folder of keystores, if it is open, and the votes that were noted there.
     keystores: Option<PathBuf>,
     last_votes: Vec<LastVote>,
+    data_dir: PathBuf,
+    note_unwritable: Gauge,
     server: Option<Server>,
     watch: Watch,
     vouches: Inbox,
@@ -97,8 +105,20 @@ impl KeyManager {
             &data_folder,
             watch.begin(),
         );
+        let (data_dir, note_unwritable) = (data_dir.into(), Gauge::default());
         Ok((
-            KeyManager { keys, ready, fixed_floors, keystores, last_votes, server, watch, vouches },
+            KeyManager {
+                keys,
+                ready,
+                fixed_floors,
+                keystores,
+                last_votes,
+                data_dir,
+                note_unwritable,
+                server,
+                watch,
+                vouches,
+            },
             lock.flatten(),
         ))
     }
@@ -118,9 +138,17 @@ impl KeyManager {
         self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
     }
 
-    /// Has the signer heed the votes that are noted beside the keystores, and note its own there.
+    /// Has the signer heed the votes that are noted for the keystores, and note its own.
     pub fn share_notes(&self, signer: Signer) -> std::io::Result<Signer> {
-        signer.after(self.last_votes.clone()).noting_in(self.keystores.clone())
+        let scribe = |keystores| Scribe::start(keystores, self.data_dir.clone(), self.note_unwritable());
+        Ok(signer
+            .after(self.last_votes.clone())
+            .noting_by(self.keystores.as_deref().map(scribe).transpose()?))
+    }
+
+    /// Whether that fails, as a metric.
+    pub fn note_unwritable(&self) -> Gauge {
+        self.note_unwritable.clone()
     }
 
     /// How many keys are in each state, as a metric.
@@ -129,7 +157,7 @@ impl KeyManager {
     }
 
     /// Which keys it has from keystores, as a metric to compare with a [survey](crate::keys::survey).
-    pub fn digest(&self) -> prometheus_client::metrics::gauge::Gauge {
+    pub fn digest(&self) -> Gauge {
         self.keys.digest()
     }
 

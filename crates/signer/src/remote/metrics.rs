@@ -14,7 +14,7 @@ use strum::VariantNames;
 use tokio::net::TcpListener;
 
 use crate::Refusal;
-use crate::manager::{KEY_COUNTS_HELP, KeyCounts};
+use crate::manager::{KEY_COUNTS_HELP, KeyCounts, NOTE_UNWRITABLE_HELP};
 use crate::signing_api::SigningApi;
 
 /// Whoever reads metrics shows no token, and so is a stranger.
@@ -43,10 +43,11 @@ fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metri
 }
 
 impl Metrics {
-    pub(super) fn new(keys: KeyCounts, signing_api: &SigningApi) -> Self {
+    pub(super) fn new(keys: KeyCounts, note_unwritable: Gauge, signing_api: &SigningApi) -> Self {
         let mut registry = Registry::with_prefix("sealcast");
         let r = &mut registry;
         add(r, "signer_keys", KEY_COUNTS_HELP, keys);
+        add(r, "signer_note_unwritable", NOTE_UNWRITABLE_HELP, note_unwritable);
         signing_api.register(r);
         let sync_times = Histogram::new(exponential_buckets(0.001, 2.0, 12));
         let metrics = Metrics {

@@ -167,7 +167,10 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     let signing_api = SigningApi::bind(&config.signer, &spec, options.clock.clone())?;
     let (mut manager, _keystores) =
         KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
-    let (keys, metrics) = (manager.take_ready(), Arc::new(Metrics::new(manager.counts(), &signing_api)));
+    let (keys, metrics) = (
+        manager.take_ready(),
+        Arc::new(Metrics::new(manager.counts(), manager.note_unwritable(), &signing_api)),
+    );
     let knowledge = Knowledge::new(keys.iter().chain(&*manager.watched().borrow()));
     let knowledge = Arc::new(knowledge.with_keystores(config.signer.keystores.is_some()));
     let (clock, monotonic) = (options.clock.clone(), options.monotonic.clone());

@@ -304,7 +304,7 @@ impl Signer {
 #[test]
 fn another_folders_note_holds_up_only_the_keys_that_came_from_there() {
     let (rig, [theirs, ours]) = (beside_a_chain(), [(); 2].map(|()| TempDir::new().unwrap()));
-    let mut signer = running(&rig, 40).noting_in(Some(theirs.path().into())).unwrap();
+    let mut signer = running(&rig, 40).noting_by(scribe(&rig, theirs.path()));
     signer.sign_block(&key(2), Slot(40), Hash256::ZERO).unwrap();
     signer.stop();
     fs::remove_file(rig.file()).unwrap();
@@ -321,7 +321,7 @@ fn another_folders_note_holds_up_only_the_keys_that_came_from_there() {
 #[test]
 fn another_folders_note_holds_up_no_key_on_the_record_that_it_was_made_with() {
     let (rig, [theirs, ours]) = (beside_a_chain(), [(); 2].map(|()| TempDir::new().unwrap()));
-    let mut signer = running(&rig, 40).noting_in(Some(theirs.path().into())).unwrap();
+    let mut signer = running(&rig, 40).noting_by(scribe(&rig, theirs.path()));
     signer.sign_block(&key(2), Slot(40), Hash256::ZERO).unwrap();
     signer.stop();
     LastVote::carry([theirs.path()], ours.path(), &[key(0), key(2)]).unwrap();
@@ -336,7 +336,7 @@ fn what_a_lost_disk_had_is_not_signed_again_under_a_slow_clock_though_the_next_d
     let (rig, keystores) = (beside_a_chain(), TempDir::new().unwrap());
     let votes = |began, slot, head| {
         let signer = rig.start_in(Slot(began), 0).after(LastVote::read(keystores.path(), &rig.spec));
-        let mut signer = signer.noting_in(Some(keystores.path().into())).unwrap();
+        let mut signer = signer.noting_by(scribe(&rig, keystores.path()));
         signer.heed_earlier_vote();
         rig.enter(&mut signer, Slot(slot));
         let has_voted = signer.vote(&ALL[..1], &rig.value(Slot(slot), head))[0].is_ok();
@@ -360,7 +360,7 @@ fn what_was_signed_just_before_a_stop_under_a_fast_clock_is_noted_and_not_signed
     ];
     for sign in kinds {
         let (rig, keystores) = (beside_a_chain(), TempDir::new().unwrap());
-        let mut signer = running(&rig, 40).noting_in(Some(keystores.path().into())).unwrap();
+        let mut signer = running(&rig, 40).noting_by(scribe(&rig, keystores.path()));
         assert!(sign(&rig, &mut signer, 1));
         signer.stop();
         fs::remove_file(rig.file()).unwrap();
@@ -371,4 +371,8 @@ fn what_was_signed_just_before_a_stop_under_a_fast_clock_is_noted_and_not_signed
         rig.enter(&mut signer, Slot(48));
         assert!(propose(&mut signer, 48, 1).is_ok());
     }
+}
+
+fn scribe(rig: &Rig, keystores: &std::path::Path) -> Option<last_vote::Scribe> {
+    Some(last_vote::Scribe::start(keystores, rig.dir.path().into(), Default::default()).unwrap())
 }

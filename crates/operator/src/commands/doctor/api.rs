@@ -47,6 +47,7 @@ pub(super) struct Keys {
     pub(super) withheld: usize,
     /// Of those from keystores. None until they are open.
     pub(super) digest: Option<i64>,
+    pub(super) is_note_unwritable: bool,
 }
 
 #[derive(Deserialize)]
@@ -189,6 +190,7 @@ impl Node {
             watching: count("watching"),
             withheld: count("withheld"),
             digest,
+            is_note_unwritable: text.lines().any(|line| line == "sealcast_signer_note_unwritable 1"),
         })
     }
 

@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow};
 use chain::{Network, PeerId};
 use node::{Config, identity};
 use signer::keys::{Surveyed, retired_at_a_start, survey};
+use signer::{NO_PLACE_FIX, NotePlaces};
 
 use super::api::Survey;
 use super::finding::Finding;
@@ -78,6 +79,9 @@ impl Files {
                 ))),
                 Err(error) => note(Err(error.into())),
             }
+            if !NotePlaces::of(dir).can_outlive(&config.data_dir) {
+                findings.push(no_place_for_the_note("a signer"));
+            }
         }
         let chain = network.as_ref().filter(|_| signer.has_keys()).map(|it| it.spec.genesis_validators_root);
         let retired = chain.map_or(Ok(0), |chain| retired_at_a_start(signer, &config.data_dir, chain));
@@ -139,6 +143,8 @@ impl Files {
                 "give the node's own --data-dir; else, if no other signer has them, stop the node and give their keystores to `sealcast keys import`",
             ));
         }
+        // Its service may be denied what this command is allowed.
+        findings.extend(running.keys.is_note_unwritable.then(|| no_place_for_the_note("the running signer")));
         if !running.is_ready && about.trouble.is_none() {
             findings.push(Finding::fail(
                 "it has not caught up with its peers, or no longer hears them",
@@ -147,6 +153,13 @@ impl Files {
         }
         findings
     }
+}
+
+fn no_place_for_the_note(who: &str) -> Finding {
+    let what = format!(
+        "{who} can note its last vote nowhere outside the data folder, so if that is lost, a wrong clock can cause a double vote"
+    );
+    Finding::fail(what, NO_PLACE_FIX)
 }
 
 fn compare_keys(stored: Option<i64>, running: Option<i64>) -> Option<Finding> {

@@ -1,0 +1,106 @@
+//! Where the [notes of a last vote](crate::LastVote) are kept for a folder of keystores.
+//!
+//! They are of use only where they outlive the record. Keystores may be read-only, or be restored from a backup, so the notes go
+//! both beside them and into a folder of their own. The keystores' path names that, so every command finds it without a flag.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Access, access};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::last_vote::LAST_VOTE_FILE;
+
+/// The systemd units make it. It is used only if it exists.
+const OF_THE_SERVICE: &str = "/var/lib/sealcast-notes";
+
+/// What to do if no place [will do](NotePlaces::can_outlive).
+pub const NO_PLACE_FIX: &str =
+    "install this release's systemd unit, or set XDG_STATE_HOME to a writable folder outside the data folder";
+
+/// The folders for one signer's notes.
+#[derive(Clone, Debug)]
+pub struct NotePlaces {
+    keystores: PathBuf,
+    own: Vec<PathBuf>,
+}
+
+impl NotePlaces {
+    /// On this machine, for this user.
+    pub fn of(keystores: &Path) -> Self {
+        let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+        let service = Some(PathBuf::from(OF_THE_SERVICE)).filter(|it| it.is_dir());
+        Self::under(keystores, service.into_iter().chain(state.map(|it| it.join("sealcast"))))
+    }
+
+    fn under(keystores: &Path, roots: impl IntoIterator<Item = PathBuf>) -> Self {
+        let keystores = resolved(keystores);
+        let name = format!("{:032x}", xxh3_128(keystores.as_os_str().as_encoded_bytes()));
+        Self { keystores, own: roots.into_iter().map(|root| resolved(&root).join(&name)).collect() }
+    }
+
+    /// The keystores' folder first.
+    pub fn all(&self) -> impl Iterator<Item = &Path> {
+        [&self.keystores].into_iter().chain(&self.own).map(PathBuf::as_path)
+    }
+
+    /// Whether this process could write a note that is not lost together with `data_dir`. It changes nothing.
+    pub fn can_outlive(&self, data_dir: &Path) -> bool {
+        let data_dir = resolved(data_dir);
+        self.all().any(|place| !place.starts_with(&data_dir) && can_write(&place.join(LAST_VOTE_FILE)))
+    }
+
+    /// Has `write` try each place, and says whether it worked in one outside `data_dir`.
+    pub(crate) fn write(&self, data_dir: &Path, write: impl Fn(&Path) -> io::Result<()>) -> bool {
+        self.own.iter().for_each(|place| drop(chain::disk::make_unsynced(place, 0o700)));
+        let data_dir = resolved(data_dir);
+        self.all().filter(|place| write(place).is_ok() && !place.starts_with(&data_dir)).count() > 0
+    }
+}
+
+fn resolved(path: &Path) -> PathBuf {
+    path.canonicalize().or_else(|_| std::path::absolute(path)).unwrap_or_else(|_| path.into())
+}
+
+/// After making the folders above it, if they are missing.
+fn can_write(file: &Path) -> bool {
+    let nearest = file.ancestors().find(|it| it.exists());
+    nearest.is_some_and(|it| it.is_dir() != (it == file) && access(it, Access::WRITE_OK).is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn both_units_make_the_services_folder() {
+        let name = OF_THE_SERVICE.strip_prefix("/var/lib/").unwrap();
+        for unit in ["node", "signer"] {
+            let file = format!("{}/../../etc/systemd/sealcast-{unit}.service", env!("CARGO_MANIFEST_DIR"));
+            let unit = fs::read_to_string(file).unwrap();
+            let made = unit.lines().find_map(|line| line.strip_prefix("StateDirectory=")).unwrap();
+            assert!(made.split(' ').any(|it| it == name), "{made}");
+        }
+    }
+
+    #[test]
+    fn a_place_counts_only_if_it_can_be_written_and_is_outside_the_data_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let [keystores, data_dir] = ["keystores", "data"].map(|name| dir.path().join(name));
+        // Permissions would not stop root.
+        fs::create_dir_all(keystores.join(LAST_VOTE_FILE)).unwrap();
+        fs::write(dir.path().join("file"), "").unwrap();
+        for (root, counts) in [("state", true), ("data/state", false), ("file/state", false)] {
+            let places = NotePlaces::under(&keystores, [dir.path().join(root)]);
+            assert_eq!(places.can_outlive(&data_dir), counts, "{root}");
+            assert_eq!(
+                places.write(&data_dir, |it| fs::write(it.join(LAST_VOTE_FILE), "")),
+                counts,
+                "{root}"
+            );
+        }
+    }
+}
