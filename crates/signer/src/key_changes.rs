@@ -1,5 +1,7 @@
 //! Adding and removing a running signer's keys, and moving their history.
 
+use std::time::Duration;
+
 use tokio::sync::watch;
 use types::{Epoch, FeedKind, PublicKeyBytes, Slot, ValidatorIndex};
 
@@ -7,6 +9,11 @@ use crate::interchange::{ImportError, Interchange};
 use crate::lookout::Sign;
 use crate::record::{KeySet, Row};
 use crate::{FEW_SINGLES, Floors, Key, RecordError, Scheme, Signer};
+
+/// What an import or a deletion takes of the signer's thread for each key, with room to spare.
+const PER_KEY: Duration = Duration::from_micros(10);
+/// A change that takes under this share of a slot holds up no vote noticeably.
+const BRIEF: f64 = 0.01;
 
 /// Why no key was removed.
 #[derive(Debug, thiserror::Error)]
@@ -139,6 +146,17 @@ impl<S: Scheme> Signer<S> {
         // Keys must be able to leave a signer whose disk has failed. The next sync then carries this.
         let _ = self.strike_from_note(&leaving);
         self.names_of(&held)
+    }
+
+    /// Whether a change of so many keys would now keep votes waiting: this slot's, or the next one's though an earlier moment
+    /// in a slot would not.
+    pub(crate) fn would_delay_votes(&self, keys: usize) -> bool {
+        let (now, length, takes) = ((self.clock)(), self.spec.slot_duration(), PER_KEY.mul_f64(keys as f64));
+        let Some(slot) = self.spec.slot_at(now).filter(|_| takes > length.mul_f64(BRIEF)) else {
+            return false;
+        };
+        let is_due = self.plans.get(&slot).is_some_and(|plan| !plan.is_cast && !plan.on_duty.is_empty());
+        is_due || now + takes.min(length / 2) > self.spec.slot_start(slot + 1)
     }
 
     /// Whether removing these keys now would turn many votes that are sealed, and yet to be cast, into singles.

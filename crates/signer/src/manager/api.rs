@@ -95,7 +95,7 @@ impl Server {
 
 pub(crate) struct Error(pub StatusCode, pub String);
 
-type Reply = Result<Json<Value>, Error>;
+type Reply = Result<Response, Error>;
 
 pub(crate) fn bad_request(message: String) -> Error {
     Error(StatusCode::BAD_REQUEST, message)
@@ -165,9 +165,15 @@ fn listed(statuses: &[Status]) -> Vec<Value> {
     statuses.iter().map(entry).collect()
 }
 
-async fn list(State(api): State<Api>) -> Json<Value> {
+/// A long one takes a while to make and to drop, and a remote signer's votes leave on the thread that serves this API.
+async fn reply(make: impl FnOnce() -> Result<Value, Failure> + Send + 'static) -> Reply {
+    blocking(move || Ok(Json(make()?).into_response())).await?
+}
+
+async fn list(State(api): State<Api>) -> Reply {
     let entry = |(key, path, readonly): (_, Option<&str>, _)| json!({"validating_pubkey": key, "derivation_path": path.unwrap_or_default(), "readonly": readonly});
-    Json(json!({"data": Vec::from_iter(api.keys.lock().await.list().map(entry))}))
+    let keys = api.keys.lock_owned().await;
+    reply(move || Ok(json!({"data": Vec::from_iter(keys.list().map(entry))}))).await
 }
 
 /// A file within a request. The standard has its JSON as text, and some tools send the JSON itself.
@@ -224,9 +230,11 @@ async fn import(State(api): State<Api>, request: Request) -> Reply {
     let newcomers =
         stream::iter(keystores.into_iter().zip(passwords)).map(begin).buffered(at_once).collect().await;
     let mut keys = api.keys.lock_owned().await;
-    let statuses =
-        blocking(move || keys.import(&api.signer, newcomers, history, || api.watch.begin())).await??;
-    Ok(Json(json!({"data": listed(&statuses)})))
+    reply(move || {
+        let statuses = keys.import(&api.signer, newcomers, history, || api.watch.begin())?;
+        Ok(json!({"data": listed(&statuses)}))
+    })
+    .await
 }
 
 async fn remove(State(api): State<Api>, request: Request) -> Reply {
@@ -236,6 +244,9 @@ async fn remove(State(api): State<Api>, request: Request) -> Reply {
     }
     let Removal { pubkeys } = read(request, r#"{"pubkeys": ["0x" and 96 hex digits]}"#).await?;
     let mut keys = api.keys.lock_owned().await;
-    let (statuses, history) = blocking(move || keys.remove(&api.signer, &pubkeys)).await??;
-    Ok(Json(json!({"data": listed(&statuses), "slashing_protection": json!(history).to_string()})))
+    reply(move || {
+        let (statuses, history) = keys.remove(&api.signer, &pubkeys)?;
+        Ok(json!({"data": listed(&statuses), "slashing_protection": json!(history).to_string()}))
+    })
+    .await
 }

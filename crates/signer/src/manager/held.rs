@@ -24,7 +24,7 @@ use types::{Epoch, Hash256, PublicKeyBytes};
 use crate::interchange::{ImportError, Interchange};
 use crate::keys::{DataFolder, Folder, KeptHistory, KeyError, Newcomer, NotAdded, digest};
 use crate::service::{Busy, Mailbox};
-use crate::{Floors, Key, RecordError, RemovalError};
+use crate::{Floors, Key, RecordError, RemovalError, Signer};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 const NAMED_IN_THE_LOG: usize = 16;
@@ -219,7 +219,8 @@ impl HeldKeys {
         self.hold_folder(signer)?;
         self.folder.iter().try_for_each(Folder::check_password).map_err(Failure::Password)?;
         let floors = history.as_ref().map(|history| history.floors(None));
-        let imported = signer.call(move |signer| match history {
+        let size = history.as_ref().map_or(0, |history| history.data.len());
+        let imported = between_votes(signer, size, move |signer| match history {
             Some(history) => signer.import(&history),
             None => Ok(signer.load()?),
         })?;
@@ -230,7 +231,7 @@ impl HeldKeys {
         floors.iter().try_for_each(|floors| self.keep(floors))?;
 
         let names = Vec::from_iter(newcomers.iter().flatten().map(|newcomer| newcomer.key.name()));
-        signer.call(move |signer| signer.expect(&names))??;
+        between_votes(signer, names.len(), move |signer| signer.expect(&names))??;
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
         folder.sync()?;
@@ -277,7 +278,8 @@ impl HeldKeys {
             }
             // They are imported whatever comes of this. Whoever is told otherwise would run them elsewhere too.
             let names = Vec::from_iter(ready.iter().map(Key::name));
-            if !matches!(signer.call(move |signer| signer.add_keys(ready)), Ok(Ok(()))) {
+            if !matches!(between_votes(signer, names.len(), move |signer| signer.add_keys(ready)), Ok(Ok(())))
+            {
                 warn!(
                     "the signer is stopping or cannot write, so the imported keys sign from its next start"
                 );
@@ -310,7 +312,7 @@ impl HeldKeys {
         // The reply to an earlier life's deletion may have been lost together with its record.
         let deleted = if absent.is_empty() { FxHashSet::default() } else { folder.deleted() };
         absent.retain(|key| deleted.contains(key));
-        signer.call(move |signer| {
+        between_votes(signer, leaving.len(), move |signer| {
             signer.load()?;
             held.extend(absent.into_iter().filter(|key| signer.record.id_of(key).is_none()));
             signer.enrol(&held)
@@ -428,13 +430,28 @@ fn may_stay(error: &KeyError) -> String {
     )
 }
 
+/// Runs a `job` on so many keys on the signer's thread. A large one first waits for the slot's votes, for two slots at most.
+fn between_votes<T: Send + 'static>(
+    signer: &Mailbox,
+    keys: usize,
+    job: impl FnOnce(&mut Signer) -> T + Send + 'static,
+) -> Result<T, Busy> {
+    let began = Instant::now();
+    while signer
+        .call(move |it| it.would_delay_votes(keys) && began.elapsed() < 2 * it.spec.slot_duration())?
+    {
+        std::thread::sleep(ASK_AGAIN_AFTER);
+    }
+    signer.call(job)
+}
+
 /// Waits up to a slot for a moment at which that costs the other keys nothing, and for a signer that has just started
 /// to hear from the chain. A vote that they cast meanwhile has the rest of its slot to be aggregated. Returns the keys' history.
 fn stop_signing(signer: &Mailbox, keys: Arc<[PublicKeyBytes]>) -> Result<Interchange, Failure> {
     let began = Instant::now();
     loop {
         let keys = keys.clone();
-        let removed = signer.call(move |signer| {
+        let removed = between_votes(signer, keys.len(), move |signer| {
             let slots = 1 + u32::from(signer.awaits_aggregate(&keys));
             let may_wait = began.elapsed() < slots * signer.spec.slot_duration();
             let removed = (!may_wait || !signer.removal_is_costly(&keys)).then(|| signer.remove_keys(&keys));

@@ -34,6 +34,7 @@ pub(crate) use floors::Floor;
 pub use floors::Floors;
 use history::{History, WINDOW};
 pub(crate) use history::{KeyId, KeySet, Members, Sealed, Span, Stop, Verdict};
+use roaring::MultiOps;
 use rustc_hash::FxHashMap;
 pub use store::{Changes, RecordError, Row, Store};
 use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
@@ -133,7 +134,7 @@ impl Record {
         self.ids = self.keys.iter().copied().zip(0..).collect();
         // Until a slot is pruned, all marks are imported ones. Release 0.1.0 did not note that.
         if history.marks.first_slot == Slot(0) {
-            let marked = history.marks.votes.values().fold(KeySet::new(), |all, keys| all | keys);
+            let marked = history.marks.votes.values().union();
             history.only_imported |=
                 history.votes.values().flatten().fold(marked, |rest, own| rest - &own.keys);
         }
@@ -285,7 +286,7 @@ impl Record {
 
     /// The keys of which it holds any vote, their own or an imported one.
     fn voters(&self) -> KeySet {
-        self.history.spans().fold(KeySet::new(), |all, (_, keys)| all | keys)
+        self.history.spans().map(|(_, keys)| keys).union()
     }
 
     /// Drops old slots, a window at a time. The next sync carries the change.

@@ -2,6 +2,7 @@
 //!
 //! It bars no signature. Without an entry, a key's sign of life only passes for a vote that the record lacks.
 
+use roaring::MultiOps;
 use types::{Epoch, Slot, Spec};
 
 use super::history::History;
@@ -39,7 +40,7 @@ impl Record {
 
     /// The keys with a vote for this target or a later one.
     pub(crate) fn voted_since(&self, epoch: Epoch) -> KeySet {
-        self.targets().filter(|(target, _)| *target >= epoch).fold(KeySet::new(), |all, (_, keys)| all | keys)
+        self.targets().filter(|(target, _)| *target >= epoch).map(|(_, keys)| keys).union()
     }
 
     /// Whether the key has signed a vote, a block or a seal with this very record in a slot that is not pruned.

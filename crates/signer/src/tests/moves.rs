@@ -327,3 +327,16 @@ fn watched_keys_repeat_nothing_in_the_slots_that_are_watched() {
     rig.enter(&mut signer, Slot(5));
     assert_eq!(rig.cast(&mut signer, Slot(5), &[]).len(), 0);
 }
+
+#[test]
+fn a_large_change_of_keys_waits_until_just_after_the_slots_votes_and_a_small_one_does_not() {
+    let rig = Rig::new();
+    let mut signer = rig.start_in(Slot(2), 0);
+    let delays = |signer: &Signer| [100, 100_000].map(|keys| signer.would_delay_votes(keys));
+    rig.enter(&mut signer, Slot(5));
+    assert_eq!(delays(&signer), [false, true]);
+    assert_eq!(signer.cast(&rig.value(Slot(5), 0), &[], drop), []);
+    assert_eq!(delays(&signer), [false, false]);
+    rig.set_clock(Slot(5), 3500);
+    assert_eq!(delays(&signer), [false, true]);
+}
