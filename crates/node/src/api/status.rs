@@ -18,7 +18,7 @@ use super::format::{Query, data};
 use super::quoted::quoted;
 use super::state::Api;
 use crate::Best;
-use crate::health::{Trouble, hands_over, stoppage, takes_votes, trouble};
+use crate::health::{Trouble, hands_over, signer_stopped, stoppage, takes_votes, trouble};
 use crate::meaning::meaning;
 
 #[derive(Serialize)]
@@ -77,8 +77,16 @@ pub(super) async fn health(
     } else {
         (syncing, "catching up")
     };
+    // The status stays, since it tells other signers whether they can vote here.
+    let body = match signer_stopped(&api.node).filter(|_| state != "catching up") {
+        Some(why) => {
+            let message = if trust.is_granted() { why.to_string() } else { "the node's log says why".into() };
+            json!({ "state": "not signing", "reason": why.label(), "message": message })
+        }
+        None => json!({ "state": state }),
+    };
     // A node on the small side of a partition has caught up with all that it can reach, and knows that there is more.
-    Ok(marked(api.node.is_witnessing(), (code, Json(json!({ "state": state })))))
+    Ok(marked(api.node.is_witnessing(), (code, Json(body))))
 }
 
 /// The status by which the client wants to be told that the node is catching up.

@@ -50,6 +50,14 @@ fn a_signer_that_missed_genesis_can_be_vouched_for_only_with_the_keys_whose_reco
         tell(&net);
         refused().filter(|count| *count >= 16.0)
     });
+    let says = |words: [&str; 2]| {
+        wait_for(words[0], || {
+            tell(&net);
+            let (status, body) = net.get(0, "/eth/v1/node/health")?;
+            (status == 200 && words.iter().all(|it| body.contains(it))).then_some(())
+        })
+    };
+    says(["not signing", "sealcast keys vouch"]);
     let said = output(sealcast().args(["keys", "vouch", "--data-dir"]).arg(net.path("data-0")));
     assert!(said.contains("vouched for 8 keys"), "{said}");
     let voted = wait_for("votes", || {
@@ -57,6 +65,7 @@ fn a_signer_that_missed_genesis_can_be_vouched_for_only_with_the_keys_whose_reco
         net.logged(0, "slot ended").into_iter().find(|end| end["votes"] != 0)
     });
     assert_eq!(voted["votes"], 8);
+    says(["ready", "state"]);
 }
 
 #[test]
