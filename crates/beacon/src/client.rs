@@ -176,6 +176,12 @@ impl BeaconNode {
         let credentials = request
             .as_ref()
             .and_then(|it| it.headers().get(AUTHORIZATION)?.to_str().ok()?.strip_prefix("Basic "));
+        if Secrets::has_short_one(&url) {
+            tracing::warn!(
+                beacon_node = shown,
+                "its address has a short password or key, which a relayed reply could show to clients; use a long random one"
+            );
+        }
         let secrets = Secrets::of(&url, credentials.unwrap_or_default());
         Ok(Self { url, http, secrets, asker: 0, upstream: Arc::default(), timeout })
     }

@@ -13,6 +13,8 @@ use serde_json::value::RawValue;
 
 /// A shorter word is no secret, and would be found all over a text.
 const SHORTEST: usize = 4;
+/// A random word of this length is no name, and no number that a chain will have.
+const UNLIKE_DATA: usize = 16;
 /// Of a line or string that has not ended yet. A blob's takes 256 kB.
 const MAX_HELD_BYTES: usize = 4 << 20;
 
@@ -42,6 +44,12 @@ impl Secrets {
         all.retain(|it| it.len() >= SHORTEST);
         all.sort_by_key(|it| Reverse(it.len()));
         Self(all.into())
+    }
+
+    /// Whether a password or a value in the query could be a name or a number in a reply's `data`, which is never blanked.
+    pub(crate) fn has_short_one(url: &Url) -> bool {
+        let values = url.query_pairs().map(|(_, value)| value.len());
+        values.chain(url.password().map(str::len)).any(|length| (1..UNLIKE_DATA).contains(&length))
     }
 
     pub(crate) fn are_in(&self, text: &str) -> bool {
@@ -169,6 +177,18 @@ mod tests {
             r#"{"key": "***", "at": "/***/***"}"#
         );
         assert_eq!(blank("<p>validator:1234</p>"), "<p>***:***</p>");
+    }
+
+    #[test]
+    fn a_short_password_or_key_is_noticed() {
+        for (url, is_short) in [
+            ("http://alice:1234@host", true),
+            ("http://host?apikey=mainnet", true),
+            ("http://alice:0123456789abcdef@host/v2?apikey=0123456789abcdef", false),
+            ("http://host", false),
+        ] {
+            assert_eq!(Secrets::has_short_one(&url.parse().unwrap()), is_short, "{url}");
+        }
     }
 
     #[test]

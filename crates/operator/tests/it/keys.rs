@@ -281,3 +281,17 @@ fn a_network_file_or_table_that_is_made_while_another_command_reads_its_deposits
     }
     desk.run("network show a.toml");
 }
+
+#[test]
+fn an_export_with_another_signers_keystores_is_refused_and_retires_nothing() {
+    let (desk, _) = Desk::new();
+    desk.run("keys new --kdf pbkdf2 --password-file password --keystores theirs");
+    let spec = chain::Network::load(&desk.dir.path().join("network.toml")).unwrap().spec;
+    let ours = signer::keys::keystores_in(&desk.dir.path().join("keystores")).unwrap()[0].1.public_key();
+    let record = signer::Record::open(&desk.dir.path().join("data/signer"), spec.genesis_validators_root);
+    record.unwrap().begin(ours.as_slice()).unwrap();
+
+    refuses(&mut desk.command("keys export-history out.json --keystores theirs"), &["theirs has none"]);
+    assert!(["out.json", "theirs/sealcast-history"].iter().all(|it| !desk.dir.path().join(it).exists()));
+    desk.run("keys export-history out.json");
+}

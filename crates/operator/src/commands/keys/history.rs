@@ -78,6 +78,25 @@ pub(super) fn stated_keys(keystores: &Path) -> Result<Vec<PublicKeyBytes>> {
     Ok(held)
 }
 
+/// With another signer's keystores, an export would retire those, and leave the record's own free to sign on another disk.
+fn ensure_belong_together(
+    record: &Record,
+    held: &[PublicKeyBytes],
+    keystores: &Path,
+    data_dir: &Path,
+) -> Result<()> {
+    let known = HashSet::<_>::from_iter(record.export().data.iter().map(|it| it.pubkey));
+    let is_any_known = held.iter().chain(&deleted_in(keystores)).any(|key| known.contains(key));
+    ensure!(
+        known.is_empty() || held.is_empty() || is_any_known,
+        "{} has none of the keys that the record in {} knows; give one signer's --keystores and --data-dir. If the record \
+         is from before all these keys came, run the signer on both once",
+        keystores.display(),
+        data_dir.display()
+    );
+    Ok(())
+}
+
 impl History {
     fn data_dir(&self) -> &Path {
         self.data_dir.as_deref().unwrap_or(Path::new("data"))
@@ -120,6 +139,7 @@ impl History {
             )
         })?;
         let held = stated_keys(keystores)?;
+        ensure_belong_together(&record, &held, keystores, self.data_dir())?;
         unfinished::clear(keystores, |killed| self.undo_export(killed, &spec, keystores))?;
         let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));
