@@ -145,6 +145,12 @@ enum Action {
         // on such a chain, if this disk was never restored or rolled back. See `journal/beside-a-beacon-node.md`.
         #[arg(long)]
         vouch: bool,
+        /// Export though the record knows only other keys, since all these keystores came after it was last used
+        // Off by default. It lets keys leave an old record without a start; nothing was measured. It is off because the
+        // keystores are more likely another signer's, and the export would retire the wrong keys. Give it if you are sure
+        // that they are this signer's. See `journal/bugs/1043-an-export-with-other-keystores.md`.
+        #[arg(long)]
+        new_keystores: bool,
     },
     /// Add an EIP-3076 file to a stopped signer's record, with NAME.seals.json if that is beside it, and keep it with the keys
     ImportHistory {
@@ -198,7 +204,9 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             write_new(&file, &keys.iter().map(|key| Deposit::new(key.secret())).collect::<Vec<_>>())?;
             println!("wrote {} deposits to {}", keys.len(), file.display());
         }
-        Action::ExportHistory { history, keystores, vouch } => history.export(&keystores, vouch)?,
+        Action::ExportHistory { history, keystores, vouch, new_keystores } => {
+            history.export(&keystores, vouch, new_keystores)?
+        }
         Action::BeginRecord(args) => begin_record::run(args)?,
         Action::ConfirmTime { data_dir } => confirm_time(&data_dir)?,
         Action::Vouch { data_dir, allow_unchecked } => {

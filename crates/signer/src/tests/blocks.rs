@@ -338,6 +338,7 @@ fn what_a_lost_disk_had_is_not_signed_again_under_a_slow_clock_though_the_next_d
         let signer = rig.start_in(Slot(began), 0).after(LastVote::read(keystores.path(), &rig.spec));
         let mut signer = signer.noting_by(scribe(&rig, keystores.path()));
         signer.heed_earlier_vote();
+        confirm_time(&rig, &mut signer);
         rig.enter(&mut signer, Slot(slot));
         let has_voted = signer.vote(&ALL[..1], &rig.value(Slot(slot), head))[0].is_ok();
         signer.stop();
@@ -366,11 +367,17 @@ fn what_was_signed_just_before_a_stop_under_a_fast_clock_is_noted_and_not_signed
         fs::remove_file(rig.file()).unwrap();
         let mut signer = rig.start_in(Slot(30), 0).after(LastVote::read(keystores.path(), &rig.spec));
         signer.heed_earlier_vote();
+        confirm_time(&rig, &mut signer);
         rig.enter(&mut signer, Slot(40));
         assert!(!sign(&rig, &mut signer, 2));
         rig.enter(&mut signer, Slot(48));
         assert!(propose(&mut signer, 48, 1).is_ok());
     }
+}
+
+/// By the clock that it has, so that only the note can stop it.
+fn confirm_time(rig: &Rig, signer: &mut Signer) {
+    signer.hear_peers(Some(&[rig.true_peers()]));
 }
 
 fn scribe(rig: &Rig, keystores: &std::path::Path) -> Option<last_vote::Scribe> {

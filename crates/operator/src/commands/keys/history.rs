@@ -90,7 +90,7 @@ fn ensure_belong_together(
     ensure!(
         known.is_empty() || held.is_empty() || is_any_known,
         "{} has none of the keys that the record in {} knows; give one signer's --keystores and --data-dir. If the record \
-         is from before all these keys came, run the signer on both once",
+         is from before all these keys came, add --new-keystores",
         keystores.display(),
         data_dir.display()
     );
@@ -120,7 +120,7 @@ impl History {
         Ok(KeptHistory::read(&record_dir(self.data_dir()))?)
     }
 
-    pub(super) fn export(&self, keystores: &Path, is_vouched: bool) -> Result<()> {
+    pub(super) fn export(&self, keystores: &Path, is_vouched: bool, are_new: bool) -> Result<()> {
         if !self.has_record() {
             bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir().display());
         }
@@ -139,7 +139,9 @@ impl History {
             )
         })?;
         let held = stated_keys(keystores)?;
-        ensure_belong_together(&record, &held, keystores, self.data_dir())?;
+        if !are_new {
+            ensure_belong_together(&record, &held, keystores, self.data_dir())?;
+        }
         unfinished::clear(keystores, |killed| self.undo_export(killed, &spec, keystores))?;
         let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
         record.hold_to(kept.floors(network));

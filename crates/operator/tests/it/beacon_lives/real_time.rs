@@ -283,7 +283,9 @@ fn on_a_chain_that_is_not_justifying_a_signer_waits_for_a_vouch_that_lasts_one_s
     for says in [String::from_utf8(doctor).unwrap(), log, page.unwrap().1] {
         assert!(says.contains("sealcast keys vouch"), "{says}");
     }
-    assert!(vouch().output().unwrap().status.success());
+    // This beacon node serves no blocks.
+    refuses(&mut vouch(), &["--allow-unchecked"]);
+    assert!(vouch().arg("--allow-unchecked").output().unwrap().status.success());
     net.wait_for_votes(0, net.slot(), 16);
 
     // Nor does a vouch that a backup has caught on the disk count.

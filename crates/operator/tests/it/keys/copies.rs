@@ -178,7 +178,7 @@ fn a_key_that_left_before_a_move_stays_retired_on_the_new_data_folder_after_a_re
     desk.rename(&format!("keystores/{key}.json"), "gone.json");
     desk.run("keys new --kdf pbkdf2 --password-file password");
     desk.age();
-    desk.run("keys export-history move.json");
+    desk.run("keys export-history move.json --new-keystores");
     desk.run("keys import-history move.json --data-dir new");
     desk.copy("backup/.", "keystores");
     assert_eq!(desk.signing(&format!("{STORED} --data-dir new")), 1);

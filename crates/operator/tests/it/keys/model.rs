@@ -149,8 +149,10 @@ impl World {
 
     fn export_with(&mut self, at: usize, keystores: &str) -> String {
         let file = self.name("history") + ".json";
-        let line =
-            format!("keys export-history {file} --keystores {keystores} --data-dir {}", self.sites[at].data);
+        let line = format!(
+            "keys export-history {file} --new-keystores --keystores {keystores} --data-dir {}",
+            self.sites[at].data
+        );
         println!("{line}");
         self.desk.run(&line);
         if self.rng.random() {

@@ -16,9 +16,12 @@ impl Desk {
     pub(super) fn signing(&self, flags: &str) -> u32 {
         let api = free_address();
         let line = format!("node --api {api} --listen {} {flags}", free_address());
-        let mut node = self.command(&line).stderr(Stdio::null()).spawn().unwrap();
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let mut node = self.command(&line).stderr(log.reopen().unwrap()).spawn().unwrap();
         let count = wait_for("the keys", || {
             assert_eq!(node.try_wait().unwrap(), None, "it does not start: {line}");
+            // By then the record knows the keys.
+            fs::read_to_string(&log).ok().filter(|it| it.contains("signer started"))?;
             let page = http().get(format!("http://{api}/metrics")).send().ok()?.text().ok()?;
             page.lines()
                 .find_map(|it| it.strip_prefix("sealcast_signer_keys{state=\"signing\"} ")?.parse().ok())
@@ -170,7 +173,7 @@ fn the_export_of_a_signer_that_no_longer_has_a_key_does_not_bring_it_back() {
     desk.run("keys new --kdf pbkdf2 --password-file password --keystores b-keys");
     desk.run(&format!("keys import-history out.json {there}"));
     desk.age();
-    desk.run(&format!("keys export-history passing.json {there}"));
+    desk.run(&format!("keys export-history passing.json {there} --new-keystores"));
     refuses(&mut desk.command("keys import-history passing.json"), &["do not sign here"]);
     assert!(!desk.signs_on("data"));
 

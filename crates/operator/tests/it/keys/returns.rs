@@ -67,7 +67,7 @@ fn a_key_from_the_keystores_that_an_export_was_wrongly_given_revives_no_other() 
     let other = desk.new_key("wrong");
     desk.write_last_votes("other.json", &[(&other, 1)]);
     desk.run("keys import-history other.json --data-dir elsewhere --keystores wrong");
-    desk.run("keys export-history out.json --keystores wrong");
+    desk.run("keys export-history out.json --keystores wrong --new-keystores");
     desk.run(&import("wrong", "keystores"));
     assert_eq!(desk.signing(STORED), 1);
 }
@@ -76,7 +76,7 @@ fn a_key_from_the_keystores_that_an_export_was_wrongly_given_revives_no_other() 
 fn a_backup_revives_no_key_whose_export_was_given_other_keystores() {
     let (desk, _) = Desk::used();
     desk.new_key("wrong");
-    desk.run("keys export-history out.json --keystores wrong");
+    desk.run("keys export-history out.json --keystores wrong --new-keystores");
     desk.new_key("keystores");
     desk.run("keys export-history backup.json");
     desk.run("keys import-history backup.json");
@@ -164,7 +164,7 @@ fn a_key_that_came_back_signs_from_a_copy_of_its_folder_though_it_has_no_importe
     let (desk, _) = Desk::used();
     desk.rename("keystores/sealcast-history", "unused");
     desk.new_key("wrong");
-    desk.run("keys export-history out.json --keystores wrong");
+    desk.run("keys export-history out.json --keystores wrong --new-keystores");
     assert!(!desk.signs_on("data"));
     desk.run(&import("keystores", "keystores"));
     desk.run(&import("keystores", "copy"));
@@ -177,7 +177,7 @@ fn read_only_keystores_take_back_a_key_whose_export_they_never_heard_of() {
     let signs = || desk.while_read_only("keystores", || desk.signs_on("data"));
     desk.new_key("wrong");
     for file in ["1.json", "2.json"] {
-        desk.run(&format!("keys export-history {file} --keystores wrong"));
+        desk.run(&format!("keys export-history {file} --keystores wrong --new-keystores"));
         assert!(!signs());
         desk.run(&import("keystores", "keystores"));
         assert!(signs());
