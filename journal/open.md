@@ -20,11 +20,11 @@ In the node:
 - A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)).
 - Builders offer detours to nodes of the previous release, which drop them.
 - Late votes that a Sealcast fallback has handed over are posted again, and hold up a stop.
-- A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there. Under Gloas a beacon node is called slow only after a quarter of a slot.
+- A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there, and a short one gets only a warning. Under Gloas a beacon node is called slow only after a quarter of a slot.
 - An epoch without changes gets its 200 while the disk fails, and is only listed as unsaved. A stored aggregate is served unverified if the chain no longer gives its committees.
 - With a third of the roster behind NAT, guests may witness no slot.
 - Release 0.1.0 signs with retired development keys. Those wait for `import-history` if a data folder that was moved is then lost.
-- An export with the wrong `--keystores` is known only to the data folder, until a start or a history command meets both. `export-history` refuses a torn copy of a record.
+- An export with an empty folder as `--keystores` is known only to the data folder, until a start or a history command meets both. `export-history` refuses a torn copy of a record.
 - Homes by index count exited validators, so on a real chain the rows would be uneven.
 
 In the checks:

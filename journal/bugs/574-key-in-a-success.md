@@ -15,3 +15,4 @@
 **Cost.** A reply that has a word of the address is parsed once more.
 
 **What cannot be mended.** Within `data`, the password `1234` is the same bytes as validator 1234. Blanking it would spoil that validator's duties, and would tell the client the password.
+So a node warns at its start of a password or a value in the query that has under 16 characters.
