@@ -18,9 +18,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes, Slot, Spec};
 
+use crate::note_places::LAST_VOTE_FILE;
 use crate::{NO_PLACE_FIX, NotePlaces, Record};
 
-pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
 pub(crate) const LAST_OTHER_FILE: &str = ".sealcast-last-block-or-seal";
 /// The notes of the folders that keystores were imported from. They are apart, since a running signer writes over its own.
 pub(crate) const CARRIED_FILE: &str = ".sealcast-earlier-votes";
@@ -184,5 +184,31 @@ impl Drop for Scribe {
     fn drop(&mut self) {
         self.notes = None;
         let _ = self.has_ended.recv_timeout(LAST_WRITE_WITHIN);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_latest_note_counts_whether_an_earlier_release_left_it_beside_the_keystores_or_it_is_elsewhere() {
+        let (keystores, spec) = (tempfile::tempdir().unwrap(), Spec::larchmont());
+        let note = |slot: u64| {
+            let key = PublicKeyBytes([7; 48]);
+            serde_json::json!({"genesis": genesis_of(&spec), "slot": slot, "key": key}).to_string()
+        };
+        let noted = || Vec::from_iter(LastVote::read(keystores.path(), &spec).iter().map(|it| it.slot.0));
+        std::fs::write(keystores.path().join(".sealcast-last-vote"), note(5)).unwrap();
+        assert_eq!(noted(), [5]);
+
+        let places = NotePlaces::of(keystores.path());
+        let own = places.all().last().unwrap();
+        std::fs::create_dir_all(own).unwrap();
+        for (slot, latest) in [(4, 5), (6, 6)] {
+            std::fs::write(own.join(LAST_VOTE_FILE), note(slot)).unwrap();
+            assert_eq!(noted(), [latest]);
+        }
+        std::fs::remove_dir_all(own).unwrap();
     }
 }

@@ -9,8 +9,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Access, access};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::last_vote::LAST_VOTE_FILE;
-
+pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
 /// The systemd units make it. It is used only if it exists.
 const OF_THE_SERVICE: &str = "/var/lib/sealcast-notes";
 

@@ -14,7 +14,8 @@ use super::history::{ADDED_FILE, GUARD_FILE, HISTORY_FILE};
 use super::lock::NOTES_LOCK_FILE;
 use super::marks::{DELETED, is_a_mark, is_deleted};
 use crate::keystore::Keystore;
-use crate::last_vote::{CARRIED_FILE, LAST_OTHER_FILE, LAST_VOTE_FILE};
+use crate::last_vote::{CARRIED_FILE, LAST_OTHER_FILE};
+use crate::note_places::LAST_VOTE_FILE;
 
 /// A keystore has under a thousand, and a database beside it may have gigabytes, in thousands of files.
 const MAX_KEYSTORE_BYTES: u64 = 1 << 16;
