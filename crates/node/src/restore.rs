@@ -79,6 +79,7 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
         quorums.iter_mut().for_each(|it| it.basis.1 = as_root(0));
     }
     node.0.weighing.restore(quorums);
+    node.resume_following();
     // A single keeps no batch out, and two batches that share a key fit only if its single is there before them.
     // A batch that was refused may be what lets a confirmed one fit, but must not take its place.
     votes.sort_by_key(|vote| (!vote.is_single(), vote.is_refused()));

@@ -30,6 +30,7 @@ use super::quoted::quoted;
 use super::state::Api;
 use super::status::progress;
 use crate::clock::LONGEST_SLEEP;
+use crate::stake::Gap;
 use crate::{Aggregates, Best, Handle, KEPT_SLOTS, Quorum};
 
 /// A head is announced no earlier than this part of its slot. A stock client starts to listen for it when the
@@ -160,16 +161,27 @@ fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &
 }
 
 /// One event for each slot from `from` on that has a quorum, in order. Its id is the slot, which any node can go on from.
-/// It ends if its client reads so slowly that the next slot is no longer kept.
+/// It ends at a gap, with a comment, since a reader may take any data for a quorum's.
 fn quorums(node: Handle, from: Slot) -> Events {
-    let events = stream::unfold((node, None), move |(node, next)| async move {
-        if next.is_some_and(|next| next < node.oldest_kept()) {
-            return None;
-        }
-        let Quorum { data, stake, total_stake } = node.quorum_in_turn(next.unwrap_or(from)).await.ok()??;
-        let body =
-            json!({ "slot": quoted(data.slot), "data": data, "stake": stake, "total_stake": total_stake });
-        Some((event("quorum", body).id(data.slot.to_string()), (node, Some(data.slot + 1))))
+    let events = stream::unfold(Some((node, None)), move |state| async move {
+        let (node, next) = state?;
+        let found = match next.and_then(|next| node.gap_from(next)) {
+            Some(gap) => Err(gap),
+            None => node.quorum_in_turn(next.unwrap_or(from)).await.ok()?,
+        };
+        Some(match found {
+            Ok(Quorum { data, stake, total_stake }) => {
+                let body = json!({ "slot": quoted(data.slot), "data": data, "stake": stake, "total_stake": total_stake });
+                (event("quorum", body).id(data.slot.to_string()), Some((node, Some(data.slot + 1))))
+            }
+            Err(Gap(last)) => {
+                let why = format!(
+                    "gap: this node cannot say which slots up to {last} had a quorum; ask another, or go on with \
+                     Last-Event-ID: {last}"
+                );
+                (Event::default().comment(why), None)
+            }
+        })
     });
     events.boxed()
 }

@@ -5,6 +5,7 @@
 
 mod certificates;
 mod electorate;
+mod following;
 mod quorum;
 mod source;
 pub(crate) mod state;
@@ -16,4 +17,5 @@ mod unverified;
 pub use certificates::Certificates;
 pub(crate) use certificates::Votes;
 pub(crate) use electorate::Basis;
+pub(crate) use following::Gap;
 pub use tally::Quorum;

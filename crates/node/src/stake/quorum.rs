@@ -1,39 +1,33 @@
-//! Finds each slot's quorum, and waits for the next.
+//! Finds each slot's quorum.
 //!
 //! Every vote that a node holds is verified, so a quorum is true even where the node is catching up or cut off.
-
-use std::time::Duration;
 
 use certificate::Stake;
 use protocol::CommitteeIndex;
 use tokio::sync::broadcast::error::TryRecvError;
-use tokio::time::{sleep, timeout};
-use types::Slot;
+use types::{AttestationData, Slot};
 
 use super::electorate::Basis;
 use super::source::Source;
 use super::state::Tallies;
 use super::tally::{Quorum, Tally};
+use crate::beacon_chain::BeaconChain;
 use crate::handle::{Busy, Handle};
 use crate::recent::KeptQuorum;
 use crate::replaced::as_root;
 
-/// The least time between two looks of one reader, so that a burst of growth is one question to the network thread.
-const REST: Duration = Duration::from_millis(4);
 /// By then a node that has started has heard its beacon nodes, and blocks have decided between their forks.
 const SLOTS_TO_SETTLE: u64 = 4;
-/// The most, since nothing tells when stakes or an earlier life's slots have been read.
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// In each slot.
-const LOOKS_WITH_NO_READER: u32 = 4;
 
 /// What a look at a slot shows.
-enum Finding {
+pub(super) enum Finding {
     Quorum(Quorum),
     /// This node will never hold one.
     Nothing,
     /// Votes or stakes may still come, so a reader must not go past this slot.
     Undecided,
+    /// It holds votes that it has never weighed, and can weigh no more. They may be a quorum.
+    Unweighed,
 }
 
 impl Handle {
@@ -43,106 +37,16 @@ impl Handle {
         Ok(if let Finding::Quorum(quorum) = finding { Some(quorum) } else { None })
     }
 
-    /// Waits for a quorum in `from` or a later slot, and gives the earliest that the node keeps. To be told of each once,
-    /// go on from the slot after it. Fails only once the node has stopped.
-    pub async fn next_quorum(&self, from: Slot) -> Result<Quorum, Busy> {
-        loop {
-            if let Some(quorum) = self.quorum_in_turn(from).await? {
-                return Ok(quorum);
-            }
-        }
-    }
-
-    /// The same, but none if the caller has stopped polling until a slot that it was waiting for is no longer kept.
-    pub(crate) async fn quorum_in_turn(&self, from: Slot) -> Result<Option<Quorum>, Busy> {
-        let mut last: Option<(Slot, Slot)> = None;
-        while !self.has_stopped() {
-            let now = self.current_slot().unwrap_or_default();
-            if last
-                .is_some_and(|(looked_in, undecided)| looked_in + 1 < now && undecided < self.oldest_kept())
-            {
-                return Ok(None);
-            }
-            let look = async move |node: Handle| {
-                node.follow_for_a_while();
-                node.look_or_wait(from).await
-            };
-            match self.in_task(look).await? {
-                Ok(quorum) => return Ok(Some(quorum)),
-                Err(undecided) => last = Some((now, undecided)),
-            }
-        }
-        Err(Busy)
-    }
-
-    pub(crate) fn oldest_kept(&self) -> Slot {
-        let now = self.current_slot().unwrap_or_default();
-        now.saturating_sub(self.0.history.lock().room() as u64)
-    }
-
-    /// A beacon node soon forgets an epoch's stakes. So slots are weighed for as long as a reader that is away may ask for them.
-    fn follow_for_a_while(&self) {
-        let now = |node: &Handle| node.current_slot().unwrap_or_default();
-        let (mut first, kept) = (now(self), self.0.history.lock().room() as u64);
-        if self.beacon_chain().is_none()
-            || self.0.weighing.follows_until.lock().replace(first + kept).is_some()
-        {
-            return;
-        }
-        let node = self.clone();
-        self.spawn("quorums", async move {
-            let is_over =
-                || node.0.weighing.follows_until.lock().take_if(|until| *until < now(&node)).is_some();
-            while !node.has_stopped() && !is_over() {
-                sleep(node.chain().spec().slot_duration() / LOOKS_WITH_NO_READER).await;
-                node.withdraw_orphans().await;
-                let mut unsettled = now(&node).saturating_sub(2);
-                for slot in Slot::range(first.max(node.oldest_kept())..now(&node) + 1) {
-                    if matches!(node.look_at(slot).await, Ok(Finding::Undecided) | Err(Busy)) {
-                        unsettled = unsettled.min(slot);
-                    }
-                }
-                first = first.max(unsettled);
-            }
-        });
-    }
-
-    /// If it finds none, it gives the first slot that may yet have one, once another look is worth it.
-    pub(super) async fn look_or_wait(&self, from: Slot) -> Result<Quorum, Slot> {
-        let (mut growth, now) = (self.growth(), self.current_slot().unwrap_or_default());
-        // Clocks differ, so the next slot can have votes before it begins here.
-        let mut slots = Slot::range(from.max(self.oldest_kept())..now + 2);
-        let mut undecided = from.max(now);
-        for slot in slots.by_ref() {
-            match self.look_at(slot).await {
-                Ok(Finding::Quorum(quorum)) => return Ok(quorum),
-                Ok(Finding::Nothing) => {}
-                Ok(Finding::Undecided) | Err(Busy) => {
-                    undecided = slot;
-                    break;
-                }
-            }
-        }
-        // The later slots' stakes are read meanwhile, and may be gone by the end of the wait.
-        for slot in slots.filter(|slot| self.source(*slot).is_some() && *slot < now) {
-            _ = self.look_at(slot).await;
-        }
-        sleep(REST).await;
-        _ = timeout(LOOK_EVERY, async { while growth.recv().await.is_ok_and(|(slot, _)| slot < from) {} })
-            .await;
-        Err(undecided)
-    }
-
-    async fn look_at(&self, slot: Slot) -> Result<Finding, Busy> {
+    pub(super) async fn look_at(&self, slot: Slot) -> Result<Finding, Busy> {
         // Asked first, so that a vote which comes during the look is not missed.
         let (may_grow, source) = (self.may_grow(slot), self.source(slot));
         if source.is_some() {
             self.verify_earlier(slot).await?;
         }
         let awaits_fork = self.awaits_fork(slot);
-        let (quorum, is_weighed) = match source {
+        let (quorum, is_weighed) = match &source {
             Some(source) => {
-                (self.count(slot, source.clone()).await?, self.is_current(&source) && !awaits_fork)
+                (self.count(slot, source.clone()).await?, self.is_current(source) && !awaits_fork)
             }
             None if self.awaits_committees(slot) => (None, false),
             None => (self.found_before(slot), !self.awaits_stakes(slot) && !awaits_fork),
@@ -152,8 +56,15 @@ impl Handle {
                 self.recent().aggregates_written().await;
                 Finding::Quorum(quorum)
             }
-            None if is_weighed && !may_grow => Finding::Nothing,
-            None => Finding::Undecided,
+            None if !is_weighed || may_grow => Finding::Undecided,
+            None if self.is_unweighed(slot) => match source {
+                Some(source) => {
+                    self.note_no_quorum(slot, source.basis);
+                    Finding::Nothing
+                }
+                None => Finding::Unweighed,
+            },
+            None => Finding::Nothing,
         })
     }
 
@@ -172,7 +83,18 @@ impl Handle {
 
     /// Whether it holds votes of the slot that it may yet be able to weigh.
     fn awaits_stakes(&self, slot: Slot) -> bool {
-        self.may_learn_stakes(slot) && !self.beacon_chain().is_some_and(|it| it.has_other_fork(slot)) && {
+        self.may_learn_stakes(slot) && self.holds_votes(slot)
+    }
+
+    fn is_unweighed(&self, slot: Slot) -> bool {
+        let is_weighed = self.0.weighing.found.lock().weighed.contains(&slot);
+        !is_weighed && self.holds_votes(slot)
+    }
+
+    /// Only those under the chain's committees and fork count.
+    fn holds_votes(&self, slot: Slot) -> bool {
+        let is_void = |chain: &BeaconChain| chain.has_other_committees(slot) || chain.has_other_fork(slot);
+        !self.is_replaced(slot) && !self.beacon_chain().is_some_and(is_void) && {
             let history = self.0.history.lock();
             history.get(slot).is_some_and(|it| !it.aggregates.is_empty())
                 || history.earlier(slot).is_some_and(|it| !it.aggregates.is_empty())
@@ -222,7 +144,9 @@ impl Handle {
     /// Keeps a slot's quorum, and forgets one that was weighed by committees or stakes which a reorg has replaced.
     fn note_found(&self, slot: Slot, basis: Basis, quorum: Option<Quorum>) {
         let room = self.0.history.lock().room() + 2;
-        let found = &mut self.0.weighing.found.lock().quorums;
+        let mut found = self.0.weighing.found.lock();
+        quorum.iter().for_each(|_| found.note_weighed(slot, room));
+        let found = &mut found.quorums;
         found.retain(|it| it.data.slot != slot || it.basis == basis);
         if let Some(Quorum { data, stake, total_stake }) = quorum
             && found.iter().all(|it| it.data.slot != slot)
@@ -231,6 +155,16 @@ impl Handle {
             self.recent().keep_quorum(kept.clone());
             found.push_back(kept);
             found.drain(..found.len().saturating_sub(room));
+        }
+    }
+
+    /// Beside a beacon chain, a later life could not find that out again. It is stored as a withdrawn quorum is.
+    fn note_no_quorum(&self, slot: Slot, basis: Basis) {
+        let room = self.0.history.lock().room() + 2;
+        self.0.weighing.found.lock().note_weighed(slot, room);
+        if self.beacon_chain().is_some() {
+            let data = AttestationData { slot, ..AttestationData::default() };
+            self.recent().keep_quorum(KeptQuorum { data, stake: 0, total_stake: 0, basis });
         }
     }
 

@@ -67,7 +67,7 @@ impl Handle {
     /// Whether the chain may still tell the committees and stakes of a slot that has begun.
     pub(super) fn may_learn_stakes(&self, slot: Slot) -> bool {
         let Some(chain) = self.beacon_chain() else {
-            return self.external_feed().is_some() && !self.is_replaced(slot);
+            return self.external_feed().is_some();
         };
         let epoch_of = |slot| self.chain().spec().epoch_of(slot);
         let is_read = |now| (chain.feed.oldest_epoch()..=epoch_of(now)).contains(&epoch_of(slot));

@@ -39,10 +39,22 @@ pub(super) struct Tallies {
 pub(super) struct Found {
     /// In the order of their finding.
     pub(super) quorums: VecDeque<KeptQuorum>,
+    /// The slots that have had a quorum, or were found after their end to have none.
+    pub(super) weighed: BTreeSet<Slot>,
     /// Whether what earlier lives have left is back.
     pub(super) is_restored: bool,
     /// Whether readers go on without that.
     pub(super) is_given_up: bool,
+}
+
+impl Found {
+    /// It keeps the `room` latest.
+    pub(super) fn note_weighed(&mut self, slot: Slot, room: usize) {
+        self.weighed.insert(slot);
+        while self.weighed.len() > room {
+            self.weighed.pop_first();
+        }
+    }
 }
 
 impl Weighing {
@@ -63,6 +75,7 @@ impl Weighing {
         let mut slots = BTreeSet::new();
         let latest = quorums.into_iter().rev().filter(|it| slots.insert(it.data.slot));
         latest.filter(|it| it.stake > 0).for_each(|quorum| found.quorums.push_front(quorum));
+        found.weighed.append(&mut slots);
         found.is_restored = true;
     }
 }

@@ -195,5 +195,5 @@ async fn a_reader_that_is_parked_until_its_slot_is_gone_is_given_no_later_quorum
     tokio::task::yield_now().await;
     tokio::time::sleep(100 * node.chain().spec().slot_duration()).await;
     let told = tokio::time::timeout(std::time::Duration::from_secs(30), reader).await;
-    assert_eq!(told.expect("it waits for a later one").unwrap(), None);
+    assert_eq!(told.expect("it waits for a later one").unwrap().ok(), None);
 }
