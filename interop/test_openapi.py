@@ -79,7 +79,7 @@ def test_the_document_is_valid_and_lists_exactly_the_routes():
     validate(DOCUMENT)
     source = "".join((REPO / "crates" / "node" / "src" / "api" / name).read_text() for name in ("mod.rs", "feed.rs"))
     routes = re.findall(r'\.route\(\s*"([^"]+)",\s*(.*)', source)
-    routed = {(method, path) for path, handlers in routes for method in re.findall(r"\b(get|post)\(", handlers)}
+    routed = {(method, path) for path, handlers in routes for method in re.findall(r"\b(get|post|delete)\(", handlers)}
     assert routed | {("get", "/")} == OPERATIONS
 
 
