@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use check::record::{Aggregate, Members};
-use scenario::Plan;
+use scenario::{FaultKind, Plan};
 use types::Slot;
 
 use super::duties::Duties;
@@ -23,17 +23,48 @@ const WELL_AFTER_THE_LAST: f64 = 0.15;
 const SAFELY_AFTER: f64 = 0.9;
 /// How long the node's clock must stay past the slot's end, for two reads and the vote between them.
 const READS_TAKE: Duration = Duration::from_millis(150);
+/// A restarted node is owed votes from the first slot that begins this long after its process did.
+const RESTART_GRACE: Duration = Duration::from_secs(2);
 
 /// Reads the node at two-thirds slot, and returns how many votes it served.
 pub(super) async fn at_the_deadline(node: Arc<Observed>, slot: Slot) -> Option<usize> {
     let plan = &node.setup.plan;
-    node.setup.clock.sleep_until(plan.slot_start(slot) + plan.slot_length() * 2 / 3).await;
-    let aggregates = node.read(slot).await?;
+    node.setup.clock.sleep_until(deadline(plan, slot)).await;
+    let aggregates = match node.read(slot).await {
+        Some(aggregates) => aggregates,
+        None => {
+            node.setup.clock.sleep_until(second_chance(plan, node.id, slot)?).await;
+            node.read(slot).await?
+        }
+    };
     let votes = |aggregate: &Aggregate| match &aggregate.members {
         Members::Bits(bits) => bits.0.iter().map(|byte| byte.count_ones() as usize).sum::<usize>().max(1) - 1,
         Members::Seats(seats) => seats.len(),
     };
     Some(aggregates.iter().map(votes).sum())
+}
+
+fn deadline(plan: &Plan, slot: Slot) -> Duration {
+    plan.slot_start(slot) + plan.slot_length() * 2 / 3
+}
+
+/// When to ask again a node that gave nothing at two-thirds slot, if it may have been right to.
+///
+/// A node that is catching up need not answer before its own clock shows that time. Only one that is not owed the slot's
+/// votes has this excuse: it was paused after one-third slot, or has only just restarted.
+fn second_chance(plan: &Plan, node: u32, slot: Slot) -> Option<Duration> {
+    let (start, deadline) = (plan.slot_start(slot), deadline(plan, slot));
+    let is_not_owed = plan.faults_of(node).filter(|it| it.from < deadline).any(|it| match it.kind {
+        FaultKind::Pause => it.to > start + plan.slot_length() / 3,
+        kind => kind.kills() && it.to + RESTART_GRACE > start,
+    });
+    let lag = lag(plan, node, deadline);
+    (is_not_owed && !lag.is_zero() && lag < plan.slot_length() / 3).then_some(deadline + lag)
+}
+
+/// How far the node's clock is behind.
+fn lag(plan: &Plan, node: u32, at: Duration) -> Duration {
+    Duration::from_secs_f64((-plan.condition(node, at).skew_ms).max(0.0) / 1e3)
 }
 
 /// Does all that follows the slot's end.
@@ -65,8 +96,7 @@ fn once_over(plan: &Plan, node: u32, end: Duration, earliest: Duration) -> Durat
     const STEP: Duration = Duration::from_millis(1);
     let (mut moment, mut at) = (earliest, earliest - JUST_AFTER);
     while at <= moment + READS_TAKE {
-        let lag = Duration::from_secs_f64((-plan.condition(node, at).skew_ms).max(0.0) / 1e3);
-        if at < end + lag {
+        if at < end + lag(plan, node, at) {
             moment = at + STEP + JUST_AFTER;
         }
         at += STEP;
@@ -90,6 +120,20 @@ mod tests {
         }
         let end = Duration::from_secs(1);
         once_over(&Plan::new(Scenario::parse(&text).unwrap()), 0, end, end + JUST_AFTER).as_millis()
+    }
+
+    #[test]
+    fn only_a_node_that_is_owed_nothing_is_asked_again_and_only_when_its_slow_clock_shows_two_thirds() {
+        let again = |ms: i32, kind: &str, until: f64| {
+            let text = format!(
+                "name = 't'\nwarmup_slots = 0\nchain.slot_ms = 3000\noperators.nodes = 1\nfault = [\n\
+                 {{ kind = 'clock-skew', at = 0, for = 9, ms = {ms}, nodes.ids = [0] }},\n\
+                 {{ kind = '{kind}', at = 0, for = {until}, nodes.ids = [0] }}]"
+            );
+            second_chance(&Plan::new(Scenario::parse(&text).unwrap()), 0, Slot(1)).map(|it| it.as_millis())
+        };
+        assert_eq!([again(-70, "pause", 1.58), again(-70, "crash", 0.9)], [Some(5_070); 2]);
+        assert_eq!([again(70, "pause", 1.58), again(-70, "pause", 1.3), again(-70, "crash", 0.3)], [None; 3]);
     }
 
     #[test]
