@@ -144,6 +144,7 @@ sealcast sim scenarios/larchmont.toml --machines 125x8 --costs crowded --slots 3
 ## What it leaves out
 
 - The transport's shares, credentials and relays, and what its hellos cost. Return paths are timed only in scenarios with `unlisted`, `unreachable` or `new-address`.
+- Inquiries about who voted, and proofs. The [comparison at a slot's end](mending-the-laboratory.md) is run, but its hashing is not charged.
 - The signer's database and the HTTP API. A slot's two readings after its end are one reading twice.
 - TCP's congestion window, and the real node's closing of a link whose data goes unacknowledged.
 - libp2p's limits on handshakes and guests, and half-written frames, which arrive here as malformed ones. Made-up identities get bandwidth of their own.

@@ -10,9 +10,9 @@ use crate::record::{
     Bitlist, Chain, FaultKind, Grid, Micros, NodeId, Run, Runs, Slot, SlotPlan, Value, ValueName, VoteData,
 };
 use crate::shuffle::shuffled;
+use crate::starts::Starts;
 use crate::tickets::{Planned, Tickets};
 use crate::timeline::{MS, Moments};
-use crate::waits::Starts;
 
 /// One slot's committees, drawn by the checker's own shuffle.
 #[derive(Debug)]
@@ -81,7 +81,7 @@ impl Duties {
 
         Self {
             quiet_until: quiet_until(run, &plan, &voters, &hostile_since),
-            starts: Starts::new(run, &plan, &committees),
+            starts: Starts::new(run, &plan, committees.iter().map(|it| &it.tickets)),
             disturbed: !run.hosts.is_empty()
                 || run.faults.iter().any(|fault| fault.from < moments.end)
                 || hostile_since.iter().any(|since| *since < moments.end),

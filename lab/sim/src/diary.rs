@@ -69,7 +69,35 @@ impl Note {
 pub(super) struct Diary {
     judge: NodeJudge,
     /// Pages, since one list that doubles would leave half its room unused.
-    pages: Vec<Vec<u8>>,
+    pages: Pages,
+}
+
+pub(super) type Pages = Vec<Vec<u8>>;
+
+fn notes(mut page: &[u8]) -> impl Iterator<Item = (Micros, Note)> {
+    std::iter::from_fn(move || {
+        let note;
+        (note, page) =
+            (!page.is_empty()).then(|| postcard::take_from_bytes(page).expect("the diary wrote it"))?;
+        Some(note)
+    })
+}
+
+/// The steps of one slot's chosen committees in these pages, each with its time and committee.
+pub(super) fn steps(
+    pages: &Pages,
+    library: &Library,
+    of: Slot,
+    is_chosen: impl Fn(u32) -> bool,
+) -> Vec<(Micros, u32, record::Event)> {
+    let (mut messages, mut sets) = (Loans::of(library), Loans::of(library));
+    let step = |(at, note)| match note {
+        Note::Step { slot, committee, event } if slot == of.0 && is_chosen(committee) => {
+            Some((at, committee, event.map(|it| messages.get(it), |it| sets.get(it))))
+        }
+        _ => None,
+    };
+    pages.iter().flat_map(|page| notes(page)).filter_map(step).collect()
 }
 
 impl Diary {
@@ -83,15 +111,17 @@ impl Diary {
         self.pages.push(postcard::to_extend(&(at, note), page).expect("records are plain data"));
     }
 
+    /// A copy of what has not been handed over.
+    pub(super) fn pages(&self) -> Pages {
+        self.pages.clone()
+    }
+
     /// The node's judge, once it has been told everything. The diary no longer needs the library then.
     pub(super) fn hand_over(&mut self, library: &Library) -> &mut NodeJudge {
         let (mut messages, mut sets, mut aggregates) =
             (Loans::of(library), Loans::of(library), Loans::of(library));
         for page in std::mem::take(&mut self.pages) {
-            let mut unread = &page[..];
-            while !unread.is_empty() {
-                let (at, note);
-                ((at, note), unread) = postcard::take_from_bytes(unread).expect("the diary wrote it");
+            for (at, note) in notes(&page) {
                 let entry = match note {
                     Note::Step { slot, committee, event } => Entry::Duty {
                         slot,

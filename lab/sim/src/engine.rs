@@ -12,15 +12,17 @@ use check::{Duties, Judge, NodeJudge, Report, SlotReport};
 use protocol::{CommitteeIndex, Point};
 use rayon::prelude::*;
 use scenario::{Plan, Scenario};
-use types::{NodeId, Seat, Seats, Slot, ValidatorIndex};
+use types::{Seat, Seats, Slot, ValidatorIndex};
 
 use super::library::Library;
 use super::machines::{Outlook, Sharing, TIME_SLICE};
+use super::misses::Archive;
 use super::node::Node;
 use super::observer::Observer;
 use super::options::Options;
 use super::stand_in::Key;
 use super::timetable::SlotTable;
+use super::trace::Stage;
 use super::world::World;
 use super::{CoreWork, Micros, StandIn, Usage};
 
@@ -42,6 +44,8 @@ pub struct Finished {
     pub usage: Usage,
     /// The steps of the traced duty at all nodes, one a line, in order of time.
     pub trace: String,
+    /// The ways of the votes whose misses were traced.
+    pub misses: String,
     /// For each node, its core's work while it was honest, and how long that really took here.
     pub core_times: Vec<(CoreWork, Duration)>,
     /// Each node's core, as the run left it.
@@ -73,6 +77,8 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
     let mut outlooks = vec![Outlook::default(); nodes.len()];
     let mut sharing = world.options.machines.map(|machines| Sharing::new(&world, machines));
 
+    let is_tracing = world.options.trace_misses > 0;
+    let (mut archive, mut misses) = (Archive::default(), String::new());
     let slots = world.plan.scored_slots().end;
     for slot in Slot::range(Slot(0)..slots) {
         let lag = nodes.iter().map(|node| world.lag(node.address, slot)).max().unwrap_or(0);
@@ -91,10 +97,17 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
 
         let duties = Duties::new(&run, evidence::slot_plan(&world.plan, &world.spec, slot));
         let table: &SlotTable = world.timetable.slot(slot).expect("it was just covered");
+        let kept = nodes.iter().filter(|_| is_tracing);
+        let pages = kept.filter_map(|node| Some(node.observer.diary.as_ref()?.pages())).collect();
         let diaries = nodes.par_iter_mut().filter_map(|node| node.observer.diary.as_mut());
         let summaries = diaries.map(|diary| diary.hand_over(&world.library).close(&duties, table)).collect();
-        world.library = Library::new();
-        progress(judge.add_slot(&duties, summaries));
+        let library = std::mem::replace(&mut world.library, Library::new());
+        if let Some(library) = Some(library).filter(|_| is_tracing) {
+            archive.keep(pages, library);
+        }
+        let report = judge.add_slot(&duties, summaries);
+        misses += &archive.trace(&world, slot, &report.lacks);
+        progress(report);
     }
 
     let mut usage = Usage::default();
@@ -104,6 +117,7 @@ pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&
         report: judge.finish(),
         usage,
         trace,
+        misses,
         core_times: nodes.iter().map(|node| node.core_time).collect(),
         cores: nodes.into_iter().map(|node| node.process.core).collect(),
     }
@@ -142,19 +156,13 @@ fn run_until(
 
 fn trace(world: &World, nodes: &[Node]) -> String {
     let Some((slot, committee)) = world.options.trace else { return String::new() };
-    let topology = world.plan.grid_in(slot);
+    let stage = Stage { topology: &world.plan.grid_in(slot), committee, slot_start: world.slot_start(slot) };
     let mut lines: Vec<_> = nodes
         .iter()
         .flat_map(|node| node.observer.trace.iter().map(|(at, text)| (*at, node.address, text)))
         .collect();
     lines.sort_by_key(|(at, ..)| *at);
-    let line = |(at, node, text): (Micros, u32, &String)| {
-        let ms = (at as f64 - world.slot_start(slot) as f64) / 1e3;
-        let place = topology.row_of(NodeId(node)).zip(topology.rank(NodeId(node), committee));
-        let place = place.map_or("guest".into(), |(row, rank)| format!("row {row} rank {rank}"));
-        format!("{ms:8.1} node {node:<5} {place:<15} {text}\n")
-    };
-    lines.into_iter().map(line).collect()
+    lines.into_iter().map(|(at, node, text)| stage.line(at, node, text)).collect()
 }
 
 impl check::Verifier for SlotTable {

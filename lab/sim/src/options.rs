@@ -29,6 +29,10 @@ pub struct Options {
     // to be named. Turn it on for one that a report lists as missed. No journal entry is about it;
     // `journal/seeds-traced.md` has such inquiries.
     pub trace: Option<(Slot, CommitteeIndex)>,
+    /// How many of each slot's misses are traced, and how many of the late votes that it lost.
+    // Off by default. It shows a miss's cause without a second run. It is off because it keeps all nodes' steps for two
+    // more slots. Turn it on for a run that misses. `journal/mending-the-laboratory.md` has its cost.
+    pub trace_misses: usize,
 }
 
 impl Options {
@@ -47,6 +51,7 @@ impl Default for Options {
             breakdown: false,
             only_node: None,
             trace: None,
+            trace_misses: 0,
         }
     }
 }

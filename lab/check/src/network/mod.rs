@@ -155,6 +155,7 @@ impl Judge {
             slot.settled.extend(&delivery.settled);
             slot.is_end_in_doubt |= delivery.is_end_in_doubt;
             slot.are_excuses_in_doubt |= delivery.are_excuses_in_doubt;
+            slot.lacks.extend(&delivery.lacks);
             slot.waits.never += delivery.never_counted;
             slot.was_any_asked |= delivery.was_any_asked;
             slot.at_builders += delivery.at_builders;

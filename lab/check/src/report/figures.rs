@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::bounds::{Bounds, Doubts};
 use super::builders::AtBuilders;
+use super::lacks::{Lack, examples};
 use super::misses::Misses;
 use super::settle::{NEVER, Settle, Settled, ms};
 use super::wait::Wait;
@@ -37,6 +38,7 @@ pub(crate) struct SlotFigures {
     pub(crate) groups: Vec<usize>,
     pub(crate) last_ask: u32,
     pub(crate) misses: Misses,
+    pub(crate) lacks: Vec<Lack>,
     pub(crate) at_builders: AtBuilders,
 }
 
@@ -107,6 +109,7 @@ impl SlotFigures {
             groups: Vec::new(),
             last_ask: 0,
             misses: Misses::default(),
+            lacks: Vec::new(),
             at_builders: AtBuilders::default(),
         }
     }
@@ -195,6 +198,7 @@ impl Figures {
             slot_end_turnout: Coverage::of(&turnout),
             held_by_builders: slot.at_builders,
             misses: slot.misses,
+            lacks: examples(slot.lacks),
             broken: broken.map(|(clause, count)| (clause, count.broken)).collect(),
             not_owed: slot.not_owed.into_iter().filter(|(_, votes)| *votes > 0).collect(),
             bytes_sent: costs.bytes_sent.figure(),
@@ -255,6 +259,9 @@ pub struct SlotReport {
     pub(super) slot_end_turnout: Coverage,
     pub(super) held_by_builders: AtBuilders,
     pub(super) misses: Misses,
+    /// Some of the misses, and then some of the late votes that were lost.
+    #[serde(skip)]
+    pub lacks: Vec<Lack>,
     pub(super) broken: BTreeMap<Clause, u64>,
     pub(super) not_owed: BTreeMap<&'static str, u64>,
     pub(super) bytes_sent: Option<MeanMax>,

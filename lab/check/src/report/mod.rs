@@ -5,6 +5,7 @@ mod builders;
 mod chart;
 mod figures;
 mod html;
+mod lacks;
 mod misses;
 mod peaks;
 mod plots;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 pub(crate) use builders::{AtBuilders, Part};
 pub use figures::SlotReport;
 pub(crate) use figures::{Figures, SlotFigures};
+pub use lacks::Lack;
 pub(crate) use misses::{Cause, Miss, Misses, Role};
 use serde::Serialize;
 pub(crate) use settle::{NEVER, Settled};
@@ -27,7 +29,6 @@ use self::figures::{Coverage, MeanMax};
 use self::peaks::Peaks;
 use self::plots::Plots;
 use self::settle::{Settle, percentile};
-use self::text::share;
 use self::wait::Wait;
 use crate::clause::{Clause, Count, Finding, Promise, Verdict};
 use crate::record::{Fault, Mode, NodeId, Run, Strategy};
@@ -193,22 +194,6 @@ impl Report {
         report.passed &= report.expect.iter().all(|expectation| expectation.held);
         report.passed_but_for_known_issues = report.passed_but_for(&Clause::KNOWN_ISSUES);
         report
-    }
-
-    fn find_caveats(&self) -> Vec<String> {
-        let Quorum { samples, never, .. } = self.quorum_ms;
-        let held = share(self.slot_end_turnout.mean);
-        let quorum = match never {
-            0 => None,
-            _ if never == samples => {
-                Some(format!("no quorum formed, as nodes held the votes of {held} of the validators"))
-            }
-            _ => Some(format!("a node ended a slot with no quorum {never} times in {samples}")),
-        };
-        let is_untried = self.promise(Promise::Delivery).checked == 0;
-        let deadline =
-            is_untried.then(|| "delivery was not tried, as no vote was owed by two-thirds slot".to_owned());
-        quorum.into_iter().chain(deadline).collect()
     }
 
     /// Whether no clause was broken and every expectation held.

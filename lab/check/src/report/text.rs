@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use super::figures::{MeanMax, SlotReport};
 use super::settle::time;
-use super::{Part, Report};
+use super::{Part, Quorum, Report};
 use crate::clause::{Count, Finding, Promise, Verdict};
 
 /// Findings shown for each clause.
@@ -112,6 +112,22 @@ impl Report {
             "{scenario}, {strategy}, {mode}: {nodes} nodes, {builders} builders, {validators} validators, \
              {slots} slots of {slot_ms} ms, seed {seed}"
         )
+    }
+
+    pub(super) fn find_caveats(&self) -> Vec<String> {
+        let Quorum { samples, never, .. } = self.quorum_ms;
+        let held = share(self.slot_end_turnout.mean);
+        let quorum = match never {
+            0 => None,
+            _ if never == samples => {
+                Some(format!("no quorum formed, as nodes held the votes of {held} of the validators"))
+            }
+            _ => Some(format!("a node ended a slot with no quorum {never} times in {samples}")),
+        };
+        let is_untried = self.promise(Promise::Delivery).checked == 0;
+        let deadline =
+            is_untried.then(|| "delivery was not tried, as no vote was owed by two-thirds slot".to_owned());
+        quorum.into_iter().chain(deadline).collect()
     }
 
     /// What follows the word "passed".

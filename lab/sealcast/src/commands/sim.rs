@@ -45,6 +45,11 @@ pub(crate) struct Args {
     // Off by default: `sim::Options::trace` says why, and when to turn it on.
     #[arg(long, value_name = "SLOT:COMMITTEE", value_parser = duty)]
     trace: Option<(Slot, u16)>,
+    /// Write to misses.txt how the votes went that nodes lacked: in each slot, N that were owed and N that were late
+    // Off by default: `sim::Options::trace_misses` says why, and when to turn it on.
+    #[arg(long, conflicts_with_all = ["random", "sweeps"], value_name = "N", num_args = 0..=1, default_missing_value = "5")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=100))]
+    trace_misses: Option<u8>,
     /// Also save the simplest variant of each failed case of a suite that still fails
     // Off by default. It gives a smaller case to trace; by how much was not measured. It is off because each failure
     // is then run many times more. Turn it on when you mean to trace what fails. See `journal/simulator.md`.
@@ -85,6 +90,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         breakdown: args.breakdown,
         only_node: args.of,
         trace: args.trace,
+        trace_misses: args.trace_misses.map_or(0, usize::from),
     };
     let passed = if let Some(path) = &args.scenario {
         run_one(&args, Scenario::load(path, &args.overrides)?, options)?
@@ -122,6 +128,10 @@ fn run_one(args: &Args, scenario: Scenario, options: Options) -> Result<bool> {
     }
     if args.trace.is_some() {
         println!("The duty's steps are in {}.", save(&out.join("trace.txt"), &finished.trace)?);
+    }
+    if args.trace_misses.is_some() {
+        let saved = save(&out.join("misses.txt"), &finished.misses)?;
+        println!("{} misses and lost votes are traced in {saved}.", finished.misses.matches("\n\n").count());
     }
     println!("Simulated in {:.1?}. The report is {}.", began.elapsed(), out.join("report.html").display());
     if !finished.report.passed() && !args.naive {

@@ -4,53 +4,20 @@
 //! A real node compares only a slot that it may have witnessed. Here that is one which it has had from its start, with
 //! two thirds of the roster in reach. A real node also leaves out a slot in which it stood still or was behind.
 
-use std::collections::BTreeMap;
+mod state;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use node::{Closing, Inquiry, Looks, Voters, compared_slot};
-use protocol::{Aggregate, Peer, PeerHealth, PeerState, SlotView};
-use rand::Rng;
-use scenario::stream;
+use node::{Inquiry, Voters, compared_slot};
+use protocol::{Aggregate, Peer, PeerState, SlotView};
 use types::NodeId;
 
+pub(crate) use self::state::Comparisons;
 use super::agenda::Errand;
 use super::node::Node;
 use super::world::World;
-use super::{Address, Micros, StandIn};
-
-/// One process's part in comparisons.
-pub(super) struct Comparisons {
-    closing: Closing,
-    looks: Looks,
-    /// When the process had booted.
-    pub(super) since: Micros,
-    /// The core's word as it ended a slot. With its next output it may have forgotten who answered.
-    pub(super) peers_at_end: Vec<PeerHealth>,
-    /// What the network's thread has read in this turn.
-    pub(super) received: Vec<(Address, Inquiry)>,
-    /// The questions of peers for whom the running slot is over already.
-    early: BTreeMap<Address, Vec<u8>>,
-}
-
-impl Comparisons {
-    pub(super) fn new(world: &World, address: Address, life: u32) -> Self {
-        let index = u64::from(life) << 32 | u64::from(address);
-        Comparisons {
-            closing: Closing::seeded(stream(world.plan.scenario.seed, "comparisons", index).random()),
-            looks: Looks::default(),
-            since: Micros::MAX,
-            peers_at_end: Vec::new(),
-            received: Vec::new(),
-            early: BTreeMap::new(),
-        }
-    }
-
-    /// When the silent are next asked, or given up.
-    pub(super) fn next_due(&self) -> Micros {
-        self.closing.next_due().map_or(Micros::MAX, |due| due.as_micros() as Micros)
-    }
-}
+use super::{Address, StandIn};
 
 impl Node {
     pub(super) fn begin_comparison(

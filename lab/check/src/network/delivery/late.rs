@@ -86,6 +86,7 @@ impl Referee<'_> {
                     self.delivery.are_excuses_in_doubt |= scene.duties.disturbed;
                 }
             }
+            self.note_lack(node, &lacks, true);
             verdicts.judge(Clause::LateDelivered, lacks.is_empty(), || {
                 let detail = format!(
                     "ended the slot without the late votes of validators {:?}",
