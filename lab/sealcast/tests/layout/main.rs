@@ -5,6 +5,7 @@ mod crates;
 mod files;
 mod folders;
 mod modules;
+mod parts;
 
 use std::path::PathBuf;
 

@@ -53,7 +53,7 @@ pub(crate) struct Bridge {
     /// The live nodes that have been named, each with the first peer to name it.
     named: FxHashMap<NodeId, NodeId>,
     /// Whether we have found that we reach what our peers cannot, and whether we act on that or on the last slot's finding.
-    pub(crate) is_confirmed: bool,
+    pub(super) is_confirmed: bool,
     is_between: bool,
     /// When we will say so, if few others have by then.
     speak_at: Option<Time>,
@@ -64,16 +64,16 @@ pub(crate) struct Bridge {
     /// The builders among them, the last to have said so first. One that still reaches both sides says so anew.
     builders: Vec<Peer>,
     /// When the first of those peers did. An ack from before then may be older than the split.
-    pub(crate) heard_at: Time,
+    pub(super) heard_at: Time,
     /// Those of them that are yet to be probed.
     untried: Vec<NodeId>,
     /// Whether so many originals have come that mergers may fall behind.
-    pub(crate) is_loaded: bool,
+    pub(super) is_loaded: bool,
     /// Whether links may have to be made.
-    pub(crate) is_stirred: bool,
+    pub(super) is_stirred: bool,
     /// When links were last asked for again, and last answered.
-    pub(crate) asked_at: Time,
-    pub(crate) answered_at: Time,
+    pub(super) asked_at: Time,
+    pub(super) answered_at: Time,
 }
 
 impl Bridge {

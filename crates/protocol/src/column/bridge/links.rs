@@ -5,40 +5,72 @@ use std::sync::Arc;
 
 use types::Seats;
 
-use crate::column::policy::SLACK;
-use crate::{Form, Message, Peer, Source, Time};
+use crate::column::handover::Standing;
+use crate::column::policy::{SLACK, Scene};
+use crate::column::tally::Duty;
+use crate::wire::WantKind;
+use crate::{Form, Message, Peer, Point, Source, Time};
 
 /// One duty's standing requests.
 #[derive(Debug, Default)]
 pub(crate) struct Links {
     /// As a go-between: the mergers that we have asked, and those whose answers have since cut across what we hold.
-    pub(crate) gathered: BTreeSet<Peer>,
-    pub(crate) stale: BTreeSet<Peer>,
+    pub(super) gathered: BTreeSet<Peer>,
+    pub(super) stale: BTreeSet<Peer>,
     /// What each go-between still lacks of our first-hand votes.
-    pub(crate) gatherers: BTreeMap<Peer, Seats>,
+    pub(super) gatherers: BTreeMap<Peer, Seats>,
     /// What each of our followers lacked, and whether it has asked again, as it does when a total has not fitted.
-    pub(crate) followers: BTreeMap<Peer, (Seats, bool)>,
+    pub(super) followers: BTreeMap<Peer, (Seats, bool)>,
     /// The go-betweens that we follow, and how many more than the first we may.
-    pub(crate) followed: BTreeSet<Peer>,
-    pub(crate) more: usize,
+    pub(super) followed: BTreeSet<Peer>,
+    pub(super) more: usize,
     /// Their totals that did not fit, and when to ask for sums that do.
-    pub(crate) misfits: BTreeMap<Peer, (Seats, Time)>,
+    pub(super) misfits: BTreeMap<Peer, (Seats, Time)>,
     /// The pool's serial when all were last answered, and who has asked since.
-    pub(crate) serial: u32,
-    pub(crate) fresh: BTreeSet<Peer>,
+    pub(super) serial: u32,
+    pub(super) fresh: BTreeSet<Peer>,
     /// The originals that we have had at first hand. A piece is no longer one once it overlaps another.
-    pub(crate) originals: Vec<Arc<Message>>,
+    pub(super) originals: Vec<Arc<Message>>,
     /// As a builder, which may send no merge: the originals that we have gathered, and the seats of them all.
-    pub(crate) carried: Option<(Seats, Vec<Arc<Message>>)>,
+    pub(super) carried: Option<(Seats, Vec<Arc<Message>>)>,
     /// In a large network, the go-between that we prefer, if we are cut off.
-    pub(crate) way_out: Option<Peer>,
+    pub(super) way_out: Option<Peer>,
     /// The earliest for asking all again.
-    pub(crate) renewed_until: Option<Time>,
+    pub(super) renewed_until: Option<Time>,
+    /// The requests that are yet to be handed to repair.
+    pub(super) asks: Vec<(WantKind, Peer)>,
 }
 
 impl Links {
-    pub(crate) fn is_any(&self) -> bool {
-        self.is_followed() || !self.gatherers.is_empty() || !self.followed.is_empty()
+    pub(crate) fn standing(&self) -> Standing {
+        let is_any = self.is_followed() || !self.gatherers.is_empty() || !self.followed.is_empty();
+        Standing { is_any, is_followed: self.is_followed(), way_out: self.way_out }
+    }
+
+    /// A message has been verified. One that `is_carried` was asked for in order to be passed on.
+    pub(crate) fn note<P: Point>(
+        &mut self,
+        message: &Arc<Message>,
+        is_carried: bool,
+        is_first_hand: bool,
+        duty: &Duty<P>,
+        scene: &Scene,
+    ) {
+        if is_carried {
+            self.carry(message);
+        } else if message.form != Form::Merge && is_first_hand && scene.may_go_between(true) {
+            self.originals.push(message.clone());
+        }
+        self.carry_singles(duty);
+    }
+
+    /// As a builder, carries each wanted piece of one vote, which is a single however we came by it. A link has one answer
+    /// too few for a committee of singles, so the last can only be what is left of a sum, and can only be pushed on.
+    pub(super) fn carry_singles<P: Point>(&mut self, duty: &Duty<P>) {
+        let Some(mut wanted) = self.uncarried() else { return };
+        wanted.remove(&duty.own.held_back);
+        let pieces = duty.pool.touching(&wanted).filter(|(_, piece)| piece.seats.len() == 1);
+        pieces.filter_map(|(tally, piece)| tally.original(piece)).for_each(|it| self.carry(&it));
     }
 
     /// Whether we are a go-between that somebody follows.
@@ -66,7 +98,7 @@ impl Links {
     }
 
     /// Keeps such an original, which has been verified.
-    pub(crate) fn carry(&mut self, original: &Arc<Message>) {
+    fn carry(&mut self, original: &Arc<Message>) {
         let (seats, originals) = self.carried.get_or_insert_default();
         seats.add(&original.seats);
         originals.push(original.clone());

@@ -23,20 +23,20 @@ pub(crate) enum Client {
 pub(crate) struct Ways {
     slot: Slot,
     /// The guests that have offered to pass our frames on.
-    pub(crate) offers: BTreeMap<Peer, Slot>,
+    pub(super) offers: BTreeMap<Peer, Slot>,
     /// As a guest: those to whom we have offered that.
-    pub(crate) clients: BTreeMap<Peer, (Client, Slot)>,
+    pub(super) clients: BTreeMap<Peer, (Client, Slot)>,
     /// The nodes whose last frame came through a guest.
     through: BTreeMap<NodeId, (Peer, Slot)>,
     /// Those of them that are new, and may have missed what we pushed before.
-    pub(crate) opened: BTreeSet<NodeId>,
+    pub(super) opened: BTreeSet<NodeId>,
     /// The guest that has last brought a frame, and whose frame that is until it has been taken.
     last: Option<Peer>,
     arriving: Option<NodeId>,
     /// The nodes whose last frame came directly, while we have had an offer.
     direct: FxHashSet<NodeId>,
     /// The nodes that have been heard directly in this slot while they were lost.
-    pub(crate) deaf: FxHashSet<NodeId>,
+    pub(super) deaf: FxHashSet<NodeId>,
     /// The guests that have been tried for each lost node in this slot, the latest last.
     tried: FxHashMap<NodeId, Vec<Peer>>,
     /// What the driver goes by.

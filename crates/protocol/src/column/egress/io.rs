@@ -9,10 +9,7 @@ use types::{NodeId, Slot};
 
 use super::limiter::Limiter;
 use super::outbox::{Outbox, Turn};
-use crate::column::bridge::Ways;
-use crate::column::fetcher::Readiness;
 use crate::column::policy::BAN_SLOTS;
-use crate::column::source::Repeats;
 use crate::column::watch::{Clock, Memory, Peers};
 use crate::wire::{Delivery, Item, Subject};
 use crate::{Event, Form, Message, Output, Peer, Point, Refusal, SignatureBytes, Source, Time};
@@ -21,8 +18,6 @@ use crate::{Event, Form, Message, Output, Peer, Point, Refusal, SignatureBytes, 
 pub(crate) struct Io<P> {
     pub(crate) now: Time,
     pub(crate) peers: Peers,
-    pub(crate) ways: Ways,
-    pub(crate) readiness: Readiness,
     pub(crate) clock: Clock,
 
     pub(crate) outbox: Outbox,
@@ -38,9 +33,7 @@ pub(crate) struct Io<P> {
     pub(crate) linked_guests: BTreeSet<Peer>,
     /// A member has forged, and its owner may have many more keys. Until then no member's vote is checked beside the roster's.
     pub(crate) doubts_members_until: Time,
-    /// How many votes of the last slot were our own.
-    pub(crate) own_votes: usize,
-    pub(crate) repeats: Repeats,
+
     pub(crate) limiter: Limiter,
     pub(crate) has_late_waves: bool,
     pub(crate) is_leaving: bool,
@@ -55,8 +48,6 @@ impl<P> Io<P> {
         Io {
             now: Time(0),
             peers: Peers::default(),
-            ways: Ways::default(),
-            readiness: Readiness::default(),
             clock: Clock::default(),
 
             outbox: Outbox::new(uplink_mbit_s),
@@ -68,8 +59,6 @@ impl<P> Io<P> {
             memory: Memory::default(),
             linked_guests: BTreeSet::new(),
             doubts_members_until: Time(0),
-            own_votes: 0,
-            repeats: Repeats::default(),
             limiter: Limiter::default(),
             has_late_waves: true,
             is_leaving: false,
@@ -79,7 +68,6 @@ impl<P> Io<P> {
 
     pub(crate) fn advance(&mut self, now: Time) {
         self.now = now;
-        self.readiness.advance(now, self.slot_length);
         self.limiter.advance(now, self.slot_length);
     }
 
@@ -129,16 +117,10 @@ impl<P> Io<P> {
         }
     }
 
-    /// A frame of so many bytes is about to leave for this node.
-    pub(crate) fn choose_way(&mut self, to: NodeId, bytes: usize) {
-        let (way, is_news) = self.ways.choose(to);
-        if is_news {
-            self.emit(Output::Detour(to, way));
-            self.peers.set_detour(to, way.is_some());
-        }
-        if way.is_some() {
-            self.outbox.count_copy(bytes, &mut self.limiter);
-        }
+    /// Rule 11: from now on, this node's frames also go through this guest, or through none.
+    pub(crate) fn set_detour(&mut self, to: NodeId, way: Option<Peer>) {
+        self.emit(Output::Detour(to, way));
+        self.peers.set_detour(to, way.is_some());
     }
 
     /// Has the next frame to this peer ask for an ack.

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use types::{NodeId, Seats};
 
+use super::repair::Repair;
 use super::requests::Ask;
 use crate::column::egress::Io;
-use crate::column::policy::{NEVER, SLACK, Scene};
-use crate::column::shell::{Duty, SlotState};
-use crate::column::verify::Lane;
+use crate::column::handover::{Lane, Wait};
+use crate::column::policy::{NEVER, SLACK, Scene, Times};
 use crate::{Peer, Point, Row, Time};
 
 /// How many gatherers after a row's own mergers audit it.
@@ -19,53 +19,55 @@ const AUDITORS: usize = 4;
 /// More votes of one source may be singles that its mergers are still checking, and their sum would cross the next cell.
 const MOST_VOTES: usize = 64;
 
-impl<P: Point> SlotState<P> {
-    /// Audits once, when the cells should have come and have been checked. Returns when that is due.
-    pub(crate) fn audit(&mut self, io: &mut Io<P>) -> Time {
-        if self.timers.has_audited {
-            return NEVER;
+/// One slot's audit.
+#[derive(Debug, Default)]
+pub(crate) struct Audit {
+    /// Since when it has been due, and has waited only for checks.
+    since: Option<Time>,
+    is_over: bool,
+}
+
+impl Audit {
+    /// It is due once, when the cells should have come and have been checked. If that is not now, returns when to look again.
+    pub(crate) fn wait(
+        &mut self,
+        was_short: bool,
+        wait_for: impl FnOnce(Wait<'_>) -> Option<Time>,
+        times: &Times,
+    ) -> Option<Time> {
+        if self.is_over {
+            return Some(NEVER);
         }
-        let times = &self.scene.times;
         // After a fault, most sources find a gatherer by themselves in a round.
-        let due = if self.timers.was_short || times.is_mending {
-            times.first_round + times.round()
-        } else {
-            times.first_total
-        };
-        if let Some(later) = self.queue.wait_for(&[Lane::Column], due, &mut self.timers.audit, SLACK, io.now)
-        {
-            return later;
-        }
-        self.timers.has_audited = true;
-        // A heavy load leaves votes out too, and requests would only add to it.
-        if self.arrivals.have_streamed() || self.queue.is_behind() {
-            return NEVER;
-        }
-
-        let (scene, place) = (&self.scene, &self.scene.place);
-        for duty in self.duties.iter_mut().filter(|duty| duty.i_merge) {
-            let is_audited = |row: &Row| {
-                let mut gatherers = place.gatherers(*row, duty.committee);
-                if place.mergers(*row, duty.committee).any(|node| duty.has_pushed(node)) {
-                    // After a fault, too many sources are out of reach.
-                    let mut auditors = gatherers.skip(place.topology.mergers_per_row()).take(AUDITORS);
-                    !times.is_mending && auditors.any(|node| place.is_me(node))
-                } else {
-                    *row != place.row && gatherers.find(|node| !io.peers.is_silent(*node)) == place.me
-                }
-            };
-            // While the network lags, many that are missing are only slow.
-            let most = if times.is_lagging() { scene.effort.audited } else { usize::MAX };
-
-            duty.ask_sources(Vec::from_iter(place.rows().filter(is_audited)), most, io.now, scene, io);
-        }
-        NEVER
+        let due =
+            if was_short || times.is_mending { times.first_round + times.round() } else { times.first_total };
+        let later = wait_for(Wait { lane: Lane::Column, due, since: &mut self.since, patience: SLACK });
+        self.is_over = later.is_none();
+        later
     }
 }
 
-impl<P: Point> Duty<P> {
+impl<P: Point> Repair<'_, P> {
+    /// A merger's audit.
+    pub(crate) fn audit(&mut self, scene: &Scene, io: &Io<P>) {
+        let (place, times, duty) = (&scene.place, &scene.times, self.duty);
+        let is_audited = |row: &Row| {
+            let mut gatherers = place.gatherers(*row, duty.committee);
+            if place.mergers(*row, duty.committee).any(|node| duty.has_pushed(node)) {
+                // After a fault, too many sources are out of reach.
+                let mut auditors = gatherers.skip(place.topology.mergers_per_row()).take(AUDITORS);
+                !times.is_mending && auditors.any(|node| place.is_me(node))
+            } else {
+                *row != place.row && gatherers.find(|node| !io.peers.is_silent(*node)) == place.me
+            }
+        };
+        // While the network lags, many that are missing are only slow.
+        let most = if times.is_lagging() { scene.effort.audited } else { usize::MAX };
+        self.ask_sources(Vec::from_iter(place.rows().filter(is_audited)), most, io.now, scene, io);
+    }
+
     /// Has each operator on the roster asked for its unseen votes in these rows, unless over `most` have any.
-    pub(crate) fn ask_sources(
+    pub(super) fn ask_sources(
         &mut self,
         rows: impl IntoIterator<Item = Row>,
         most: usize,
@@ -73,10 +75,10 @@ impl<P: Point> Duty<P> {
         scene: &Scene,
         io: &Io<P>,
     ) {
-        let (place, members) = (&scene.place, scene.committee(self.committee));
+        let (place, members) = (&scene.place, scene.committee(self.duty.committee));
         let mut sources: BTreeMap<NodeId, Seats> = BTreeMap::new();
         for row in rows {
-            for seat in Seats::from(members.subtree(row)).difference(self.pool.seen()).iter() {
+            for seat in Seats::from(members.subtree(row)).difference(self.duty.pool.seen()).iter() {
                 if let Some(source) = members.operator(seat) {
                     sources.entry(source).or_default().add(&Seats::one(seat));
                 }

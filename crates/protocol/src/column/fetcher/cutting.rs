@@ -4,45 +4,45 @@
 
 use types::{NodeId, Seats};
 
+use super::repair::Repair;
 use super::requests::Ask;
 use crate::column::egress::Io;
+use crate::column::handover::{Needs, Route, Waiting};
 use crate::column::policy::{SLACK, Scene, TICK, WITNESSES};
-use crate::column::server::Needs;
-use crate::column::shell::Duty;
-use crate::column::verify::{Route, Waiting};
 use crate::wire::WantKind;
-use crate::{Form, Peer, Point, Source};
+use crate::{Form, Peer, Point, Row, Source};
 
 /// About a large batch. Each node of a row may be asked for its part of such a piece.
 const SMALL_PIECE: usize = 64;
 
-impl<P: Point> Duty<P> {
-    /// Keeps a message that cuts across our pieces, and asks for what would let it in.
-    pub(crate) fn set_aside(&mut self, waiting: Waiting, scene: &Scene, io: &mut Io<P>) {
-        let (message, from, route) = (waiting.message.clone(), waiting.from, waiting.route);
-        if !self.shelf.put_crossing(waiting) {
-            return;
-        }
+/// What the search for cuts needs of others.
+pub(crate) struct Sought {
+    /// Seats that our own batches should give apart.
+    pub(crate) apart: Vec<Seats>,
+    /// The sums whose turn has come, and the seats whose shelved originals are worth a check.
+    pub(crate) sums: Vec<Waiting>,
+    pub(crate) shelved: Seats,
+}
+
+impl<P: Point> Repair<'_, P> {
+    /// A message of this `home` cuts across our pieces, and has been shelved. Asks for what would let it in.
+    pub(crate) fn make_room(&mut self, waiting: &Waiting, home: Option<Row>, scene: &Scene, io: &mut Io<P>) {
+        let (message, from, route) = (&waiting.message, waiting.from, waiting.route);
         let (seats, times) = (&message.seats, &scene.times);
-        let home = scene.committee(self.committee).common_home(seats);
         if let (Source::Peer(peer), Route::Answer) = (from, route) {
-            if matches!(peer, Peer::Node(_))
-                && self.links.crossed(peer, seats, home.is_some() || scene.effort.has_heads, io.now)
-            {
-                return;
-            }
             let is_piece = self.requests.covers_piece(peer, seats);
             // A sum of several homes is an answer for the rest, though its sender was also asked for pieces of it.
-            if !self.i_merge && (!is_piece || home.is_none()) {
+            if !self.duty.i_merge && (!is_piece || home.is_none()) {
                 let ours = self
+                    .duty
                     .pool
-                    .in_the_way(&message)
-                    .filter(|piece| piece.seats.is_subset(self.carrier.loose()));
+                    .in_the_way(message)
+                    .filter(|piece| piece.seats.is_subset(&self.duty.own.loose));
                 ours.for_each(|piece| self.tangled.add(&piece.seats));
             }
-            if !self.i_merge && !is_piece {
+            if !self.duty.i_merge && !is_piece {
                 // Until our supplier knows what we hold, each of its sums may cut across what another merger gave us.
-                if self.walk.crossed(from, times, io.now) {
+                if self.following.crossed(from, times, io.now) {
                     self.requests.plan_rest(WantKind::Follow, peer);
                 }
                 return;
@@ -50,7 +50,7 @@ impl<P: Point> Duty<P> {
         }
         // Builders that are cut off together have no merger to do this for them.
         let is_fellows = scene.place.me.is_none() && matches!(from, Source::Peer(Peer::Guest(_)));
-        if !self.serves(scene, io.peers.is_troubled()) && !is_fellows {
+        if !self.links.serves(self.duty.i_merge, scene, io.peers.is_troubled()) && !is_fellows {
             return;
         }
         self.ask_givers(seats, false, scene, io);
@@ -68,34 +68,58 @@ impl<P: Point> Duty<P> {
             );
             self.wake(io.now);
         } else if (scene.place.row_of(peer) == home || scene.sums_orphans())
-            && !(io.memory.shuns_peer(peer) && home.is_some_and(|row| self.cells.has_heard_from(row)))
+            && !(io.memory.shuns_peer(peer) && home.is_some_and(|row| self.duty.has_heard_from(row)))
         {
             // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.
-            let is_much = 4 * seats.difference(self.pool.seen()).len() >= seats.len();
+            let is_much = 4 * seats.difference(self.duty.pool.seen()).len() >= seats.len();
             let earliest = if is_much { times.third } else { times.first_total - SLACK };
             self.requests.plan(Ask::Shown, peer, seats, io.now.max(earliest) + 2 * TICK);
         }
     }
 
+    /// A peer has asked for the pieces of these seats. Returns whether we seek them, which we do only if it `may_have_cuts`.
+    pub(crate) fn cut_for(
+        &mut self,
+        peer: Peer,
+        wanted: &Seats,
+        may_have_cuts: bool,
+        scene: &Scene,
+        io: &Io<P>,
+    ) -> bool {
+        // Only its source can give part of a batch, and it has reason to after a fault, or if the batch has a rival.
+        let may_be_split = io.peers.has_been_troubled() || self.links.is_any || self.duty.rivals.is_any;
+        let is_sought = may_be_split
+            && self.links.serves(self.duty.i_merge, scene, io.peers.is_troubled())
+            && io.now >= scene.times.third
+            && may_have_cuts;
+        if is_sought {
+            self.ask_givers(wanted, self.links.is_bridged(scene), scene, io);
+            self.requests.call_off(Ask::Cut, peer);
+        }
+        self.wake(io.now);
+        is_sought
+    }
+
     /// Asks for the `wanted` part of each piece that holds other seats too. Whoever gave it to us could be reached then,
     /// and has it finer or knows who has. The column's sums are left to their gatherers, unless `of_any`.
-    pub(crate) fn ask_givers(&mut self, wanted: &Seats, of_any: bool, scene: &Scene, io: &Io<P>) {
+    fn ask_givers(&mut self, wanted: &Seats, of_any: bool, scene: &Scene, io: &Io<P>) {
         // Only sums cross a large network's bridge, so a request for part of one goes back the way that it came.
-        let is_bridged = self.is_bridged(scene);
-        for piece in self.pool.tallies().iter().flat_map(|tally| tally.straddling(wanted)) {
+        let is_bridged = self.links.is_bridged(scene);
+        for piece in self.duty.pool.tallies().iter().flat_map(|tally| tally.straddling(wanted)) {
             let batch = piece.original.as_ref().and_then(|it| it.membership());
-            let mut givers = Vec::from_iter(batch.iter().flat_map(|batch| self.rivals.senders(batch)));
+            let mut givers = Vec::from_iter(batch.iter().flat_map(|batch| self.duty.rivals.senders(batch)));
             if let (Source::Peer(giver), true) = (piece.from, piece.is_first_hand || of_any || is_bridged) {
                 let is_silent = matches!(giver, Peer::Node(node) if io.peers.is_silent(node));
                 givers.push(self.links.way_out.filter(|_| is_silent).unwrap_or(giver));
                 // A sum may have left its side before the split, and then a go-between's giver is on the wrong one.
-                if is_bridged && self.links.is_followed() && of_any {
-                    givers.extend(scene.place.column(self.committee).map(Peer::Node));
+                if is_bridged && self.links.is_followed && of_any {
+                    givers.extend(scene.place.column(self.duty.committee).map(Peer::Node));
                 }
             }
             let part = piece.seats.intersection(wanted);
             // Whoever sent a batch that has a rival may have shelved its client's singles, and no other node has those.
-            givers.extend(self.rivals.contested(&part).flat_map(|batch| self.rivals.senders(batch)));
+            givers
+                .extend(self.duty.rivals.contested(&part).flat_map(|batch| self.duty.rivals.senders(batch)));
             for giver in givers {
                 self.cuts.seek_of_giver(&part);
                 self.requests.plan(Ask::Cut, giver, &part, io.now);
@@ -105,21 +129,21 @@ impl<P: Point> Duty<P> {
 
     /// A shelved original may hold votes that nobody will send again, so the part that we have counted is cut out.
     fn make_room_for_originals(&mut self, scene: &Scene, io: &Io<P>) {
-        let (place, members) = (&scene.place, scene.committee(self.committee));
+        let (place, members) = (&scene.place, scene.committee(self.duty.committee));
         // It has not been checked, and anyone can be a stranger.
         let is_known = |from| !matches!(from, Source::Peer(peer) if peer.is_stranger() && !peer.is_member());
         let mut wants = Vec::new();
-        for Waiting { from, message, .. } in self.shelf.with_unseen(&self.pool) {
-            let part = message.seats.intersection(self.pool.seen());
+        for Waiting { from, message, .. } in self.duty.shelf.with_unseen(&self.duty.pool) {
+            let part = message.seats.intersection(self.duty.pool.seen());
             if message.form != Form::Merge
                 && is_known(*from)
                 && let (Some(home), Some(first)) = (members.common_home(&part), part.first())
             {
                 // As a rule only the home's mergers have the piece, and a far one that is busy may seem silent.
-                let heard = place.gatherers(home, self.committee).filter(|it| !io.peers.is_silent(*it));
+                let heard = place.gatherers(home, self.duty.committee).filter(|it| !io.peers.is_silent(*it));
                 let operator = members.operator(first).filter(|it| place.topology.row_of(*it).is_some());
                 let nodes =
-                    heard.take(WITNESSES / 2).chain(place.mergers(home, self.committee)).chain(operator);
+                    heard.take(WITNESSES / 2).chain(place.mergers(home, self.duty.committee)).chain(operator);
                 wants.extend(nodes.map(|node| (node, part.clone())));
             }
         }
@@ -127,13 +151,16 @@ impl<P: Point> Duty<P> {
     }
 
     /// After a fault, a lost peer's sum may hold votes that nobody can send in another form. So what is in its way is cut.
-    fn make_room_for_sums(&mut self, scene: &Scene, io: &mut Io<P>) {
+    /// Returns the seats that are in both.
+    fn make_room_for_sums(&mut self, scene: &Scene, io: &Io<P>) -> Seats {
         let (place, mut shared, mut wants) = (&scene.place, Seats::new(), Vec::new());
-        for Waiting { message, .. } in self.shelf.with_unseen(&self.pool).filter(|it| io.has_lost(it.from)) {
-            for piece in self.pool.in_the_way(message) {
+        for Waiting { message, .. } in
+            self.duty.shelf.with_unseen(&self.duty.pool).filter(|it| io.has_lost(it.from))
+        {
+            for piece in self.duty.pool.in_the_way(message) {
                 shared.add(&piece.seats.intersection(&message.seats));
                 // If its giver is lost too, only a source has a part of it, and a key's second signer may be in any row.
-                if self.i_merge && io.has_lost(piece.from) && piece.seats.len() <= SMALL_PIECE {
+                if self.duty.i_merge && io.has_lost(piece.from) && piece.seats.len() <= SMALL_PIECE {
                     let row = place.topology.members(place.row).iter().copied();
                     let heard = row.chain(place.anyone(0)).filter(|it| !io.peers.is_silent(*it));
                     let part = piece.seats.intersection(&message.seats);
@@ -149,7 +176,7 @@ impl<P: Point> Duty<P> {
         }
         self.ask_for_cuts(wants, scene, io);
         self.ask_givers(&shared, true, scene, io);
-        self.splits.split_out(&shared, io);
+        shared
     }
 
     fn ask_for_cuts(&mut self, wants: Vec<(NodeId, Seats)>, scene: &Scene, io: &Io<P>) {
@@ -162,10 +189,10 @@ impl<P: Point> Duty<P> {
     /// A lost peer's sum may have come to us alone. It fits once it is joined with what it leaves out of the pieces in its
     /// way, and our supplier, whose pieces are finer, can give that as one sum.
     fn complete_lost_sum(&mut self, scene: &Scene, io: &Io<P>) {
-        let lost = self.shelf.with_unseen(&self.pool).filter(|it| io.has_lost(it.from));
+        let lost = self.duty.shelf.with_unseen(&self.duty.pool).filter(|it| io.has_lost(it.from));
         let fullest = lost.map(|it| &it.message).max_by_key(|it| it.seats.len());
-        let (Some(sum), Some(supplier)) = (fullest, self.walk.supplier) else { return };
-        let left_out = self.pool.left_out_by(sum);
+        let (Some(sum), Some(supplier)) = (fullest, self.following.supplier()) else { return };
+        let left_out = self.duty.pool.left_out_by(sum);
         if !left_out.is_empty() && self.cuts.may_complete(io.now, scene.times.round()) {
             self.cuts.seek_of_giver(&left_out);
             self.requests.plan(Ask::CutAgain, Peer::Node(supplier), &left_out, io.now);
@@ -173,25 +200,24 @@ impl<P: Point> Duty<P> {
     }
 
     /// Seeks the cuts that are needed. Answers are `stuck` on some votes, and peers have asked for the `pieces` of others.
-    /// Returns the messages that are now worth a check.
     pub(crate) fn seek_cuts(
         &mut self,
         Needs { stuck, pieces }: Needs,
         scene: &Scene,
         io: &mut Io<P>,
-    ) -> Vec<Waiting> {
-        let members = scene.committee(self.committee);
-        let is_idle = stuck.is_empty() && pieces.is_empty() && self.shelf.crossing().next().is_none();
+    ) -> Sought {
+        let (members, mut apart) = (scene.committee(self.duty.committee), Vec::new());
+        let is_idle = stuck.is_empty() && pieces.is_empty() && self.duty.shelf.crossing().next().is_none();
         let is_owing = !is_idle && self.owes_cuts(scene, io);
-        if !is_idle && io.now >= scene.times.third && (io.peers.has_been_troubled() || self.links.is_any()) {
-            if is_owing || self.is_bridged(scene) {
-                self.ask_givers(&stuck, self.is_bridged(scene), scene, io);
+        if !is_idle && io.now >= scene.times.third && (io.peers.has_been_troubled() || self.links.is_any) {
+            if is_owing || self.links.is_bridged(scene) {
+                self.ask_givers(&stuck, self.links.is_bridged(scene), scene, io);
             }
             if is_owing && io.peers.has_been_troubled() {
-                self.splits.split_out(&stuck, io);
+                apart.push(stuck.clone());
             }
             if is_owing {
-                self.make_room_for_sums(scene, io);
+                apart.push(self.make_room_for_sums(scene, io));
             }
             self.complete_lost_sum(scene, io);
         }
@@ -199,24 +225,23 @@ impl<P: Point> Duty<P> {
             self.make_room_for_originals(scene, io);
         }
         let stuck = if is_owing { stuck } else { Seats::new() };
-        self.shelf.review_repeats(&self.pool, members.size());
+
         // A witness checks the seals of its copies only if their home's mergers do not give it the pieces.
-        let needed = if self.i_merge && scene.is_forearmed && io.now + 4 * SLACK < scene.times.third {
+        let needed = if self.duty.i_merge && scene.is_forearmed && io.now + 4 * SLACK < scene.times.third {
             members.all()
         } else if is_owing {
-            stuck.union(&self.shelf.finer_seats().intersection(&pieces))
+            stuck.union(&self.duty.shelf.finer_seats().intersection(&pieces))
         } else {
             Seats::new()
         };
-        self.cuts.ask_gatherers(self.committee, &needed, &stuck, &mut self.requests, scene, io);
+        self.cuts.ask_gatherers(self.duty.committee, &needed, &stuck, self.requests, scene, io);
 
-        if io.now < scene.times.third && self.walk.drop_hasty(io.turnout * members.size() as f64) {
+        if io.now < scene.times.third && self.following.drop_hasty(io.turnout * members.size() as f64) {
             self.follow_more(1, scene, io);
         }
-        let mut useful = self.walk.end_turn(io.now, &scene.times);
-        useful.extend(self.shelf.take_useful(&self.pool, &self.worth_a_check(&stuck, &pieces, scene, io)));
-        self.repair_at = self.cuts.next_due().min(self.walk.next_due(&scene.times));
-        useful
+        let sums = self.following.end_turn(io.now, self.walk.steps, &scene.times);
+        *self.due = self.cuts.next_due().min(self.following.next_due(&scene.times));
+        Sought { apart, sums, shelved: self.worth_a_check(&stuck, &pieces, scene, io) }
     }
 
     /// A follower that is asked in passing leaves cuts to the column, unless it may have to make up for a short one.
@@ -224,32 +249,33 @@ impl<P: Point> Duty<P> {
         let (place, is_troubled) = (&scene.place, io.peers.is_troubled());
         let is_heard = |node: &NodeId| !io.peers.is_silent(*node);
         let stands_in = || {
-            let mut witnesses = place.gatherers(place.row, self.committee).filter(is_heard).take(WITNESSES);
-            let is_needed =
-                is_troubled || self.links.is_followed() || witnesses.any(|node| place.is_me(node));
+            let mut witnesses =
+                place.gatherers(place.row, self.duty.committee).filter(is_heard).take(WITNESSES);
+            let is_needed = is_troubled || self.links.is_followed || witnesses.any(|node| place.is_me(node));
             (scene.effort.has_few_rows && is_needed)
-                || !place.column(self.committee).any(|node| is_heard(&node))
+                || !place.column(self.duty.committee).any(|node| is_heard(&node))
         };
-        self.i_merge || (self.serves(scene, is_troubled) && stands_in())
+        self.duty.i_merge || (self.links.serves(self.duty.i_merge, scene, is_troubled) && stands_in())
     }
 
     /// The seats whose shelved originals are to be checked, so that they cut our pieces.
     fn worth_a_check(&self, stuck: &Seats, pieces: &Seats, scene: &Scene, io: &Io<P>) -> Seats {
         let mut sought = stuck.union(pieces);
         if !io.peers.is_troubled() {
-            let subtree = scene.committee(self.committee).subtree(scene.place.row);
+            let subtree = scene.committee(self.duty.committee).subtree(scene.place.row);
             sought = sought.intersection(&self.cuts.overdue().union(&subtree.into()));
         }
         // No merger can give what a client has sent to us alone.
-        sought.add(&pieces.intersection(self.shelf.clients_seats()));
+        sought.add(&pieces.intersection(self.duty.shelf.clients_seats()));
         // A key in two signers can make an original that lies inside another, and cuts the rest of that out.
-        let nested = self.shelf.finer_seats().difference(&sought);
+        let nested = self.duty.shelf.finer_seats().difference(&sought);
         let around = self
+            .duty
             .pool
             .touching(&nested)
             .filter(|(_, it)| it.original.is_some() && !it.seats.is_disjoint(&sought));
         let sought = around.fold(sought.clone(), |all, (_, piece)| all.union(&piece.seats));
         // What nobody has asked for would not be checked, and a client's original is shelved only once.
-        sought.difference(&self.shelf.clients_seats().difference(&self.asked_of_us))
+        sought.difference(&self.duty.shelf.clients_seats().difference(&self.duty.asked_of_us))
     }
 }

@@ -47,10 +47,11 @@ pub(crate) struct Digests {
 }
 
 impl Digests {
+    /// Unless it `is_heeded`, only the probes leave. One that `is_poll` goes to many.
     pub(crate) fn send<'a, P>(
         &mut self,
         held: impl Iterator<Item = &'a History>,
-        is_heeded: bool,
+        (is_heeded, is_poll): (bool, bool),
         scene: &Scene,
         io: &mut Io<P>,
     ) {
@@ -63,7 +64,7 @@ impl Digests {
             is_heeded && io.now >= scene.times.third && !std::mem::replace(&mut self.has_sent, true);
         let mut nodes = partners(scene, io);
         nodes.extend(if is_first { partners(scene, io) } else { Vec::new() });
-        if is_heeded && io.readiness.take_poll(io.now) {
+        if is_poll {
             let others = scene.place.anyone(io.rng.random::<u32>() as usize).filter(|it| !nodes.contains(it));
             nodes.extend(Vec::from_iter(others.take(POLLED.saturating_sub(nodes.len()))));
         }

@@ -20,12 +20,16 @@ pub(crate) struct Readiness {
     agreed: Option<Peer>,
     is_vouched_for: bool,
     /// When the core asked to be run again.
-    pub(crate) due: Option<Time>,
+    due: Option<Time>,
 }
 
 impl Readiness {
     pub(crate) fn is_ready(&self) -> bool {
         self.is_ready
+    }
+
+    pub(crate) fn expect_run(&mut self, due: Option<Time>) {
+        self.due = due;
     }
 
     pub(crate) fn caught_up(&mut self) {

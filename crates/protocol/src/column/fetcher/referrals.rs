@@ -11,7 +11,6 @@ use crate::column::egress::{Io, Turn};
 use crate::column::policy::{
     HOLDERS_PER_DUTY, NEVER, Scene, TICK, UNKNOWN_VALUES_PER_DUTY, WITNESSES, spend,
 };
-use crate::column::server::Server;
 use crate::wire::{Item, Subject, Want};
 use crate::{CommitteeIndex, Peer, Time, ValueName};
 
@@ -127,7 +126,12 @@ impl Referrals {
     }
 
     /// Sends a wave of referrals, if one is due. Returns when the next is.
-    pub(crate) fn tend<P>(&mut self, server: &Server, scene: &Scene, io: &mut Io<P>) -> Time {
+    pub(crate) fn tend<P>(
+        &mut self,
+        followers: impl Fn(CommitteeIndex) -> Vec<Peer>,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Time {
         // Votes often outrun their block by a little, so none leaves before the totals are due.
         let due = self.due.map_or(NEVER, |due| due.max(self.rested_at).max(scene.times.first_total));
         let Some(me) = scene.place.me.filter(|_| due <= io.now) else { return due };
@@ -150,7 +154,7 @@ impl Referrals {
             }
             let column = scene.place.column(committee).filter(|it| !io.peers.is_gone(*it));
             let column = column.map(|node| (Peer::Node(node), &for_column));
-            for (to, items) in column.chain(server.followers(committee).map(|it| (it, &for_followers))) {
+            for (to, items) in column.chain(followers(committee).into_iter().map(|it| (it, &for_followers))) {
                 items.iter().for_each(|item| io.outbox.put(to, scene.slot(), item, Turn::Repair));
             }
         }

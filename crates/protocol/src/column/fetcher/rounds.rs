@@ -1,179 +1,125 @@
 //! Rules 6 and 7: the rounds of repair. One round serves all committees, so that its requests share frames and its
 //! answers share checks.
 
-use super::digests::Reply;
+use std::cmp::Reverse;
+
 use super::doubt::Finding;
+use super::readiness::Readiness;
+use super::repair::{Lacking, Repair};
+use super::state::Fetcher;
+use super::walking::Lack;
 use crate::column::egress::{Io, Turn};
-use crate::column::policy::{LONGEST_TRIP, NEVER, SLACK, TICK};
-use crate::column::shell::{Duty, SlotState};
-use crate::column::verify::{Entry, Lane};
-use crate::column::watch::alert;
+use crate::column::handover::{Lane, Wait};
+use crate::column::policy::{NEVER, SLACK, Scene, Times};
+use crate::column::spread::Following;
+use crate::column::tally::Duty;
 use crate::{Point, Time};
 
 /// After this many rounds in which nothing was amiss, every other one is left out.
 const CALM: u32 = 3;
-/// How often a node that is catching up asks before one-third slot. A peer replies to only so many digests.
-const EARLY_DIGESTS: u32 = 3;
 
-/// Lost frames and slow mergers explain fewer than one in this many of the doubts, or of the missing cells.
+/// Lost frames and slow mergers explain fewer than one in this many of the doubts.
 const WIDESPREAD: usize = 6;
 /// A few lost frames explain so many doubts, and a liar gains little by them.
 const FEW_DOUBTS: usize = 8;
 
-impl<P: Point> SlotState<P> {
+impl Fetcher {
+    /// Since when a round has been due, if it only waits for checks.
+    pub(crate) fn round_waits_since(&self) -> Option<Time> {
+        self.timers.round
+    }
+
     /// A round waits while checks are behind, since what we lack may be among them.
-    pub(crate) fn round(&mut self, io: &mut Io<P>) -> Time {
-        let (now, times) = (io.now, self.scene.times);
-        let due = self.timers.round.unwrap_or_else(|| self.round_due());
-        if due <= now && self.timers.round.is_none() {
-            for at in 0..self.duties.len() {
-                let held = self.duties[at].walk.end_turn(now + 2 * TICK, &times);
-                self.enqueue_fullest_first(held, io);
-            }
-        }
-        if let Some(later) =
-            self.queue.wait_for(&[Lane::Totals], due, &mut self.timers.round, times.round(), now)
-        {
-            return later;
-        }
+    pub(crate) fn wait_for_round(&mut self, due: Time, times: &Times) -> Wait<'_> {
+        Wait { lane: Lane::Totals, due, since: &mut self.timers.round, patience: times.round() }
+    }
+
+    /// Settles which duties are in doubt, and which columns are suspect.
+    pub(crate) fn begin_round<P: Point>(
+        &mut self,
+        duties: &[Duty<P>],
+        following: &[Following],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        let third = scene.times.third;
         self.timers.hurried = None;
-        let is_first = self.timers.last_round.replace(now).is_none_or(|at| at < times.third);
-        if is_first && now >= times.third {
-            self.probe_silent_rows(io);
+        let is_first = self.timers.last_round.replace(io.now).is_none_or(|at| at < third) && io.now >= third;
+        if is_first {
+            probe_silent_rows(duties, scene, io);
         }
-        self.heed_replies(io);
+        self.heed_replies(duties, following, scene, io);
         // Rule 9: digests would take a round to show which suppliers are hostile.
-        if is_first && now >= times.third && self.scene.is_alarmed {
-            self.duties.iter_mut().for_each(|duty| duty.doubt.is_raised = true);
+        if is_first && scene.is_alarmed {
+            self.duties.iter_mut().for_each(|it| it.doubt.is_raised = true);
         }
-        let is_suspicious = self.suspect_columns(io);
-        self.bridge.reconsider();
-        let is_amiss = self.repair_all(io);
+        self.suspect_columns(duties, following, scene, io);
+    }
+
+    /// Whether so many duties are in doubt that lost frames do not explain it.
+    pub(crate) fn is_doubt_widespread<P>(&self, duties: &[Duty<P>], following: &[Following]) -> bool {
+        let all = self.duties.iter().zip(duties).zip(following);
+        let doubts =
+            all.filter(|((it, duty), following)| it.is_in_doubt(following) || following.lacks_total(duty));
+        WIDESPREAD * doubts.count() >= duties.len()
+    }
+
+    /// Renews the allowance, and puts the duties that lack something in the order of their claims on it.
+    pub(crate) fn line_up<P>(
+        &mut self,
+        lacks: &mut [(usize, Lack)],
+        duties: &[Duty<P>],
+        following: &[Following],
+        until: Time,
+    ) {
+        self.allowance.renew(until);
+        lacks.sort_by_key(|(at, _)| {
+            let (duty, Lacking { walk, doubt, .. }) = (&duties[*at], &self.duties[*at]);
+            let fruitless = walk.fruitless(duty.grew_at) + usize::from(!doubt.is_outvoted());
+            (!duty.i_merge, following[*at].lacks_total(duty), fruitless, Reverse(doubt.deficit()))
+        });
+    }
+
+    /// Returns whether late votes are to be repaired too from now on.
+    pub(crate) fn end_round(&mut self, is_amiss: bool, times: &Times, now: Time) -> bool {
         self.timers.calm_rounds = if is_amiss { 0 } else { self.timers.calm_rounds + 1 };
-        if now >= times.third {
-            let is_free = self.timers.calm_rounds >= 2 && now >= times.late_totals(0).end;
-            self.scene.minds_late |= is_free || now >= times.deadline;
-            // In a wave they only show who can be reached.
-            let is_heeded = !self.is_in_wave(now);
-            self.digests.send(
-                self.duties.iter().map(|duty| duty.holding.history(self.scene.minds_late)),
-                is_heeded,
-                &self.scene,
-                io,
-            );
-            if is_suspicious {
-                let held = self.duties.iter().map(|duty| duty.holding.history(false));
-                self.digests.poll_near(held, &self.scene, io);
-            }
-        }
-        if now >= self.scene.view.at(0.5) {
-            for (from, membership) in self.rivals.drain(..) {
-                let _ = self.queue.push(Lane::Ahead, Entry::Membership(from, membership), now);
-            }
-        }
-        self.round_due()
+        let is_free = self.timers.calm_rounds >= 2 && now >= times.late_totals(0).end;
+        now >= times.third && (is_free || now >= times.deadline)
     }
 
-    /// Takes a step in each duty that lacks something. Returns whether any does.
-    fn repair_all(&mut self, io: &mut Io<P>) -> bool {
-        let (times, doubts) = (
-            self.scene.times,
-            self.duties.iter().filter(|duty| duty.is_in_doubt() || duty.lacks_total()).count(),
-        );
-        let (mut lacks, mut is_amiss) = (Vec::new(), io.now < times.deadline && self.queue.is_behind());
-        for at in 0..self.duties.len() {
-            let (scene, duty) = (&self.scene, &mut self.duties[at]);
-            if duty.takeover.is_under_way(io.now) {
-                is_amiss = true;
-                continue;
-            }
-            // A merger that cannot check all pieces in time follows others, whose sums cost one check each.
-            if duty.i_merge
-                && times.is_mending
-                && times.is_after_last_call(io.now)
-                && self.queue.is_behind()
-                && duty.walk.supplier.is_none()
-            {
-                duty.follow_more(2, scene, io);
-            }
-            // Room may have to be made for a shelved message, whose sender may have been lost since.
-            if duty.shelf.crossing().next().is_some() {
-                duty.wake(io.now);
-            }
-            duty.check_on_supplier(scene, io);
-            if io.now >= times.deadline {
-                duty.offer_unconfirmed(scene, io);
-            }
-            let (salvaged, lack) = (
-                duty.salvage(scene, io),
-                duty.lack(WIDESPREAD * doubts >= scene.view.committees.len(), scene, io),
-            );
-            is_amiss |= lack.is_some() || !salvaged.is_empty();
-            lacks.extend(lack.filter(|lack| !lack.can_wait).map(|lack| (at, lack)));
-            self.enqueue_fullest_first(salvaged, io);
+    /// Sends the round's digests. If our row `was_short`, many votes may be on their way from sources that vote on a timer.
+    pub(crate) fn send_digests<P>(
+        &mut self,
+        was_short: bool,
+        readiness: &mut Readiness,
+        duties: &[Duty<P>],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        let (times, held) =
+            (&scene.times, |with_late| duties.iter().map(move |it| it.holding.history(with_late)));
+        // In a wave they only show who can be reached.
+        let is_heeded = scene.is_alarmed || !was_short || io.now >= times.first_round + times.round() / 2;
+        let is_poll = is_heeded && readiness.take_poll(io.now);
+        self.digests.send(held(scene.minds_late), (is_heeded, is_poll), scene, io);
+        if self.is_suspicious() {
+            self.digests.poll_near(held(false), scene, io);
         }
-        self.take_steps(lacks, io);
-        is_amiss
-    }
-
-    /// Rule 6: a node that has yet to catch up does not wait for the first round to ask what its peers hold.
-    pub(crate) fn catch_up(&mut self, io: &mut Io<P>) -> Time {
-        let (tries, at) = self.timers.catching_up;
-        let is_behind =
-            !io.readiness.is_ready() && io.readiness.heard_since().is_some() && !self.has_caught_up(io);
-        if !is_behind || tries >= EARLY_DIGESTS || io.now >= self.scene.times.third {
-            return NEVER;
-        }
-        if at <= io.now {
-            self.digests.send(
-                self.duties.iter().map(|duty| duty.holding.history(false)),
-                true,
-                &self.scene,
-                io,
-            );
-            self.timers.catching_up = (tries + 1, io.now + self.scene.times.round() * (2 << tries));
-        }
-        self.timers.catching_up.1
-    }
-
-    /// Whether peers have agreed with us, or we saw the slot begin, or else repair has brought nothing for as long as
-    /// an answer can take. That is for when no peer agrees with us, since none has caught up itself.
-    pub(crate) fn has_caught_up(&self, io: &Io<P>) -> bool {
-        let (times, Some(heard_at)) = (&self.scene.times, io.readiness.heard_since()) else { return false };
-        let news_at = self.timers.grew_at.max(heard_at).max(times.first_round);
-        let is_quiet = io.now >= news_at + 2 * (LONGEST_TRIP + times.round());
-        let is_vouched_for = io.readiness.is_vouched_for(io.now, self.digests.have_all_replied())
-            && (io.now < times.first_round
-                || (self.timers.calm_rounds >= 2 && io.now >= self.timers.unsettled_until))
-            && self.lacks_nothing_shown();
-        io.readiness.has_seen_start(self.scene.view.start)
-            || ((is_vouched_for || (is_quiet && self.timers.calm_rounds >= 4)) && !self.is_behind())
-    }
-
-    /// Whether all that our digests say we hold is counted, and no peer has lately shown more.
-    pub(crate) fn lacks_nothing_shown(&self) -> bool {
-        let has_more = |(_, salt, marks): &Reply| {
-            let mut pairs = self.duties.iter().zip(marks);
-            pairs.any(|(duty, mark)| usize::from(mark.count) > duty.holding.history_for(*salt).now().len())
-        };
-        self.duties
-            .iter()
-            .all(|duty| duty.holding.coming().is_subset(duty.pool.seen()) && !duty.is_in_doubt())
-            && !self.digests.replies().iter().any(has_more)
     }
 
     /// Any reply that differs is heeded by a merger, in a few committees, or after a fault, and else only a majority.
-    fn heed_replies(&mut self, io: &Io<P>) {
-        let (scene, (replies, agreed)) = (&self.scene, self.digests.take_replies());
-        let hear = |(at, duty): (usize, &mut Duty<P>)| {
+    fn heed_replies<P>(&mut self, duties: &[Duty<P>], following: &[Following], scene: &Scene, io: &Io<P>) {
+        let (replies, agreed) = self.digests.take_replies();
+        let hear = |(at, (it, duty)): (usize, (&mut Lacking, &Duty<P>))| {
             let marks =
                 replies.iter().filter_map(|(from, salt, marks)| Some((*from, *salt, *marks.get(at)?)));
-            duty.doubt.hear(agreed, marks, &duty.holding, scene.committee(duty.committee).size())
+            it.doubt.hear(agreed, marks, &duty.holding, scene.committee(duty.committee).size())
         };
-        let findings = Vec::from_iter(self.duties.iter_mut().enumerate().map(hear));
+        let findings = Vec::from_iter(self.duties.iter_mut().zip(duties).enumerate().map(hear));
         let are_few = findings.iter().filter(|it| **it == Finding::Differs).count() <= FEW_DOUBTS;
         let heeded = if are_few || scene.times.is_mending { Finding::Differs } else { Finding::Outvoted };
-        for (Duty { doubt, walk, i_merge, committee, .. }, finding) in self.duties.iter_mut().zip(findings) {
+        for (at, finding) in findings.into_iter().enumerate() {
+            let (doubt, Duty { i_merge, committee, .. }) = (&mut self.duties[at].doubt, &duties[at]);
             doubt.is_raised = finding >= if *i_merge { Finding::Differs } else { heeded }
                 || (doubt.is_raised && !doubt.is_shared);
             // While a column mends a fault, all sets differ. Only a fuller one shows that our supplier is behind.
@@ -182,8 +128,8 @@ impl<P: Point> SlotState<P> {
                 && (doubt.is_shared || !scene.times.is_after_last_call(io.now))
                 && (!scene.minds_late || !scene.effort.is_small)
                 && !*i_merge
-                && walk
-                    .supplier
+                && following[at]
+                    .supplier()
                     .is_some_and(|node| io.peers.is_live(node) && scene.place.merges(node, *committee))
             {
                 doubt.is_raised = doubt.deficit() > 0;
@@ -191,63 +137,55 @@ impl<P: Point> SlotState<P> {
         }
     }
 
-    /// Whether many votes are on their way, from sources that vote on a timer at one-third slot.
-    fn is_in_wave(&self, now: Time) -> bool {
-        let times = &self.scene.times;
-        !self.scene.is_alarmed && self.timers.was_short && now < times.first_round + times.round() / 2
-    }
-
-    fn round_due(&self) -> Time {
-        let times = &self.scene.times;
+    /// It matters when most suppliers had sent a total, and whether any rivals wait for a check.
+    pub(crate) fn round_due(&self, supplied_at: Option<Time>, has_rivals: bool, scene: &Scene) -> Time {
+        let times = &scene.times;
         let Some(last) = self.timers.last_round else {
             // When most totals have come, the others should have too.
-            return self
-                .timers
-                .supplied_at
-                .map_or(times.first_round, |at| times.first_round.min(at + SLACK + times.lag));
+            return supplied_at.map_or(times.first_round, |at| times.first_round.min(at + SLACK + times.lag));
         };
-        let is_calm =
-            self.timers.calm_rounds >= CALM && !self.digests.has_replies() && self.rivals.is_empty();
+        let is_calm = self.timers.calm_rounds >= CALM && !self.digests.has_replies() && !has_rivals;
 
         // No missing total shows that late votes are amiss, so after the deadline no round is left out.
         let next = (last + times.round() * if is_calm && last < times.deadline { 2 } else { 1 })
             .min(self.timers.hurried.unwrap_or(NEVER));
         match () {
             () if last < times.third => times.first_round,
-            () if (is_calm || self.scene.is_alarmed) && next >= times.deadline => {
+            () if (is_calm || scene.is_alarmed) && next >= times.deadline => {
                 next.max(times.late_totals(1).end)
             }
             () => next,
         }
     }
+}
 
-    /// Rule 9: if many near mergers have not spoken, a fault has likely begun, and a roll call finds it soonest.
-    pub(crate) fn miss_near_mergers(&mut self, io: &mut Io<P>) {
-        let (place, Some(duty)) = (&self.scene.place, self.merged().next()) else { return };
-        let is_expected = |node: &_| {
-            place.region_of(*node) == place.region(place.row) && duty.expects_cell_of(*node, &self.scene, io)
-        };
-        let near: Vec<_> = place.column(duty.committee).filter(is_expected).collect();
-        let missed = near.iter().filter(|node| !duty.has_pushed(**node)).count();
-        // Under load more cells are late.
-        let enough =
-            if self.scene.times.is_lagging() { 2 + near.len() / 5 } else { near.len().div_ceil(WIDESPREAD) };
-        // A row that waits for its sources is late too. Under load the one pulse was long ago.
-        let is_explained = self.roll_call.was_all_well && !self.scene.times.is_lagging();
-        if missed >= enough.max(2) && !is_explained {
-            alert(&self.scene, io);
-        }
+impl<P: Point> Repair<'_, P> {
+    /// Rule 10: whether a new column's waves are under way, so that the round leaves this duty alone.
+    pub(crate) fn is_taking_over(&self, now: Time) -> bool {
+        self.takeover.is_under_way(now)
     }
 
-    /// A row of which nothing has come may be out of reach, or its cells may have been lost.
-    fn probe_silent_rows(&self, io: &mut Io<P>) {
-        for duty in self.merged() {
-            for node in
-                duty.silent_rows(&self.scene).flat_map(|row| self.scene.place.mergers(row, duty.committee))
-            {
-                if !io.peers.is_silent(node) {
-                    io.probe(node, self.scene.slot(), Turn::Request);
-                }
+    /// What each round does, whatever is amiss. It matters whether checks `are_behind`.
+    pub(crate) fn look_round(&mut self, are_behind: bool, scene: &Scene, io: &mut Io<P>) {
+        // A merger that cannot check all pieces in time follows others, whose sums cost one check each.
+        let is_pressed = scene.times.is_mending && scene.times.is_after_last_call(io.now) && are_behind;
+        if self.duty.i_merge && is_pressed && self.following.supplier().is_none() {
+            self.follow_more(2, scene, io);
+        }
+        // Room may have to be made for a shelved message, whose sender may have been lost since.
+        if self.duty.shelf.crossing().next().is_some() {
+            self.wake(io.now);
+        }
+        self.check_on_supplier(scene, io);
+    }
+}
+
+/// A row of which nothing has come may be out of reach, or its cells may have been lost.
+fn probe_silent_rows<P: Point>(duties: &[Duty<P>], scene: &Scene, io: &mut Io<P>) {
+    for duty in duties.iter().filter(|duty| duty.i_merge) {
+        for node in duty.silent_rows(scene).flat_map(|row| scene.place.mergers(row, duty.committee)) {
+            if !io.peers.is_silent(node) {
+                io.probe(node, scene.slot(), Turn::Request);
             }
         }
     }

@@ -3,16 +3,12 @@
 //! What a merger lacks goes first, since its followers wait for that too. A node that is behind asks for less. A request
 //! is worded only as it leaves, so it names nothing that has come meanwhile.
 
-use std::cmp::Reverse;
-
 use types::Seats;
 
-use super::allowance::Allowance;
+use super::repair::Repair;
 use super::requests::Ask;
-use super::walking::Lack;
 use crate::column::egress::{Io, Turn};
-use crate::column::policy::{NEVER, SLACK, Scene, TICK};
-use crate::column::shell::{Duty, SlotState};
+use crate::column::policy::{SLACK, Scene};
 use crate::wire::{Want, WantKind};
 use crate::{Peer, Point, Time};
 
@@ -24,83 +20,54 @@ const FOR_A_BRIDGE: usize = 256;
 /// More pieces than this are dear, and the next cell may well hold them all.
 const FEW_RUNS: usize = 16;
 
-impl<P: Point> SlotState<P> {
-    /// How many frames of the allowance may have been spent, if a duty is to have more.
-    fn room_for(&self, duty: &Duty<P>, io: &Io<P>) -> usize {
-        match (self.scene.is_congested(io), duty.i_merge || duty.links.is_followed()) {
+impl<P: Point> Repair<'_, P> {
+    /// How many frames of the allowance may have been spent, if this duty is to have more. It matters whether checks `are_behind`.
+    pub(crate) fn room(&self, are_behind: bool, scene: &Scene, io: &Io<P>) -> usize {
+        match (scene.is_congested(io), self.duty.i_merge || self.links.is_followed) {
             // What we lack is in our own queue, and each answer would lengthen that.
-            _ if self.queue.is_behind() && io.now < self.scene.times.deadline => 0,
-            (true, _) => self.scene.effort.congested,
+            _ if are_behind && io.now < scene.times.deadline => 0,
+            (true, _) => scene.effort.congested,
             (false, true) => FOR_THE_COLUMN,
-            (false, false) => self.scene.effort.own_requests,
+            (false, false) => scene.effort.own_requests,
         }
     }
 
-    /// Begins a round, in which these duties lack something. Those that find no room have their turn in the next.
-    pub(crate) fn take_steps(&mut self, mut lacks: Vec<(usize, Lack)>, io: &mut Io<P>) {
-        self.allowance.renew(io.now + self.scene.times.round());
-        lacks.sort_by_key(|(at, _)| {
-            let duty = &self.duties[*at];
-            (
-                !duty.i_merge,
-                duty.lacks_total(),
-                duty.walk.fruitless() + usize::from(!duty.doubt.is_outvoted()),
-                Reverse(duty.doubt.deficit()),
-            )
-        });
-        for (at, lack) in lacks {
-            let duty = &self.duties[at];
-            if duty.lacks_total() || self.allowance.is_under(self.room_for(duty, io)) {
-                self.duties[at].step(&lack, &self.scene, io);
-                self.ask_in(at, io);
-                // Its probes cost as much as a request.
-                if let Some(node) = self.duties[at].walk.supplier.filter(|_| self.duties[at].walk.is_stalled)
-                {
-                    self.allowance.spend(Peer::Node(node), io.now);
-                }
-            }
+    /// One that finds no room for a step has its turn in the next round.
+    pub(crate) fn may_step(&self, room: usize) -> bool {
+        self.lacks_total() || self.allowance.is_under(room)
+    }
+
+    /// A step's probes cost as much as a request.
+    pub(crate) fn charge_probes(&mut self, now: Time) {
+        if let Some(node) = self.following.supplier().filter(|_| self.walk.is_stalled) {
+            self.allowance.spend(Peer::Node(node), now);
         }
     }
 
-    /// Sends the planned requests that are due. Returns when more are.
-    pub(crate) fn ask(&mut self, io: &mut Io<P>) -> Time {
-        if self.allowance.renews_at() <= io.now {
-            self.allowance.renew(io.now + self.scene.times.round());
-        }
-        let mut due = Vec::from_iter(
-            (0..self.duties.len()).filter(|at| self.duties[*at].requests.next_due() <= io.now),
-        );
-        due.sort_by_key(|at| !self.duties[*at].i_merge);
-        due.into_iter().for_each(|at| self.ask_in(at, io));
-        // Those that are due at about one time share frames.
-        let next = self.duties.iter().map(|duty| duty.requests.next_due()).min().unwrap_or(NEVER);
-        next.max(io.now + TICK)
-    }
-
-    fn ask_in(&mut self, at: usize, io: &mut Io<P>) {
-        let room = self.room_for(&self.duties[at], io);
-        self.duties[at].ask(&mut self.allowance, room, &self.scene, io);
-    }
-}
-
-impl<P: Point> Duty<P> {
-    pub(crate) fn ask(&mut self, allowance: &mut Allowance, room: usize, scene: &Scene, io: &mut Io<P>) {
+    /// Sends the requests that are due. A builder that gathers for others asks its links for what is `uncarried`.
+    pub(crate) fn ask(
+        &mut self,
+        room: usize,
+        uncarried: impl Fn() -> Option<Seats>,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         for (ask, peer, seats) in self.requests.take_due(io.now) {
-            let want = self.want(ask, peer, &seats, scene);
+            let want = self.want(ask, peer, &seats, &uncarried, scene);
             let is_hearsay = matches!(ask, Ask::Shown | Ask::ShownAgain | Ask::Lead)
-                && scene.place.merger_for(peer, self.committee).is_none();
+                && scene.place.merger_for(peer, self.duty.committee).is_none();
             let room = if is_hearsay { room.min(FOR_THE_COLUMN / 2) } else { room };
             let earliest = match ask {
-                Ask::Rest(kind) if kind.is_link() && !allowance.is_under(FOR_A_BRIDGE) => {
-                    allowance.renews_at()
+                Ask::Rest(kind) if kind.is_link() && !self.allowance.is_under(FOR_A_BRIDGE) => {
+                    self.allowance.renews_at()
                 }
                 Ask::Rest(_) => io.now,
                 _ if want.wanted.is_empty() => continue,
                 // Anyone can show votes, or send a batch that does not fit. The limiter bounds what strangers cost us.
-                _ if !peer.is_stranger() && !allowance.is_under(room) => io.now + SLACK / 2,
-                Ask::Lead => self.walk.dry_at(&scene.times),
+                _ if !peer.is_stranger() && !self.allowance.is_under(room) => io.now + SLACK / 2,
+                Ask::Lead => scene.times.dry_at(self.duty.grew_at),
                 Ask::Shown | Ask::ShownAgain if want.wanted.run_count() > FEW_RUNS => {
-                    self.walk.pouring_until.max(scene.times.first_round + SLACK)
+                    self.following.pouring_until().max(scene.times.first_round + SLACK)
                 }
                 _ => io.now,
             };
@@ -117,7 +84,7 @@ impl<P: Point> Duty<P> {
                 continue;
             }
             if !peer.is_stranger() {
-                allowance.spend(peer, io.now);
+                self.allowance.spend(peer, io.now);
             }
             // Nobody can stand in for a source, so it matters little whether that can be reached.
             if let Peer::Node(node) = peer
@@ -130,19 +97,25 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    fn want(&self, ask: Ask, peer: Peer, seats: &Seats, scene: &Scene) -> Want {
-        let (all, seen) = (scene.committee(self.committee).all(), self.pool.seen());
-        let lacking = || all.difference(seen).difference(self.holding.coming());
-        let plain = |kind, wanted| Want { committee: self.committee, kind, wanted, loose: Seats::new() };
+    fn want(
+        &self,
+        ask: Ask,
+        peer: Peer,
+        seats: &Seats,
+        uncarried: impl Fn() -> Option<Seats>,
+        scene: &Scene,
+    ) -> Want {
+        let (all, seen) = (scene.committee(self.duty.committee).all(), self.duty.pool.seen());
+        let lacking = || all.difference(seen).difference(self.duty.holding.coming());
+        let plain = |kind, wanted| Want { committee: self.duty.committee, kind, wanted, loose: Seats::new() };
         match ask {
             Ask::Rest(kind @ WantKind::Cells) => plain(kind, all),
-            Ask::Rest(kind) if kind.is_link() => plain(kind, self.links.uncarried().unwrap_or_else(lacking)),
+            Ask::Rest(kind) if kind.is_link() => plain(kind, uncarried().unwrap_or_else(lacking)),
             // Our own votes are wanted too, until a sum has shown them.
             Ask::Rest(kind) => {
-                let unshown =
-                    self.carrier.unshown().union(self.carrier.held_back()).difference(&self.tangled);
+                let unshown = self.duty.own.unshown.union(&self.duty.own.held_back).difference(self.tangled);
                 Want {
-                    loose: self.carrier.loose().difference(&self.tangled),
+                    loose: self.duty.own.loose.difference(self.tangled),
                     ..plain(kind, lacking().union(&unshown))
                 }
             }

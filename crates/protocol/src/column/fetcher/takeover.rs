@@ -72,8 +72,8 @@ impl Takeover {
         now < self.busy_until
     }
 
-    pub(crate) fn add_cells(&mut self, cells: Vec<Arc<Message>>) {
-        self.cells.extend(cells);
+    pub(crate) fn add_cell(&mut self, cell: Arc<Message>) {
+        self.cells.push(cell);
     }
 
     /// A roster node wants our cells. It may have found the fault before we have.

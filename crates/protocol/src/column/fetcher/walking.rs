@@ -7,14 +7,12 @@ use std::collections::BTreeSet;
 use rand::seq::{IteratorRandom, SliceRandom};
 use types::{NodeId, Seats};
 
+use super::repair::Repair;
 use super::requests::Ask;
-use super::walk::MUCH;
 use crate::column::egress::{Io, Turn};
-use crate::column::policy::{ENOUGH_MERGERS, SLACK, Scene, TICK, WITNESSES};
-use crate::column::shell::Duty;
-use crate::column::watch::Shown;
+use crate::column::policy::{ENOUGH_MERGERS, MUCH, SLACK, Scene, TICK, WITNESSES};
 use crate::wire::WantKind;
-use crate::{Peer, Point, Row, Source};
+use crate::{Peer, Point, Row, Source, Time};
 
 /// How many steps are spent on what may not exist: a row or a committee of which we have nothing may not have voted.
 const SEARCHES: usize = 3;
@@ -31,63 +29,29 @@ pub(crate) struct Lack {
     pub(crate) can_wait: bool,
 }
 
-impl<P: Point> Duty<P> {
+impl<P: Point> Repair<'_, P> {
     pub(crate) fn lacks_total(&self) -> bool {
-        !self.i_merge && !self.walk.has_total()
+        self.following.lacks_total(self.duty)
     }
 
     pub(crate) fn is_in_doubt(&self) -> bool {
-        self.doubt.is_raised || self.walk.is_out_of_step
-    }
-
-    /// Follows the first merger that can be reached, unless our supplier can.
-    pub(crate) fn follow(&mut self, scene: &Scene, io: &mut Io<P>) {
-        let (place, committee) = (&scene.place, self.committee);
-        if self.i_merge || scene.committee(committee).size() == 0 || self.has_supplier(scene, io) {
-            return;
-        }
-        let ranking = place.suppliers(&scene.rows, committee);
-
-        let is_fit = |it: &NodeId| !io.memory.shuns(*it) && io.peers.may_answer(*it);
-        let first = ranking.clone().take_while(|it| place.merges(*it, committee)).find(is_fit);
-        // The last is live, if any is.
-        for node in io.pick(
-            first.into_iter().chain(ranking.filter(|it| Some(*it) != first)),
-            committee,
-            (1, 2),
-            scene,
-        ) {
-            if io.peers.is_live(node) || !(io.peers.is_probed(node) && self.walk.visited.contains(&node)) {
-                self.visit(node, WantKind::Follow, scene, io);
-            }
-        }
-        self.shown = Shown::by(self.walk.supplier.filter(|_| !self.walk.has_total() && self.walk.steps == 0));
+        self.doubt.is_raised || self.following.is_out_of_step()
     }
 
     /// A node that gives a guest a new link has forgotten who followed it, as when that guest has just left the roster.
     /// Until the deadline, the rounds of repair find that out.
     pub(crate) fn follow_again(&mut self, node: NodeId, scene: &Scene, io: &Io<P>) {
         let was_linked =
-            self.walk.supplier == Some(node) && io.peers.has_answered_since(node, scene.view.start);
+            self.following.supplier() == Some(node) && io.peers.has_answered_since(node, scene.view.start);
         if scene.place.me.is_none() && was_linked && io.now >= scene.times.deadline {
             self.visit(node, WantKind::Follow, scene, io);
         }
     }
 
-    /// Whether we have one that may be in reach. One of which that is no longer known is probed.
-    fn has_supplier(&self, scene: &Scene, io: &mut Io<P>) -> bool {
-        let Some(node) = self.walk.supplier.filter(|node| !io.peers.is_silent(*node)) else { return false };
-        let is_sure = !io.peers.is_troubled() || io.peers.is_live(node);
-        if !is_sure && io.peers.is_unknown(node) {
-            io.probe(node, scene.slot(), Turn::Request);
-        }
-        // Each further supplier sends all its sums for the rest of the slot, so a near one's ack is awaited.
-        is_sure || self.walk.has_total() || !scene.is_far(node, &io.peers)
-    }
-
     /// If others lack what our supplier has sent us, it may have died after that. The next one is then told what we hold.
     pub(crate) fn check_on_supplier(&self, scene: &Scene, io: &mut Io<P>) {
-        if let Some(node) = self.walk.supplier.filter(|it| self.doubt.is_ahead && !io.peers.is_probed(*it))
+        if let Some(node) =
+            self.following.supplier().filter(|it| self.doubt.is_ahead && !io.peers.is_probed(*it))
             && !scene.is_congested(io)
         {
             io.probe(node, scene.slot(), Turn::Request);
@@ -101,21 +65,25 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// Rule 12: a `merger` says that this node holds these votes, or wants them. We know their value.
-    pub(crate) fn refer(&mut self, merger: Peer, node: NodeId, seats: &Seats, scene: &Scene, io: &Io<P>) {
+    /// Rule 12: a `merger` says that this node holds these votes, or wants them. We know their value. Returns whether that is heeded.
+    pub(crate) fn refer(
+        &mut self,
+        merger: Peer,
+        node: NodeId,
+        seats: &Seats,
+        scene: &Scene,
+        io: &Io<P>,
+    ) -> bool {
         let place = &scene.place;
         if place.is_me(node) || place.topology.row_of(node).is_none() || !self.referred.admit(node) {
-            return;
+            return false;
         }
-        if place.me.is_none() {
-            self.carrier.give_to(node, seats, io.now);
-            self.carry_at = self.carrier.next_due();
-        }
-        let is_for_all = seats.len() == scene.committee(self.committee).size();
-        if self.i_merge || !is_for_all || !place.merges(node, self.committee) {
+
+        let is_for_all = seats.len() == scene.committee(self.duty.committee).size();
+        if self.duty.i_merge || !is_for_all || !place.merges(node, self.duty.committee) {
             self.referred.seats.add(seats);
             self.requests.plan(Ask::Lead, Peer::Node(node), seats, io.now);
-        } else if [merger, Peer::Node(node)].iter().any(|it| self.walk.is_supplier(Source::Peer(*it)))
+        } else if [merger, Peer::Node(node)].iter().any(|it| self.following.is_supplier(Source::Peer(*it)))
             && self.referred.may_follow()
         {
             self.visit(node, WantKind::Follow, scene, io);
@@ -123,6 +91,7 @@ impl<P: Point> Duty<P> {
             let last_chance = scene.times.due_after(io.now) - scene.times.trips.far - 2 * SLACK;
             self.requests.plan(Ask::Rest(WantKind::Rest), Peer::Node(node), &Seats::new(), last_chance);
         }
+        true
     }
 
     /// What is amiss, if anything.
@@ -130,14 +99,15 @@ impl<P: Point> Duty<P> {
         let is_searching = io.now >= scene.times.third && self.walk.steps < SEARCHES;
         let rows = if is_searching { self.empty_rows(scene, io) } else { Vec::new() };
         // A split can leave a cell on its way, so that only some regions have it.
-        let is_cut_off = is_searching && self.i_merge && io.peers.is_troubled();
+        let is_cut_off = is_searching && self.duty.i_merge && io.peers.is_troubled();
         // Beside another chain, many committees have no vote here, and to keep asking would use up every quota.
         let is_empty = self.doubt.is_shared && self.walk.steps >= SEARCHES && !io.peers.has_been_troubled();
         let has_gap = is_cut_off || !rows.is_empty();
         let is_amiss = has_gap || self.is_in_doubt() || (self.lacks_total() && !is_empty);
         let trusts_waves = !scene.is_alarmed || scene.times.is_mending;
-        let can_wait = trusts_waves && io.now < self.walk.pouring_until && !(has_gap && self.walk.steps == 0);
-        (is_amiss && scene.committee(self.committee).size() > 0).then_some(Lack {
+        let can_wait =
+            trusts_waves && io.now < self.following.pouring_until() && !(has_gap && self.walk.steps == 0);
+        (is_amiss && scene.committee(self.duty.committee).size() > 0).then_some(Lack {
             rows,
             is_widespread,
             can_wait,
@@ -147,68 +117,72 @@ impl<P: Point> Duty<P> {
     /// For a merger those that have not spoken, and for a follower one of which many votes are expected, if no split
     /// explains that.
     fn empty_rows(&self, scene: &Scene, io: &Io<P>) -> Vec<Row> {
-        let members = scene.committee(self.committee);
+        let members = scene.committee(self.duty.committee);
         // Our own votes may have their home there, and a few may have come by witnesses.
         let is_empty = |row: &Row| {
             let subtree = members.subtree(*row);
-            HARDLY_ANY * self.pool.seen().count_in(subtree.clone())
+            HARDLY_ANY * self.duty.pool.seen().count_in(subtree.clone())
                 < subtree.end.index() - subtree.start.index()
         };
-        if self.i_merge {
-            return self.silent_rows(scene).filter(is_empty).collect();
+        if self.duty.i_merge {
+            return self.duty.silent_rows(scene).filter(is_empty).collect();
         }
         let is_large =
             |row: &Row| io.turnout * Seats::from(members.subtree(*row)).len() as f64 >= MUCH as f64;
-        let is_due =
-            self.walk.has_total() && !io.peers.is_troubled() && io.now >= scene.times.first_round + SLACK;
+        let is_due = self.following.has_total()
+            && !io.peers.is_troubled()
+            && io.now >= scene.times.first_round + SLACK;
         scene.place.rows().take_while(|_| is_due).filter(is_large).filter(is_empty).take(1).collect()
     }
 
     /// One round's step.
     pub(crate) fn step(&mut self, lack: &Lack, scene: &Scene, io: &mut Io<P>) {
-        self.walk.begin_step(io.now);
-        self.call_witnesses(lack.is_widespread, scene, io);
+        self.walk.begin_step(self.duty.grew_at, io.now);
+
         self.ask_dissenter(lack.is_widespread, scene, io);
-        if self.i_merge {
+        if self.duty.i_merge {
             return self.survey(&lack.rows, scene, io);
         }
         self.doubt.is_raised |= !lack.rows.is_empty();
 
-        let (walk, times) = (&self.walk, &scene.times);
-        let is_thin = 4.0 * (self.held() as f64) < io.turnout * scene.committee(self.committee).size() as f64;
+        let (walk, following, times) = (&*self.walk, &*self.following, &scene.times);
+        let is_thin =
+            4.0 * (self.duty.held() as f64) < io.turnout * scene.committee(self.duty.committee).size() as f64;
         // A fault delays the first totals by about a round.
-        let is_on_its_way = !walk.has_total()
+        let is_on_its_way = !following.has_total()
             && times.is_mending
             && scene.place.me.is_some()
             && io.now < times.first_round + times.round()
-            && walk.supplier.is_some_and(|node| io.peers.is_live(node));
+            && following.supplier().is_some_and(|node| io.peers.is_live(node));
         if is_on_its_way {
             return;
         }
-        if !walk.has_total() || (is_thin && self.doubt.is_raised && walk.steps < SEARCHES) {
+        if !following.has_total() || (is_thin && self.doubt.is_raised && walk.steps < SEARCHES) {
             // Its total may have been lost. Any other will do as well, so they need not take turns.
-            let again = walk.supplier.filter(|it| walk.steps == 0 && !io.peers.is_silent(*it));
+            let again = following.supplier().filter(|it| walk.steps == 0 && !io.peers.is_silent(*it));
             // A thin total is counted at the last call, and is in the way of every other from then on.
-            let is_last_chance = walk.holds_back() && times.is_after_last_call(io.now + 2 * times.round());
+            let is_last_chance =
+                following.holds_back() && times.is_after_last_call(io.now + 2 * times.round());
             let more = 1
                 + usize::from(walk.steps > 0 || is_last_chance)
                 + usize::from(times.is_after_last_call(io.now) && !lack.is_widespread);
             again.into_iter().for_each(|node| self.visit(node, WantKind::Follow, scene, io));
             self.follow_more(more, scene, io);
             self.walk.steps += 1;
-        } else if walk.has_turn_at(io.now + 2 * TICK) {
+        } else if following.has_turn_at(io.now + 2 * TICK) {
             // A far merger's turn lasts several rounds.
-        } else if self.doubt.is_raised && !(walk.is_out_of_step && walk.steps == 0) {
+        } else if self.doubt.is_raised && !(following.is_out_of_step() && walk.steps == 0) {
             // A round of probes has found nobody, so few near mergers are left, and to try a few at a time takes too long.
             let is_near =
                 |it: &NodeId| walk.is_stalled && !scene.is_far(*it, &io.peers) && io.peers.is_unknown(*it);
-            for node in Vec::from_iter(scene.place.column(self.committee).filter(is_near)) {
+            for node in Vec::from_iter(scene.place.column(self.duty.committee).filter(is_near)) {
                 io.probe(node, scene.slot(), Turn::Repair);
             }
             self.ask_next_merger(scene, io);
-        } else if let Some(node) = walk.supplier.filter(|_| walk.is_out_of_step) {
+        } else if let Some(node) = following.supplier().filter(|_| following.is_out_of_step()) {
             self.visit(node, WantKind::Follow, scene, io);
-            (self.walk.is_out_of_step, self.walk.steps) = (false, self.walk.steps + 1);
+            self.following.fall_in_step();
+            self.walk.steps += 1;
         }
     }
 
@@ -219,33 +193,30 @@ impl<P: Point> Duty<P> {
         }
     }
 
-    /// The sums that showed our own votes may have been made for us alone.
-    fn call_witnesses(&mut self, is_widespread: bool, scene: &Scene, io: &Io<P>) {
+    /// The sums that showed our own votes may have been made for us alone. If so, how many witnesses should get those.
+    pub(crate) fn witnesses(&self, lack: &Lack, scene: &Scene, io: &Io<P>) -> Option<usize> {
         let times = &scene.times;
         // A lost frame explains one difference without malice, and a split explains more.
-        let excused = if times.is_mending { scene.effort.excused } else { usize::from(!is_widespread) };
+        let excused = if times.is_mending { scene.effort.excused } else { usize::from(!lack.is_widespread) };
         let is_in_time =
             io.now + times.trips.far / 2 + 2 * SLACK < times.deadline || io.now >= times.deadline;
-        if self.is_in_doubt() && self.walk.steps >= excused && !self.lacks_total() && is_in_time {
-            let needs_spares = times.is_mending || io.now >= times.deadline;
-            self.carrier
-                .doubt(scene.minds_late, if needs_spares { WITNESSES } else { scene.place.witnesses() });
-            self.carry_at = self.carrier.next_due();
-        }
+        let needs_spares = times.is_mending || io.now >= times.deadline;
+        (self.is_in_doubt() && self.walk.steps >= excused && !self.lacks_total() && is_in_time)
+            .then(|| if needs_spares { WITNESSES } else { scene.place.witnesses() })
     }
 
     /// Whoever differs may be the only one in reach with what we lack, and may lack what we hold. It is asked once two
     /// mergers have brought nothing, or at once if it held more and time is short, since mergers may be too busy to answer.
     fn ask_dissenter(&mut self, is_widespread: bool, scene: &Scene, io: &mut Io<P>) {
         // A censor's padding makes all sets differ in all committees, and a follower leaves that to the column.
-        let may_be_apart = self.i_merge
+        let may_be_apart = self.duty.i_merge
             || !is_widespread
             || self.lacks_total()
             || scene.effort.is_small
             || scene.times.is_mending;
-        let is_dry = may_be_apart && self.walk.steps >= 2 && io.now >= self.walk.dry_at(&scene.times);
+        let is_dry = may_be_apart && self.walk.steps >= 2 && io.now >= scene.times.dry_at(self.duty.grew_at);
 
-        let is_pressed = ((!self.i_merge && scene.times.is_after_last_call(io.now))
+        let is_pressed = ((!self.duty.i_merge && scene.times.is_after_last_call(io.now))
             || scene.times.is_ending(io.now))
             && (may_be_apart || !scene.effort.has_few_rows);
         // A count is only its sender's word, so the highest is no reason.
@@ -266,7 +237,7 @@ impl<P: Point> Duty<P> {
     /// A merger's step. It is answered in pieces, which need not take turns. So it asks a near merger, and one that is
     /// near each row of which it has nothing, or else from its second step on one that is far.
     fn survey(&mut self, empty_rows: &[Row], scene: &Scene, io: &mut Io<P>) {
-        let (place, committee) = (&scene.place, self.committee);
+        let (place, committee) = (&scene.place, self.duty.committee);
         let mut regions: BTreeSet<Row> = empty_rows.iter().map(|row| place.region(*row)).collect();
         if io.peers.is_troubled() {
             regions.extend(place.regions());
@@ -294,7 +265,7 @@ impl<P: Point> Duty<P> {
     /// A follower's step. If the next merger is far, few steps are left, so others are asked too, for pieces, which need
     /// not take turns. One of them is the nearest that is not our supplier, since it may have learnt more.
     fn ask_next_merger(&mut self, scene: &Scene, io: &mut Io<P>) {
-        let (place, committee) = (&scene.place, self.committee);
+        let (place, committee) = (&scene.place, self.duty.committee);
         let mut others = self.next_mergers(1, scene, io);
         self.walk.is_stalled = others.is_empty();
         let Some(node) = others.pop() else { return };
@@ -309,7 +280,7 @@ impl<P: Point> Duty<P> {
             };
             let is_wide = count + others.len() > 1;
             others.extend(self.next_mergers(count, scene, io));
-            let is_other = |it: &NodeId| Some(*it) != self.walk.supplier && io.peers.may_answer(*it);
+            let is_other = |it: &NodeId| Some(*it) != self.following.supplier() && io.peers.may_answer(*it);
             others.extend(place.suppliers(&scene.rows, committee).take_while(|_| is_wide).find(is_other));
             for other in others.into_iter().filter(|other| *other != node) {
                 self.visit(other, WantKind::Fine, scene, io);
@@ -339,7 +310,7 @@ impl<P: Point> Duty<P> {
 
     /// The next that have not been asked, among the mergers and as many spares as make up a short column.
     fn next_mergers(&mut self, count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
-        let (place, committee, visited) = (&scene.place, self.committee, &mut self.walk.visited);
+        let (place, committee, visited) = (&scene.place, self.duty.committee, &mut self.walk.visited);
         let ranking = place.suppliers(&scene.rows, committee).filter(|node| io.peers.may_answer(*node));
         let has_mergers = place.column(committee).any(|node| !io.peers.is_silent(node));
         let least = if has_mergers { scene.effort.suppliers } else { ENOUGH_MERGERS };
@@ -355,17 +326,41 @@ impl<P: Point> Duty<P> {
         io.pick(column.into_iter(), committee, (count, 2), scene)
     }
 
-    fn visit(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &Io<P>) {
-        if kind == WantKind::Follow {
-            self.walk.supplier = Some(node);
+    /// A peer says that it holds these votes. If we follow it, it can send us no more, and so we follow another.
+    pub(crate) fn offered(&mut self, peer: Peer, seats: &Seats, scene: &Scene, io: &mut Io<P>) {
+        if self.duty.i_merge && scene.place.merger_for(peer, self.duty.committee).is_some() {
+            self.requests.plan(Ask::Shown, peer, seats, io.now.max(scene.times.third) + 2 * TICK);
+        } else if self.following.is_supplier(Source::Peer(peer)) && !seats.is_subset(self.duty.pool.seen()) {
+            self.follow_more(1, scene, io);
         }
+    }
+
+    /// A node has asked for the rest, and so shown that it holds all else. It may be the only one left who does, and we may not
+    /// know of the loss.
+    pub(crate) fn asked_by(&mut self, peer: Peer, wanted: &Seats, scene: &Scene, io: &Io<P>) {
+        let due = io.now.max(scene.times.first_total) + scene.times.round();
+        let held = scene.committee(self.duty.committee).all().difference(wanted);
+        if !held.is_subset(self.duty.pool.seen()) {
+            self.requests.plan(if io.peers.is_troubled() { Ask::Shown } else { Ask::Lead }, peer, &held, due);
+        }
+    }
+
+    /// A lost peer's sum has been verified. We may be the last who has its votes, and a request shows our supplier that.
+    pub(crate) fn show_supplier(&mut self, now: Time) {
+        if let Some(node) = self.following.supplier() {
+            self.requests.plan(
+                Ask::Rest(WantKind::Follow),
+                Peer::Node(node),
+                &Seats::new(),
+                now + SLACK + TICK,
+            );
+        }
+    }
+
+    /// Asks a node for the rest.
+    pub(crate) fn visit(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &Io<P>) {
+        self.following.ask(node, kind, scene, io);
         self.walk.visited.push(node);
-        // While a fault is mended there is no time for turns, unless sums keep cutting across each other.
-        if self.walk.has_total() && (!scene.times.is_mending || self.walk.crossings >= 2) {
-            let until = io.now + io.outbox.backlog() + scene.patience(Peer::Node(node), &io.peers);
-            // What waits must still be counted in time.
-            self.walk.give_turn(node, until.min(scene.times.due_after(io.now) - 2 * SLACK));
-        }
         self.requests.plan_rest(kind, Peer::Node(node));
     }
 }

@@ -39,8 +39,7 @@ pub(crate) struct Cells {
     /// The seats of our subtree for which originals that overlap have come, and those that have been in a cell.
     contested: Seats,
     summed: Seats,
-    /// The rows that have spoken, and for the others the size of each merger's cell for each value.
-    heard: Vec<bool>,
+    /// For the rows that have yet to speak, the size of each merger's cell for each value.
     offered: BTreeMap<Row, BTreeMap<(Peer, ValueName), usize>>,
 }
 
@@ -99,26 +98,12 @@ impl Cells {
     /// Whether a cell from one of a row's mergers is likely to be all that the row has: it holds most of the `expected`
     /// votes, or as many as its twin's.
     pub(crate) fn is_last_word(&mut self, row: Row, from: Peer, cell: &Message, expected: f64) -> bool {
-        if self.has_heard_from(row) {
-            return true;
-        }
         let sizes = self.offered.entry(row).or_default();
         let size = sizes.entry((from, cell.value.name())).or_default();
         *size = cell.seats.len().max(*size);
         let of = |peer| sizes.iter().filter(|((it, _), _)| *it == peer).map(|(_, size)| size).sum::<usize>();
         of(from) as f64 >= FULL * expected
             || sizes.keys().any(|(twin, _)| *twin != from && of(*twin) == of(from))
-    }
-
-    /// Returns whether that is news.
-    pub(crate) fn hear_from(&mut self, row: Row) -> bool {
-        self.offered.remove(&row);
-        self.heard.resize(self.heard.len().max(usize::from(row) + 1), false);
-        !std::mem::replace(&mut self.heard[usize::from(row)], true)
-    }
-
-    pub(crate) fn has_heard_from(&self, row: Row) -> bool {
-        self.heard.get(usize::from(row)).is_some_and(|heard| *heard)
     }
 
     /// Pushes all that is fresh. Before one-third slot, only a row's own mergers speak for it.

@@ -1,114 +1,216 @@
-//! Rules 4 and 5: a merger's two waves, of cells to its column and of totals to its followers.
+//! What a merger has gathered, and its waves of cells.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use types::Seats;
+use types::{NodeId, Seats};
 
-use super::cells::Wave;
-use super::waves::Progress;
-use crate::column::egress::{Io, Turn};
-use crate::column::policy::{NEVER, SLACK};
-use crate::column::shell::{Duty, SlotState};
-use crate::column::verify::Lane;
-use crate::{Form, Message, Peer, Point, Source, Time};
+use super::cells::{Cells, Wave};
+use super::waves::{Arrivals, Progress, cells_due};
+use crate::column::egress::{Forwards, Io, Turn};
+use crate::column::handover::{Lane, Wait};
+use crate::column::policy::{NEVER, SKEW, SLACK, Scene, Times, Waves};
+use crate::column::tally::Duty;
+use crate::column::watch::alert;
+use crate::{Form, Message, Peer, Point, Row, Source, Time};
 
-impl<P: Point> SlotState<P> {
+/// Lost frames and slow mergers explain fewer than one in this many of the missing cells.
+const MANY_MISSING: usize = 6;
+
+/// One slot's second hop.
+#[derive(Debug, Default)]
+pub(crate) struct Merger {
+    pub(crate) duties: Vec<Cells>,
+    pub(super) arrivals: Arrivals,
+    waves: Waves,
+    /// Since when cells have been due, and have waited only for checks.
+    since: Option<Time>,
+    /// When the column last pushed something.
+    pushed_at: Option<Time>,
+    was_short: bool,
+}
+
+/// A wave has left.
+pub(crate) struct Sent {
+    /// Whether answers were waiting for it.
+    pub(crate) was_awaited: bool,
+    /// Rule 10: the merges that go only to those who ask for them.
+    pub(crate) for_askers: Vec<Arc<Message>>,
+    pub(crate) next: Time,
+}
+
+fn merged<P>(duties: &[Duty<P>]) -> impl Iterator<Item = &Duty<P>> + Clone {
+    duties.iter().filter(|duty| duty.i_merge)
+}
+
+/// Rule 9: in trouble, a merger whose cell is overdue is taken to be out of reach until it answers. In a long column
+/// that halves each wave, at once and for no probe.
+fn seems_cut_off<P: Point>(node: NodeId, duty: &Duty<P>, scene: &Scene, io: &Io<P>) -> bool {
+    let (place, peers) = (&scene.place, &io.peers);
+    peers.is_troubled()
+        && !scene.effort.has_few_rows
+        && place.takeovers(duty.committee) == 0
+        && io.now >= scene.times.close + peers.distance(place.region_of(node)) / 2 + SLACK
+        && !(peers.is_live(node) || duty.has_pushed(node))
+        && duty.expects_cell_of(node, scene, io)
+}
+
+impl Merger {
+    pub(crate) fn new(duties: usize) -> Self {
+        Merger { duties: (0..duties).map(|_| Cells::default()).collect(), ..Merger::default() }
+    }
+
+    /// The slot begins again at this time.
+    pub(crate) fn rewind(&mut self, start: Time) {
+        (self.waves, self.since, self.pushed_at, self.was_short) = Default::default();
+        if self.duties.iter().any(Cells::is_fresh) {
+            self.waves.grew(false, start);
+        }
+    }
+
+    /// How our row's originals have come.
+    pub(crate) fn arrivals(&self) -> &Arrivals {
+        &self.arrivals
+    }
+
+    /// Whether many of our row's sources had yet to vote at one-third slot.
+    pub(crate) fn was_short(&self) -> bool {
+        self.was_short
+    }
+
     /// Times the next cell by what comes for our subtree, before that is checked.
-    pub(crate) fn note_arrival(&mut self, from: Source, message: &Message, is_late: bool, now: Time) {
-        let (duty, members) =
-            (&mut self.duties[usize::from(message.committee)], self.scene.committee(message.committee));
-        if !duty.i_merge || members.common_home(&message.seats) != Some(self.scene.place.row) {
+    pub(crate) fn note_arrival<P>(
+        &mut self,
+        from: Source,
+        message: &Message,
+        is_late: bool,
+        duty: &Duty<P>,
+        scene: &Scene,
+        now: Time,
+    ) {
+        if !duty.i_merge
+            || scene.committee(duty.committee).common_home(&message.seats) != Some(scene.place.row)
+        {
             return;
         }
-        let is_shared =
-            matches!(message.form, Form::Batch(_)) && !message.seats.is_disjoint(duty.cells.arrived());
-        if duty.cells.arrive(from, &message.seats) {
+        let cells = &mut self.duties[usize::from(duty.committee)];
+        let is_shared = matches!(message.form, Form::Batch(_)) && !message.seats.is_disjoint(cells.arrived());
+        if cells.arrive(from, &message.seats) {
             // The cell may leave before the second of two batches that overlap has had its turn to be checked.
             if is_shared {
-                duty.cells.contest(&message.seats);
+                cells.contest(&message.seats);
             }
             if message.form != Form::Merge {
                 self.arrivals.note(now);
             }
-            self.cells.grew(is_late, now);
+            self.waves.grew(is_late, now);
         }
     }
 
+    /// Another merger has pushed votes of this `home`. Returns whether that row has thereby spoken.
+    pub(crate) fn note_push<P: Point>(
+        &mut self,
+        peer: Peer,
+        push: &Message,
+        home: Row,
+        duty: &Duty<P>,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> bool {
+        let (row, subtree) = (scene.place.row_of(peer), scene.committee(duty.committee).subtree(home));
+        self.pushed_at = Some(io.now);
+        if row == Some(scene.place.row) {
+            self.arrivals.twin_at = io.now;
+        }
+        // No honest clock is so far ahead.
+        if let Peer::Node(node) = peer
+            && push.form == Form::Merge
+            && row != Some(home)
+            && io.now + 2 * SKEW < scene.view.third()
+        {
+            io.memory.shun(node, scene.slot());
+        }
+        let expected = io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
+        let cells = &mut self.duties[usize::from(duty.committee)];
+        // A foreign piece speaks for its row only if the row cannot.
+        io.peers.is_troubled()
+            || (row == Some(home)
+                && !io.memory.shuns_peer(peer)
+                && (duty.has_heard_from(home) || cells.is_last_word(home, peer, push, expected)))
+    }
+
     /// Takes back what a forger's unchecked messages have done to the cells and their timing.
-    pub(crate) fn disbelieve(&mut self, peer: Peer) {
-        for duty in self.duties.iter_mut().filter(|duty| duty.i_merge) {
-            if duty.cells.disbelieve(peer) {
-                self.timers.cells = None;
+    pub(crate) fn disbelieve<P>(&mut self, peer: Peer, duties: &[Duty<P>]) {
+        for duty in merged(duties) {
+            if self.duties[usize::from(duty.committee)].disbelieve(peer) {
+                self.since = None;
             }
         }
     }
 
-    /// These votes are no stragglers, whatever another has said. So our followers get those that we have kept from them.
-    pub(crate) fn owe_by_end(&mut self, message: &Message, now: Time) {
-        let (duty, times) = (&mut self.duties[usize::from(message.committee)], &self.scene.times);
-        if times.spares_last_wave()
-            && !duty.holding.owe_by_end(&message.seats).is_disjoint(duty.pool.seen())
-            && duty.i_merge
-            && now >= times.stragglers
-        {
-            self.totals.grew(true, now);
-            self.has_only_stragglers = false;
-        }
-    }
-
     /// Has the column told of these counted votes in the next wave.
-    pub(crate) fn gather(&mut self, message: &Arc<Message>, gained: Seats, is_late: bool, now: Time) {
-        let duty = &mut self.duties[usize::from(message.committee)];
+    pub(crate) fn gather<P>(
+        &mut self,
+        message: &Arc<Message>,
+        gained: Seats,
+        is_late: bool,
+        duty: &Duty<P>,
+        now: Time,
+    ) {
         if duty.i_merge {
-            duty.cells.gather(message, gained);
-            self.cells.grew(is_late, now);
+            self.duties[usize::from(duty.committee)].gather(message, gained);
+            self.waves.grew(is_late, now);
         }
     }
 
-    pub(crate) fn send_cells(&mut self, io: &mut Io<P>) -> Time {
-        if !self.cells.has_grown() {
-            return NEVER;
+    /// Sends a wave if one is due, and `wait_for` the checks has nothing against it. If not, returns when to look again.
+    pub(crate) fn send_cells<P: Point>(
+        &mut self,
+        wait_for: impl FnOnce(Wait<'_>) -> Option<Time>,
+        duties: &[Duty<P>],
+        forwards: &mut [Forwards],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Result<Sent, Time> {
+        if !self.waves.has_grown() {
+            return Err(NEVER);
         }
-        let (scene, place) = (&self.scene, &self.scene.place);
+        let place = &scene.place;
         let mut progress =
             Progress { turnout: io.turnout, has_timed_sources: io.has_timed_sources, ..Progress::default() };
-        for duty in self.merged() {
+        for duty in merged(duties) {
             let subtree = Seats::from(scene.committee(duty.committee).subtree(place.row));
-            progress.add(&subtree, duty.cells.arrived());
+            progress.add(&subtree, self.duties[usize::from(duty.committee)].arrived());
         }
-        let due = self
-            .timers
-            .cells
-            .unwrap_or_else(|| self.cells.cells_due(&progress, &self.arrivals, &scene.times));
+        let due =
+            self.since.unwrap_or_else(|| cells_due(&self.waves, &progress, &self.arrivals, &scene.times));
         // A node that stops holds nothing back.
-        let due = if io.is_leaving && self.cells.has_news() { io.now } else { due };
+        let due = if io.is_leaving && self.waves.has_news() { io.now } else { due };
         let is_second = |duty: &Duty<P>| {
             let first = place.mergers(place.row, duty.committee).next();
             first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
         };
-        let quiet_until = if self.merged().all(is_second) && !io.is_leaving {
+        let quiet_until = if merged(duties).all(is_second) && !io.is_leaving {
             self.arrivals.streaming_until(&scene.times)
         } else {
             Time(0)
         };
-        let lane = if self.cells.is_urgent() { Lane::Gather } else { Lane::Late };
-        if let Some(later) = self.queue.wait_for(&[lane], due, &mut self.timers.cells, 3 * SLACK, io.now) {
-            return later;
+        let lane = if self.waves.is_urgent() { Lane::Gather } else { Lane::Late };
+        if let Some(later) = wait_for(Wait { lane, due, since: &mut self.since, patience: 3 * SLACK }) {
+            return Err(later);
         }
-        self.timers.was_short |= io.now < scene.times.first_total && progress.is_short(&self.arrivals);
-        if self.has_unsent_cell(io.now) {
-            self.server.wake_all();
-        }
-        self.cells.sent(io.now);
-        for duty in self.duties.iter_mut().filter(|duty| duty.cells.is_fresh()) {
+        self.was_short |= io.now < scene.times.first_total && progress.is_short(&self.arrivals);
+        let (was_awaited, mut for_askers) = (self.has_unsent_cell(&scene.times, io.now), Vec::new());
+        self.waves.sent(io.now);
+        let all = self.duties.iter_mut().zip(duties).zip(forwards);
+        for ((cells, duty), forwards) in all.filter(|((cells, _), _)| cells.is_fresh()) {
             // The farthest first. Twins go opposite ways, so that between them they reach everyone in half the time.
             let is_for_twin = io.now < quiet_until;
             let is_told = |node: &_| !is_for_twin || place.topology.row_of(*node) == Some(place.row);
             let mut to: Vec<_> = place.column(duty.committee).filter(is_told).collect();
             // Pushes to the lost would fill the uplink. A probe goes with each to a silent one, which shows whether it is.
             to.retain(|node| !io.peers.is_gone(*node));
-            for node in Vec::from_iter(to.extract_if(.., |node| duty.seems_cut_off(*node, scene, io))) {
+            for node in Vec::from_iter(to.extract_if(.., |node| seems_cut_off(*node, duty, scene, io))) {
                 if io.peers.is_unknown(node) {
                     io.probe(node, scene.slot(), Turn::Bulk);
                 }
@@ -122,72 +224,73 @@ impl<P: Point> SlotState<P> {
                 to.reverse();
             }
             to.sort_by_cached_key(|node| Reverse(io.peers.distance(place.region_of(*node))));
-            let (committee, pool, held_back) = (duty.committee, &duty.pool, duty.carrier.held_back());
+            let (committee, pool, held_back) = (duty.committee, &duty.pool, &duty.own.held_back);
             let (owed, may_push_merges) = (duty.holding.owed(), place.i_merge_first(committee));
             let stragglers = &duty.stragglers(pool.seen(), scene);
             let wave =
                 Wave { stragglers, committee, pool, held_back, to: &to, owed, is_for_twin, may_push_merges };
-            duty.cells.send(&wave, &mut duty.forwards, scene, io);
-            duty.takeover.add_cells(duty.cells.take_for_askers());
+            cells.send(&wave, forwards, scene, io);
+            for_askers.extend(cells.take_for_askers());
             // Other rows' pieces wait for one-third slot.
-            if duty.cells.is_fresh() {
-                self.cells.hold_until(scene.times.third.max(quiet_until));
+            if cells.is_fresh() {
+                self.waves.hold_until(scene.times.third.max(quiet_until));
             }
         }
-        if self.cells.has_grown() { scene.times.third.max(quiet_until) } else { NEVER }
+        let next = if self.waves.has_grown() { scene.times.third.max(quiet_until) } else { NEVER };
+        Ok(Sent { was_awaited, for_askers, next })
     }
 
     /// When the column will have been quiet for so long that its waves seem to be over.
     pub(crate) fn lull(&self) -> Time {
-        self.timers.pushed_at.map_or(Time(0), |at| at + 4 * SLACK)
+        self.pushed_at.map_or(Time(0), |at| at + 4 * SLACK)
     }
 
     /// Before one-third slot, followers get nothing ahead of the column. If we were then lost, only they would hold it.
-    pub(crate) fn has_unsent_cell(&self, now: Time) -> bool {
-        now < self.scene.times.third && self.cells.is_urgent()
+    pub(crate) fn has_unsent_cell(&self, times: &Times, now: Time) -> bool {
+        now < times.third && self.waves.is_urgent()
     }
 
-    pub(crate) fn send_totals(&mut self, io: &mut Io<P>) -> Time {
-        if self.has_unsent_cell(io.now) {
-            return self.scene.times.third;
-        }
-        let due = self.timers.totals.unwrap_or_else(|| match self.totals.has_sent() {
-            true => self.totals.totals_due(&self.scene.times),
-            false => self.first_totals_due(io),
-        });
-        let due =
-            if io.is_leaving && (self.totals.has_grown() || !self.totals.has_sent()) { io.now } else { due };
-        let lane = if self.totals.is_urgent() || !self.totals.has_sent() { Lane::Column } else { Lane::Late };
-        if let Some(later) = self.queue.wait_for(&[lane], due, &mut self.timers.totals, SLACK, io.now) {
-            return later;
-        }
-        self.totals.sent(io.now);
-        let is_for_all = !std::mem::replace(&mut self.has_only_stragglers, true);
-        self.duties.iter_mut().filter(|duty| duty.i_merge && is_for_all).for_each(Duty::note_holding);
-        self.server.wave(is_for_all);
-        self.timers.serve_rested = io.now;
-        NEVER
-    }
-
-    /// As soon as every row has spoken. Failing that, when the farthest should have.
-    fn first_totals_due(&self, io: &Io<P>) -> Time {
-        let times = &self.scene.times;
-        if self.merged().next().is_none() {
+    /// When the first totals are due: as soon as every row has spoken. Failing that, when the farthest should have.
+    pub(crate) fn first_totals_due<P: Point>(&self, duties: &[Duty<P>], scene: &Scene, io: &Io<P>) -> Time {
+        let times = &scene.times;
+        if merged(duties).next().is_none() {
             return times.close;
         }
-        let is_gathering = self.cells.has_grown() && !self.cells.has_sent();
-        if self.cells.has_sent() && self.merged().all(|duty| duty.silent_rows(&self.scene).next().is_none()) {
+        let is_gathering = self.waves.has_grown() && !self.waves.has_sent();
+        if self.waves.has_sent() && merged(duties).all(|duty| duty.silent_rows(scene).next().is_none()) {
             return io.now;
         }
         let mut progress = Progress { turnout: io.turnout, ..Progress::default() };
-        for duty in self.merged() {
-            progress.seats += self.scene.committee(duty.committee).size();
+        for duty in merged(duties) {
+            progress.seats += scene.committee(duty.committee).size();
             progress.present += duty.pool.seen().len();
         }
-        let quiet_at =
-            self.timers.pushed_at.max(self.cells.sent_at()).map(|at| at + times.trips.far / 2 + SLACK);
+        let quiet_at = self.pushed_at.max(self.waves.sent_at).map(|at| at + times.trips.far / 2 + SLACK);
         quiet_at
             .filter(|at| *at < times.third && !is_gathering && progress.is_mostly_in())
             .unwrap_or(times.first_total)
+    }
+
+    /// Rule 9: if many near mergers have not spoken, a fault has likely begun, and a roll call finds it soonest.
+    pub(crate) fn miss_near_mergers<P: Point>(
+        was_all_well: bool,
+        duties: &[Duty<P>],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        let (place, Some(duty)) = (&scene.place, merged(duties).next()) else { return };
+        let is_expected = |node: &_| {
+            place.region_of(*node) == place.region(place.row) && duty.expects_cell_of(*node, scene, io)
+        };
+        let near: Vec<_> = place.column(duty.committee).filter(is_expected).collect();
+        let missed = near.iter().filter(|node| !duty.has_pushed(**node)).count();
+        // Under load more cells are late.
+        let enough =
+            if scene.times.is_lagging() { 2 + near.len() / 5 } else { near.len().div_ceil(MANY_MISSING) };
+        // A row that waits for its sources is late too. Under load the one pulse was long ago.
+        let is_explained = was_all_well && !scene.times.is_lagging();
+        if missed >= enough.max(2) && !is_explained {
+            alert(scene, io);
+        }
     }
 }

@@ -1,4 +1,8 @@
-//! Rule 4: the second hop.
+//! Rule 4, the second hop: a merger adds up its row's votes, and pushes that cell to its column.
+//!
+//! It owns what has arrived for our subtrees, what no wave has taken yet, and the twins' turns. It pushes only counted
+//! votes, each through the duty's [`Forwards`], and asks for nothing. It also says when the originals and cells that it
+//! expects are checked (`turns`). `merging` sends the waves, `waves` times them, and `cells` makes their sums.
 
 mod cells;
 mod merging;
@@ -6,7 +10,10 @@ mod turns;
 mod waves;
 
 pub(crate) use self::cells::Cells;
-pub(crate) use self::turns::{is_stranded, is_witness};
-pub(crate) use self::waves::{Arrivals, Waves};
+pub(crate) use self::merging::{Merger, Sent};
+pub(crate) use self::turns::{Expected, is_gathered_here, is_out_of_turn, urgency_of_sum};
 #[cfg(test)]
-pub(crate) use self::{cells::Wave, waves::Progress};
+pub(crate) use self::{
+    cells::Wave,
+    waves::{Arrivals, Progress, cells_due},
+};

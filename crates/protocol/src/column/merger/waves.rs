@@ -1,4 +1,4 @@
-//! Rules 4 and 5: when a merger's cells leave, and when its totals do. One wave serves all its committees.
+//! Rule 4: when a merger's cells leave.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -6,83 +6,23 @@ use std::time::Duration;
 use types::Seats;
 
 use crate::Time;
-use crate::column::policy::{NEVER, SLACK, TICK, Times};
+use crate::column::policy::{NEVER, SLACK, TICK, Times, Waves};
 
-/// When the first owed votes, and the first late ones, came that no wave has taken yet.
-#[derive(Debug, Default)]
-pub(crate) struct Waves {
-    urgent_at: Option<Time>,
-    late_at: Option<Time>,
-    /// When votes may leave that the last wave had to leave behind.
-    held_until: Option<Time>,
-    sent_at: Option<Time>,
-}
-
-impl Waves {
-    pub(crate) fn grew(&mut self, is_late: bool, now: Time) {
-        if is_late { &mut self.late_at } else { &mut self.urgent_at }.get_or_insert(now);
-    }
-
-    pub(crate) fn hold_until(&mut self, at: Time) {
-        self.held_until = Some(at);
-    }
-
-    pub(crate) fn has_grown(&self) -> bool {
-        self.urgent_at.or(self.late_at).or(self.held_until).is_some()
-    }
-
-    /// Whether any have come since the last wave.
-    pub(crate) fn has_news(&self) -> bool {
-        self.urgent_at.or(self.late_at).is_some()
-    }
-
-    pub(crate) fn is_urgent(&self) -> bool {
-        self.urgent_at.is_some()
-    }
-
-    pub(crate) fn sent_at(&self) -> Option<Time> {
-        self.sent_at
-    }
-
-    pub(crate) fn has_sent(&self) -> bool {
-        self.sent_at.is_some()
-    }
-
-    pub(crate) fn sent(&mut self, now: Time) {
-        *self = Waves { sent_at: Some(now), ..Waves::default() };
-    }
-
-    fn due(&self, urgent: impl Fn(Time) -> Time, late: impl Fn(Time) -> Time, times: &Times) -> Time {
-        let due = self.urgent_at.map_or(NEVER, urgent).min(self.late_at.map_or(NEVER, late));
-        due.max(self.sent_at.map_or(Time(0), |at| at + times.rest(at)))
-    }
-
-    /// When the cells are due. Sources that are missing at one-third slot, if many, are taken to be signing.
-    pub(crate) fn cells_due(&self, row: &Progress, arrivals: &Arrivals, times: &Times) -> Time {
-        let is_first = self.sent_at.is_none_or(|at| at < times.third);
-        let latest = if is_first && !row.is_short(arrivals) { times.third } else { times.close };
-        let urgent = |at: Time| match () {
-            () if at >= latest => at + TICK,
-            () if row.gaps == 0 => at,
-            // A cell that leaves too soon costs a second wave, which is not worth a short wait.
-            () if row.is_mostly_in() && arrivals.quiet_at(row.gaps) + 3 * SLACK < times.third => {
-                arrivals.quiet_at(row.gaps).min(latest)
-            }
-            () => latest,
-        };
-        let due = self.due(urgent, |at| times.late_cell(at), times).min(self.held_until.unwrap_or(NEVER));
-        if is_first && self.urgent_at.is_some_and(|at| at < latest) { due.min(latest) } else { due }
-    }
-
-    /// When the totals are due, once the first have left.
-    pub(crate) fn totals_due(&self, times: &Times) -> Time {
-        let due = self.due(
-            |at| if times.linger(at).is_zero() { at } else { at + TICK },
-            |at| times.late_total(at),
-            times,
-        );
-        due.max(self.sent_at.map_or(Time(0), |at| times.next_totals(at)))
-    }
+/// When the cells are due. Sources that are missing at one-third slot, if many, are taken to be signing.
+pub(crate) fn cells_due(waves: &Waves, row: &Progress, arrivals: &Arrivals, times: &Times) -> Time {
+    let is_first = waves.sent_at.is_none_or(|at| at < times.third);
+    let latest = if is_first && !row.is_short(arrivals) { times.third } else { times.close };
+    let urgent = |at: Time| match () {
+        () if at >= latest => at + TICK,
+        () if row.gaps == 0 => at,
+        // A cell that leaves too soon costs a second wave, which is not worth a short wait.
+        () if row.is_mostly_in() && arrivals.quiet_at(row.gaps) + 3 * SLACK < times.third => {
+            arrivals.quiet_at(row.gaps).min(latest)
+        }
+        () => latest,
+    };
+    let due = waves.due(urgent, |at| times.late_cell(at), times).min(waves.held_until.unwrap_or(NEVER));
+    if is_first && waves.urgent_at.is_some_and(|at| at < latest) { due.min(latest) } else { due }
 }
 
 /// How much has come of a set of seats.
@@ -130,7 +70,7 @@ pub(crate) struct Arrivals {
     /// When the last [`STREAM`] came.
     latest: VecDeque<Time>,
     /// When our twin's last cell came.
-    pub(crate) twin_at: Time,
+    pub(super) twin_at: Time,
 }
 
 impl Arrivals {

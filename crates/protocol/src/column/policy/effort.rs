@@ -3,6 +3,8 @@
 use super::place::{ENOUGH_MERGERS, Place, WITNESSES};
 use crate::wire::MOST_NAMED;
 
+/// One in this many of a committee's votes, and no fewer than this, are more than stragglers.
+pub(crate) const MUCH: usize = 32;
 /// A longer column makes each wave dear.
 const FEW_ROWS: usize = 12;
 /// A frame to each of so many mergers, and the check of each answer, take about a slack on half a core.

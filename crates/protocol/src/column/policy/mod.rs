@@ -1,12 +1,16 @@
-//! Every time, fan-out and quota, and who stands where in the grid.
+//! The numbers that the parts go by: the slot's `times`, the `effort` that the network's size allows, each peer's `quotas`,
+//! and our `place` in the grid. A `scene` has them all for one slot.
+//!
+//! They follow from the slot, the roster and what `watch` has measured. Parts only read them, and they send nothing.
 
 mod effort;
 mod place;
 mod quotas;
 mod scene;
 mod times;
+mod waves;
 
-pub(crate) use self::effort::Effort;
+pub(crate) use self::effort::{Effort, MUCH};
 pub(crate) use self::place::{ENOUGH_MERGERS, Place, WITNESSES};
 pub(crate) use self::quotas::{
     BAN_SLOTS, COMMITTEES_OF_SEATS, COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, CROSSING_PER_DUTY,
@@ -22,3 +26,4 @@ pub(crate) use self::scene::Scene;
 #[cfg(test)]
 pub(crate) use self::times::Trips;
 pub(crate) use self::times::{LONGEST_TRIP, NEVER, SKEW, SLACK, TICK, Times};
+pub(crate) use self::waves::Waves;

@@ -3,15 +3,12 @@
 //! Each asker has a small allowance of its own, which is all that an honest one needs as a rule. Beyond that they share
 //! one fund, which fills as the slot goes on, so that nobody can use it up before it is needed.
 
-use std::time::Duration;
-
+use crate::column::egress::{SECOND, SUM, StrangersPool, time_in_pool};
 use crate::column::policy::{GUESTS, Scene, WANTS_PER_DUTY};
 use crate::{Peer, Time};
 
 /// What it costs to take a request, in bytes of answers.
 const REQUEST: usize = 256;
-/// What an answer costs, but for its seats.
-pub(crate) const SUM: usize = 104;
 /// An asker's own allowance: a few totals. In a small network each asks for more, and there is more for each.
 const OWN: usize = 4 << 10;
 const OWN_IN_ALL: usize = 2 << 20;
@@ -19,11 +16,6 @@ const OWN_IN_ALL: usize = 2 << 20;
 const MATE: usize = 64 << 10;
 /// A builder needs so many requests and totals for each committee that it follows here: many waves, or many values.
 const FOLLOWING: (usize, usize) = (2, 32);
-/// The transport drops what strangers are sent beyond their share. Its pool has a sixteenth of the uplink and holds a
-/// second of that. Their own parts have as much between them, and hold two. Headers and values' names take up to a quarter.
-const POOL_OF_UPLINK: f64 = 0.75 / 16.0;
-const MOST_POOLED: f64 = (256 << 10) as f64;
-const SECOND: Duration = Duration::from_secs(1);
 /// The fund's size at the deadline. It fills from one-third slot on, and has an eighth before that. Members have
 /// one of their own, and other strangers one that is a quarter as large.
 const FUND: usize = 1 << 20;
@@ -101,28 +93,6 @@ pub(crate) struct Fund {
     pool: StrangersPool,
 }
 
-/// The transport's pool for all that strangers are sent.
-#[derive(Debug, Default)]
-pub(crate) struct StrangersPool {
-    /// When it will be full again.
-    refilled_at: Time,
-}
-
-impl StrangersPool {
-    pub(crate) fn has_room(&self, now: Time) -> bool {
-        self.refilled_at < now + SECOND
-    }
-
-    /// So many bytes have left, on an uplink of so many a second.
-    pub(crate) fn spend(&mut self, bytes: usize, uplink: f64, now: Time) {
-        self.refilled_at = self.refilled_at.max(now) + time_in_pool(bytes, uplink);
-    }
-}
-
-fn time_in_pool(bytes: usize, uplink: f64) -> Duration {
-    SECOND.mul_f64(bytes as f64 / (uplink * POOL_OF_UPLINK).clamp(1.0, MOST_POOLED))
-}
-
 impl Fund {
     /// Whether anything is left for an asker.
     pub(crate) fn can_pay(&self, account: &Account, scene: &Scene, now: Time) -> bool {
@@ -140,7 +110,7 @@ impl Fund {
 
     /// Whether strangers have used a good part of their pool.
     pub(crate) fn is_tight(&self, now: Time) -> bool {
-        self.pool.refilled_at > now + SECOND / 8
+        self.pool.is_tight(now)
     }
 
     /// An answer of so many bytes has left, on an uplink of so many a second.

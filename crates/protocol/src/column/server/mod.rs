@@ -1,7 +1,8 @@
-//! Rules 5 and 8: the requests that peers have made, and whose turn it is to be answered.
+//! Rules 5 and 8: answers to the requests that peers have made, within their budgets.
 //!
-//! Answers are made only when the uplink has room, from what is held then, so none goes stale in a queue. The peer that
-//! has cost the least goes first.
+//! It owns those requests, and only reads the tally. Answers are made only when the uplink has room, from what is held
+//! then, so none goes stale in a queue. The peer that has cost the least goes first (`budget`), and each sum fits what its
+//! asker holds (`answer`). Where none does, it says on which votes it is stuck.
 
 mod answer;
 mod budget;
@@ -15,14 +16,14 @@ use types::Seats;
 pub(crate) use self::answer::rest;
 use self::answer::{Answer, pieces};
 pub(crate) use self::budget::{Account, Fund};
-pub(crate) use self::budget::{SUM, StrangersPool};
-use crate::column::egress::{Io, Turn, votes};
+use crate::column::egress::{Forwards, Io, SUM, Turn, votes};
+use crate::column::handover::{Needs, Standing};
 use crate::column::policy::{
-    FOLLOWING_STRANGERS, NEVER, SLACK, STRANGERS_ANSWERS, STRAY_DUTIES, Scene, TICK, WANTS_PER_DUTY, quota,
-    spend,
+    FOLLOWING_STRANGERS, NEVER, SLACK, STRANGERS_ANSWERS, STRAY_DUTIES, Scene, TICK, Times, WANTS_PER_DUTY,
+    quota, spend,
 };
-use crate::column::tally::{Piece, Pool, Tally};
-use crate::wire::{Delivery, Want, WantKind};
+use crate::column::tally::{Duty, Piece, Pool, Tally};
+use crate::wire::{Delivery, Item, Subject, Want, WantKind};
 use crate::{CommitteeIndex, Event, Form, Message, Peer, Point, Refusal, Source, Time, ValueName};
 
 /// What a node can answer from, for one duty.
@@ -39,13 +40,6 @@ pub(crate) struct Stock<'a, P> {
     pub(crate) has_no_sums: bool,
     /// Whether any piece is ours to give, since whoever had it at first hand may be beyond a bridge.
     pub(crate) is_bridged: bool,
-}
-
-/// The votes of one duty that answers are stuck on, and those whose pieces are asked for.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Needs {
-    pub(crate) stuck: Seats,
-    pub(crate) pieces: Seats,
 }
 
 /// What answering has left to do.
@@ -110,6 +104,11 @@ pub(crate) struct Server {
     unstuck: BTreeSet<(Peer, CommitteeIndex)>,
     needs: FxHashMap<CommitteeIndex, Needs>,
     fund: Fund,
+    /// The earliest for more answers.
+    rested_at: Time,
+    /// When answers that were stuck are next tried again, if any pool has changed, and when they last were.
+    unstick_at: Option<Time>,
+    unstuck_at: Time,
 }
 
 impl Server {
@@ -185,8 +184,45 @@ impl Server {
         self.by_committee.get(&committee).into_iter().flatten().copied().filter(follows)
     }
 
-    pub(crate) fn is_due(&self) -> bool {
-        !self.due.is_empty()
+    /// The slot begins again.
+    pub(crate) fn rewind(&mut self) {
+        (self.rested_at, self.unstick_at, self.unstuck_at) = Default::default();
+    }
+
+    /// When it next has answers to make.
+    pub(crate) fn next_due(&mut self, scene: &Scene, now: Time) -> Time {
+        let guests_at = self.admit_guests(scene, now);
+        if self.due.is_empty() { guests_at } else { self.rested_at }
+    }
+
+    /// Whether any answer is due now. If so, the next must wait a little.
+    pub(crate) fn take_turn(&mut self, scene: &Scene, now: Time) -> bool {
+        self.admit_guests(scene, now);
+        let is_due = !self.due.is_empty() && self.rested_at <= now;
+        self.rested_at = if is_due { now + TICK / 2 } else { self.rested_at };
+        is_due
+    }
+
+    /// A duty's pool may have changed. Pieces come in many frames, and each answer that they allow costs its asker a check.
+    pub(crate) fn note_pieces<P: Point>(&mut self, duty: &Duty<P>, times: &Times) {
+        if self.wake(duty.committee, duty.pool.next_serial()) {
+            let last = self.unstuck_at;
+            let early = (last + 5 * SLACK).min(times.third);
+            self.unstick_at.get_or_insert(if last < times.third {
+                early
+            } else {
+                last + times.hastened(2 * SLACK, last)
+            });
+        }
+    }
+
+    /// Has the answers that were stuck tried again, if it is time. Returns when it will be.
+    pub(crate) fn retry(&mut self, now: Time) -> Time {
+        if self.unstick_at.take_if(|at| *at <= now).is_some() {
+            self.unstuck_at = now;
+            self.unstick(now);
+        }
+        self.unstick_at.unwrap_or(NEVER)
     }
 
     /// Makes the guests due that have had to wait, if it is time. Returns when it will be, if any still wait.
@@ -199,7 +235,8 @@ impl Server {
     }
 
     /// Has every open request for the rest answered: of all peers, or only of builders.
-    pub(crate) fn wave(&mut self, is_for_all: bool) {
+    pub(crate) fn wave(&mut self, is_for_all: bool, now: Time) {
+        self.rested_at = now;
         let is_builder = |peer: &Peer| matches!(peer, Peer::Guest(_)) && !peer.is_member();
         for (peer, asker) in self.askers.iter_mut().filter(|(peer, _)| is_for_all || is_builder(peer)) {
             for requests in asker.duties.values_mut().filter(|it| it.rest.is_some()) {
@@ -387,7 +424,39 @@ impl Server {
     }
 }
 
-impl<P: Point> Stock<'_, P> {
+/// A link has had all its answers. So the originals of this one go as forwards, or else the asker is told of them.
+pub(crate) fn push_in_place_of<P: Point>(
+    answer: &Message,
+    to: Peer,
+    duty: &Duty<P>,
+    forwards: &mut Forwards,
+    io: &mut Io<P>,
+) {
+    let mut seats = answer.seats.clone();
+    for original in duty.pool.touching(&answer.seats).filter_map(|(tally, piece)| tally.original(piece)) {
+        if forwards.push_to(&original, vec![to], (Delivery::Urgent, Turn::Repair), io) {
+            seats.remove(&original.seats);
+        }
+    }
+    if !seats.is_empty() {
+        let offer = Item::Offer(Subject { committee: duty.committee, value: answer.value.name(), seats });
+        io.outbox.put(to, answer.slot(), &offer, Turn::Repair);
+    }
+}
+
+impl<'a, P: Point> Stock<'a, P> {
+    pub(crate) fn of(duty: &'a Duty<P>, links: Standing, scene: &Scene, is_troubled: bool) -> Self {
+        Stock {
+            pool: &duty.pool,
+            held_back: &duty.own.held_back,
+            owed: duty.holding.owed(),
+            were_any_late: duty.holding.were_any_late(),
+            serves: links.serves(duty.i_merge, scene, is_troubled),
+            has_no_sums: links.has_no_sums(duty.committee, scene, is_troubled),
+            is_bridged: links.is_bridged(scene),
+        }
+    }
+
     /// Until the deadline, owed votes and late ones go in sums of their own. Late ones are worth no repair before the
     /// owed are all in, so until then only followers get them.
     fn answer(&self, want: &Want, may_cover: bool, scene: &Scene, now: Time) -> Answer {

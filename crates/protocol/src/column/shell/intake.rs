@@ -1,45 +1,53 @@
-//! What arrives is screened here, at no cost in signature checks, and handed to the part that it is for.
+//! Hands each item that arrives to the part that it is for.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use types::Seats;
 
-use super::duty::Duty;
-use super::state::{Parked, SlotState};
+use super::state::{Lasting, SlotState};
 use crate::column::egress::{Io, Turn};
-use crate::column::fetcher::{Ask, Learnt, Likeness};
-use crate::column::policy::{COMMITTEES_OF_SEATS, MERGES_PER_DUTY, NOTES_PER_DUTY, SKEW, SLACK, TICK, quota};
-use crate::column::verify::{Route, Waiting, room_for};
-use crate::wire::{Delivery, Item, Mark, Subject, Want, WantKind};
+use crate::column::fetcher::Learnt;
+use crate::column::handover::{Lane, Route, Waiting};
+use crate::column::policy::{NOTES_PER_DUTY, SLACK};
+use crate::column::spread::Admitted;
+use crate::column::verify::{Entry, Parked, has_begun, route_of, screen};
+use crate::wire::{Delivery, Item, Subject, Want, WantKind};
 use crate::{
-    CommitteeIndex, Event, Form, Message, Origin, Output, Peer, Point, Receipt, ReceiptKind, Refusal, Source,
-    Ticket, Time, Value, Verdict,
+    Event, Form, Membership, Message, Origin, Output, Peer, Point, Refusal, Source, Ticket, Time, Value,
+    Verdict,
 };
 
-/// How long a submission waits for the chain to tell us of its value.
-const VALUE_PATIENCE: Duration = Duration::from_millis(750);
-
 impl<P: Point> SlotState<P> {
-    pub(crate) fn take_item(&mut self, peer: Peer, item: Item, io: &mut Io<P>) {
-        if let Err(reason) = self.sort_item(peer, item, io) {
+    pub(super) fn take_item(&mut self, peer: Peer, item: Item, lasting: &mut Lasting, io: &mut Io<P>) {
+        if let Err(reason) = self.sort_item(peer, item, lasting, io) {
             io.refuse(Source::Peer(peer), Some(self.scene.slot()), reason);
         }
     }
 
-    fn sort_item(&mut self, peer: Peer, item: Item, io: &mut Io<P>) -> Result<(), Refusal> {
-        self.has_begun(io.now)?;
+    fn sort_item(
+        &mut self,
+        peer: Peer,
+        item: Item,
+        lasting: &mut Lasting,
+        io: &mut Io<P>,
+    ) -> Result<(), Refusal> {
+        has_begun(&self.scene, io.now)?;
         match item {
             Item::Votes(ref subject, signature, ref form, delivery) => {
-                self.screen(subject.committee, &subject.seats, form)?;
+                screen(subject.committee, &subject.seats, form, &self.scene)?;
                 io.screen_signatures(Source::Peer(peer), Some(&signature), form)?;
-                let Some(value) = self.values.iter().find(|value| value.name() == subject.value).cloned()
-                else {
-                    self.unchecked.note(peer, subject, &self.scene, io);
+                let Some(value) = self.values.named(&subject.value).cloned() else {
+                    self.duties[usize::from(subject.committee)].note_unchecked(
+                        peer,
+                        &subject.seats,
+                        &self.scene,
+                        io,
+                    );
                     let learnt = if delivery.is_wave() { Learnt::FromTheColumn } else { Learnt::AtFirstHand };
-                    self.referrals.note(peer, subject, learnt, &self.scene, io.now);
-                    self.referrals.note_sender(peer, subject, &self.scene);
-                    return self.park(Source::Peer(peer), Parked::Item(peer, item));
+                    self.fetcher.referrals.note(peer, subject, learnt, &self.scene, io.now);
+                    self.fetcher.referrals.note_sender(peer, subject, &self.scene);
+                    return self.values.park(Source::Peer(peer), Parked::Item(peer, item));
                 };
                 let Subject { committee, seats, .. } = subject.clone();
                 self.take_votes(
@@ -51,68 +59,61 @@ impl<P: Point> SlotState<P> {
             }
             Item::Want(want) => self.take_want(peer, want, io),
             Item::Offer(ref subject @ Subject { committee, value, ref seats }) => {
-                self.screen(committee, seats, &Form::Merge)?;
-                let duty = &mut self.duties[usize::from(committee)];
-                quota(&mut duty.used.entry(peer).or_default().notes, NOTES_PER_DUTY)?;
-                if self.values.iter().all(|known| known.name() != value) {
-                    self.unchecked.note(peer, subject, &self.scene, io);
+                screen(committee, seats, &Form::Merge, &self.scene)?;
+                let at = usize::from(committee);
+                self.duties[at].spend_note(peer, NOTES_PER_DUTY)?;
+                if self.values.named(&value).is_none() {
+                    self.duties[at].note_unchecked(peer, seats, &self.scene, io);
                 }
-                duty.offered(peer, seats, &self.scene, io);
-                duty.echo(peer, subject, &self.scene, io);
-                self.confirm(peer, committee, seats, io);
+                let (mut repair, scene) = self.repair(at);
+                repair.offered(peer, seats, scene, io);
+                self.source.duties[at].echo(peer, subject, &self.duties[at], &self.scene, io);
+                self.duties[at].confirm(peer, seats, &self.scene, io);
                 Ok(())
             }
             Item::Referral(ref subject @ Subject { committee, value, ref seats }, node) => {
-                self.screen(committee, seats, &Form::Merge)?;
+                screen(committee, seats, &Form::Merge, &self.scene)?;
                 self.scene.place.merger_for(peer, committee).ok_or(Refusal::OutOfTurn)?;
-                if self.values.iter().all(|known| known.name() != value) {
-                    self.referrals.note(
+                if self.values.named(&value).is_none() {
+                    self.fetcher.referrals.note(
                         Peer::Node(node),
                         subject,
                         Learnt::FromTheColumn,
                         &self.scene,
                         io.now,
                     );
-                    return self.park(Source::Peer(peer), Parked::Item(peer, item));
+                    return self.values.park(Source::Peer(peer), Parked::Item(peer, item));
                 }
-                self.duties[usize::from(committee)].refer(peer, node, seats, &self.scene, io);
+                let at = usize::from(committee);
+                let (mut repair, scene) = self.repair(at);
+                if repair.refer(peer, node, seats, scene, io) && scene.place.me.is_none() {
+                    self.source.duties[at].give_to(node, seats, &self.duties[at].own, io.now);
+                }
                 Ok(())
             }
             Item::Membership(membership) => self.take_membership(Source::Peer(peer), membership, io),
-            Item::Digest(salt, marks) => self.take_digest(peer, salt, marks, io),
+            Item::Digest(salt, marks) => self.take_digest((peer, salt, marks), lasting, io),
             Item::Got(committee, seat) => {
-                let duty = self.duties.get_mut(usize::from(committee)).ok_or(Refusal::Malformed)?;
-                self.fellows.acknowledged(peer, committee, seat);
-                let (Peer::Node(by), Some(value)) = (peer, duty.carrier.value_at(seat)) else {
-                    return Ok(());
-                };
-                let seats = duty.carrier.acknowledged(by, seat);
-                self.searches.acknowledged(by, value, seats.is_some());
-                if let Some(seats) = seats {
-                    io.repeats.acknowledged(by);
-                    let (slot, kind) = (self.scene.slot(), ReceiptKind::Acknowledged);
-                    io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind }));
-                }
-                Ok(())
+                self.source.acknowledged(peer, (committee, seat), &mut lasting.repeats, self.scene.slot(), io)
             }
             Item::Detour(nodes) => {
-                self.detours.take(peer, &nodes, &self.scene, io);
+                self.bridge.detours.take(peer, &nodes, &mut lasting.ways, &self.scene, io);
                 Ok(())
             }
             Item::Unreached(ref nodes) | Item::Between(ref nodes) => {
                 let is_member = self.scene.place.row_of(peer).is_some();
                 match (&item, peer) {
                     (Item::Between(_), Peer::Guest(_)) if self.scene.may_go_between(true) => {
-                        self.bridge.take_go_between(peer, nodes, &self.scene, io)
+                        self.bridge.go_betweens.take_go_between(peer, nodes, &self.scene, io)
                     }
                     (Item::Between(_), _) if is_member => {
-                        self.bridge.take_go_between(peer, nodes, &self.scene, io)
+                        self.bridge.go_betweens.take_go_between(peer, nodes, &self.scene, io)
                     }
                     (_, Peer::Node(node)) if is_member && nodes.is_empty() => {
                         self.roll_call.alerted(node, &self.scene, io)
                     }
                     (_, Peer::Node(node)) if is_member => {
-                        self.bridge.take_complaint(node, nodes, &self.scene, io)
+                        self.bridge.go_betweens.take_complaint(node, nodes, &self.scene, io)
                     }
                     _ => return Err(Refusal::OutOfTurn),
                 }
@@ -120,121 +121,6 @@ impl<P: Point> SlotState<P> {
             }
             _ => Ok(()),
         }
-    }
-
-    fn take_digest(
-        &mut self,
-        peer: Peer,
-        salt: u16,
-        marks: Vec<Mark>,
-        io: &mut Io<P>,
-    ) -> Result<(), Refusal> {
-        if marks.len() > self.duties.len().max(1) {
-            return Err(Refusal::Malformed);
-        }
-        if self.digests.take_polled(peer, salt) {
-            self.compare_suspicions(&marks, io);
-            return Ok(());
-        }
-        if self.digests.awaits(peer, salt) {
-            for (at, duty) in self.duties.iter_mut().enumerate() {
-                duty.compare_lones(salt, marks.get(at), &self.scene, io);
-            }
-            let ours = self.duties.iter().map(|duty| duty.holding.history(true).now());
-            self.richest.note(salt, &marks, ours, &self.scene, io.now);
-            let is_other = |(duty, mark): (&Duty<P>, &Mark)| {
-                usize::from(mark.count) != duty.holding.history_for(salt).now().len()
-            };
-            if !io.readiness.is_ready()
-                && marks.iter().any(|it| it.count > 0)
-                && self.duties.iter().zip(&marks).any(is_other)
-            {
-                self.timers.unsettled_until = io.now + 2 * self.scene.times.round();
-            }
-        }
-        let is_by_committee = marks.len() == self.duties.len();
-        for (committee, mark) in (0..).zip(&marks).filter(|_| is_by_committee) {
-            let duty = &self.duties[usize::from(committee)];
-            if let Some(held) = duty
-                .carrier
-                .lacks_receipt()
-                .then(|| duty.holding.history_for(salt).find(*mark, salt).cloned())
-                .flatten()
-            {
-                self.confirm(peer, committee, &held, io);
-            }
-        }
-        let differ = self
-            .duties
-            .iter()
-            .zip(&marks)
-            .filter(|(duty, mark)| duty.holding.history_for(salt).find(**mark, salt).is_none());
-        if self.digests.awaits(peer, salt)
-            && self.timers.calm_rounds > 0
-            && 4 * differ.count() > self.duties.len()
-        {
-            self.timers.hurried.get_or_insert(io.now + 2 * TICK);
-        }
-        // So near the deadline or the slot's end, a reply that shows more votes cannot wait for the next round.
-        let times = &self.scene.times;
-        let is_richer = |(duty, mark): (&Duty<P>, &Mark)| {
-            usize::from(mark.count) > duty.holding.history_for(salt).now().len()
-        };
-        if io.now + 6 * SLACK >= times.due_after(io.now)
-            && self.digests.awaits(peer, salt)
-            && self.duties.iter().zip(&marks).any(is_richer)
-        {
-            let rested = self.timers.last_round.unwrap_or_default() + SLACK + TICK;
-            self.timers.hurried.get_or_insert(rested.max(io.now));
-        }
-        let held = self.duties.iter().map(|duty| duty.holding.history_for(salt));
-        // One whose chain gives it no value holds nothing, whatever it is sent.
-        let is_ready = io.readiness.is_ready();
-        let is_informed = is_ready && (!self.values.is_empty() || self.parked.is_empty());
-        let may_agree = || is_informed && self.duties.iter().all(|duty| duty.is_all_in_digest(salt));
-        let likeness = self.digests.take((peer, salt, marks), held, may_agree, &self.scene, io)?;
-        if likeness != Likeness::Unknown {
-            self.confirm_all(peer, salt, io);
-        }
-        if likeness == Likeness::Agreed && !is_ready && self.lacks_nothing_shown() {
-            io.readiness.agreed(peer, self.scene.place.anyone(0).nth(1).is_none());
-        }
-        Ok(())
-    }
-
-    /// Rule 3: who may send what.
-    fn route(
-        &mut self,
-        peer: Peer,
-        message: &Message,
-        delivery: Delivery,
-        now: Time,
-    ) -> Result<Route, Refusal> {
-        let (scene, committee) = (&self.scene, message.committee);
-        let duty = &mut self.duties[usize::from(committee)];
-        // A link that has had all its answers pushes the rest of what a builder gathers.
-        let is_answer = delivery.is_answer() || duty.links.would_carry(Source::Peer(peer), message);
-        let is_asked_for = is_answer && duty.requests.take_answer(peer, &message.seats);
-        let is_in_column = duty.i_merge && scene.place.merger_for(peer, committee).is_some();
-        if message.form != Form::Merge {
-            return Ok(match delivery {
-                _ if is_asked_for => Route::Answer,
-                _ if delivery.is_wave() && is_in_column => Route::Column,
-                _ => Route::Carried(now),
-            });
-        }
-        // Identities cost nothing, so a merge from off the roster would be an unsealed bundle from anyone.
-        if is_asked_for && scene.place.row_of(peer).is_some() {
-            return Ok(Route::Answer);
-        }
-        if delivery.is_answer()
-            || !is_in_column
-            || scene.place.takeovers(committee) > 0
-            || scene.committee(committee).common_home(&message.seats).is_none()
-        {
-            return Err(Refusal::OutOfTurn);
-        }
-        quota(&mut duty.used.entry(peer).or_default().merges, MERGES_PER_DUTY).map(|()| Route::Column)
     }
 
     fn take_votes(
@@ -245,74 +131,38 @@ impl<P: Point> SlotState<P> {
         io: &mut Io<P>,
     ) -> Result<(), Refusal> {
         let (committee, from, message) = (message.committee, Source::Peer(peer), Arc::new(message));
-        if !message.seats.is_subset(self.duties[usize::from(committee)].pool.seen()) {
-            io.trace(Event::Arrived { from, message: message.clone() });
+        let (scene, at, seats) = (&self.scene, usize::from(committee), &message.seats);
+        let duty = &mut self.duties[at];
+        duty.trace_arrival(from, &message, io);
+        duty.spend_seats(peer, &message, scene)?;
+        // A link that has had all its answers pushes the rest of what a builder gathers.
+        let is_answer = delivery.is_answer() || self.bridge.duties[at].would_carry(from, &message);
+        let is_asked_for = is_answer && self.fetcher.take_answer(at, peer, seats);
+        let route = route_of(peer, &message, delivery, is_asked_for, duty, scene, io.now)?;
+        if route == Route::Column && message.form == Form::Merge {
+            duty.spend_merge(peer)?;
         }
-        // To find a sum's pieces takes time for each of its seats, and a sum that is of no use is never found false.
-        if message.form != Form::Single {
-            let used = self.duties[usize::from(committee)].used.entry(peer).or_default();
-            used.seats += message.seats.len();
-            if used.seats > COMMITTEES_OF_SEATS * self.scene.committee(committee).size() {
-                return Err(Refusal::OverQuota);
-            }
+        let (is_late, were_stragglers) = duty.note_delivery(peer, seats, delivery, &scene.times, io.now);
+        // Our followers get those that we have kept from them.
+        if were_stragglers && duty.i_merge && io.now >= scene.times.stragglers {
+            self.spread.grew(true, false, io.now);
         }
-        let route = self.route(peer, &message, delivery, io.now)?;
-        // Whatever its sender says, what comes by one-third slot is owed, and by three quarters is due by the end.
-        let is_late = delivery.is_late() && io.now > self.scene.times.third + TICK;
-        let is_last = delivery.is_last() && io.now > self.scene.times.due_until;
-        if !is_last && (is_late || io.now >= self.scene.times.stragglers) {
-            self.owe_by_end(&message, io.now);
-        }
-        if !is_late && matches!(peer, Peer::Node(_)) {
-            let duty = &mut self.duties[usize::from(committee)];
-            duty.holding.owe_ahead(&message.seats, &duty.pool);
-        }
-        let carried = message.seats.first().filter(|_| matches!(route, Route::Carried(_)));
+        let carried = seats.first().filter(|_| matches!(route, Route::Carried(_)));
         if carried.is_none() {
-            self.confirm(peer, committee, &message.seats, io);
+            duty.confirm(peer, seats, scene, io);
         }
-        if route != Route::Answer && matches!(peer, Peer::Node(_)) {
-            self.note_arrival(from, &message, is_late, io.now);
-        }
-        let duty = &mut self.duties[usize::from(committee)];
-        if let Peer::Node(node) = peer {
-            duty.shown.note(node, &message.seats, route == Route::Column);
-            if duty.carrier.release(&message.seats, is_late) {
-                duty.carry_at = io.now;
-            }
-        }
-        // Rule 10: a new merger's cell comes as an answer.
-        if let Some(row) = self.scene.place.merger_for(peer, committee)
-            && duty.i_merge
-            && self.scene.place.takeovers(committee) > 0
-            && self.scene.committee(committee).common_home(&message.seats) == Some(row)
-        {
-            duty.cells.hear_from(row);
-        }
-        duty.links.peer_holds(peer, &message.seats);
-        self.fellows.heard(peer, &message);
-        // What a peer has at first hand need not take turns. With one row, its total looks the same.
-        let is_gathered = duty.links.gathers_from(peer)
-            && self.scene.place.rows().len() > 1
-            && (self.scene.committee(committee).common_home(&message.seats).is_some()
-                || self.scene.effort.has_heads);
-        // Nor need the originals that pass through a builder.
-        let is_carried = matches!(peer, Peer::Guest(_)) || duty.links.would_carry(from, &message);
-        let is_sum = route == Route::Answer
-            && !duty.i_merge
-            && !is_gathered
-            && !is_carried
-            && !duty.requests.covers_piece(peer, &message.seats);
+        let waiting = Waiting { from, message: message.clone(), route, is_late, ticket: None };
+        self.note_arrival(at, peer, &waiting, io.now);
+        let is_sum = self.takes_turns(at, peer, &waiting);
         // A thin sum that comes early may have been made for us alone, so it shows nothing.
         if carried.is_none() && !(is_sum && io.now < self.scene.times.third) {
-            duty.shown(&message.seats, io.now);
+            self.shown(at, seats, io.now);
         }
-        let waiting = Waiting { from, message, route, is_late, ticket: None };
         match route {
-            Route::Column => self.take_push(peer, waiting, io),
-            _ if is_sum => self.take_sum(waiting, io),
-            _ => self.enqueue(waiting, io),
-        }?;
+            Route::Column => self.take_push(at, peer, waiting, io)?,
+            _ if is_sum => self.take_sum(at, waiting, io),
+            _ => self.enqueue(waiting, io)?,
+        }
         // What found no room, or may not leave us any more, is not acknowledged, so that it is sent again.
         if let Some(first) = carried.filter(|_| !io.is_leaving) {
             io.outbox.put(peer, self.scene.slot(), &Item::Got(committee, first), Turn::Reply);
@@ -320,30 +170,64 @@ impl<P: Point> SlotState<P> {
         Ok(())
     }
 
+    /// Tells each part what a peer has shown that it holds, before that is checked.
+    fn note_arrival(&mut self, at: usize, peer: Peer, waiting: &Waiting, now: Time) {
+        let (scene, duty, &Waiting { from, ref message, route, is_late, .. }) =
+            (&self.scene, &mut self.duties[at], waiting);
+        if let Peer::Node(node) = peer {
+            if route != Route::Answer {
+                self.merger.note_arrival(from, message, is_late, duty, scene, now);
+            }
+            duty.shown.note(node, &message.seats, route == Route::Column);
+            self.source.duties[at].heard(&message.seats, is_late, &duty.own, now);
+        }
+        // Rule 10: a new merger's cell comes as an answer.
+        if let Some(row) = scene.place.merger_for(peer, duty.committee)
+            && duty.i_merge
+            && scene.place.takeovers(duty.committee) > 0
+            && scene.committee(duty.committee).common_home(&message.seats) == Some(row)
+        {
+            duty.hear_from(row);
+        }
+        self.bridge.duties[at].peer_holds(peer, &message.seats);
+        self.source.heard(peer, message);
+    }
+
+    /// Whether it is a follower's answer to a request for the rest.
+    fn takes_turns(&self, at: usize, peer: Peer, Waiting { from, message, route, .. }: &Waiting) -> bool {
+        let (scene, links) = (&self.scene, &self.bridge.duties[at]);
+        // What a peer has at first hand need not take turns. With one row, its total looks the same.
+        let is_gathered = links.gathers_from(peer)
+            && scene.place.rows().len() > 1
+            && (scene.committee(message.committee).common_home(&message.seats).is_some()
+                || scene.effort.has_heads);
+        // Nor need the originals that pass through a builder.
+        let is_carried = matches!(peer, Peer::Guest(_)) || links.would_carry(*from, message);
+        *route == Route::Answer
+            && !self.duties[at].i_merge
+            && !is_gathered
+            && !is_carried
+            && !self.fetcher.requests(at).covers_piece(peer, &message.seats)
+    }
+
+    /// A peer has sent a sum of these seats. Digests now show ours among them, even if it adds nothing.
+    fn shown(&mut self, at: usize, seats: &Seats, now: Time) {
+        let duty = &mut self.duties[at];
+        if self.source.duties[at].shown(seats, &mut duty.own, now)
+            && !duty.i_merge
+            && seats.is_subset(duty.pool.seen())
+        {
+            duty.note_holding();
+        }
+    }
+
     /// Takes what another merger has pushed. Once a row has spoken, what waited for it follows, the fullest first.
-    fn take_push(&mut self, peer: Peer, push: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
+    fn take_push(&mut self, at: usize, peer: Peer, push: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
         let (committee, members) = (push.message.committee, self.scene.committee(push.message.committee));
         let Some(home) = members.common_home(&push.message.seats) else { return Err(Refusal::Malformed) };
-        let (cells, subtree) = (&mut self.duties[usize::from(committee)].cells, members.subtree(home));
-        self.timers.pushed_at = Some(io.now);
-        if self.scene.place.row_of(peer) == Some(self.scene.place.row) {
-            self.arrivals.twin_at = io.now;
-        }
-        // No honest clock is so far ahead.
-        if let Peer::Node(node) = peer
-            && push.message.form == Form::Merge
-            && self.scene.place.row_of(peer) != Some(home)
-            && io.now + 2 * SKEW < self.scene.view.third()
+        let (duty, subtree) = (&mut self.duties[at], members.subtree(home));
+        if !(self.merger.note_push(peer, &push.message, home, duty, &self.scene, io) && duty.hear_from(home))
         {
-            io.memory.shun(node, self.scene.slot());
-        }
-        let expected = io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
-        // A foreign piece speaks for its row only if the row cannot.
-        let speaks = io.peers.is_troubled()
-            || (self.scene.place.row_of(peer) == Some(home)
-                && !io.memory.shuns_peer(peer)
-                && cells.is_last_word(home, peer, &push.message, expected));
-        if !(speaks && cells.hear_from(home)) {
             return self.enqueue(push, io);
         }
         let is_of_row = |it: &Waiting| {
@@ -356,36 +240,21 @@ impl<P: Point> SlotState<P> {
         Ok(())
     }
 
-    /// Takes an answer to a request for the rest.
-    fn take_sum(&mut self, sum: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
-        let (duty, members) = (
-            &mut self.duties[usize::from(sum.message.committee)],
-            self.scene.committee(sum.message.committee),
-        );
-        let expected = if io.peers.is_troubled() { 0.0 } else { io.turnout * members.size() as f64 };
-        let (committee, had_total) = (duty.committee, duty.walk.has_total());
+    fn take_sum(&mut self, at: usize, sum: Waiting, io: &mut Io<P>) {
+        let (committee, steps) = (sum.message.committee, self.fetcher.walk(at).steps);
         if let Source::Peer(Peer::Node(node)) = sum.from {
-            duty.answered_by(node);
+            self.source.duties[at].answered_by(node, &self.duties[at].own);
         }
-        let mut admitted = duty.walk.admit(sum, expected, io.now);
-        duty.wake(duty.walk.next_due(&self.scene.times));
+        let Admitted { mut sums, due, is_first_total } =
+            self.spread.take_sum(sum, steps, &self.duties, &self.scene, io);
+        self.fetcher.wake(at, due);
         if io.now < self.scene.times.third {
-            admitted.iter().for_each(|it| duty.shown(&it.message.seats, io.now));
-            if duty.walk.holds_back() {
-                duty.wake(io.now + TICK);
-            }
+            sums.iter().for_each(|it| self.shown(at, &it.message.seats, io.now));
         }
-        if !had_total && duty.walk.has_total() && self.timers.supplied_at.is_none() {
-            let followed = || self.duties.iter().filter(|duty| !duty.i_merge);
-            let is_most =
-                4 * followed().filter(|duty| duty.walk.has_total()).count() >= 3 * followed().count();
-            self.timers.supplied_at = is_most.then_some(io.now);
+        if is_first_total {
+            sums.extend(self.queue.take_held_if(|it| it.message.committee == committee));
         }
-        if !had_total && self.duties[usize::from(committee)].walk.has_total() {
-            admitted.extend(self.queue.take_held_if(|it| it.message.committee == committee));
-        }
-        self.enqueue_fullest_first(admitted, io);
-        Ok(())
+        self.enqueue_fullest_first(sums, io);
     }
 
     fn take_want(&mut self, peer: Peer, want: Want, io: &mut Io<P>) -> Result<(), Refusal> {
@@ -395,83 +264,99 @@ impl<P: Point> SlotState<P> {
             return Err(Refusal::Malformed);
         }
         let is_guest = scene.place.row_of(peer).is_none();
-        if (want.kind.is_link() && !self.may_link(peer, &want)) || (want.kind == WantKind::Cells && is_guest)
+        if (want.kind.is_link() && !self.bridge.may_link(peer, &want, scene))
+            || (want.kind == WantKind::Cells && is_guest)
         {
             return Err(Refusal::OutOfTurn);
         }
         self.server.take(peer, want.clone(), scene, io.now)?;
-        let duty = &mut self.duties[usize::from(committee)];
-        duty.asked_of_us.add(&want.wanted);
+        let at = usize::from(committee);
+        self.duties[at].asked_of_us.add(&want.wanted);
         if want.kind.is_link() {
-            self.take_link(peer, &want, io);
+            self.bridge.take_link(peer, &want, scene, io);
         } else if want.kind == WantKind::Cells {
-            duty.takeover.add_asker(peer);
+            self.fetcher.add_asker(at, peer);
         } else if want.kind == WantKind::Only {
-            if let Peer::Node(asker) = peer {
-                self.referrals.name_asker(asker, &want, scene, io);
-            }
-            // The proof that our keys are shared may be on the other side of a split.
-            let earliest = if duty.links.is_any() || scene.times.is_mending {
-                scene.times.third
-            } else {
-                scene.times.first_round
-            };
-            if matches!(peer, Peer::Node(_)) && io.peers.has_been_troubled() && io.now >= earliest {
-                duty.splits.split_out(&want.wanted, io);
-            }
-            // Only its source can give part of a batch, and it has reason to after a fault, or if the batch has a rival.
-            let may_be_split = io.peers.has_been_troubled() || duty.links.is_any() || duty.rivals.is_any;
-            if may_be_split
-                && duty.serves(scene, io.peers.is_troubled())
-                && io.now >= scene.times.third
-                && self.server.may_have_cuts(peer)
-            {
-                duty.ask_givers(&want.wanted, duty.is_bridged(scene), scene, io);
-                duty.requests.call_off(Ask::Cut, peer);
-                if self.server.followers(committee).any(|it| it == peer) {
-                    self.server.need(committee, &duty.across(&want.wanted));
-                }
-            }
-            duty.wake(io.now);
-        } else if matches!(peer, Peer::Node(_)) && (io.peers.is_troubled() || duty.i_merge) {
-            // The asker may be the only one left who holds something, and we may not know of the loss.
-            let due = io.now.max(scene.times.first_total) + scene.times.round();
-            let held = members.all().difference(&want.wanted);
-            if !held.is_subset(duty.pool.seen()) {
-                duty.requests.plan(
-                    if io.peers.is_troubled() { Ask::Shown } else { Ask::Lead },
-                    peer,
-                    &held,
-                    due,
-                );
-            }
+            self.take_want_of_pieces(at, peer, &want, io);
+        } else if matches!(peer, Peer::Node(_)) && (io.peers.is_troubled() || self.duties[at].i_merge) {
+            let (mut repair, scene) = self.repair(at);
+            repair.asked_by(peer, &want.wanted, scene, io);
         }
         io.trace(Event::AskedBy { from: peer, slot, committee, value: None, want: want.wanted });
         Ok(())
     }
 
-    /// A peer holds just what we do.
-    fn confirm_all(&mut self, peer: Peer, salt: u16, io: &mut Io<P>) {
-        for at in 0..self.duties.len() {
-            let duty = &self.duties[at];
-            if duty.carrier.lacks_receipt() {
-                self.confirm(peer, duty.committee, &duty.holding.history_for(salt).now().clone(), io);
+    fn take_want_of_pieces(&mut self, at: usize, peer: Peer, want: &Want, io: &mut Io<P>) {
+        if let Peer::Node(asker) = peer {
+            self.fetcher.referrals.name_asker(asker, want, &self.scene, io);
+            // The proof that our keys are shared may be on the other side of a split.
+            let (times, links) = (&self.scene.times, self.bridge.duties[at].standing());
+            let earliest = if links.is_any || times.is_mending { times.third } else { times.first_round };
+            if io.peers.has_been_troubled() && io.now >= earliest {
+                self.source.duties[at].splits().split_out(&want.wanted, io);
+            }
+        }
+        let (may_have_cuts, (mut repair, scene)) = (self.server.may_have_cuts(peer), self.repair(at));
+        if repair.cut_for(peer, &want.wanted, may_have_cuts, scene, io)
+            && self.server.followers(want.committee).any(|it| it == peer)
+        {
+            self.server.need(want.committee, &self.duties[at].across(&want.wanted));
+        }
+    }
+
+    /// Takes a batch's membership: ahead of its votes, or as the rival of one that we hold.
+    pub(super) fn take_membership(
+        &mut self,
+        from: Source,
+        membership: Membership,
+        io: &mut Io<P>,
+    ) -> Result<(), Refusal> {
+        let (at, form) = (usize::from(membership.committee), Form::Batch(membership.proof.clone()));
+        screen(membership.committee, &membership.seats, &form, &self.scene)?;
+        io.screen_signatures(from, None, &form)?;
+        let duty = &mut self.duties[at];
+        if let Source::Peer(peer) = from {
+            duty.spend_note(peer, NOTES_PER_DUTY.max(duty.rivals.most_checked()))?;
+        }
+        if from == Source::Signer || duty.rivals.holds(&membership) {
+            self.take_good_membership(from, &membership, io);
+        } else if duty.rivals.has_rival_of(&membership) {
+            self.merger.duties[at].contest(&membership.seats);
+            let is_proof = self.source.duties[at].is_crossed_by(&membership.seats)
+                || duty.rivals.has_own_rival_of(&membership);
+            if duty.rivals.spend_check(from) && self.memberships.may_check(is_proof) {
+                // Its signer has yet to vote. Others' rivals may be many, so they need time while the node is idle.
+                if io.now + if is_proof { Duration::ZERO } else { 8 * SLACK } < self.scene.times.third {
+                    return self.queue.push(Lane::Ahead, Entry::Membership(from, membership), io.now);
+                }
+                self.memberships.keep(from, membership);
+                self.hurry_proofs(io.now);
+            }
+        } else if from == Source::Api || (duty.i_merge && matches!(from, Source::Peer(Peer::Node(_)))) {
+            // It waits for others, as they all come at the slot's start.
+            self.queue.push(Lane::Ahead, Entry::Membership(from, membership), io.now + SLACK)?;
+        } else {
+            return Err(Refusal::OutOfTurn);
+        }
+        Ok(())
+    }
+
+    pub(super) fn learn_value(&mut self, value: Arc<Value>, lasting: &mut Lasting, io: &mut Io<P>) {
+        let name = value.name();
+        let Some(mut parked) = self.values.learn(value) else { return };
+        self.fetcher.referrals.forget(&name);
+        while let Some((_, entry)) = parked.pop() {
+            match entry {
+                Parked::Item(peer, item) => self.take_item(peer, item, lasting, io),
+                Parked::Submission(at, ticket, message, origin) => {
+                    self.submit(at, ticket, message, origin, io)
+                }
             }
         }
     }
 
-    /// A merger whose twin is lost is sent no sum of its own votes. So for the operator, a peer's word will do.
-    fn confirm(&mut self, peer: Peer, committee: CommitteeIndex, held: &Seats, io: &mut Io<P>) {
-        if let Peer::Node(by) = peer
-            && let Some(seats) = self.duties[usize::from(committee)].carrier.confirmed(held)
-        {
-            let slot = self.scene.slot();
-            io.emit(Output::Receipt(Receipt { by, slot, committee, seats, kind: ReceiptKind::Shown }));
-        }
-    }
-
     /// Takes a single or batch from the signer or the API. `arrived` is earlier than now if it was parked.
-    pub(crate) fn submit(
+    pub(super) fn submit(
         &mut self,
         arrived: Time,
         ticket: Ticket,
@@ -490,22 +375,20 @@ impl<P: Point> SlotState<P> {
             times.late_wave(asked_at).is_some() && (!self.scene.is_after_gap || io.now >= times.deadline);
         let waiting = Waiting { from, message: message.clone(), route, is_late, ticket: Some(ticket) };
         let mut attempt = || {
-            self.has_begun(io.now)?;
-            self.screen(message.committee, &message.seats, &message.form)?;
+            has_begun(&self.scene, io.now)?;
+            screen(message.committee, &message.seats, &message.form, &self.scene)?;
             if message.form == Form::Merge {
                 return Err(Refusal::Malformed);
             }
             io.screen_signatures(from, Some(&message.signature), &message.form)?;
-            if !self.values.contains(&message.value) {
-                self.timers.parked.get_or_insert(arrived + VALUE_PATIENCE);
-                return self.park(from, Parked::Submission(arrived, ticket, message.clone(), origin));
+            if !self.values.knows(&message.value) {
+                return self.values.park(from, Parked::Submission(arrived, ticket, message.clone(), origin));
             }
-            if !message.seats.is_subset(self.duties[usize::from(message.committee)].pool.seen()) {
-                io.trace(Event::Arrived { from, message: message.clone() });
-            }
+            let duty = &self.duties[usize::from(message.committee)];
+            duty.trace_arrival(from, &message, io);
             match origin {
                 // Rule 8: singles cross nothing, and a split may leave nobody who could ask for them.
-                Origin::Signer { .. } if self.has_known_rival(&message) => {
+                Origin::Signer { .. } if duty.rivals.cut_small_batch(&message.seats) => {
                     io.emit(Output::Verdict(ticket, Verdict::Overlap(message.seats.clone())))
                 }
                 Origin::Signer { point, .. } => self.count(&waiting, point, io),
@@ -517,59 +400,5 @@ impl<P: Point> SlotState<P> {
             io.refuse(from, Some(self.scene.slot()), reason);
             io.emit(Output::Verdict(ticket, Verdict::Refused(reason)));
         }
-    }
-
-    pub(crate) fn learn_value(&mut self, value: Arc<Value>, io: &mut Io<P>) {
-        if self.values.iter().any(|known| known.name() == value.name()) {
-            return;
-        }
-        self.referrals.forget(&value.name());
-        self.values.push(value);
-        let mut parked = std::mem::take(&mut self.parked);
-        while let Some((_, entry)) = parked.pop() {
-            match entry {
-                Parked::Item(peer, item) => self.take_item(peer, item, io),
-                Parked::Submission(at, ticket, message, origin) => {
-                    self.submit(at, ticket, message, origin, io)
-                }
-            }
-        }
-    }
-
-    /// Refuses the submissions that have waited too long for their value by this time. A client is waiting for each.
-    pub(crate) fn give_up_parked(&mut self, now: Time, io: &mut Io<P>) {
-        self.timers.parked = None;
-        for from in [Source::Signer, Source::Api] {
-            for entry in self.parked.remove(from) {
-                let Parked::Submission(at, ticket, ..) = entry else { continue };
-                if at + VALUE_PATIENCE <= now {
-                    io.refuse(from, Some(self.scene.slot()), Refusal::UnknownValue);
-                    io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::UnknownValue)));
-                } else {
-                    self.timers.parked =
-                        Some(self.timers.parked.unwrap_or(Time(u64::MAX)).min(at + VALUE_PATIENCE));
-                    drop(self.parked.push(from, entry, usize::MAX));
-                }
-            }
-        }
-    }
-
-    fn park(&mut self, from: Source, entry: Parked<P>) -> Result<(), Refusal> {
-        let room = room_for(from, self.parked.len()) / if matches!(from, Source::Peer(_)) { 8 } else { 1 };
-        self.parked.push(from, entry, room).map_err(|_| Refusal::UnknownValue)
-    }
-
-    /// Two honest clocks can be twice the skew apart.
-    fn has_begun(&self, now: Time) -> Result<(), Refusal> {
-        if now + 2 * SKEW < self.scene.view.start { Err(Refusal::TooEarly) } else { Ok(()) }
-    }
-
-    pub(crate) fn screen(
-        &self,
-        committee: CommitteeIndex,
-        seats: &Seats,
-        form: &Form,
-    ) -> Result<(), Refusal> {
-        form.screen(seats, self.scene.view.committee(committee).ok_or(Refusal::Malformed)?)
     }
 }

@@ -1,8 +1,11 @@
-//! The shell: slots, and the way from one part to the next.
+//! The shell: the slots, and the way from one part to the next.
+//!
+//! It alone calls more than one part, and it alone counts votes. A slot's `state` holds the parts. `intake` hands them what
+//! arrives, `checks` what has been verified, and `schedule` and `repairing` call each when it is due.
 
 mod checks;
-mod duty;
 mod intake;
+mod repairing;
 mod schedule;
 mod state;
 mod unheard;
@@ -14,12 +17,13 @@ use std::time::Duration;
 use rand::Rng;
 use types::Slot;
 
-pub(crate) use self::duty::Duty;
-pub(crate) use self::state::{Phase, SlotState};
+pub(crate) use self::state::SlotState;
+use self::state::{Lasting, Phase};
 use self::unheard::Unheard;
 use crate::column::egress::Io;
+use crate::column::handover::Waiting;
 use crate::column::policy::{EARLY, EARLY_PER_NODE, NEVER, Place, SKEW, SLACK, Scene, TICK};
-use crate::column::verify::{Entry, Waiting};
+use crate::column::verify::Entry;
 use crate::wire::{Frame, Item, WantKind};
 use crate::{
     Aggregate, Claim, CommitteeIndex, EndedSlots, FairQueue, Form, Input, Origin, Outcome, Output, Peer,
@@ -31,6 +35,7 @@ pub struct Column<P> {
     role: Role,
     luck: usize,
     pub(super) io: Io<P>,
+    lasting: Lasting,
     pub(super) slots: BTreeMap<Slot, SlotState<P>>,
     /// The slots that have been run, and those of them in which a vote was counted.
     ended: EndedSlots,
@@ -71,6 +76,7 @@ impl<P: Point> Column<P> {
             role,
             luck,
             io,
+            lasting: Lasting::default(),
             slots,
             ended,
             ended_with_votes,
@@ -86,6 +92,7 @@ impl<P: Point> Column<P> {
     fn advance(&mut self, now: Time) {
         self.is_stirred |= now != self.io.now;
         self.io.advance(now);
+        self.lasting.readiness.advance(now, self.io.slot_length);
         while let Some(entry) = self.slots.first_entry().filter(|entry| entry.get().scene.view.end() <= now) {
             let state = entry.remove();
             // A slot that the clock only leapt over may still come.
@@ -96,7 +103,7 @@ impl<P: Point> Column<P> {
                 self.ended_with_votes.insert(state.scene.slot());
             }
             self.io.outbox.end_slot(state.scene.slot());
-            state.close(&mut self.unheard, &mut self.io);
+            state.close(&mut self.unheard, &mut self.lasting, &mut self.io);
         }
     }
 
@@ -106,10 +113,7 @@ impl<P: Point> Column<P> {
         if Arc::ptr_eq(&state.scene.view, view) || state.has_votes() {
             return;
         }
-        for ticket in state.queue.tickets() {
-            self.io.emit(Output::Verdict(ticket, Verdict::Refused(Refusal::TooEarly)));
-        }
-        state.give_up_parked(NEVER, &mut self.io);
+        state.give_up(Refusal::TooEarly, &mut self.io);
         self.slots.remove(&view.slot);
     }
 
@@ -135,7 +139,7 @@ impl<P: Point> Column<P> {
         while let Some((from, entry @ (its_slot, its_seating, _))) = early.pop() {
             match from {
                 Source::Peer(peer) if its_slot == slot && its_seating.is_none_or(|it| it == seating) => {
-                    state.take_item(peer, entry.2, &mut self.io)
+                    state.take_item(peer, entry.2, &mut self.lasting, &mut self.io)
                 }
                 _ if its_slot == slot || its_slot == slot + 1 => {
                     drop(self.early.push(from, entry, EARLY_PER_NODE))
@@ -169,7 +173,7 @@ impl<P: Point> Column<P> {
         match peer {
             Peer::Node(node) => {
                 io.peers.heard(node);
-                io.ways.heard(node, io.peers.is_lost(node));
+                self.lasting.ways.heard(node, io.peers.is_lost(node));
             }
             Peer::Guest(_) => io.memory.hear_guest(peer),
         }
@@ -183,7 +187,7 @@ impl<P: Point> Column<P> {
                 (Item::Clock(millis), _) => clock = Some(millis),
                 (Item::Lag(ticks), _) => lag = ticks,
                 (Item::Seating(_), _) => {}
-                (item, Some(state)) => state.take_item(peer, item, io),
+                (item, Some(state)) => state.take_item(peer, item, &mut self.lasting, io),
                 (item, None) => {
                     is_out_of_time = true;
                     keep_early(&mut self.early, peer, (slot, seating, item));
@@ -204,7 +208,7 @@ impl<P: Point> Column<P> {
                 io.clock.compare(node, number, clock, io.now);
             }
             if io.peers.is_live(node) {
-                io.readiness.heard(io.now);
+                self.lasting.readiness.heard(io.now);
             }
         }
         // An ack is filed under a slot that we run, so that it is dropped with that.
@@ -262,10 +266,10 @@ impl<P: Point> Column<P> {
         io.peers.advance(io.now);
         let peers_changed = io.peers.take_news();
         if let Some(state) = self.slots.values().next() {
-            io.limiter.set_ceiling(state.ceiling(io.own_votes));
+            io.limiter.set_ceiling(state.ceiling(&self.lasting));
         }
-        self.slots.values_mut().for_each(|state| state.tend(peers_changed, io));
-        io.readiness.due = None;
+        self.slots.values_mut().for_each(|state| state.tend(peers_changed, &mut self.lasting, io));
+        self.lasting.readiness.expect_run(None);
         let Some(state) = self.slots.values().next() else {
             while let Some((peer, acks, _)) = io.outbox.next(&mut io.limiter, io.now) {
                 io.emit(Output::Send(peer, acks));
@@ -274,7 +278,13 @@ impl<P: Point> Column<P> {
         };
         while let Some((peer, frame, has_probe)) = io.outbox.next(&mut io.limiter, io.now) {
             if let Peer::Node(node) = peer {
-                io.choose_way(node, frame.len());
+                let (way, is_news) = self.lasting.ways.choose(node);
+                if is_news {
+                    io.set_detour(node, way);
+                }
+                if way.is_some() {
+                    io.outbox.count_copy(frame.len(), &mut io.limiter);
+                }
             }
             if let Some((Peer::Node(node), row)) =
                 Some(peer).zip(state.scene.place.row_of(peer)).filter(|_| has_probe)
@@ -283,11 +293,12 @@ impl<P: Point> Column<P> {
             }
             io.emit(Output::Send(peer, frame));
         }
-        io.readiness.due = Some(state.timers.next.max(io.now));
+        let (readiness, following) = (&mut self.lasting.readiness, &state.spread.duties);
+        readiness.expect_run(Some(state.next.max(io.now)));
         if state.scene.place.anyone(0).next().is_none() {
-            io.readiness.run_alone(io.now < state.scene.view.third());
-        } else if state.has_caught_up(io) {
-            io.readiness.caught_up();
+            readiness.run_alone(io.now < state.scene.view.third());
+        } else if state.fetcher.has_caught_up(readiness, &state.duties, following, &state.scene, io.now) {
+            readiness.caught_up();
         }
     }
 }
@@ -299,36 +310,37 @@ impl<P: Point> Strategy<P> for Column<P> {
         match input {
             Input::Slot(view) => self.prepare(view),
             Input::Forwarded(slot, forwards) => {
-                let duties = self.slots.get_mut(&slot).map_or(&mut [][..], |state| &mut state.duties);
+                let all = self.slots.get_mut(&slot).map_or(&mut [][..], |state| &mut state.forwards);
                 for forward in forwards {
-                    if let Some(duty) = duties.get_mut(usize::from(forward.committee)) {
-                        duty.forwards.inherit(forward);
+                    if let Some(ours) = all.get_mut(usize::from(forward.committee)) {
+                        ours.inherit(forward);
                     }
                 }
             }
             Input::Joined(node) => self.role = Role::Member(node),
             Input::Value(value) => {
                 if let Some(state) = self.slots.get_mut(&value.data.slot) {
-                    state.learn_value(value, &mut self.io);
+                    state.learn_value(value, &mut self.lasting, &mut self.io);
                 }
             }
             Input::AggregatorsWait => self.io.has_late_waves = false,
             Input::Leaving => {
                 self.io.is_leaving = true;
-                self.slots
-                    .values_mut()
-                    .flat_map(|state| &mut state.duties)
-                    .for_each(|duty| duty.doubt_gatherers());
+                let all = self.slots.values_mut().flat_map(|it| it.source.duties.iter_mut().zip(&it.duties));
+                all.for_each(|(carrying, duty)| carrying.doubt_gatherers(&duty.own));
             }
             Input::LinkUp(guest @ Peer::Guest(_)) => drop(self.io.linked_guests.insert(guest)),
             Input::LinkUp(Peer::Node(node)) => {
                 for state in self.slots.values_mut() {
-                    state.duties.iter_mut().for_each(|duty| duty.follow_again(node, &state.scene, &self.io));
+                    for at in 0..state.duties.len() {
+                        let (mut repair, scene) = state.repair(at);
+                        repair.follow_again(node, scene, &self.io);
+                    }
                 }
             }
             Input::LinkDown(peer) => drop(self.io.linked_guests.remove(&peer)),
             Input::Frame(peer, bytes) => self.take_frame(peer, &bytes),
-            Input::Detoured(node, guest) => self.io.ways.expect(node, guest),
+            Input::Detoured(node, guest) => self.lasting.ways.expect(node, guest),
             Input::Submit(ticket, message, origin) => match self.slots.get_mut(&message.slot()) {
                 Some(state) => state.submit(now, ticket, message, origin, &mut self.io),
                 None => {
@@ -391,7 +403,7 @@ impl<P: Point> Strategy<P> for Column<P> {
         ];
         self.slots
             .values()
-            .map(|state| state.timers.next)
+            .map(|state| state.next)
             .chain(checks)
             .chain(others.into_iter().flatten())
             .min()
@@ -404,7 +416,7 @@ impl<P: Point> Strategy<P> for Column<P> {
     }
 
     fn is_ready(&self) -> bool {
-        self.io.readiness.is_ready()
+        self.lasting.readiness.is_ready()
     }
 
     fn peers(&self, _: Time) -> Vec<PeerHealth> {

@@ -1,29 +1,23 @@
-//! One slot's parts. `intake` feeds them, `checks` counts what was verified, and `schedule` does what is due.
-
-use std::sync::Arc;
+//! One slot's parts, from its start to its end.
 
 use types::Seats;
 
-use super::duty::Duty;
-use crate::column::bridge::{Bridge, Detours};
-use crate::column::fetcher::{Allowance, Digests, Referrals, Richest};
-use crate::column::merger::{Arrivals, Waves};
-use crate::column::policy::Scene;
+use super::unheard::{Suspended, Unheard};
+use crate::column::bridge::{Bridging, Ways};
+use crate::column::egress::{Forwards, Io};
+use crate::column::fetcher::{Fetcher, Readiness, Repair};
+use crate::column::merger::Merger;
+use crate::column::policy::{NEVER, Scene};
 use crate::column::server::Server;
-use crate::column::source::{Fellows, Searches};
-use crate::column::tally::{Unchecked, Witness};
-use crate::column::verify::Queue;
+use crate::column::source::{Carriers, Repeats};
+use crate::column::spread::Spread;
+use crate::column::tally::{Duty, Witness};
+use crate::column::verify::{Memberships, Queue, Values};
 use crate::column::watch::RollCall;
-use crate::wire::Item;
-use crate::{
-    Ceiling, CommitteeIndex, FairQueue, Membership, Message, Origin, Peer, Point, Source, Ticket, Time, Value,
-};
+use crate::{Aggregate, Ceiling, CommitteeIndex, Output, Point, Refusal, Time, Verdict};
 
-/// What waits for the chain to tell us of its value.
-pub(crate) enum Parked<P> {
-    Item(Peer, Item),
-    Submission(Time, Ticket, Arc<Message>, Origin<P>),
-}
+/// Stragglers are fewer than one vote in so many.
+const MANY_LATE: usize = 10;
 
 /// How far a slot has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,151 +39,164 @@ pub(crate) enum Phase {
     Judged,
 }
 
-pub(crate) struct SlotState<P> {
-    pub(crate) scene: Scene,
-    pub(crate) phase: Phase,
-    pub(crate) values: Vec<Arc<Value>>,
-    pub(crate) parked: FairQueue<Parked<P>>,
-    pub(crate) unchecked: Unchecked,
-    pub(crate) referrals: Referrals,
-    pub(crate) searches: Searches,
-    pub(crate) duties: Vec<Duty<P>>,
-    pub(crate) queue: Queue,
-    pub(crate) allowance: Allowance,
-
-    pub(crate) server: Server,
-    pub(crate) digests: Digests,
-    pub(crate) richest: Richest,
-    pub(crate) roll_call: RollCall,
-    pub(crate) bridge: Bridge,
-    pub(crate) detours: Detours,
-    pub(crate) fellows: Fellows,
-    pub(crate) witness: Witness,
-    pub(crate) arrivals: Arrivals,
-    pub(crate) cells: Waves,
-    pub(crate) totals: Waves,
-    /// Whether the next totals are for builders alone, since only stragglers have come since the last.
-    pub(crate) has_only_stragglers: bool,
-    /// Our own memberships, which wait to share frames with the requests to follow.
-    pub(crate) announced: Vec<Membership>,
-    /// Rival memberships, which are checked once half the slot is over.
-    pub(crate) rivals: Vec<(Source, Membership)>,
-    pub(crate) rival_checks: usize,
-    /// The seats in all committees, and how many votes of our signer and clients have been counted.
-    pub(crate) seats: usize,
-    pub(crate) own_votes: usize,
-    pub(crate) timers: Timers,
+/// What the parts keep from slot to slot, beyond what all may read.
+#[derive(Default)]
+pub(super) struct Lasting {
+    pub(super) repeats: Repeats,
+    pub(super) readiness: Readiness,
+    pub(super) ways: Ways,
+    /// How many votes of the last slot were our own.
+    own_votes: usize,
 }
 
-/// The slot's own timers. Each duty has two more.
-#[derive(Debug, Default)]
-pub(crate) struct Timers {
-    /// Since when cells, totals and a round have been due, and have waited only for checks.
-    pub(crate) cells: Option<Time>,
-    pub(crate) totals: Option<Time>,
-    pub(crate) round: Option<Time>,
-    /// The same for the audit, and whether that is over.
-    pub(crate) audit: Option<Time>,
-    pub(crate) has_audited: bool,
-    /// When the column last pushed something, and when most of our suppliers had sent a total.
-    pub(crate) pushed_at: Option<Time>,
-    pub(crate) supplied_at: Option<Time>,
-    /// When the last round of repair was, how many have found nothing amiss since one did, and when a pool last grew.
-    pub(crate) last_round: Option<Time>,
-    pub(crate) calm_rounds: u32,
-    /// Until when a reply that differed, even by less, shows that repair may still be under way elsewhere.
-    pub(crate) unsettled_until: Time,
-    /// When the next is due at the latest, because a reply has shown that much is amiss.
-    pub(crate) hurried: Option<Time>,
-    /// How many digests have been sent ahead of the rounds in order to catch up, and the earliest for another.
-    pub(crate) catching_up: (u32, Time),
-    /// Whether many of our row's sources had yet to vote at one-third slot.
-    pub(crate) was_short: bool,
-    pub(crate) grew_at: Time,
+/// A part with state for each committee has that in its `duties`, in the same order as these.
+pub(crate) struct SlotState<P> {
+    pub(super) scene: Scene,
+    pub(super) phase: Phase,
+    pub(super) duties: Vec<Duty<P>>,
+    pub(super) witness: Witness,
+    pub(super) forwards: Vec<Forwards>,
+    pub(super) values: Values<P>,
+    pub(super) queue: Queue,
+    pub(super) memberships: Memberships,
+    pub(super) source: Carriers,
+    pub(super) merger: Merger,
+    pub(super) spread: Spread,
+    pub(super) server: Server,
+    pub(super) fetcher: Fetcher,
+    pub(super) bridge: Bridging,
+    pub(super) roll_call: RollCall,
+    /// The seats in all committees, and how many votes of our signer and clients have been counted.
+    pub(super) seats: usize,
+    pub(super) own_votes: usize,
     /// When peers that have fallen silent or turned up are next acted on, if any have, and the earliest for that.
-    pub(crate) peers: Option<Time>,
-    pub(crate) peers_rested: Time,
-    /// The earliest for more answers, and for more requests between rounds.
-    pub(crate) serve_rested: Time,
-    pub(crate) repair_rested: Time,
-    /// When answers that were stuck are next tried again, if any pool has changed.
-    pub(crate) unstick: Option<Time>,
-    pub(crate) unstuck_at: Time,
-    pub(crate) parked: Option<Time>,
+    pub(super) peers_due: Option<Time>,
+    pub(super) peers_rested: Time,
     /// When anything but a check is next due.
-    pub(crate) next: Time,
+    pub(super) next: Time,
 }
 
 impl<P: Point> SlotState<P> {
     pub(crate) fn new(scene: Scene) -> Self {
-        let committees = 0..scene.view.committees.len() as CommitteeIndex;
+        let count = scene.view.committees.len();
         SlotState {
             phase: Phase::Prepared,
-            values: Vec::new(),
-            parked: FairQueue::default(),
-            unchecked: Unchecked::default(),
-            referrals: Referrals::default(),
-            searches: Searches::default(),
-            duties: committees
-                .map(|committee| Duty::new(committee, scene.place.i_merge(committee)))
-                .collect(),
-            queue: Queue::default(),
-            allowance: Allowance::default(),
-
-            server: Server::default(),
-            digests: Digests::default(),
-            richest: Richest::default(),
-            roll_call: RollCall::default(),
-            bridge: Bridge::default(),
-            detours: Detours::default(),
-            fellows: Fellows::default(),
+            duties: (0..count as CommitteeIndex).map(|it| Duty::new(it, scene.place.i_merge(it))).collect(),
             witness: Witness::default(),
-            arrivals: Arrivals::default(),
-            cells: Waves::default(),
-            totals: Waves::default(),
-            has_only_stragglers: false,
-            announced: Vec::new(),
-            rivals: Vec::new(),
-            rival_checks: 0,
+            forwards: (0..count).map(|_| Forwards::default()).collect(),
+            values: Values::new(),
+            queue: Queue::default(),
+            memberships: Memberships::default(),
+            source: Carriers::new(count),
+            merger: Merger::new(count),
+            spread: Spread::new(count),
+            server: Server::default(),
+            fetcher: Fetcher::new(count),
+            bridge: Bridging::new(count),
+            roll_call: RollCall::default(),
             seats: scene.view.committees.iter().map(|committee| committee.size()).sum(),
             own_votes: 0,
-            timers: Timers::default(),
+            peers_due: None,
+            peers_rested: Time(0),
+            next: Time(0),
             scene,
         }
     }
 
-    /// So many votes of the last slot were our own.
-    pub(crate) fn ceiling(&self, own_votes: usize) -> Ceiling {
-        let place = &self.scene.place;
-        Ceiling::new(&place.topology, place.me, self.seats as u64, own_votes.max(self.own_votes) as u64)
+    pub(super) fn ceiling(&self, lasting: &Lasting) -> Ceiling {
+        let (place, own_votes) = (&self.scene.place, lasting.own_votes.max(self.own_votes));
+        Ceiling::new(&place.topology, place.me, self.seats as u64, own_votes as u64)
     }
 
     pub(crate) fn has_votes(&self) -> bool {
         self.duties.iter().any(|duty| !duty.pool.seen().is_empty())
     }
 
-    /// Whether a peer has shown more votes than we can put names to. Our own would hide as many, until a peer has them.
-    pub(crate) fn is_behind(&self) -> bool {
-        let known = |duty: &Duty<P>| {
-            let own = duty.carrier.unconfirmed().union(duty.carrier.held_back());
-            self.unchecked.count_with(duty.committee, &duty.pool.seen().difference(&own))
-        };
-        self.richest.is_above(self.duties.iter().map(known))
+    pub(crate) fn best(&self, committee: u16) -> Vec<Aggregate<P>> {
+        self.duties.get(usize::from(committee)).into_iter().flat_map(|duty| duty.pool.best()).collect()
     }
 
-    /// Whether one has shown more by the last wave than we have been sent, so that we may deny nobody's vote.
-    pub(crate) fn may_lack_votes(&self) -> bool {
-        self.duties.iter().any(|duty| {
-            let pieces = duty.pool.since(0).filter(|(_, it)| !matches!(it.from, Source::Peer(Peer::Node(_))));
-            let mut entered = Seats::new();
-            pieces.for_each(|(_, it)| entered.add(&it.seats));
-            let (ours, unchecked) = ((duty.pool.seen(), &entered), self.unchecked.of(duty.committee));
-            self.richest.may_hold_more(duty.committee.into(), ours, duty.holding.history(true), unchecked)
-        })
+    /// One duty's repair, with all that it is lent.
+    pub(super) fn repair(&mut self, at: usize) -> (Repair<'_, P>, &Scene) {
+        let links = self.bridge.duties[at].standing();
+        (self.fetcher.repair(&self.duties[at], &mut self.spread.duties[at], links), &self.scene)
     }
 
-    /// The duties of the committees that we merge.
-    pub(crate) fn merged(&self) -> impl Iterator<Item = &Duty<P>> + Clone {
-        self.duties.iter().filter(|duty| duty.i_merge)
+    /// The clock leapt into this slot and came back. Peers refused all that we sent then, so it begins again.
+    pub(super) fn rewind(&mut self) {
+        (self.phase, self.scene.is_joined_late, self.scene.minds_late) = (Phase::Measured, false, false);
+        (self.scene.is_after_gap, self.peers_due, self.peers_rested, self.roll_call) = Default::default();
+        self.source.rewind();
+        self.merger.rewind(self.scene.view.start);
+        self.spread.rewind();
+        self.server.rewind();
+        self.fetcher.rewind();
+        self.bridge.rewind();
+        (0..self.duties.len()).for_each(|at| self.begin_again(at));
+    }
+
+    fn begin_again(&mut self, at: usize) {
+        let duty = &mut self.duties[at];
+        duty.holding.owe(duty.pool.seen(), &duty.pool);
+        duty.grew_at = Time(0);
+        self.source.duties[at].begin_again(self.scene.view.start);
+    }
+
+    /// Goes on with a duty of this slot, which a wrong clock had ended.
+    pub(super) fn resume(&mut self, Suspended { mut duty, forwards, carrying, cells, repair }: Suspended<P>) {
+        let at = usize::from(duty.committee);
+        (duty.i_merge, duty.unchecked) = (self.scene.place.i_merge(duty.committee), None);
+        self.own_votes += duty.pool.seen().len();
+        (self.duties[at], self.forwards[at]) = (duty, forwards);
+        (self.source.duties[at], self.merger.duties[at]) = (carrying, cells);
+        self.fetcher.resume(at, repair);
+        self.begin_again(at);
+    }
+
+    /// Refuses the submissions that still wait.
+    pub(super) fn give_up(&mut self, reason: Refusal, io: &mut Io<P>) {
+        for ticket in self.queue.tickets() {
+            io.emit(Output::Verdict(ticket, Verdict::Refused(reason)));
+        }
+        self.values.give_up(NEVER, self.scene.slot(), io);
+    }
+
+    /// Ends the slot: nothing is counted from here on.
+    pub(super) fn close(mut self, unheard: &mut Unheard<P>, lasting: &mut Lasting, io: &mut Io<P>) {
+        self.give_up(Refusal::SlotOver, io);
+        lasting.own_votes = self.own_votes;
+        let present: usize = self.duties.iter().map(|duty| duty.pool.seen()).map(Seats::len).sum();
+        if present > 0 {
+            io.turnout = present as f64 / self.seats as f64;
+            let late = self.duties.iter().map(|duty| duty.pool.seen().difference(duty.holding.owed()).len());
+            io.has_timed_sources = MANY_LATE * late.sum::<usize>() > present;
+        }
+        if self.fetcher.may_lack_votes(&self.duties, &self.scene) {
+            io.emit(Output::Behind(self.scene.slot()));
+        }
+        let best = self.duties.iter().flat_map(|duty| duty.pool.best()).collect();
+        let parts =
+            self.duties.into_iter().zip(self.forwards).zip(self.source.duties).zip(self.merger.duties);
+        let with_votes = parts.filter(|(((duty, _), _), _)| !duty.pool.seen().is_empty());
+        let suspended = with_votes.map(|(((duty, forwards), carrying), cells)| Suspended {
+            repair: self.fetcher.suspend(duty.committee.into()),
+            duty,
+            forwards,
+            carrying,
+            cells,
+        });
+        unheard.offer(&self.scene, suspended.collect());
+        io.emit(Output::SlotOver(self.scene.view, best));
+    }
+}
+
+#[cfg(test)]
+impl<P> SlotState<P> {
+    pub(crate) fn view(&self) -> (&Scene, &Spread) {
+        (&self.scene, &self.spread)
+    }
+
+    pub(crate) fn view_mut(&mut self) -> (&mut Scene, &mut Fetcher) {
+        (&mut self.scene, &mut self.fetcher)
     }
 }

@@ -9,8 +9,10 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use types::{NodeId, Seat, Seats};
 
+use super::repeats::Repeats;
 use crate::column::egress::{Forwards, Io, Turn};
 use crate::column::policy::{ENOUGH_MERGERS, NEVER, SLACK, Scene, TICK, WITNESSES};
+use crate::column::tally::Own;
 use crate::column::watch::Peers;
 use crate::wire::Delivery;
 use crate::{Message, Peer, Row, Time, ValueName};
@@ -102,14 +104,7 @@ pub(crate) struct Carrier {
     /// The place of the last that begins at each seat. An acknowledgement is three bytes, so it must cost no search.
     places: FxHashMap<Seat, usize>,
     has_acks: bool,
-    /// The seats of all that have left, and of those that no sum has shown.
-    loose: Seats,
-    unshown: Seats,
-    /// Those for which the operator has no receipt. A merger shows its own votes to itself, and that is none.
-    unconfirmed: Seats,
-    /// The seats of our own late ones that wait for their wave. Nobody is told of them, since that would start repair.
-    held_back: Seats,
-    /// Those of them that a sum has shown meanwhile.
+    /// The seats that are held back, and that a sum has shown meanwhile.
     shown_ahead: Seats,
     /// The seats of others' originals that no sum has shown, and when one last showed any.
     others: Seats,
@@ -124,8 +119,15 @@ pub(crate) struct Carrier {
 
 impl Carrier {
     /// A late one has the time of its `wave`.
-    pub(crate) fn carry(&mut self, message: Arc<Message>, home: Row, wave: Option<Time>, is_own: bool) {
-        if is_own { &mut self.held_back } else { &mut self.others }.add(&message.seats);
+    pub(crate) fn carry(
+        &mut self,
+        message: Arc<Message>,
+        home: Row,
+        wave: Option<Time>,
+        is_own: bool,
+        own: &mut Own,
+    ) {
+        if is_own { &mut own.held_back } else { &mut self.others }.add(&message.seats);
         self.places.extend(message.seats.first().map(|first| (first, self.parcels.len())));
         self.parcels.push(Parcel {
             message,
@@ -146,31 +148,19 @@ impl Carrier {
         });
     }
 
-    /// The last that was given is a client's.
-    pub(crate) fn answer_for_last(&mut self) {
+    /// The last that was given is our own. Unless it `is_held`, it leaves at once, even if it is late.
+    pub(crate) fn mark_last(&mut self, is_clients: bool, is_straggler: bool, is_held: bool) {
         if let Some(parcel) = self.parcels.last_mut() {
-            parcel.is_clients = true;
-        }
-    }
-
-    /// The last that was given need not reach everyone.
-    pub(crate) fn spare_last(&mut self) {
-        if let Some(parcel) = self.parcels.last_mut() {
-            parcel.is_straggler = true;
-        }
-    }
-
-    /// The last that was given leaves at once, even if it is late.
-    pub(crate) fn hasten_last(&mut self) {
-        if let Some(parcel) = self.parcels.last_mut() {
-            (parcel.waits_until, parcel.is_for_wave) = (Time(0), false);
+            (parcel.is_clients, parcel.is_straggler, parcel.is_for_wave) =
+                (is_clients, is_straggler, is_held);
+            parcel.waits_until = if is_held { parcel.waits_until } else { Time(0) };
         }
     }
 
     /// A peer has sent these votes too, so they are no news, and to hold ours back would only keep them from our column and
     /// our followers. Returns whether any now leaves sooner.
-    pub(crate) fn release(&mut self, seats: &Seats, is_late: bool) -> bool {
-        let seats = seats.intersection(&self.held_back);
+    pub(crate) fn release(&mut self, seats: &Seats, is_late: bool, own: &Own) -> bool {
+        let seats = seats.intersection(&own.held_back);
         for parcel in self
             .parcels
             .iter_mut()
@@ -206,18 +196,6 @@ impl Carrier {
         self.parcels.iter().skip(nth).map(|it| (&it.message, it.is_late))
     }
 
-    pub(crate) fn loose(&self) -> &Seats {
-        &self.loose
-    }
-
-    pub(crate) fn unshown(&self) -> &Seats {
-        &self.unshown
-    }
-
-    pub(crate) fn held_back(&self) -> &Seats {
-        &self.held_back
-    }
-
     /// A gatherer has the original that begins at this seat. Returns its seats.
     pub(crate) fn acknowledged(&mut self, by: NodeId, first: Seat) -> Option<Seats> {
         let parcel = &mut self.parcels[*self.places.get(&first)?];
@@ -233,11 +211,11 @@ impl Carrier {
     }
 
     /// A peer has sent a sum of these seats.
-    pub(crate) fn shown(&mut self, seats: &Seats) {
-        if !self.held_back.is_disjoint(seats) {
-            self.shown_ahead.add(&self.held_back.intersection(seats));
+    pub(crate) fn shown(&mut self, seats: &Seats, own: &mut Own) {
+        if !own.held_back.is_disjoint(seats) {
+            self.shown_ahead.add(&own.held_back.intersection(seats));
         }
-        self.unshown.remove(seats);
+        own.unshown.remove(seats);
     }
 
     /// The same, for the originals that others gave us.
@@ -248,31 +226,16 @@ impl Carrier {
         }
     }
 
-    pub(crate) fn has_receipt(&self) -> bool {
-        self.has_acks || self.unconfirmed != self.loose
-    }
-
-    pub(crate) fn unconfirmed(&self) -> &Seats {
-        &self.unconfirmed
-    }
-
-    pub(crate) fn lacks_receipt(&self) -> bool {
-        !self.unconfirmed.is_empty()
-    }
-
-    /// A peer says that it holds these seats. Returns those that this gives their first receipt.
-    pub(crate) fn confirmed(&mut self, held: &Seats) -> Option<Seats> {
-        let seats = (!self.unconfirmed.is_disjoint(held)).then(|| self.unconfirmed.intersection(held))?;
-        self.unconfirmed.remove(&seats);
-        Some(seats)
+    pub(crate) fn has_receipt(&self, own: &Own) -> bool {
+        self.has_acks || own.unconfirmed != own.loose
     }
 
     /// Sends one of our own again that was acknowledged and is not shown, since its gatherers may have died or restarted
     /// since. Returns whether there is one.
-    pub(crate) fn recheck(&mut self, now: Time) -> bool {
+    pub(crate) fn recheck(&mut self, own: &Own, now: Time) -> bool {
         let is_at_risk = |it: &&mut Parcel| {
             it.is_own
-                && !it.message.seats.is_disjoint(&self.unshown)
+                && !it.message.seats.is_disjoint(&own.unshown)
                 && it.gatherers.iter().all(|it| it.due == NEVER)
         };
         let again = |parcel: &mut Parcel| {
@@ -282,9 +245,9 @@ impl Carrier {
     }
 
     /// Returns whether it may have something to be given.
-    pub(crate) fn add_helper(&mut self, node: NodeId) -> bool {
+    pub(crate) fn add_helper(&mut self, node: NodeId, own: &Own) -> bool {
         let is_needed = self.helper.replace(node) != Some(node)
-            && !self.unshown.is_empty()
+            && !own.unshown.is_empty()
             && self.parcels.iter().any(|it| it.is_adrift);
         self.is_stale |= is_needed;
         is_needed
@@ -294,6 +257,7 @@ impl Carrier {
     pub(crate) fn ignored(
         &self,
         knows: impl Fn(NodeId, &ValueName) -> bool,
+        own: &Own,
         peers: &Peers,
     ) -> Vec<(Arc<Message>, Delivery)> {
         let is_ignored = |parcel: &&Parcel| {
@@ -301,14 +265,14 @@ impl Carrier {
             parcel.is_own
                 && !heard.clone().any(|it| it.has_acked || knows(it.node, &parcel.message.value.name()))
                 && heard.any(|it| it.was_repeated && peers.is_live(it.node))
-                && !parcel.message.seats.is_disjoint(&self.unshown)
+                && !parcel.message.seats.is_disjoint(&own.unshown)
         };
         self.parcels.iter().filter(is_ignored).map(|it| (it.message.clone(), it.delivery())).collect()
     }
 
     /// Rule 12: this node can check those of these votes that no sum has shown.
-    pub(crate) fn give_to(&mut self, node: NodeId, seats: &Seats, now: Time) {
-        let seats = seats.intersection(&self.unshown);
+    pub(crate) fn give_to(&mut self, node: NodeId, seats: &Seats, own: &Own, now: Time) {
+        let seats = seats.intersection(&own.unshown);
         for parcel in self.parcels.iter_mut().filter(|it| !it.message.seats.is_disjoint(&seats)) {
             if parcel.gatherers.len() < 4 * WITNESSES && parcel.gatherers.iter().all(|it| it.node != node) {
                 parcel.gatherers.push(Gatherer::new(node, 0, now));
@@ -357,7 +321,9 @@ impl Carrier {
     /// whether it is late.
     pub(crate) fn tend<P>(
         &mut self,
+        own: &mut Own,
         forwards: &mut Forwards,
+        repeats: &mut Repeats,
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<(Arc<Message>, bool)> {
@@ -389,11 +355,11 @@ impl Carrier {
                 continue;
             }
             if is_new {
-                self.held_back.remove(seats);
-                [&mut self.loose, &mut self.unshown, &mut self.unconfirmed]
+                own.held_back.remove(seats);
+                [&mut own.loose, &mut own.unshown, &mut own.unconfirmed]
                     .into_iter()
                     .for_each(|it| it.add(seats));
-                self.unshown.remove(&self.shown_ahead);
+                own.unshown.remove(&self.shown_ahead);
                 self.shown_ahead.remove(seats);
             }
             if scene.is_forearmed
@@ -405,8 +371,8 @@ impl Carrier {
                 parcel.copies = parcel.copies.max(scene.place.witnesses());
             }
 
-            let is_shown = seats.is_disjoint(&self.unshown)
-                || (parcel.is_straggler && seats.is_disjoint(&self.unconfirmed));
+            let is_shown = seats.is_disjoint(&own.unshown)
+                || (parcel.is_straggler && seats.is_disjoint(&own.unconfirmed));
             let is_stale = is_stale || std::mem::take(&mut parcel.has_waited);
             if is_new && !patience.is_zero() {
                 (parcel.waits_until, parcel.has_waited) = (now + patience, true);
@@ -422,7 +388,7 @@ impl Carrier {
                 parcel.choose(is_shown, self.helper.filter(|_| !is_shown), scene, io);
             }
             let is_late = parcel.is_late;
-            for (rank, node) in parcel.take_due(is_shown, scene, io).into_iter().enumerate() {
+            for (rank, node) in parcel.take_due(is_shown, repeats, scene, io).into_iter().enumerate() {
                 if scene.place.is_me(node) {
                     ours.push((parcel.message.clone(), is_late));
                     continue;
@@ -569,19 +535,25 @@ impl Parcel {
     }
 
     /// Who is to get it now. A guest's repeats wait for credit. While nobody has it, one to a crowded gatherer is no try.
-    fn take_due<P>(&mut self, is_shown: bool, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+    fn take_due<P>(
+        &mut self,
+        is_shown: bool,
+        repeats: &mut Repeats,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<NodeId> {
         let (sent, is_guest) = (io.now + io.outbox.backlog(), self.is_own && scene.place.me.is_none());
         let is_lacking = is_guest && !is_shown && !self.gatherers.iter().any(|it| it.has_acked);
         let mut nodes = Vec::new();
         for it in self.gatherers.iter_mut().filter(|it| it.due <= io.now) {
             let no_other_has = is_lacking && self.answered_by <= io.now;
-            if is_guest && it.was_sent && !io.repeats.take(it.node, no_other_has, io.now) {
+            if is_guest && it.was_sent && !repeats.take(it.node, no_other_has, io.now) {
                 // All that wait are looked at together, and so share frames.
                 let next_tick = Time((io.now.0 + 1).next_multiple_of(TICK.as_micros() as u64));
                 it.due = if is_shown { NEVER } else { next_tick };
                 continue;
             }
-            it.tries = if is_lacking && io.repeats.is_crowded(it.node) { 1 } else { it.tries + 1 };
+            it.tries = if is_lacking && repeats.is_crowded(it.node) { 1 } else { it.tries + 1 };
             let tries = if io.peers.is_silent(it.node) { TRIES - 1 } else { TRIES };
             let again = it.tries < tries && !scene.place.is_me(it.node);
             let answered_by = sent + scene.patience(Peer::Node(it.node), &io.peers);

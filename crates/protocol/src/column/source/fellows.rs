@@ -10,10 +10,9 @@ use rand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use types::{Seat, Seats};
 
-use crate::column::egress::{Io, Turn};
+use super::carrying::Carrying;
+use crate::column::egress::{Forwards, Io, SUM, StrangersPool, Turn};
 use crate::column::policy::{NEVER, QUEUED_PER_GUEST, Scene, TICK};
-use crate::column::server::{SUM, StrangersPool};
-use crate::column::shell::Duty;
 use crate::wire::Delivery;
 use crate::{CommitteeIndex, Form, Message, Peer, Time};
 
@@ -77,7 +76,13 @@ impl Fellows {
     }
 
     /// Returns when it is next due.
-    pub(crate) fn tend<P>(&mut self, duties: &mut [Duty<P>], scene: &Scene, io: &mut Io<P>) -> Time {
+    pub(crate) fn tend<P>(
+        &mut self,
+        duties: &[Carrying],
+        forwards: &mut [Forwards],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Time {
         if scene.place.me.is_some() || !io.peers.is_cut_off() {
             return NEVER;
         }
@@ -93,7 +98,7 @@ impl Fellows {
             let ready =
                 self.all.iter().filter(|(peer, it)| it.is_ready(**peer) && (has_room || !peer.is_stranger()));
             let Some((&to, _)) = ready.min_by_key(|(peer, _)| Some(**peer) <= self.last) else { break };
-            let bytes = self.all.entry(to).or_default().send(to, duties, scene, io);
+            let bytes = self.all.entry(to).or_default().send(to, forwards, scene, io);
             if to.is_stranger() {
                 self.pool.spend(bytes, io.outbox.uplink(), io.now);
             }
@@ -109,9 +114,9 @@ impl Fellows {
 
 impl Fellow {
     /// Lines up the new originals, and those that were lost.
-    fn take_up<P>(&mut self, duties: &[Duty<P>], now: Time) {
-        for duty in duties {
-            let taken_up = self.taken_up.entry(duty.committee).or_default();
+    fn take_up(&mut self, duties: &[Carrying], now: Time) {
+        for (committee, duty) in (0..).zip(duties) {
+            let taken_up = self.taken_up.entry(committee).or_default();
             for (message, is_late) in duty.carrier.originals_from(*taken_up) {
                 *taken_up += 1;
                 self.waiting[usize::from(is_late)][0].push(message.clone());
@@ -132,7 +137,7 @@ impl Fellow {
     }
 
     /// One turn. Returns its bytes. Each fellow gets them in another order, so that what they pass on is news.
-    fn send<P>(&mut self, to: Peer, duties: &mut [Duty<P>], scene: &Scene, io: &mut Io<P>) -> usize {
+    fn send<P>(&mut self, to: Peer, forwards: &mut [Forwards], scene: &Scene, io: &mut Io<P>) -> usize {
         let mut bytes = 0;
         while bytes < TURN && self.is_ready(to) {
             let mut lines = self.waiting.as_flattened_mut().iter_mut().enumerate();
@@ -140,7 +145,7 @@ impl Fellow {
             let (is_late, is_repeat) = (nth / 2 == 1, nth % 2 == 1);
             let message = waiting.swap_remove(io.rng.random_range(0..waiting.len()));
             let delivery = if is_late { Delivery::Late } else { Delivery::Urgent };
-            let forwards = &mut duties[usize::from(message.committee)].forwards;
+            let forwards = &mut forwards[usize::from(message.committee)];
             if (is_repeat && !self.unacknowledged.contains(&name_of(&message)))
                 || self.holds.get(&message.committee).is_some_and(|held| message.seats.is_subset(held))
                 || !forwards.push_to(&message, vec![to], (delivery, Turn::Repair), io)

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use rand::seq::IteratorRandom;
 use types::NodeId;
 
-use crate::column::egress::{Io, Turn};
+use super::carrying::Carrying;
+use crate::column::egress::{Forwards, Io, Turn};
 use crate::column::policy::{NEVER, SLACK, Scene, WITNESSES};
-use crate::column::shell::Duty;
+use crate::column::tally::Duty;
 use crate::{Point, Time, ValueName};
 
 /// How many more nodes are tried at each step.
@@ -43,8 +44,15 @@ impl Searches {
     }
 
     /// Returns when it is next due.
-    pub(crate) fn tend<P: Point>(&mut self, duties: &mut [Duty<P>], scene: &Scene, io: &mut Io<P>) -> Time {
-        if scene.place.me.is_some() || duties.iter().all(|duty| duty.carrier.unshown().is_empty()) {
+    pub(crate) fn tend<P: Point>(
+        &mut self,
+        all: &mut [Carrying],
+        duties: &[Duty<P>],
+        forwards: &mut [Forwards],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Time {
+        if scene.place.me.is_some() || duties.iter().all(|duty| duty.own.unshown.is_empty()) {
             return NEVER;
         }
         // Votes often outrun their block by a little.
@@ -52,21 +60,21 @@ impl Searches {
         if io.now < due {
             return due;
         }
-        for duty in duties {
+        for ((carrying, duty), forwards) in all.iter_mut().zip(duties).zip(forwards) {
             let knows =
                 |node, value: &_| self.by_value.get(value).is_some_and(|it| it.knowers.contains(&node));
-            for (original, delivery) in duty.carrier.ignored(knows, &io.peers) {
+            for (original, delivery) in carrying.carrier.ignored(knows, &duty.own, &io.peers) {
                 let search = self.by_value.entry(original.value.name()).or_default();
                 let knowers = search.knowers.iter().filter(|it| !io.peers.is_silent(**it));
                 for node in knowers.take(WITNESSES / 4) {
-                    duty.carrier.give_to(*node, &original.seats, io.now);
-                    duty.carry_at = io.now;
+                    carrying.carrier.give_to(*node, &original.seats, &duty.own, io.now);
+                    carrying.due = io.now;
                 }
                 if search.knowers.is_empty() && search.step_at <= io.now && search.steps < STEPS.len() {
                     let fresh = scene.place.anyone(0).filter(|it| !search.tried.contains(it));
                     let nodes = fresh.choose_multiple(&mut io.rng, STEPS[search.steps]);
                     search.tried.extend(&nodes);
-                    duty.forwards.push(&original, &nodes, (delivery, Turn::Repair), io);
+                    forwards.push(&original, &nodes, (delivery, Turn::Repair), io);
                     (search.steps, search.step_at) = (search.steps + 1, io.now + scene.times.round());
                 }
             }

@@ -3,9 +3,9 @@
 use types::Seats;
 
 use super::marks::{History, covers_late};
+use super::own::Own;
 use super::pool::Pool;
 use crate::Point;
-use crate::column::source::Carrier;
 
 #[derive(Debug, Default)]
 pub(crate) struct Holding {
@@ -71,27 +71,27 @@ impl Holding {
     }
 
     /// Records what digests compare: the votes that the network has, as far as we know.
-    pub(crate) fn note(&mut self, seen: &Seats, carrier: &Carrier) {
-        let held = seen.union(&self.coming).difference(carrier.held_back()).difference(carrier.unshown());
+    pub(crate) fn note(&mut self, seen: &Seats, own: &Own) {
+        let held = seen.union(&self.coming).difference(&own.held_back).difference(&own.unshown);
         self.histories[0].note(held.intersection(&self.owed));
         self.histories[1].note(held);
     }
 
     /// A sum of these seats waits for its check. Returns how many are new.
-    pub(crate) fn expect(&mut self, seats: &Seats, seen: &Seats, carrier: &Carrier) -> usize {
+    pub(crate) fn expect(&mut self, seats: &Seats, seen: &Seats, own: &Own) -> usize {
         let before = self.history(true).now().len();
         self.coming.add(seats);
-        self.note(seen, carrier);
+        self.note(seen, own);
         self.history(true).now().len().saturating_sub(before)
     }
 
     /// A message of these seats will not be counted.
-    pub(crate) fn expect_no_more(&mut self, seats: &Seats, seen: &Seats, carrier: &Carrier) {
+    pub(crate) fn expect_no_more(&mut self, seats: &Seats, seen: &Seats, own: &Own) {
         if !seats.is_disjoint(&self.coming) && !seats.intersection(&self.coming).is_subset(seen) {
             self.coming.remove(seats);
             let held = seen.union(&self.coming);
             self.histories.iter_mut().for_each(|history| history.keep_within(&held));
-            self.note(seen, carrier);
+            self.note(seen, own);
         }
     }
 }

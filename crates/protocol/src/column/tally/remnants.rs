@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use types::Seats;
 
 use super::pool::{Fit, Pool, Tally};
+use crate::column::handover::{Route, Waiting};
 use crate::column::policy::{CROSSING_PER_DUTY, REMNANTS_PER_SENDER};
-use crate::column::verify::{Route, Waiting};
 use crate::{Form, Known, Message, Peer, Point, Source};
 
 /// One duty's remnants, oldest first.

@@ -15,6 +15,9 @@ use crate::column::policy::{RIVALS_PER_BATCH, Scene, spend};
 use crate::wire::Item;
 use crate::{Membership, Output, Peer, Source};
 
+/// So many singles cost a signer and its mergers little.
+const SMALL_BATCH: usize = 16;
+
 #[derive(Debug)]
 struct Held {
     membership: Membership,
@@ -78,6 +81,30 @@ impl Rivals {
     /// The seats of each verified membership that shares any with these.
     pub(crate) fn sharing<'a>(&'a self, seats: &'a Seats) -> impl Iterator<Item = &'a Seats> {
         self.held.iter().map(|held| &held.membership.seats).filter(|held| !held.is_disjoint(seats))
+    }
+
+    /// Whether these are the seats of a small batch, and a verified membership has only some of them.
+    pub(crate) fn cut_small_batch(&self, seats: &Seats) -> bool {
+        seats.len() <= SMALL_BATCH && self.sharing(seats).any(|rival| !seats.is_subset(rival))
+    }
+
+    /// Tells the sender of a batch that cannot be counted of its rivals. Returns whether the batch is worth a check as one.
+    pub(crate) fn turn_away<P>(
+        &mut self,
+        from: Source,
+        batch: &Membership,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> bool {
+        let is_held = self.holds(batch);
+        if is_held {
+            self.compare(from, batch, scene, io);
+        } else if !self.has_rival_of(batch) {
+            return false;
+        }
+        self.send_rivals(from, batch, scene, io);
+        // A client cannot answer as a peer does.
+        !is_held && from == Source::Api && self.spend_check(from)
     }
 
     /// How many of one sender's rivals are checked.

@@ -9,11 +9,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use types::Seats;
 
 use super::pool::{Fit, Pool};
+use crate::column::handover::{Route, Waiting};
 use crate::column::policy::{
     CROSSING_PER_DUTY, CROSSING_PER_SENDER, JOINS_PER_DUTY, SHELVED_PER_DUTY, SHELVED_PER_SENDER, payer,
     spend,
 };
-use crate::column::verify::{Route, Waiting};
 use crate::{Committee, Form, Known, Message, Peer, Point, SignatureBytes, Source};
 
 /// One duty's shelf.

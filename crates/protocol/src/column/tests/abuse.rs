@@ -4,7 +4,8 @@ use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, batch, request, sum};
 use super::*;
 use crate::column::egress::votes;
-use crate::column::verify::{Entry, Lane, Queue, Taken};
+use crate::column::handover::Lane;
+use crate::column::verify::{Entry, Queue, Taken};
 use crate::wire::Delivery::{Answer, Urgent, Wave};
 
 const STRANGER: Peer = Peer::Guest(Peer::NAMED_GUESTS);

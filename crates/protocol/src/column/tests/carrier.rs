@@ -3,21 +3,23 @@ use std::collections::BTreeSet;
 use super::*;
 use crate::column::egress::Forwards;
 use crate::column::policy::{NEVER, WITNESSES};
-use crate::column::source::Carrier;
+use crate::column::source::{Carrier, Repeats};
 
 /// A node with one vote, whose home is row 3. That row's mergers are 3 and 13.
 struct Sender {
     scene: Scene,
     io: Io<Sum>,
     carrier: Carrier,
+    own: Own,
+    repeats: Repeats,
     forwards: Forwards,
 }
 
 impl Sender {
     fn new(wave: Option<Time>, is_own: bool) -> Self {
-        let ((scene, io), mut carrier) = (scene(23), Carrier::default());
-        carrier.carry(message(seats(52..53)), 3, wave, is_own);
-        Sender { scene, io, carrier, forwards: Forwards::default() }
+        let ((scene, io), mut carrier, mut own) = (scene(23), Carrier::default(), Own::default());
+        carrier.carry(message(seats(52..53)), 3, wave, is_own, &mut own);
+        Sender { scene, io, carrier, own, repeats: Repeats::default(), forwards: Forwards::default() }
     }
 
     /// Who is sent the vote at this time. They acknowledge it if they `answer`.
@@ -27,7 +29,7 @@ impl Sender {
         if self.io.peers.take_news() {
             self.carrier.reconsider();
         }
-        self.carrier.tend(&mut self.forwards, &self.scene, &mut self.io);
+        self.carrier.tend(&mut self.own, &mut self.forwards, &mut self.repeats, &self.scene, &mut self.io);
         let to: Vec<_> = sent(&mut self.io).into_iter().map(|(node, _)| node).collect();
         for node in to.iter().copied().map(NodeId).filter(|_| answer) {
             self.io.peers.acked(node, stamp(now), now + TRIP);
@@ -46,7 +48,7 @@ impl Sender {
 fn an_original_that_is_acknowledged_and_shown_is_sent_once() {
     let mut source = Sender::new(None, true);
     assert_eq!(source.run(500..1300, true), [3, 13]);
-    source.carrier.shown(&seats(0..SEATS));
+    source.carrier.shown(&seats(0..SEATS), &mut source.own);
     assert!(source.run(1300..4000, true).is_empty());
     assert_eq!(source.carrier.next_due(), NEVER);
 }
@@ -76,7 +78,7 @@ fn anothers_original_goes_to_fewer_than_our_own() {
 fn doubt_sends_an_original_further_although_a_sum_has_shown_it() {
     let mut source = Sender::new(None, true);
     source.step(at(500), true);
-    source.carrier.shown(&seats(0..SEATS));
+    source.carrier.shown(&seats(0..SEATS), &mut source.own);
     source.carrier.doubt(false, WITNESSES);
     assert!(source.step(at(1600), true).starts_with(&[4, 14]));
 }
@@ -91,8 +93,8 @@ fn under_attack_it_goes_to_all_witnesses_at_once() {
 #[test]
 fn a_late_vote_is_kept_from_peers_until_its_wave() {
     let mut source = Sender::new(Some(at(3000)), true);
-    assert!(source.run(2000..3000, true).is_empty() && source.carrier.held_back().len() == 1);
-    assert!(source.step(at(3000), true) == [3, 13, 4, 14] && source.carrier.held_back().is_empty());
+    assert!(source.run(2000..3000, true).is_empty() && source.own.held_back.len() == 1);
+    assert!(source.step(at(3000), true) == [3, 13, 4, 14] && source.own.held_back.is_empty());
 }
 
 #[test]
@@ -102,7 +104,7 @@ fn only_a_gatherer_can_acknowledge_and_a_vote_is_confirmed_once() {
     let carrier = &mut source.carrier;
     assert_eq!([3, 50].map(|by| carrier.acknowledged(NodeId(by), Seat(52))), [Some(seats(52..53)), None]);
     assert_eq!(
-        [0..9, 0..99, 0..99].map(|run| carrier.confirmed(&seats(run))),
+        [0..9, 0..99, 0..99].map(|run| source.own.confirmed(&seats(run))),
         [None, Some(seats(52..53)), None]
     );
 }
@@ -112,9 +114,9 @@ fn after_a_fault_an_overdue_original_goes_to_a_merger_that_has_answered() {
     let mut source = Sender::new(None, true);
     source.scene.times.mend(true);
     source.run(500..1300, true);
-    assert!(!source.carrier.add_helper(NodeId(1)), "its mergers may yet show it");
+    assert!(!source.carrier.add_helper(NodeId(1), &source.own), "its mergers may yet show it");
     let overdue = source.scene.times.first_round;
     assert!(source.step(overdue, true).contains(&1));
-    assert!(source.carrier.add_helper(NodeId(2)));
+    assert!(source.carrier.add_helper(NodeId(2), &source.own));
     assert_eq!(source.step(overdue, true), [2]);
 }

@@ -29,7 +29,7 @@ impl Node {
     }
 
     fn send(&mut self) -> Reply {
-        self.digests.send(self.held.iter(), true, &self.scene, &mut self.io);
+        self.digests.send(self.held.iter(), (true, false), &self.scene, &mut self.io);
         self.outgoing().unwrap()
     }
 

@@ -13,13 +13,13 @@ fn gatherer(nth: usize) -> u32 {
 #[test]
 fn a_follower_asks_outside_the_column_unless_many_committees_are_in_doubt() {
     let asks_outside = |committees, is_widespread| {
-        let ((scene, mut io), mut duty) = (scene_of(23, |_| None, committees), Duty::new(0, false));
-        duty.walk.admit(answer_from(3, 0..150), SEATS.into(), at(1400));
+        let ((scene, mut io), mut duty) = (scene_of(23, |_| None, committees), Lone::new(false));
+        duty.admit(answer_from(3, 0..150), SEATS.into(), at(1400));
         (1700..2600).step_by(200).any(|millis| {
             io.now = at(millis);
             let more = Mark { count: SEATS, hash: 0 };
-            duty.doubt.hear(0, [(peer(50), 0, more)].into_iter(), &duty.holding, SEATS.into());
-            duty.doubt.is_raised = true;
+            duty.lacking.doubt.hear(0, [(peer(50), 0, more)].into_iter(), &duty.tally.holding, SEATS.into());
+            duty.lacking.doubt.is_raised = true;
             round(&mut duty, is_widespread, &scene, &mut io).iter().any(|(to, _)| *to == 50)
         })
     };

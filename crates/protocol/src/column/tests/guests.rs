@@ -1,7 +1,7 @@
 //! What a guest does on the roster's behalf, and how much of the roster it calls.
 
 use super::*;
-use crate::column::bridge::Detours;
+use crate::column::bridge::{Detours, Ways};
 use crate::column::watch::RollCall;
 
 const GUEST: u32 = 100_000;
@@ -13,27 +13,27 @@ fn answer(node: u32, io: &mut Io<Sum>) {
 #[test]
 fn a_guest_offers_no_detour_to_a_node_that_it_reaches_only_through_another() {
     for is_direct in [true, false] {
-        let ((scene, mut io), mut detours) = (scene(GUEST), Detours::default());
-        detours.take(Peer::Guest(1), &[NodeId(3)], &scene, &mut io);
+        let ((scene, mut io), mut detours, mut ways) = (scene(GUEST), Detours::default(), Ways::default());
+        detours.take(Peer::Guest(1), &[NodeId(3)], &mut ways, &scene, &mut io);
         sent(&mut io);
         if !is_direct {
-            io.ways.expect(NodeId(3), Peer::Guest(2));
+            ways.expect(NodeId(3), Peer::Guest(2));
         }
         answer(3, &mut io);
-        detours.tend(true, false, &[], &scene, &mut io);
+        detours.tend(true, false, &mut ways, &[], &scene, &mut io);
         assert_eq!(sent(&mut io).contains(&(1, Item::Detour(Vec::new()))), is_direct);
     }
 }
 
 #[test]
 fn when_a_one_way_cut_turns_round_the_other_side_gets_the_places_of_the_unheard() {
-    let ((scene, mut io), mut detours) = (scene(GUEST), Detours::default());
+    let ((scene, mut io), mut detours, mut ways) = (scene(GUEST), Detours::default(), Ways::default());
     let mut is_offered = |node: u32, is_unheard: bool| {
         let named = Vec::from_iter([NodeId(40)].into_iter().chain(is_unheard.then_some(NodeId(node))));
-        detours.take(peer(node), &named, &scene, &mut io);
+        detours.take(peer(node), &named, &mut ways, &scene, &mut io);
         sent(&mut io);
         [node, 40].into_iter().for_each(|node| answer(node, &mut io));
-        detours.tend(true, false, &[], &scene, &mut io);
+        detours.tend(true, false, &mut ways, &[], &scene, &mut io);
         sent(&mut io).contains(&(node, Item::Detour(Vec::new())))
     };
     assert_eq!([1, 2, 3, 4].map(|node| is_offered(node, true)), [true, true, true, false]);
@@ -43,16 +43,16 @@ fn when_a_one_way_cut_turns_round_the_other_side_gets_the_places_of_the_unheard(
 
 #[test]
 fn nodes_that_have_died_give_up_their_places_at_a_guest() {
-    let ((scene, mut io), mut detours) = (scene(GUEST), Detours::default());
+    let ((scene, mut io), mut detours, mut ways) = (scene(GUEST), Detours::default(), Ways::default());
     let mut is_offered = |node: u32, millis| {
         io.now = at(millis);
         while let Some(due) = io.peers.next_timeout().filter(|due| *due <= io.now) {
             io.peers.advance(due);
         }
-        detours.take(peer(node), &[NodeId(40)], &scene, &mut io);
+        detours.take(peer(node), &[NodeId(40)], &mut ways, &scene, &mut io);
         sent(&mut io);
         [node, 40].into_iter().for_each(|node| answer(node, &mut io));
-        detours.tend(true, false, &[], &scene, &mut io);
+        detours.tend(true, false, &mut ways, &[], &scene, &mut io);
         let items = sent(&mut io);
         answer(node, &mut io);
         items.contains(&(node, Item::Detour(Vec::new())))

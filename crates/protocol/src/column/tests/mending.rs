@@ -34,14 +34,14 @@ fn no_sum_waits_for_another_mergers_turn() {
 
 #[test]
 fn a_step_that_had_to_probe_is_taken_as_soon_as_a_merger_answers() {
-    let ((scene, mut io), mut duty) = (scene(23), Duty::new(0, false));
-    (io.now, duty.pool) = (at(1700), pool_of([0..100, 100..150]));
-    duty.walk.admit(answer_from(3, 0..150), SEATS.into(), io.now);
+    let ((scene, mut io), mut duty) = (scene(23), Lone::new(false));
+    (io.now, duty.tally.pool) = (at(1700), pool_of([0..100, 100..150]));
+    duty.admit(answer_from(3, 0..150), SEATS.into(), io.now);
     silence(30..50, &mut io);
-    duty.doubt.is_raised = true;
+    duty.lacking.doubt.is_raised = true;
     assert!(round(&mut duty, false, &scene, &mut io).is_empty());
     io.peers.acked(NodeId(13), stamp(io.now), io.now + TRIP);
-    duty.resume(&scene, &mut io);
+    duty.repair().resume(&scene, &mut io);
     assert!(matches!(asked(&mut duty, &scene, &mut io)[..], [(13, _)]));
 }
 
@@ -112,16 +112,16 @@ fn when_a_fault_begins_a_near_supplier_is_left_only_if_it_is_lost() {
 
 #[test]
 fn if_a_round_of_probes_finds_no_merger_all_near_ones_are_probed() {
-    let ((mut scene, mut io), mut duty) = (scene(23), Duty::new(0, false));
-    (io.now, duty.pool) = (at(1700), pool_of([0..100, 100..150]));
-    duty.walk.admit(answer_from(3, 0..150), SEATS.into(), io.now);
+    let ((mut scene, mut io), mut duty) = (scene(23), Lone::new(false));
+    (io.now, duty.tally.pool) = (at(1700), pool_of([0..100, 100..150]));
+    duty.admit(answer_from(3, 0..150), SEATS.into(), io.now);
     for node in (50..NODES).map(NodeId) {
         io.peers.probed(node, 0, at(0));
         io.peers.acked(node, stamp(at(0)), at(0) + TRIP);
     }
     silence(30..50, &mut io);
     scene.times.mend(true);
-    duty.doubt.is_raised = true;
+    duty.lacking.doubt.is_raised = true;
     let [first, second] = [(); 2].map(|()| {
         round(&mut duty, false, &scene, &mut io);
         scene.place.column(0).filter(|node| io.peers.is_probed(*node)).count()

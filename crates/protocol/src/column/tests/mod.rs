@@ -51,11 +51,11 @@ use types::{AttestationData, NodeId, Seat, Seats, Slot, ValidatorIndex};
 
 use super::Role;
 use crate::column::egress::Io;
-use crate::column::fetcher::Allowance;
+use crate::column::fetcher::{Allowance, Lacking, Repair};
+use crate::column::handover::{Route, Standing, Waiting};
 use crate::column::policy::{Place, Scene};
-use crate::column::shell::Duty;
-use crate::column::tally::Pool;
-use crate::column::verify::{Route, Waiting};
+use crate::column::spread::Following;
+use crate::column::tally::{Duty, Own, Pool};
 use crate::column::watch::stamp;
 use crate::wire::{Frame, Item, Want, WantKind};
 use crate::{
@@ -229,16 +229,49 @@ fn sent_wants(io: &mut Io<Sum>) -> Vec<(u32, Want)> {
     sent(io).into_iter().filter_map(want).collect()
 }
 
+/// Committee 0 with its repair, outside a slot.
+struct Lone {
+    tally: Duty<Sum>,
+    following: Following,
+    lacking: Lacking,
+    allowance: Allowance,
+}
+
+impl Lone {
+    fn new(i_merge: bool) -> Self {
+        let (following, lacking, allowance) = Default::default();
+        Lone { tally: Duty::new(0, i_merge), following, lacking, allowance }
+    }
+
+    fn repair(&mut self) -> Repair<'_, Sum> {
+        self.lacking.repair(&mut self.allowance, &self.tally, &mut self.following, Standing::default())
+    }
+
+    fn follow(&mut self, scene: &Scene, io: &mut Io<Sum>) {
+        let nodes = self.following.choose(&self.lacking.walk.visited, &self.tally, scene, io);
+        nodes.into_iter().flatten().for_each(|node| self.repair().visit(node, WantKind::Follow, scene, io));
+    }
+
+    fn admit(&mut self, answer: Waiting, expected: f64, now: Time) -> Vec<Waiting> {
+        self.following.admit(answer, expected, self.lacking.walk.steps, now)
+    }
+
+    fn poured(&mut self, gained: usize, scene: &Scene, now: Time) {
+        self.following.poured(gained, &self.tally, scene, now);
+    }
+}
+
 /// Lets a duty's requests that are due leave, and returns them.
-fn asked(duty: &mut Duty<Sum>, scene: &Scene, io: &mut Io<Sum>) -> Vec<(u32, Want)> {
-    duty.ask(&mut Allowance::default(), usize::MAX, scene, io);
+fn asked(duty: &mut Lone, scene: &Scene, io: &mut Io<Sum>) -> Vec<(u32, Want)> {
+    duty.allowance = Allowance::default();
+    duty.repair().ask(usize::MAX, || None, scene, io);
     sent_wants(io)
 }
 
 /// The same after a round of repair.
-fn round(duty: &mut Duty<Sum>, is_widespread: bool, scene: &Scene, io: &mut Io<Sum>) -> Vec<(u32, Want)> {
-    if let Some(lack) = duty.lack(is_widespread, scene, io).filter(|lack| !lack.can_wait) {
-        duty.step(&lack, scene, io);
+fn round(duty: &mut Lone, is_widespread: bool, scene: &Scene, io: &mut Io<Sum>) -> Vec<(u32, Want)> {
+    if let Some(lack) = duty.repair().lack(is_widespread, scene, io).filter(|lack| !lack.can_wait) {
+        duty.repair().step(&lack, scene, io);
     }
     asked(duty, scene, io)
 }

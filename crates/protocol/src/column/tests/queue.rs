@@ -1,5 +1,6 @@
 use super::*;
-use crate::column::verify::{Entry, Haste, Lane, Queue, Taken};
+use crate::column::handover::Lane;
+use crate::column::verify::{Entry, Haste, Queue, Taken};
 
 fn push(queue: &mut Queue, lane: Lane, from: Peer, run: Range<u16>) {
     let waiting = Waiting { from: Source::Peer(from), ..answer_from(0, run) };

@@ -6,14 +6,14 @@ use crate::column::policy::{NEVER, WANTS_PER_DUTY, WITNESSES};
 struct Merger {
     scene: Scene,
     io: Io<Sum>,
-    duty: Duty<Sum>,
+    duty: Lone,
 }
 
 impl Merger {
     fn new() -> Self {
         let (scene, mut io) = scene(9);
         io.now = at(1500);
-        Merger { scene, io, duty: Duty::new(0, true) }
+        Merger { scene, io, duty: Lone::new(true) }
     }
 
     fn asked(&mut self) -> Vec<(u32, Seats)> {
@@ -25,7 +25,7 @@ impl Merger {
 
     fn follow_claims(&mut self, now: Time, seen: Range<u16>) -> Vec<(u32, Seats)> {
         self.io.now = now;
-        self.duty.pool = pool_of(Some(seen).filter(|it| !it.is_empty()));
+        self.duty.tally.pool = pool_of(Some(seen).filter(|it| !it.is_empty()));
         self.asked()
     }
 
@@ -33,7 +33,14 @@ impl Merger {
     fn cut(&mut self, now: Time, stuck: Range<u16>) -> Vec<u32> {
         let stuck = seats(stuck);
         self.io.now = now;
-        self.duty.cuts.ask_gatherers(0, &stuck, &stuck, &mut self.duty.requests, &self.scene, &self.io);
+        self.duty.lacking.cuts.ask_gatherers(
+            0,
+            &stuck,
+            &stuck,
+            &mut self.duty.lacking.requests,
+            &self.scene,
+            &self.io,
+        );
         let mut asked: Vec<_> = self.asked().into_iter().map(|(to, _)| to).collect();
         asked.sort_unstable();
         asked.dedup();
@@ -44,18 +51,21 @@ impl Merger {
 #[test]
 fn a_claim_is_asked_for_when_due_and_once_more_as_far_as_it_is_still_unseen() {
     let mut merger = Merger::new();
-    merger.duty.requests.plan(Ask::Shown, peer(4), &seats(0..9), at(1600));
+    merger.duty.lacking.requests.plan(Ask::Shown, peer(4), &seats(0..9), at(1600));
     assert_eq!(merger.follow_claims(at(1599), 0..0), []);
     assert_eq!(merger.follow_claims(at(1600), 0..3), [(4, seats(3..9))]);
-    assert_eq!(merger.follow_claims(merger.duty.requests.next_due(), 0..5), [(4, seats(5..9))]);
-    assert_eq!(merger.duty.requests.next_due(), NEVER);
+    assert_eq!(merger.follow_claims(merger.duty.lacking.requests.next_due(), 0..5), [(4, seats(5..9))]);
+    assert_eq!(merger.duty.lacking.requests.next_due(), NEVER);
 }
 
 #[test]
 fn a_claim_whose_votes_have_come_meanwhile_costs_nothing() {
     let mut merger = Merger::new();
-    merger.duty.requests.plan(Ask::Shown, peer(4), &seats(0..9), at(1600));
-    assert_eq!((merger.follow_claims(at(1600), 0..16), merger.duty.requests.next_due()), (vec![], NEVER));
+    merger.duty.lacking.requests.plan(Ask::Shown, peer(4), &seats(0..9), at(1600));
+    assert_eq!(
+        (merger.follow_claims(at(1600), 0..16), merger.duty.lacking.requests.next_due()),
+        (vec![], NEVER)
+    );
 }
 
 #[test]
@@ -65,10 +75,13 @@ fn a_small_cut_is_asked_of_the_mergers_then_of_the_witnesses_and_source_and_then
     witnesses.sort_unstable();
     assert_eq!(Merger::new().cut(at(1500), 0..16), witnesses, "a large one goes to them at once");
     assert_eq!(merger.cut(at(1500), 4..5), [0, 10]);
-    assert!(merger.cut(at(1501), 4..5).is_empty() && merger.duty.cuts.overdue().is_empty());
+    assert!(merger.cut(at(1501), 4..5).is_empty() && merger.duty.lacking.cuts.overdue().is_empty());
     // Node 20 runs the validator in seat 4.
-    assert_eq!(merger.cut(merger.duty.cuts.next_due(), 4..5), [&witnesses[..], &[20]].concat());
-    assert_eq!((merger.duty.cuts.overdue(), merger.duty.cuts.next_due()), (&seats(4..5), NEVER));
+    assert_eq!(merger.cut(merger.duty.lacking.cuts.next_due(), 4..5), [&witnesses[..], &[20]].concat());
+    assert_eq!(
+        (merger.duty.lacking.cuts.overdue(), merger.duty.lacking.cuts.next_due()),
+        (&seats(4..5), NEVER)
+    );
     assert!(merger.cut(at(2500), 4..5).is_empty());
 }
 
@@ -84,8 +97,8 @@ fn a_silent_witness_is_replaced_by_the_next() {
 fn only_what_was_asked_of_a_peer_is_an_answer_from_it() {
     let mut merger = Merger::new();
     merger.cut(at(1500), 4..5);
-    assert!(merger.duty.cuts.seeks(&seats(0..8)) && !merger.duty.cuts.seeks(&seats(8..16)));
-    let covers = |(node, run)| merger.duty.requests.take_answer(peer(node), &seats(run));
+    assert!(merger.duty.lacking.cuts.seeks(&seats(0..8)) && !merger.duty.lacking.cuts.seeks(&seats(8..16)));
+    let covers = |(node, run)| merger.duty.lacking.requests.take_answer(peer(node), &seats(run));
     assert_eq!([(0, 0..8), (0, 8..16), (50, 0..8)].map(covers), [true, false, false]);
 }
 
@@ -93,7 +106,7 @@ fn only_what_was_asked_of_a_peer_is_an_answer_from_it() {
 fn no_peer_is_asked_more_often_than_it_would_answer() {
     let mut merger = Merger::new();
     let ask = |seat| {
-        merger.duty.requests.plan(Ask::Cut, peer(4), &seats(seat..seat + 1), at(0));
+        merger.duty.lacking.requests.plan(Ask::Cut, peer(4), &seats(seat..seat + 1), at(0));
         merger.asked().len()
     };
     assert_eq!((0..SEATS).map(ask).sum::<usize>(), WANTS_PER_DUTY);
@@ -103,5 +116,8 @@ fn no_peer_is_asked_more_often_than_it_would_answer() {
 fn a_request_for_one_seat_lets_in_only_a_few_answers() {
     let mut merger = Merger::new();
     merger.cut(at(1500), 4..5);
-    assert_eq!((0..100).filter(|_| merger.duty.requests.take_answer(peer(0), &seats(0..8))).count(), 9);
+    assert_eq!(
+        (0..100).filter(|_| merger.duty.lacking.requests.take_answer(peer(0), &seats(0..8))).count(),
+        9
+    );
 }

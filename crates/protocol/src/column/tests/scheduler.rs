@@ -13,7 +13,7 @@ fn a_round_has_one_allowance_of_which_a_mergers_lack_gets_the_first() {
     let mut state = SlotState::<Sum>::new(scene);
     // Node 3 merges committee 0, and follows the next.
     for (committee, nodes) in [(1, 4..14), (0, 14..80)] {
-        nodes.for_each(|it| state.duties[committee].requests.plan(Ask::Cut, peer(it), &seats(0..9), at(0)));
+        nodes.for_each(|it| state.view_mut().1.plan(committee, Ask::Cut, peer(it), &seats(0..9), at(0)));
     }
     let by_committee = [1700, 1750, 1820].map(|millis| {
         io.now = at(millis);
@@ -28,12 +28,11 @@ fn a_round_has_one_allowance_of_which_a_mergers_lack_gets_the_first() {
 fn no_number_of_false_leads_keeps_a_cut_from_leaving() {
     let (scene, mut io) = scene(3);
     let mut state = SlotState::<Sum>::new(scene);
-    let (requests, strangers) =
-        (&mut state.duties[0].requests, (0..256).map(|it| Peer::Guest(Peer::NAMED_GUESTS + it)));
+    let (fetcher, strangers) = (state.view_mut().1, (0..256).map(|it| Peer::Guest(Peer::NAMED_GUESTS + it)));
     strangers
         .chain((20..80).map(peer))
-        .for_each(|it| requests.plan(Ask::ShownAgain, it, &seats(0..9), at(0)));
-    requests.plan(Ask::Cut, peer(4), &seats(20..29), at(0));
+        .for_each(|it| fetcher.plan(0, Ask::ShownAgain, it, &seats(0..9), at(0)));
+    fetcher.plan(0, Ask::Cut, peer(4), &seats(20..29), at(0));
     io.now = at(1700);
     state.ask(&mut io);
     assert!(sent_wants(&mut io).iter().any(|(to, _)| *to == 4));
@@ -41,10 +40,10 @@ fn no_number_of_false_leads_keeps_a_cut_from_leaving() {
 
 #[test]
 fn a_liar_is_outvoted_and_a_majority_is_not() {
-    let (duty, mut doubt) = (Duty::<Sum>::new(0, false), Doubt::default());
+    let (duty, mut doubt) = (Lone::new(false), Doubt::default());
     let findings = [(1, 1), (2, 0), (1, 1), (0, 2)].map(|(agreed, differed)| {
         let replies = (0..differed).map(|node| (peer(node), 0, Mark { count: SEATS, hash: 0 }));
-        doubt.hear(agreed, replies, &duty.holding, SEATS.into())
+        doubt.hear(agreed, replies, &duty.tally.holding, SEATS.into())
     });
     assert_eq!(findings, [Finding::Differs, Finding::Nothing, Finding::Differs, Finding::Outvoted]);
 }

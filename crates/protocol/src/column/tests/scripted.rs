@@ -168,7 +168,7 @@ impl Node {
     }
 
     pub(super) fn scene(&mut self) -> &mut Scene {
-        &mut self.core.slots.get_mut(&Slot(0)).unwrap().scene
+        self.core.slots.get_mut(&Slot(0)).unwrap().view_mut().0
     }
 
     pub(super) fn shun(&mut self, node: u32) {
@@ -182,11 +182,11 @@ impl Node {
     }
 
     pub(super) fn times(&self) -> Times {
-        self.core.slots[&Slot(0)].scene.times
+        self.core.slots[&Slot(0)].view().0.times
     }
 
     pub(super) fn supplier(&self) -> u32 {
-        self.core.slots[&Slot(0)].duties[0].walk.supplier.unwrap().0
+        self.core.slots[&Slot(0)].view().1.duties[0].supplier().unwrap().0
     }
 
     pub(super) fn is_troubled(&self) -> bool {

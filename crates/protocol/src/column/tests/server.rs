@@ -52,7 +52,7 @@ impl Merger {
     }
 
     fn wave(&mut self) -> Vec<Seats> {
-        self.server.wave(true);
+        self.server.wave(true, self.io.now);
         self.serve()
     }
 

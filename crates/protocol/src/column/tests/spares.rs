@@ -11,7 +11,7 @@ const GUEST: u32 = 200;
 #[test]
 fn a_guest_follows_a_spare_only_once_no_merger_may_answer() {
     for last_merger_answers in [true, false] {
-        let ((scene, mut io), mut duty) = (scene(GUEST), Duty::new(0, false));
+        let ((scene, mut io), mut duty) = (scene(GUEST), Lone::new(false));
         let answer = |node, io: &mut Io<Sum>| {
             io.peers.probed(NodeId(node), 0, at(0));
             io.peers.acked(NodeId(node), stamp(at(0)), at(0) + TRIP);

@@ -6,14 +6,14 @@ use super::*;
 struct Follower {
     scene: Scene,
     io: Io<Sum>,
-    duty: Duty<Sum>,
+    duty: Lone,
     supplier: u32,
 }
 
 impl Follower {
     fn new() -> Self {
         let (scene, io) = scene(23);
-        let mut follower = Follower { scene, io, duty: Duty::new(0, false), supplier: 0 };
+        let mut follower = Follower { scene, io, duty: Lone::new(false), supplier: 0 };
         follower.follow();
         follower.io.now = at(1400);
         follower
@@ -22,7 +22,7 @@ impl Follower {
     fn with_total() -> Self {
         let mut follower = Follower::new();
         assert_eq!(follower.hear(follower.supplier, 0..150), [seats(0..150)]);
-        follower.duty.pool = pool_of([0..100, 100..150]);
+        follower.duty.tally.pool = pool_of([0..100, 100..150]);
         follower
     }
 
@@ -38,7 +38,7 @@ impl Follower {
 
     /// What may be checked once this answer has come.
     fn hear(&mut self, from: u32, run: Range<u16>) -> Vec<Seats> {
-        seats_of(self.duty.walk.admit(answer_from(from, run), SEATS.into(), self.io.now))
+        seats_of(self.duty.admit(answer_from(from, run), SEATS.into(), self.io.now))
     }
 
     /// Who is asked in a round.
@@ -48,10 +48,11 @@ impl Follower {
 
     /// Doubts, and returns the one merger that this has asked.
     fn step(&mut self) -> u32 {
-        self.duty.doubt.dissenters = vec![(peer(50), 0)];
-        self.duty.doubt.is_raised = true;
+        self.duty.lacking.doubt.dissenters = vec![(peer(50), 0)];
+        self.duty.lacking.doubt.is_raised = true;
         // The peer that differs may be asked too, once two mergers have been and the column has run dry.
-        let is_early = self.duty.walk.steps < 2 || self.io.now < self.duty.walk.dry_at(&self.scene.times);
+        let is_early = self.duty.lacking.walk.steps < 2
+            || self.io.now < self.scene.times.dry_at(self.duty.tally.grew_at);
         let asked = Vec::from_iter(self.round().into_iter().filter(|node| *node != 50 || is_early));
         let [node] = asked[..] else { panic!("near mergers take turns") };
         node
@@ -59,7 +60,7 @@ impl Follower {
 
     fn wait_until(&mut self, now: Time) -> Vec<Seats> {
         self.io.now = now;
-        seats_of(self.duty.walk.end_turn(now, &self.scene.times))
+        seats_of(self.duty.following.end_turn(now, self.duty.lacking.walk.steps, &self.scene.times))
     }
 }
 
@@ -90,9 +91,9 @@ fn with_a_total_and_no_doubt_it_asks_nobody() {
 #[test]
 fn a_thin_total_gives_way_to_a_full_one_and_is_tried_at_the_last_call() {
     let mut follower = Follower::new();
-    assert!(follower.hear(3, 0..20).is_empty() && !follower.duty.walk.has_total());
+    assert!(follower.hear(3, 0..20).is_empty() && !follower.duty.following.has_total());
     assert_eq!(follower.hear(13, 10..160), [seats(10..160)]);
-    assert_eq!(follower.duty.walk.next_due(&follower.scene.times), follower.scene.times.last_call);
+    assert_eq!(follower.duty.following.next_due(&follower.scene.times), follower.scene.times.last_call);
     assert_eq!(follower.wait_until(follower.scene.times.last_call), [seats(0..20)]);
 }
 
@@ -101,7 +102,7 @@ fn a_thin_total_is_counted_in_time_if_nobody_has_more() {
     let mut follower = Follower::new();
     follower.hear(3, 0..20);
     assert_eq!(follower.wait_until(follower.scene.times.last_call), [seats(0..20)]);
-    assert!(follower.duty.walk.has_total());
+    assert!(follower.duty.following.has_total());
 }
 
 #[test]
@@ -110,7 +111,10 @@ fn while_one_merger_has_its_turn_no_other_sum_is_counted() {
     let asked = follower.step();
     assert_eq!(follower.hear(follower.supplier, 150..153), []);
     assert_eq!(follower.hear(asked, 152..160), [seats(152..160)]);
-    assert_eq!(follower.wait_until(follower.duty.walk.next_due(&follower.scene.times)), [seats(150..153)]);
+    assert_eq!(
+        follower.wait_until(follower.duty.following.next_due(&follower.scene.times)),
+        [seats(150..153)]
+    );
 }
 
 #[test]
@@ -135,10 +139,11 @@ fn lasting_doubt_walks_through_the_whole_column() {
 #[test]
 fn a_supplier_whose_sum_crosses_ours_is_told_what_we_hold() {
     let mut follower = Follower::with_total();
-    follower.duty.walk.crossed(Source::Peer(peer(7)), &follower.scene.times, at(1400));
-    assert!(!follower.duty.is_in_doubt());
+    follower.duty.following.crossed(Source::Peer(peer(7)), &follower.scene.times, at(1400));
+    assert!(!follower.duty.repair().is_in_doubt());
     let supplier = Source::Peer(peer(follower.supplier));
-    let at_once = [(); 2].map(|()| follower.duty.walk.crossed(supplier, &follower.scene.times, at(1400)));
+    let at_once =
+        [(); 2].map(|()| follower.duty.following.crossed(supplier, &follower.scene.times, at(1400)));
     assert_eq!(at_once, [true, false], "the second time it waits for the next round");
     assert_eq!(follower.round(), [follower.supplier]);
 }
@@ -151,22 +156,22 @@ fn with_many_committees_a_far_step_asks_only_two_mergers() {
         io.peers.probed(NodeId(50), 1, at(0));
         io.peers.acked(NodeId(50), stamp(at(0)), at(200));
         scene.measure(&io);
-        let mut follower = Follower { scene, io, duty: Duty::new(0, false), supplier: 0 };
+        let mut follower = Follower { scene, io, duty: Lone::new(false), supplier: 0 };
         follower.follow();
         follower.hear(follower.supplier, 0..150);
-        follower.duty.pool = pool_of([0..100, 100..150]);
+        follower.duty.tally.pool = pool_of([0..100, 100..150]);
         follower.step();
         follower.wait_until(at(1600));
-        follower.duty.doubt.is_raised = true;
+        follower.duty.lacking.doubt.is_raised = true;
         follower.round().len()
     };
     assert!(asked(64) == 2 && asked(4) > 4);
 }
 
 /// A follower of a committee of 6,250, of which it holds so many.
-fn large_duty(held: u16) -> (Scene, Duty<Sum>) {
-    let mut duty = Duty::new(0, false);
-    duty.pool = pool_of([0..3000, 3000..held]);
+fn large_duty(held: u16) -> (Scene, Lone) {
+    let mut duty = Lone::new(false);
+    duty.tally.pool = pool_of([0..3000, 3000..held]);
     (scene_with_seats(23, |_| None, 1, 6250).0, duty)
 }
 
@@ -174,32 +179,32 @@ fn large_duty(held: u16) -> (Scene, Duty<Sum>) {
 fn no_doses_put_repair_off_until_it_is_too_late() {
     for (is_mending, rounds_left) in [(false, 4), (true, 3)] {
         let Follower { mut scene, mut duty, .. } = Follower::with_total();
-        (scene.times.is_mending, duty.pool) = (is_mending, pool_of([0..100, 100..150]));
+        (scene.times.is_mending, duty.tally.pool) = (is_mending, pool_of([0..100, 100..150]));
         (1600..2600).step_by(50).for_each(|now| duty.poured(40, &scene, at(now)));
-        assert!(at(1800) < duty.walk.pouring_until);
-        assert!(duty.walk.pouring_until + rounds_left * scene.times.round() <= scene.times.deadline);
+        assert!(at(1800) < duty.following.pouring_until());
+        assert!(duty.following.pouring_until() + rounds_left * scene.times.round() <= scene.times.deadline);
     }
     let (scene, mut duty) = large_duty(5000);
     (1600..2600).step_by(50).for_each(|now| duty.poured(1000, &scene, at(now)));
-    assert!(scene.times.last_call < duty.walk.pouring_until);
-    assert!(duty.walk.pouring_until + 4 * scene.times.round() <= scene.times.deadline);
+    assert!(scene.times.last_call < duty.following.pouring_until());
+    assert!(duty.following.pouring_until() + 4 * scene.times.round() <= scene.times.deadline);
 }
 
 #[test]
 fn stragglers_put_nothing_off() {
     let Follower { scene, mut duty, .. } = Follower::with_total();
-    duty.pool = pool_of([0..100, 100..150]);
+    duty.tally.pool = pool_of([0..100, 100..150]);
     duty.poured(10, &scene, at(1700));
-    assert_eq!(duty.walk.pouring_until, Time(0));
+    assert_eq!(duty.following.pouring_until(), Time(0));
     let (scene, mut duty) = large_duty(6000);
     duty.poured(100, &scene, at(1700));
-    assert_eq!(duty.walk.pouring_until, Time(0));
+    assert_eq!(duty.following.pouring_until(), Time(0));
 }
 
 #[test]
 fn of_several_thin_totals_the_fullest_is_counted_and_not_the_last() {
     let mut follower = Follower::new();
     assert_eq!(follower.hear(follower.supplier, 0..80), []);
-    follower.duty.walk.steps = 2;
+    follower.duty.lacking.walk.steps = 2;
     assert_eq!(follower.hear(4, 70..90), [seats(0..80)]);
 }

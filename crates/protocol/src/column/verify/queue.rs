@@ -3,13 +3,11 @@
 //! What others wait for goes first. Within a lane senders take turns, so a flood delays only the flooder. Messages that
 //! nobody expects get small jobs of their own, so that their forgeries spoil no other joint check.
 
-use std::sync::Arc;
-use std::time::Duration;
-
+use crate::column::handover::{Lane, Wait, Waiting};
 use crate::column::policy::{
     HELD_PER_SENDER, HELD_PER_SLOT, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE, SLACK, payer,
 };
-use crate::{FairQueue, Form, Membership, Message, Peer, Refusal, Source, Ticket, Time};
+use crate::{FairQueue, Form, Membership, Peer, Refusal, Source, Ticket, Time};
 
 /// The signatures in one job. A larger one costs less for each, and keeps urgent work waiting.
 const JOB: usize = 160;
@@ -17,25 +15,6 @@ const JOB: usize = 160;
 const MOST_PASSED: usize = 4 * JOB;
 /// A batch's seal and membership cost as much as this many vote signatures.
 pub(crate) const SEAL_COST: usize = 8;
-
-/// In order of urgency.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Lane {
-    /// Originals that we gather or carry.
-    Gather,
-    /// Sums for the committees that we merge.
-    Column,
-    /// Sums that only we wait for.
-    Totals,
-    /// The same, of late votes.
-    Late,
-    /// What others should have brought: other rows' originals, and pieces that only cut a sum finer.
-    Spare,
-    /// Originals from guests, and for committees that we do not merge.
-    Unexpected,
-    /// Memberships ahead of their votes.
-    Ahead,
-}
 
 const LANES: [Lane; 7] =
     [Lane::Gather, Lane::Column, Lane::Totals, Lane::Late, Lane::Spare, Lane::Unexpected, Lane::Ahead];
@@ -50,32 +29,6 @@ pub(crate) enum Haste {
     Totals,
     /// The deadline has passed.
     None,
-}
-
-/// By which way votes came.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Route {
-    /// An original from our signer or API, which was asked for at this time.
-    Own(Time),
-    /// An original from a peer that carries it, which came at this time.
-    Carried(Time),
-    /// Pushed by another merger of the committee.
-    Column,
-    /// In answer to our request.
-    Answer,
-    /// An original that was kept unchecked, until a peer needed its piece.
-    Shelf,
-}
-
-/// An unchecked message.
-#[derive(Clone, Debug)]
-pub(crate) struct Waiting {
-    pub(crate) from: Source,
-    pub(crate) message: Arc<Message>,
-    pub(crate) route: Route,
-    /// Whether its sender says that it is part of a late wave.
-    pub(crate) is_late: bool,
-    pub(crate) ticket: Option<Ticket>,
 }
 
 #[derive(Clone, Debug)]
@@ -107,7 +60,7 @@ pub(crate) struct Queue {
     /// Messages that may not be checked yet.
     held: Vec<(Time, Waiting)>,
     /// The sum that the last one has replaced, which may fit although that does not.
-    pub(crate) overtaken: Option<Waiting>,
+    overtaken: Option<Waiting>,
     /// When the unexpected last had a job, and until when they rest because it held a forgery.
     unexpected_turn: (Time, Time),
     is_checking_unexpected: bool,
@@ -161,6 +114,10 @@ impl Queue {
         Ok(())
     }
 
+    pub(crate) fn take_overtaken(&mut self) -> Option<Waiting> {
+        self.overtaken.take()
+    }
+
     /// Keeps a message out of the queue until a time.
     pub(crate) fn hold(&mut self, waiting: Waiting, until: Time) {
         self.held.push((until, waiting));
@@ -175,22 +132,18 @@ impl Queue {
         self.held.len() < HELD_PER_SENDER || (self.held.len() < HELD_PER_SLOT && theirs() < HELD_PER_SENDER)
     }
 
-    /// For a step that is `due`, and should follow the checks of all that had come by then: none if it may be taken now,
-    /// or else when to look again. It waits no longer than `patience`, and `since` keeps when it began to.
+    /// None if the step may be taken now, or else when to look again.
     pub(crate) fn wait_for(
         &mut self,
-        lanes: &[Lane],
-        due: Time,
-        since: &mut Option<Time>,
-        patience: Duration,
+        Wait { lane, due, since, patience }: Wait<'_>,
         now: Time,
     ) -> Option<Time> {
         if due > now {
             return Some(due);
         }
         let began = *since.get_or_insert(now);
-        if now < began + patience && !lanes.iter().all(|lane| self.has_checked(*lane, began)) {
-            lanes.iter().for_each(|lane| self.hurry(*lane, now));
+        if now < began + patience && !self.has_checked(lane, began) {
+            self.hurry(lane, now);
             return Some(began + patience);
         }
         *since = None;

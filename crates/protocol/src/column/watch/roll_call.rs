@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rustc_hash::FxHashSet;
 use types::NodeId;
 
@@ -36,9 +36,9 @@ pub(crate) struct RollCall {
     pulse: Option<(Range<Time>, Vec<NodeId>)>,
     alerted_by: FxHashSet<NodeId>,
     /// Whether most totals have come, which shows as much as a pulse would.
-    pub(crate) is_supplied: bool,
+    is_supplied: bool,
     /// Whether all but one at most answered the last pulse in time.
-    pub(crate) was_all_well: bool,
+    was_all_well: bool,
     was_uneasy: bool,
     has_sampled: bool,
     is_rearmed: bool,
@@ -50,6 +50,14 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
+    pub(crate) fn was_all_well(&self) -> bool {
+        self.was_all_well
+    }
+
+    pub(crate) fn set_supplied(&mut self, is_supplied: bool) {
+        self.is_supplied = is_supplied;
+    }
+
     /// A node says that it is alert.
     pub(crate) fn alerted<P>(&mut self, by: NodeId, scene: &Scene, io: &mut Io<P>) {
         if io.now >= scene.times.third
@@ -172,4 +180,16 @@ fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> usize {
     let called = Vec::from_iter(unknown.take(count));
     called.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Bulk));
     called.len()
+}
+
+/// Measures the way to each region, before the slot if there is time.
+pub(crate) fn measure<P>(scene: &Scene, io: &mut Io<P>) {
+    let place = &scene.place;
+    for region in place.regions() {
+        let count = if io.peers.measured(region).is_some() { 1 } else { 5 };
+        let members = place.topology.members(region).choose_multiple(&mut io.rng, count);
+        for node in members.copied().filter(|node| !place.is_me(*node)).collect::<Vec<_>>() {
+            io.probe(node, scene.slot(), Turn::Repair);
+        }
+    }
 }

@@ -2,7 +2,8 @@
 
 use types::NodeId;
 
-use crate::column::egress::{Io, Turn};
+use super::io::Io;
+use super::outbox::Turn;
 use crate::column::policy::Scene;
 use crate::{CommitteeIndex, Peer, Source};
 
