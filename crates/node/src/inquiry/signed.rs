@@ -1,11 +1,12 @@
 //! A single or a batch in terms that need no committees, as a proof carries it.
 
 use bls::{KeySum, Signature};
-use chain::Registry;
+use chain::{Committees, Registry};
 use protocol::{CommitteeIndex, Message, SignatureBytes, SlotView};
-use types::{AttestationData, Bitlist, Spec, ValidatorIndex};
+use types::{AttestationData, Bitlist, Slot, Spec, ValidatorIndex};
 
 /// Its signature may be unchecked.
+#[derive(Clone)]
 pub(crate) struct Signed {
     pub(crate) data: AttestationData,
     pub(crate) signature: SignatureBytes,
@@ -25,6 +26,17 @@ impl Signed {
             validators,
             places: None,
         })
+    }
+
+    /// Those whom a batch's bits stand for, if they fit that committee. The slot must be of these committees' epoch.
+    pub(crate) fn members(
+        committees: &Committees,
+        slot: Slot,
+        index: CommitteeIndex,
+        bits: &Bitlist,
+    ) -> Option<Vec<ValidatorIndex>> {
+        let committee = committees.of_slot(slot).nth(index.into()).filter(|it| it.len() == bits.len())?;
+        Some(bits.positions().map(|at| committee[at]).collect())
     }
 
     /// Whether its keys have signed it, under whichever fork is near to ours.
