@@ -30,7 +30,7 @@ It answers only once its own clock has ended the epoch, and from then on it coun
 If N is or was the key's operator, there is no "no" without N's answer. So a wrong "no" needs an N that lies, or one that is silent and is not the operator. Even then the vote must be in none of the asker's aggregates, and no merger that was sent it may answer.
 
 *That much must be missed.* Take two runs. In one, N has crashed. In the other it signs with the key, and all its packets are lost. Every other node is sent the same bytes in both. To refuse in both is to let one dead node of 2,500 stop every watch.
-For the operator we do refuse in both, since that is where a key is likely to be, and its owner can know which run it is: `--stopped-node`. A node that lies sends the bytes of an honest one without the key. A lying *operator* hides its own keys too, but it holds them, and could get them slashed anyway.
+On a roster of up to 100 we do refuse in both ([bug 940](bugs/940-denied-behind-a-cut.md)). For the operator we always do, since that is where a key is likely to be, and its owner can know which run it is: `--stopped-node`. A node that lies sends the bytes of an honest one without the key. A lying *operator* hides its own keys too, but it holds them, and could get them slashed anyway.
 A stranger that finds no place at any roster node is unreachable in this sense ([93](bugs/93-votes-that-cannot-be-checked.md)).
 
 Two cases are decided the other way, on purpose:

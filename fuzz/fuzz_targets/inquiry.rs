@@ -38,14 +38,13 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     witness.note(SLOT, [1, 2, 9].map(ValidatorIndex));
     closing.ended(&view, &Voters::from([(1, (Seat(3)..Seat(9)).into())]), &[]);
     closing.compare(&view, None, NODES.into());
-    let (behind_nat, departed, stopped, lately_heard) = Default::default();
+    let (behind_nat, departed, stopped) = Default::default();
     let subject = Subject {
         slot: SLOT,
         roster: NODES.into(),
         behind_nat,
         departed,
         stopped,
-        lately_heard,
         validators: 1 << 16,
     };
     let (client, mut replies) = tokio::sync::oneshot::channel();

@@ -6,21 +6,21 @@
 
 **Cause.** A denial waited only for the key's operators and two thirds of the roster. To wait for every node would let one dead node of 2,500 stop all watches for good.
 
-**Fix.** It also waits for each roster node that was heard in the 3 slots before the epoch began, or since. For about as long, a node that is cut off may still look well to its clients. A watch often begins with its node, which has then heard nobody.
-So each answer also names one such node that has fallen silent, under an id that earlier releases ignore. Where votes are handed over to a beacon chain, nothing changes.
+**Fix.** On a roster of up to 100 it waits for every node, until that is named with `--stopped-node`. On a larger one it waits for each that was heard in the 3 slots before the epoch began, or since. For about as long, a node that is cut off may still look well to its clients.
+Each answer lists the nodes that its sender has so heard ([bug 1060](1060-a-fresh-cut-was-denied.md)). Where votes are handed over to a beacon chain, nothing changes.
 
-**Tests.** `a_vote_at_a_roster_node_that_was_lately_cut_off_is_not_denied_nor_by_a_node_that_has_started_since`, and `a_node_that_has_been_down_for_a_while_keeps_only_its_own_keys_from_being_called_idle`.
+**Tests.** `a_vote_at_a_roster_node_that_was_lately_cut_off_is_not_denied_nor_by_a_node_that_has_started_since`, `a_vote_at_a_roster_node_that_has_long_been_cut_off_is_not_denied`, and those of bug 1060.
 
-**Cost.** No key is called idle in the epoch in which a roster node stops, nor in those that begin within 3 slots, unless it is back or is named with `--stopped-node`. So a watch begins again, and `missed` reads `unknown`.
+**Cost.** On a small roster no key is called idle while any node is down and not named. On a large one that holds for the epoch in which a node stops, and those that begin within 3 slots. So a watch begins again, and `missed` reads `unknown`.
 A member or builder cannot ask a node that has since left the roster, and so cannot tell for that node's epochs. The audit's clause for idle keys demanded the old answer, and now demands the new one.
 
 **What was tried.** The wait was first 64 slots, which covers most cuts, and passed its tests. But if each of 2,500 nodes has one long outage a month, that stops every watch for a quarter of the time with 4 s slots (calculated). With 3 slots it is under 2%.
-At first any frame counted as being heard. A model that attacked the fix made one node deaf, and that stopped every watch without end. Now only a prompt answer to a comparison counts
-(`a_roster_node_whose_clock_is_far_behind_is_not_waited_for`).
+At first any frame counted as being heard. A model that attacked the fix made one node deaf, and that stopped every watch without end. Now only a prompt question or answer of a comparison counts
+(`a_large_roster_waits_for_each_node_that_has_just_fallen_silent_and_for_none_that_is_long_down_or_slow`).
 
 **Not chosen.** A node could withhold its 200 until a peer has the vote. But the vote is counted and served there all the same, and its key is running, so the denial would be as wrong and as dangerous. Nor would it bind a node's own signer.
 
-**Left, with no fix.** A node that is cut off sends what a dead one does, so any end to the wait is too soon for some cut, and with no end one dead node stops every watch.
-An asker that has just started can miss a lost node if its peers name others, as when several fall silent together. In a large network few nodes have lately compared with it.
+**Left, with no fix.** A node that is cut off sends what a dead one does, so any end to the wait is too soon for some cut, and with no end one dead node of a large roster stops every watch.
+A node that has witnessed no slot for as long, as one whose chain is down, compares none, and so may count as down as soon as it is cut off.
 Members and builders are not waited for at all. Anyone can make up any number of them and fall silent.
-The tests are `known_issue_940_a_vote_at_a_roster_node_that_has_long_been_cut_off_is_not_denied` and `known_issue_940_a_vote_at_a_guest_that_is_cut_off_is_not_denied`.
+The tests are `known_issue_940_a_node_of_a_large_roster_that_has_long_been_cut_off_is_waited_for` and `known_issue_940_a_vote_at_a_guest_that_is_cut_off_is_not_denied`.

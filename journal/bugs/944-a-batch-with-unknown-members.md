@@ -14,7 +14,6 @@
 
 **What failed.** At first it stood for all keys with no operator. Under `--homes index` one node whose feed was stuck then held up every watch, as a model that attacked the fix found (`a_batch_of_keys_with_no_operator_at_a_node_whose_chain_is_down_holds_up_no_other`).
 
-**Left.** To name every key would do the same. So a member with another operator than its batcher's is still not named (`known_issue_944_no_member_is_denied_of_a_batch_that_spans_operators_at_a_node_whose_chain_is_down`).
-
-**Off the roster** a node's word is not taken, and all of the batch's keys were still denied, as the same model found. Such a node now proves the batch by its bits, which the roster's nodes can read (`a_batch_at_a_stranger_whose_chain_is_down_is_not_denied`).
-That is a new form of proof, which earlier releases ignore. It holds only for a batch that is at most a slot late.
+**Other operators' keys, and guests.** To name every key would do the same, and off the roster a node's word is not taken at all. So any node also proves such a batch by its bits, which the roster's nodes can read
+(`a_batch_at_a_stranger_whose_chain_is_down_is_not_denied`, `no_member_is_denied_of_a_batch_that_spans_operators_at_a_node_whose_chain_is_down`). [Bug 1061](1061-refused-votes-were-proved-too-slowly.md) has how.
+The names stay, since earlier releases take no proof from a roster node.

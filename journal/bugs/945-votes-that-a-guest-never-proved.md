@@ -17,4 +17,6 @@ They now have a line of their own, which ends with the slot (`a_strangers_refuse
 
 **Cost.** Up to 40 kB a second to each of three nodes, and 2 MiB of waiting proofs.
 
-**Left.** Recipients give proofs 2% of a core, so of thousands of late singles most are proved only after their epoch was first asked about (`known_issue_945_thousands_of_late_singles_are_proved_before_anybody_asks`). The promises fix what strangers may cost, so some number always will be. A node that has had no epoch since it started talks to nobody, and is [as one that is cut off](940-denied-behind-a-cut.md).
+**Thousands of late singles** were still proved only after their epoch was first asked about. They now leave as sums ([bug 1061](1061-refused-votes-were-proved-too-slowly.md)).
+
+**Left.** A node that has had no epoch since it started talks to nobody, and is [as one that is cut off](940-denied-behind-a-cut.md).

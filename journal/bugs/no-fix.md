@@ -35,7 +35,7 @@ If it is "did not vote", it is wrong in the second run. We tried three ways roun
 - Have a signer stop while its node is cut off. That loses votes which the promises owe to its side, and binds no other client.
 - Ask the chain. The watch does that beside a beacon chain, and so sees such votes if they reach it.
 
-So only the line can be moved. We draw it where the chain does, at a third, and [wait for any node that has only lately fallen silent](940-denied-behind-a-cut.md).
+So only the line can be moved. We draw it where the chain does, at a third, and [wait for any node of a small roster, and any of a large one that has only lately fallen silent](940-denied-behind-a-cut.md).
 
 **The head's parent** ([bug 163](163-head-after-a-restart-or-reorg.md)). An external chain tells a node only values. If it names blocks 1, 2 and 3 in three slots, those are the same bytes whether 3 builds on 2 or has orphaned it,
 and whether 3 is of the third slot or came late in the second. Any parent or slot that the node gives is wrong in one of these, unless it never gives any, and `headers/head` must have a slot. Only the chain's own client can say.

@@ -23,7 +23,7 @@ use crate::identity::Identity;
 use crate::inquiry::closing::{Closing, compared_slot};
 use crate::inquiry::relay::{self, Relay};
 use crate::inquiry::{
-    Answer, Ask, Asker, Lately, Question, Replies, Room, Route, Share, Subject, sure_uptime,
+    Answer, Ask, Asker, Lately, Question, Replies, Room, Route, Share, Subject, WIDEST_GAP, sure_uptime,
 };
 use crate::{Contact, Handle, Inquiry, Transport};
 
@@ -91,14 +91,13 @@ impl Inquiries {
 
     pub(super) fn begin(
         &mut self,
-        mut subject: Subject,
+        subject: Subject,
         client: oneshot::Sender<Arc<Replies>>,
         transport: &dyn Transport,
     ) {
         let ended = self.handle.chain().spec().slot_start(subject.slot + 1);
         let (age, us) = (self.handle.clock().unix_time().saturating_sub(ended), self.own_name());
-        let (departed, began) = (subject.departed.clone(), self.epoch_began(subject.slot));
-        subject.lately_heard.extend(subject.roster.iter().filter(|node| self.lately.contains(**node, began)));
+        let departed = subject.departed.clone();
         let (on_it_then, roster) = (subject.roster.clone(), &self.roster);
         let guests = || {
             let joined = roster.keys().filter(|node| on_it_then.binary_search(node).is_err());
@@ -122,9 +121,12 @@ impl Inquiries {
         self.began.elapsed().saturating_sub(age)
     }
 
-    /// An asker that has only just started has heard of no such node. An answer has room for one.
-    fn with_a_lost_node(&self, answer: Answer) -> Answer {
+    /// Adds the nodes that were lately heard. An asker that takes no list of them is told of one that has fallen silent.
+    fn with_heard(&self, answer: Answer, takes_list: bool) -> Answer {
         let began = self.epoch_began(answer.question.slot);
+        if takes_list {
+            return Answer { heard: Some(self.lately.all(began)), ..answer };
+        }
         let lost = self.silent.iter().copied().filter(|node| self.lately.contains(*node, began));
         Answer { lost: lost.choose(&mut rand::rng()), ..answer }
     }
@@ -188,7 +190,7 @@ impl Inquiries {
             self.asker.next_question(steady, self.share.room(steady), |node| called_by(&self.handle, node))
         {
             let mut send = |to, route| {
-                let inquiry = Inquiry::Question(Route::join(route, &question.encode()));
+                let inquiry = Inquiry::Question(Route::join(route, &question.encode_for_heard()));
                 self.share.spend_on(&inquiry, steady);
                 transport.send_inquiry(to, inquiry)
             };
@@ -196,7 +198,9 @@ impl Inquiries {
                 // A node that is the whole roster has only its own clock.
                 let peers = Some(self.handle.peers_time()).filter(|it| matches!(it, PeersTime::Told(_)));
                 let own = answer(question, peers.unwrap_or(PeersTime::Told(now)));
-                own.into_iter().for_each(|answer| self.asker.take(us, &answer));
+                if let Some(own) = own.map(|it| self.with_heard(it, true)) {
+                    self.asker.take(us, &own);
+                }
                 continue;
             }
             send(to, None);
@@ -232,12 +236,22 @@ impl Inquiries {
         }
         self.spent.entry(from).or_default().wait(ANSWERS, 0, now).is_zero().then_some(())?;
         let mut answer = match compared_slot(question).filter(|_| route.is_none()) {
-            Some(slot) if Some(slot) < running => self.closing.answer(slot, question),
+            Some(slot) if Some(slot) < running => {
+                let ended = self.handle.chain().spec().slot_start(slot + 1);
+                if let Peer::Node(node) = from
+                    && self.handle.clock().unix_time() <= ended + WIDEST_GAP
+                {
+                    self.lately.heard(node, now);
+                }
+                self.closing.answer(slot, question)
+            }
             Some(_) => {
                 self.early.insert(from, bytes);
                 return None;
             }
-            None => self.with_a_lost_node(answer(Question::decode(question)?)?).encode(),
+            None => self
+                .with_heard(answer(Question::decode(question)?)?, Question::asks_for_heard(question))
+                .encode(),
         };
         if route.is_some() {
             answer = relay::sign(&self.identity, self.handle.chain().spec(), &answer);

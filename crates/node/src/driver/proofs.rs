@@ -19,10 +19,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::{Decode, Encode};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
-use types::{AttestationData, Bitlist, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
 
 use super::last_votes::LastVotes;
 use super::proof_pieces::{Begun, cut};
+use super::proof_places::{self, Packing};
+use super::refused::Refused;
 use super::unproved::Unproved;
 use crate::inquiry::Signed;
 
@@ -34,8 +36,6 @@ const BYTES_AT_ONCE: usize = 32 << 10;
 pub(super) const RECIPIENTS: usize = 3;
 /// To how many such groups at one time.
 const LOTS: usize = 8;
-/// In the place of a count, before a committee and its bits. No proof has room for so many.
-const BY_PLACES: [u8; 2] = [0xff, 0xfe];
 /// A false proof costs a pairing for each.
 const FORKS_TRIED: usize = 4;
 pub(super) const QUEUED_PER_SENDER: usize = 16;
@@ -44,6 +44,13 @@ const CHECKS: Rate = Rate { per_second: 20_000, burst: 40_000 };
 
 /// A slot, and what was counted in it.
 pub(super) type Counted = (Arc<SlotView>, Vec<Aggregate<Signature>>);
+
+/// What a job off the network thread gives.
+pub(super) enum Step {
+    /// The members of batches that were given by their places, if any fit, and what it took to find them.
+    Read(Option<Proof>, Duration),
+    Checked(Slot, Outcome),
+}
 
 pub(super) struct Outcome {
     /// None if the proof is false.
@@ -56,14 +63,14 @@ pub(super) struct Outcome {
 pub(super) struct Proofs {
     /// When the running slot's owed votes should all have been confirmed, until then.
     pub(super) due: Option<Time>,
-    pub(super) unproved: Unproved,
+    pub(super) refused: Refused,
     /// The running slot's last counted votes. They have a line of their own, so that no refused one waits for them.
     pub(super) unproved_last: Unproved,
     /// When more of those may leave.
     pub(super) unproved_due: Option<Time>,
     pub(super) waiting: FairQueue<Vec<u8>>,
     pub(super) begun: Begun,
-    pub(super) checking: Option<(Peer, Slot, JoinHandle<Outcome>)>,
+    pub(super) checking: Option<(Peer, JoinHandle<Step>)>,
     spent: Quota,
     pub(super) began: Instant,
     rest: Option<Pin<Box<Sleep>>>,
@@ -75,10 +82,10 @@ pub(super) struct Proofs {
 
 impl Proofs {
     pub(super) fn new() -> Self {
-        let (due, unproved, waiting, begun, checking, spent, rest, last_ended, proven) = Default::default();
+        let (due, refused, waiting, begun, checking, spent, rest, last_ended, proven) = Default::default();
         Self {
             due,
-            unproved,
+            refused,
             unproved_last: Unproved::default(),
             unproved_due: None,
             waiting,
@@ -124,54 +131,51 @@ pub(super) fn voters<'a>(
     })
 }
 
-/// Each original stays as it is, since a sum of them would be another forward with no new vote (promise 2).
 /// It takes as many as one recipient is sent at a time.
-pub(super) fn encode(originals: impl IntoIterator<Item = Signed>) -> Vec<Vec<u8>> {
-    let (mut proofs, mut originals) = (Vec::<Vec<u8>>::new(), originals.into_iter());
-    let mut by_places = Vec::new();
-    while proofs.iter().chain(&by_places).map(Vec::len).sum::<usize>() < BYTES_AT_ONCE
-        && let Some(original) = originals.next()
+fn encode(votes: impl IntoIterator<Item = Signed>, packing: Packing) -> Vec<Vec<u8>> {
+    let (mut by_indices, mut by_places, mut whole) = (Vec::<Vec<u8>>::new(), Vec::new(), Vec::new());
+    let mut votes = votes.into_iter();
+    while by_indices.iter().chain(&by_places).chain(&whole).map(Vec::len).sum::<usize>() < BYTES_AT_ONCE
+        && let Some(vote) = votes.next()
     {
-        if let Some((committee, bits)) = &original.places {
-            let (value, bits) = (original.data.as_ssz_bytes(), bits.as_ssz_bytes());
-            by_places.push(
-                [&value[..], &original.signature, &BY_PLACES, &committee.to_be_bytes(), &bits].concat(),
-            );
-            continue;
-        }
-        let indices = Vec::from_iter(original.validators.iter().flat_map(|it| it.0.to_be_bytes()));
-        let entry = [&original.signature[..], &((indices.len() / 4) as u16).to_be_bytes(), &indices].concat();
-        let value = original.data.as_ssz_bytes();
+        let value = vote.data.as_ssz_bytes();
+        let (proofs, entry) = match (&vote.places, packing) {
+            (Some(places), Packing::Apart) => {
+                whole.push([value, proof_places::alone(&vote.signature, places)].concat());
+                continue;
+            }
+            (Some(places), Packing::Together) => {
+                (&mut by_places, proof_places::entry(&vote.signature, places))
+            }
+            (None, _) => {
+                let indices = Vec::from_iter(vote.validators.iter().flat_map(|it| it.0.to_be_bytes()));
+                let count = (vote.validators.len() as u16).to_be_bytes();
+                (&mut by_indices, [&vote.signature[..], &count, &indices].concat())
+            }
+        };
         match proofs.iter_mut().find(|it| it.starts_with(&value) && it.len() + entry.len() <= USUAL_BYTES) {
             Some(proof) => proof.extend(entry),
             None if value.len() + entry.len() > MAX_SPLIT_PAYLOAD => {
-                return [proofs, by_places, cut(&original)].concat();
+                whole.extend(cut(&vote));
+                break;
             }
             None => proofs.push([value, entry].concat()),
         }
     }
-    [proofs, by_places].concat()
-}
-
-/// A batch whose sender lacked its committee, if these bytes are one and it fits ours.
-pub(super) fn by_places(bytes: &[u8], view_of: impl FnOnce(Slot) -> Option<Arc<SlotView>>) -> Option<Signed> {
-    let (data, rest) = bytes.split_at_checked(<AttestationData as Decode>::ssz_fixed_len())?;
-    let (signature, rest): (&SignatureBytes, _) = rest.split_first_chunk()?;
-    let (index, bits) = rest.strip_prefix(&BY_PLACES)?.split_first_chunk()?;
-    let (data, bits) = (AttestationData::from_ssz_bytes(data).ok()?, Bitlist::from_ssz_bytes(bits).ok()?);
-    let view = view_of(data.slot)?;
-    let committee = view.committee(u16::from_be_bytes(*index)).filter(|it| it.size() == bits.len())?;
-    let validators =
-        bits.positions().filter_map(|at| committee.seat_at(at)).map(|it| committee.validator(it));
-    Some(Signed { data, signature: *signature, validators: validators.collect(), places: None })
+    [by_indices, by_places, whole].concat()
 }
 
 /// Gives `send` proofs for the first few of these nodes, and of what those have no room for, for the next few.
-pub(super) fn deal(mut originals: Vec<Signed>, nodes: &[NodeId], mut send: impl FnMut(NodeId, &[u8])) {
+pub(super) fn deal(
+    mut originals: Vec<Signed>,
+    packing: Packing,
+    nodes: &[NodeId],
+    mut send: impl FnMut(NodeId, &[u8]),
+) {
     originals.shuffle(&mut rand::rng());
     let mut originals = originals.into_iter();
     for recipients in nodes.chunks(RECIPIENTS).take(LOTS) {
-        for proof in encode(&mut originals) {
+        for proof in encode(&mut originals, packing) {
             recipients.iter().for_each(|node| send(*node, &proof));
         }
     }
@@ -189,11 +193,14 @@ pub(super) struct Proof {
 impl Proof {
     /// The one that these bytes are, or complete.
     pub(super) fn read(from: Peer, bytes: &[u8], begun: &mut Begun) -> Option<Self> {
-        begun.add(from, bytes).map(Self::of).or_else(|| Self::decode(bytes))
+        begun.add(from, bytes).and_then(|batch| Self::of(vec![batch])).or_else(|| Self::decode(bytes))
     }
 
-    pub(super) fn of(Signed { data, signature, validators, .. }: Signed) -> Self {
-        Self { data, signatures: vec![(signature, validators.len())], new: validators.clone(), validators }
+    /// They must have one value.
+    pub(super) fn of(votes: Vec<Signed>) -> Option<Self> {
+        let signatures = votes.iter().map(|it| (it.signature, it.validators.len())).collect();
+        let validators = Vec::from_iter(votes.iter().flat_map(|it| it.validators.iter().copied()));
+        Some(Self { data: votes.into_iter().next()?.data, signatures, new: validators.clone(), validators })
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
@@ -276,7 +283,7 @@ mod tests {
     }
 
     fn encode(view: &SlotView, originals: &[Arc<Message>]) -> Vec<Vec<u8>> {
-        super::encode(originals.iter().filter_map(|it| Signed::of(view, it)))
+        super::encode(originals.iter().filter_map(|it| Signed::of(view, it)), Packing::Apart)
     }
 
     #[test]
@@ -289,7 +296,7 @@ mod tests {
                 validators: validators.clone(),
                 places: None,
             };
-            let (pieces, mut begun) = (super::encode([batch]), Begun::default());
+            let (pieces, mut begun) = (super::encode([batch], Packing::Apart), Begun::default());
             assert!(
                 pieces.len() <= QUEUED_PER_SENDER && pieces.iter().all(|it| it.len() <= MAX_SPLIT_PAYLOAD)
             );
@@ -303,7 +310,7 @@ mod tests {
         let single =
             |it| Signed { data: Default::default(), signature: [0; 96], validators: vec![it], places: None };
         let (nodes, mut proved) = (Vec::from_iter((0..30).map(NodeId)), FxHashSet::default());
-        deal(ValidatorIndex::all(2000).map(single).collect(), &nodes, |_, it| {
+        deal(ValidatorIndex::all(2000).map(single).collect(), Packing::Apart, &nodes, |_, it| {
             proved.extend(Proof::decode(it).unwrap().new)
         });
         assert_eq!(proved.len(), 2000);

@@ -1,4 +1,4 @@
-//! The votes that a node off the roster has yet to [prove](super::proofs). They leave as fast as a recipient checks them.
+//! A line of votes that a node has yet to [prove](super::proofs). They leave as fast as a recipient checks them.
 
 use std::time::Duration;
 
@@ -6,6 +6,7 @@ use net::{Quota, Rate};
 use rand::seq::SliceRandom;
 use types::Slot;
 
+use super::proof_places::Packing;
 use crate::inquiry::Signed;
 
 /// Beyond so many bytes of proofs, a new vote takes the place of any others. A doubt lasts long, so a key has other turns.
@@ -18,28 +19,36 @@ const LOT: u64 = 4000;
 /// What one counts as more that is a proof by itself.
 const ALONE: usize = 2000;
 
-fn bytes_of(vote: &Signed) -> u64 {
-    let voters = vote.places.as_ref().map_or(4 * vote.validators.len(), |(_, bits)| ALONE + bits.len() / 8);
+fn bytes_of(vote: &Signed, packing: Packing) -> u64 {
+    let more = if packing == Packing::Apart { ALONE } else { 0 };
+    let voters =
+        vote.places.as_ref().map_or(4 * vote.validators.len(), |(_, bits)| more + 5 + bits.len() / 8);
     (size_of_val(&vote.signature) + 2 + voters) as u64
 }
 
 /// Times are by a steady clock.
 #[derive(Default)]
 pub(super) struct Unproved {
+    pub(super) packing: Packing,
     votes: Vec<Signed>,
     bytes: u64,
     sent: Quota,
 }
 
 impl Unproved {
+    pub(super) fn new(packing: Packing) -> Self {
+        Self { packing, ..Self::default() }
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.votes.is_empty()
     }
 
     pub(super) fn push(&mut self, vote: Signed) {
-        self.bytes += bytes_of(&vote);
+        self.bytes += bytes_of(&vote, self.packing);
         while self.bytes > ROOM && !self.votes.is_empty() {
-            self.bytes -= bytes_of(&self.votes.swap_remove(rand::random_range(0..self.votes.len())));
+            self.bytes -=
+                bytes_of(&self.votes.swap_remove(rand::random_range(0..self.votes.len())), self.packing);
         }
         self.votes.push(vote);
     }
@@ -51,13 +60,24 @@ impl Unproved {
 
     /// Those that may leave now. One of the `next` slot waits, since peers then remember it for longer.
     pub(super) fn take(&mut self, now: Duration, next: Slot) -> Vec<Signed> {
-        if !self.wait(now).is_zero() || self.votes.iter().all(|it| it.data.slot == next) {
+        if !self.wait(now).is_zero() || !self.has_due(next) {
             return Vec::new();
         }
         self.votes.shuffle(&mut rand::rng());
-        let is_due = |it: &mut Signed| it.data.slot != next && self.sent.spend(BYTES, bytes_of(it), now);
-        let due = Vec::from_iter(self.votes.extract_if(.., is_due));
-        self.bytes -= due.iter().map(bytes_of).sum::<u64>();
+        let (mut sent, packing) = (self.sent, self.packing);
+        let due = self.take_if(|it| it.data.slot != next && sent.spend(BYTES, bytes_of(it, packing), now));
+        self.sent = sent;
+        due
+    }
+
+    pub(super) fn has_due(&self, next: Slot) -> bool {
+        self.votes.iter().any(|it| it.data.slot != next)
+    }
+
+    /// However many they are.
+    pub(super) fn take_if(&mut self, mut is_due: impl FnMut(&Signed) -> bool) -> Vec<Signed> {
+        let due = Vec::from_iter(self.votes.extract_if(.., |it| is_due(it)));
+        self.bytes -= due.iter().map(|it| bytes_of(it, self.packing)).sum::<u64>();
         due
     }
 }
@@ -79,15 +99,6 @@ mod tests {
             });
         }
         unproved
-    }
-
-    #[test]
-    #[should_panic(expected = "votes still wait")]
-    fn known_issue_945_thousands_of_late_singles_are_proved_before_anybody_asks() {
-        let mut unproved = with_singles(3000);
-        unproved.take(Duration::ZERO, Slot(1));
-        unproved.take(Duration::from_millis(250), Slot(1));
-        assert!(unproved.is_empty(), "votes still wait");
     }
 
     #[test]

@@ -46,8 +46,6 @@ pub(crate) struct Subject {
     pub(crate) departed: FxHashMap<PeerId, NodeId>,
     /// Those that the owner says are stopped. They are asked all the same.
     pub(crate) stopped: Vec<NodeId>,
-    /// Those that this node has [lately heard](super::Lately). The network thread fills it in.
-    pub(crate) lately_heard: Vec<NodeId>,
     /// How many validators there are.
     pub(crate) validators: u32,
 }
@@ -133,19 +131,17 @@ impl Asker {
         guests: impl FnOnce() -> Vec<(Peer, Option<NodeId>)>,
         client: oneshot::Sender<Arc<Replies>>,
     ) {
-        let Subject { slot, roster, behind_nat, stopped, lately_heard, validators, .. } = subject;
+        let Subject { slot, roster, behind_nat, stopped, validators, .. } = subject;
         let Some(inquiry) = self.inquiries.iter_mut().rfind(|it| it.slot == slot) else {
             let guests = guests();
             let all = roster.iter().copied().map(Peer::Node).chain(guests.iter().map(|(peer, _)| *peer));
             // By then the others' clocks have ended the slot too, and the proofs of its last votes have come.
             let due = now + self.pause.saturating_sub(age);
-            let mut replies = Replies::new(&roster, stopped, &guests);
-            replies.were_lately_heard(lately_heard);
             self.inquiries.push_back(Inquiry {
                 slot,
                 validators,
                 behind_nat,
-                replies: Arc::new(replies),
+                replies: Arc::new(Replies::new(&roster, stopped, &guests)),
                 pending: all.clone().collect(),
                 in_round: all.collect(),
                 asked_at: due,

@@ -10,6 +10,10 @@ use types::{NodeId, ValidatorIndex};
 
 use super::wire::Answer;
 
+/// On a roster of up to so many, every node is waited for until the owner says that it is stopped. If each is down for an
+/// hour a month, a larger one lacks some node for over an eighth of the time.
+pub(super) const SMALL_ROSTER: usize = 100;
+
 /// Why a key may not be called idle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Doubt {
@@ -28,10 +32,11 @@ pub(crate) enum Doubt {
     )]
     SilentOperator { validator: ValidatorIndex, operator: NodeId },
     #[error(
-        "node {0} was running lately and does not answer, so the keys may be voting there; wait, or once you know that \
-         it is stopped, start this node with `--stopped-node {0}`"
+        "node {node} does not answer and may be running, so the keys may be voting there; wait, or once you know that it \
+         is stopped, start this node with `--stopped-node {node}`{}",
+        if *others > 0 { format!(". The same holds for {others} more") } else { String::new() }
     )]
-    LatelyLost(NodeId),
+    MayBeCutOff { node: NodeId, others: usize },
     #[error(
         "only {answered} of {asked} roster nodes have answered for the whole epoch, and over two thirds must"
     )]
@@ -49,7 +54,7 @@ fn name(peer: Option<Peer>) -> String {
 impl Doubt {
     /// Whether it is only that somebody has not answered. Another node may have had that answer.
     pub(crate) fn is_silence(self) -> bool {
-        matches!(self, Self::SilentOperator { .. } | Self::LatelyLost(_) | Self::FewAnswers { .. })
+        matches!(self, Self::SilentOperator { .. } | Self::MayBeCutOff { .. } | Self::FewAnswers { .. })
     }
 }
 
@@ -81,23 +86,27 @@ pub(crate) struct Replies {
     unfinished: BTreeMap<Peer, (u32, Demand)>,
     /// Who is said to be estranged, and has not answered itself.
     estranged: BTreeSet<NodeId>,
-    /// The awaited that have lately been heard, by this node or by one that has answered, and have not answered themselves.
-    lost: BTreeSet<NodeId>,
+    /// The ids of those that were lately heard by one that has answered, and the peers that have listed all of theirs.
+    heard: RoaringBitmap,
+    listers: BTreeSet<Peer>,
+    is_large: bool,
+    /// The awaited that have not answered, and may be running.
+    lost: OnceLock<Vec<NodeId>>,
 }
 
 impl Replies {
     pub(super) fn new(roster: &[NodeId], stopped: Vec<NodeId>, guests: &[(Peer, Option<NodeId>)]) -> Self {
         let awaited = roster.iter().copied().filter(|node| !stopped.contains(node)).collect();
         let departed = guests.iter().filter_map(|&(peer, id)| Some((peer, id?))).collect();
-        Self { awaited, stopped, departed, ..Self::default() }
+        Self { awaited, stopped, departed, is_large: roster.len() > SMALL_ROSTER, ..Self::default() }
     }
 
-    pub(super) fn were_lately_heard(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        for node in nodes {
-            if self.awaited.contains(&node) && !self.has_answered_anywhere(node, Demand::AnyAnswer) {
-                self.lost.insert(node);
-            }
-        }
+    /// A silent node is taken to be down only on a large roster, if over two thirds of that say that they have not heard it.
+    fn find_lost(&self) -> Vec<NodeId> {
+        let listers = self.awaited.iter().filter(|node| self.listers.contains(&Peer::Node(**node))).count();
+        let can_tell = self.is_large && 3 * listers > 2 * self.awaited.len();
+        let may_run = self.awaited.iter().copied().filter(|node| !can_tell || self.heard.contains(node.0));
+        may_run.filter(|node| !self.has_answered_anywhere(*node, Demand::AnyAnswer)).collect()
     }
 
     /// On the roster, or as a guest that has left it.
@@ -112,29 +121,26 @@ impl Replies {
 
     /// Takes the page that was due, and says whether it was the last. There are so many `validators`.
     pub(super) fn take(&mut self, peer: Peer, answer: &Answer, validators: u32) -> bool {
-        self.covered = Default::default();
+        (self.covered, self.lost) = Default::default();
         let covers =
             if answer.is_whole { Demand::WholeEpoch } else { Demand::LastSlots(answer.slots_run.into()) };
         let covers = self.unfinished.remove(&peer).map_or(covers, |(_, so_far)| so_far.min(covers));
-        for run in answer.validators.iter().take_while(|run| *run.start() < validators) {
-            self.named.insert_range(*run.start()..=*run.end().min(&(validators - 1)));
-        }
+        insert_below(&mut self.named, &answer.validators, validators);
         if let Some((first, last)) = answer.validators.first().zip(answer.validators.last()) {
             let span = self.spans.entry(peer).or_insert(first.clone());
             *span = *span.start().min(first.start())..=*span.end().max(last.end());
         }
         self.estranged.extend(answer.estranged.filter(|node| self.awaited.contains(node)));
-        self.were_lately_heard(answer.lost);
+        self.heard.extend(answer.lost.filter(|node| self.awaited.contains(node)).map(|node| node.0));
+        if let Some(heard) = &answer.heard {
+            insert_below(&mut self.heard, heard, self.awaited.last().map_or(0, |node| node.0 + 1));
+            self.listers.insert(peer);
+        }
         let next_page = answer.next_page().filter(|from| *from < validators);
         if let Some(from) = next_page {
             self.unfinished.insert(peer, (from, covers));
         } else {
             self.answered.entry(peer).and_modify(|most| *most = covers.max(*most)).or_insert(covers);
-            let id = match peer {
-                Peer::Node(node) => Some(node),
-                Peer::Guest(_) => self.departed.iter().find(|it| it.0 == peer).map(|it| it.1),
-            };
-            id.inspect(|node| _ = self.lost.remove(node));
         }
         self.estranged.retain(|node| self.answered.get(&Peer::Node(*node)) != Some(&Demand::WholeEpoch));
         next_page.is_none()
@@ -162,7 +168,7 @@ impl Replies {
     }
 
     /// Fails unless the validator's operator has answered, on the roster or off it, those of its `other_operators`
-    /// that are on the roster, and over two thirds of that. So must each node that was lately heard, since a key can vote
+    /// that are on the roster, and over two thirds of that. So must each node that may be running, since a key can vote
     /// through any, unless any answer will do because its votes would be on a beacon chain.
     pub(crate) fn suffice_for(
         &self,
@@ -188,10 +194,18 @@ impl Replies {
         {
             Some(operator) => Err(Doubt::SilentOperator { validator, operator }),
             None if asked > 0 && 3 * answered <= 2 * asked => Err(Doubt::FewAnswers { answered, asked }),
-            None => {
-                let lost = self.lost.first().filter(|_| demand > Demand::AnyAnswer);
-                lost.map_or(Ok(()), |node| Err(Doubt::LatelyLost(*node)))
-            }
+            None => match self.lost.get_or_init(|| self.find_lost()).split_first() {
+                Some((&node, others)) if demand > Demand::AnyAnswer => {
+                    Err(Doubt::MayBeCutOff { node, others: others.len() })
+                }
+                _ => Ok(()),
+            },
         }
+    }
+}
+
+fn insert_below(set: &mut RoaringBitmap, runs: &[RangeInclusive<u32>], end: u32) {
+    for run in runs.iter().take_while(|run| *run.start() < end) {
+        set.insert_range(*run.start()..=*run.end().min(&(end - 1)));
     }
 }

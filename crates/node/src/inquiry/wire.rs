@@ -12,6 +12,10 @@ pub(super) const MOST_SLOTS_RUN: u8 = 63;
 const NO_NODE: u32 = u32::MAX;
 /// Added to the id of a node that is only [lost](Answer::lost). Earlier releases then take it for none of the roster.
 const LOST: u32 = 1 << 31;
+/// Comes before a list of those that were [heard](Answer::heard), where earlier releases have a node's id.
+const HEARD: [u8; 4] = [0xff, 0xff, 0xff, 0xfe];
+/// In a byte after a question. Earlier releases cannot read an answer with that list, so it must be asked for.
+const WITH_HEARD: u8 = 1;
 
 /// The two ends of a question or an answer that goes by way of a third node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +64,16 @@ impl Question {
         [&self.slot.0.to_be_bytes()[..], &self.from.to_be_bytes()].concat()
     }
 
-    /// What follows it is a later release's.
+    /// The same, asking for the nodes that were lately [heard](Answer::heard) too.
+    pub(crate) fn encode_for_heard(self) -> Vec<u8> {
+        [self.encode(), vec![WITH_HEARD]].concat()
+    }
+
+    pub(crate) fn asks_for_heard(bytes: &[u8]) -> bool {
+        Self::split(bytes).and_then(|(_, rest)| rest.first()).is_some_and(|flags| flags & WITH_HEARD != 0)
+    }
+
+    /// What follows it may be a later release's.
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         Self::split(bytes).map(|(question, _)| question)
     }
@@ -83,6 +96,8 @@ pub(crate) struct Answer {
     pub(crate) estranged: Option<NodeId>,
     /// Or else one that it has lately heard, and that no longer answers it.
     pub(crate) lost: Option<NodeId>,
+    /// The ids of all that it has [lately heard](super::Lately), in order and disjoint. Earlier releases give none.
+    pub(crate) heard: Option<Vec<RangeInclusive<u32>>>,
     /// In order, disjoint, and none below the question's `from`.
     pub(crate) validators: Vec<RangeInclusive<u32>>,
 }
@@ -96,40 +111,59 @@ impl Answer {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let mut bytes = self.question.encode();
         bytes.push(u8::from(self.is_whole) | self.slots_run << 2);
+        if let Some(heard) = self.heard.as_ref().map(|it| encode_runs(0, it)) {
+            bytes.extend([&HEARD, encode::usize(heard.len(), &mut encode::usize_buffer()), &heard].concat());
+        }
         let other = self.estranged.map(|node| node.0).or(self.lost.map(|node| LOST | node.0));
         bytes.extend(other.unwrap_or(NO_NODE).to_be_bytes());
-        let mut next = self.question.from;
-        for run in &self.validators {
-            for number in [run.start() - next, run.end() - run.start()] {
-                bytes.extend(encode::u32(number, &mut encode::u32_buffer()));
-            }
-            next = run.end().saturating_add(1);
-        }
+        bytes.extend(encode_runs(self.question.from, &self.validators));
         bytes
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (question, bytes) = Question::split(bytes)?;
         // The second lowest is a later release's.
-        let (&flags, bytes) = bytes.split_first()?;
-        let (other, mut bytes) = bytes.split_first_chunk()?;
-        let (mut validators, mut next) = (Vec::new(), Some(question.from));
-        while !bytes.is_empty() && validators.len() < RUNS_PER_PAGE {
-            let (gap, rest) = decode::u32(bytes).ok()?;
-            let (more, rest) = decode::u32(rest).ok()?;
-            let first = next?.checked_add(gap)?;
-            let last = first.checked_add(more)?;
-            validators.push(first..=last);
-            (next, bytes) = (last.checked_add(1), rest);
+        let (&flags, mut bytes) = bytes.split_first()?;
+        let mut heard = None;
+        if let Some(rest) = bytes.strip_prefix(&HEARD) {
+            let (length, rest) = decode::usize(rest).ok()?;
+            let (runs, rest) = rest.split_at_checked(length)?;
+            (heard, bytes) = (Some(decode_runs(0, runs)?), rest);
         }
-        let other = Some(u32::from_be_bytes(*other)).filter(|it| *it != NO_NODE);
-        bytes.is_empty().then_some(Self {
+        let (other, bytes) = bytes.split_first_chunk()?;
+        let other = Some(u32::from_be_bytes(*other)).filter(|it| *it < u32::from_be_bytes(HEARD));
+        Some(Self {
             question,
             is_whole: flags & 1 == 1,
             slots_run: flags >> 2,
             estranged: other.filter(|it| *it < LOST).map(NodeId),
             lost: other.and_then(|it| it.checked_sub(LOST)).map(NodeId),
-            validators,
+            heard,
+            validators: decode_runs(question.from, bytes)?,
         })
     }
+}
+
+fn encode_runs(mut next: u32, runs: &[RangeInclusive<u32>]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for run in runs {
+        for number in [run.start() - next, run.end() - run.start()] {
+            bytes.extend(encode::u32(number, &mut encode::u32_buffer()));
+        }
+        next = run.end().saturating_add(1);
+    }
+    bytes
+}
+
+fn decode_runs(from: u32, mut bytes: &[u8]) -> Option<Vec<RangeInclusive<u32>>> {
+    let (mut runs, mut next) = (Vec::new(), Some(from));
+    while !bytes.is_empty() && runs.len() < RUNS_PER_PAGE {
+        let (gap, rest) = decode::u32(bytes).ok()?;
+        let (more, rest) = decode::u32(rest).ok()?;
+        let first = next?.checked_add(gap)?;
+        let last = first.checked_add(more)?;
+        runs.push(first..=last);
+        (next, bytes) = (last.checked_add(1), rest);
+    }
+    bytes.is_empty().then_some(runs)
 }

@@ -162,6 +162,7 @@ impl Witness {
             slots_run: last_slots.take_while(|slot| is_kept && !is_whole && has_run(slot)).count() as u8,
             estranged,
             lost: None,
+            heard: None,
             validators: std::iter::from_fn(|| named.as_mut()?.next_range()).take(RUNS_PER_PAGE).collect(),
         })
     }

@@ -1,6 +1,8 @@
 //! What a node says of validators that it may not hear, and that it still answers when only a few nodes are gone.
 
 mod elsewhere;
+mod large;
+mod refused;
 mod witnessed;
 
 use std::time::Duration;
@@ -65,6 +67,24 @@ fn wait_for_a_plain_no(net: &Testnet, validator: u32) -> u64 {
     })
 }
 
+/// Why node 1's `liveness` does not say whether the validator has voted.
+fn why_unknown(net: &Testnet, slot: u64, validator: u32) -> String {
+    assert_eq!(has_voted(net, slot, validator)[..2], [None; 2], "it answered for validator {validator}");
+    let path = format!("/eth/v1/validator/liveness/{slot}");
+    net.post(1, &path, None, &json!([validator.to_string()])).unwrap().1["message"].to_string()
+}
+
+/// In a slot in which only node 0's silence keeps node 1 from calling validator 3 idle.
+fn assert_node_0_is_awaited_for_any_key_and_named_as_the_operator_of_its_own(net: &Testnet) {
+    let slot = wait_for("a slot in which nothing else is lacking", || {
+        Some(net.slot().max(1))
+            .filter(|it| why_unknown(net, *it, 3).contains("node 0 does not answer and may be running"))
+    });
+    let why = why_unknown(net, slot, 0);
+    assert!(why.contains("operator of validator 0") && why.contains("--stopped-node 0"), "{why}");
+    assert_eq!([0, 3].map(|validator| has_voted(net, slot, validator)), [[None; 3]; 2]);
+}
+
 #[test]
 #[ignore = "long"]
 fn a_node_that_a_split_leaves_some_peers_does_not_say_who_did_not_vote() {
@@ -87,19 +107,15 @@ fn a_key_that_is_unknown_hides_no_live_one() {
 }
 
 #[test]
-fn a_node_with_one_of_four_down_says_who_did_not_vote_and_of_that_nodes_keys_once_it_is_named_as_stopped() {
+fn a_node_with_one_of_four_down_says_who_did_not_vote_once_that_one_is_named_as_stopped() {
     let mut net = network(4);
     (1..4).for_each(|node| net.start(node));
-    let slot = wait_for_a_plain_no(&net, 3);
-    let (status, reply) =
-        net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!(["0"])).unwrap();
-    assert!(status == 503 && reply["message"].as_str().unwrap().contains("--stopped-node 0"), "{reply}");
-    assert_eq!(has_voted(&net, slot, 0), [None; 3]);
+    assert_node_0_is_awaited_for_any_key_and_named_as_the_operator_of_its_own(&net);
 
     net.stop(1, Signal::TERM);
     net.configs[1].stopped_nodes.push(NodeId(0));
     net.start(1);
-    wait_for_a_plain_no(&net, 0);
+    [3, 0].into_iter().for_each(|validator| _ = wait_for_a_plain_no(&net, validator));
 }
 
 #[test]
@@ -183,6 +199,8 @@ fn the_larger_side_of_a_split_says_nothing_of_the_validators_of_a_row_that_it_ha
         let entry = net.network.roster.nodes()[node].clone();
         net.network.roster.upsert(chain::RosterNode { region: Some(region.into()), ..entry });
     }
+    // Or it would answer for no key at all.
+    net.configs[1].stopped_nodes = vec![NodeId(0), NodeId(7)];
     start_apart(&mut net, &[0, 7]);
     wait_for_a_plain_no(&net, 3);
     assert_node_1_denies_no_vote(&net, 3);
@@ -205,6 +223,7 @@ fn the_larger_side_says_nothing_of_a_validator_that_an_edit_has_moved_to_a_row_t
     };
     let operators = [(0, 3), (1, 1), (9, 0)].map(moved).into();
     net.network.changes.push(chain::RosterChange { epoch: 1, operators, ..Default::default() });
+    net.configs[1].stopped_nodes = vec![NodeId(0), NodeId(7)];
     start_apart(&mut net, &[0, 7]);
     let slot = wait_for("a plain answer", || {
         Some(net.slot().max(1)).filter(|slot| has_voted(&net, *slot, 3) == [Some(false); 3])
@@ -303,12 +322,7 @@ fn a_node_that_is_cut_off_is_not_taken_for_one_that_is_down() {
     let mut net = network(4);
     start_apart(&mut net, &[0]);
     for _ in 0..5 {
-        let slot = wait_for_a_plain_no(&net, 3);
-        assert_eq!(
-            has_voted(&net, slot, 0),
-            [None; 3],
-            "it said of a vote beyond the split that there was none"
-        );
+        assert_node_0_is_awaited_for_any_key_and_named_as_the_operator_of_its_own(&net);
     }
 }
 

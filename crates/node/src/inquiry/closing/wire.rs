@@ -77,8 +77,16 @@ pub(super) fn marks_in(question: &[u8]) -> impl Iterator<Item = Mark> {
 
 fn empty_answer(slot: Slot) -> Vec<u8> {
     let question = Question { slot, from: NO_VALIDATOR };
-    Answer { question, is_whole: false, slots_run: 0, estranged: None, lost: None, validators: Vec::new() }
-        .encode()
+    Answer {
+        question,
+        is_whole: false,
+        slots_run: 0,
+        estranged: None,
+        lost: None,
+        heard: None,
+        validators: Vec::new(),
+    }
+    .encode()
 }
 
 /// Lists these `committees` as far as they fit. `has_more` if the marks alone show a vote that the asker lacks.

@@ -44,34 +44,27 @@ fn vote(net: &Testnet, node: usize) -> u64 {
 #[test]
 fn a_vote_at_a_roster_node_that_was_lately_cut_off_is_not_denied_nor_by_a_node_that_has_started_since() {
     let mut net = idle_network();
-    let connected = net.configs[0].clone();
-    for is_asker_new in [false, true] {
-        wait_for("a doubt for that reason", || {
-            net.stop(0, Signal::KILL);
-            net.configs[0] = connected.clone();
-            net.start(0);
-            net.wait_for_slot(net.slot() + 2);
-            // By now its peers have compared the last slot with it.
-            wait_until(&net, net.slot(), 0.1);
-            cut_off(&mut net, 0);
-            if is_asker_new {
-                net.stop(1, Signal::KILL);
-                net.start(1);
-                net.wait_until_ready(1);
-            }
+    cut_off(&mut net, 0);
+    for _ in 0..2 {
+        wait_for("the reason", || {
             let slot = vote(&net, 0);
-            let answers = has_voted(&net, slot, 9);
+            assert_eq!(has_voted(&net, slot, 9), [None; 3], "it denied a vote that was confirmed");
             let (_, reply) =
                 net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &["9"].into())?;
-            (answers == [None; 3] && reply["message"].as_str()?.contains("node 0 was running lately"))
-                .then_some(())
+            reply["message"].as_str()?.contains("node 0 does not answer and may be running").then_some(())
         });
+        net.stop(1, Signal::KILL);
+        net.start(1);
     }
+    net.stop(1, Signal::KILL);
+    net.configs[1].stopped_nodes.push(NodeId(0));
+    net.start(1);
+    wait_for_a_plain_no(&net, 6);
 }
 
 #[test]
-#[should_panic(expected = "it denied a vote that was confirmed")]
-fn known_issue_940_a_vote_at_a_roster_node_that_has_long_been_cut_off_is_not_denied() {
+#[ignore = "long"]
+fn a_vote_at_a_roster_node_that_has_long_been_cut_off_is_not_denied() {
     let mut net = network(4);
     start_apart(&mut net, &[0]);
     for _ in 0..30 {
@@ -93,23 +86,6 @@ fn known_issue_940_a_vote_at_a_guest_that_is_cut_off_is_not_denied() {
             "it denied a vote that was confirmed"
         );
     }
-}
-
-#[test]
-fn a_node_that_has_been_down_for_a_while_keeps_only_its_own_keys_from_being_called_idle() {
-    let mut net = idle_network();
-    net.stop(0, Signal::KILL);
-    assert_eq!(has_voted(&net, wait_for_a_plain_no(&net, 9), 0), [None; 3]);
-}
-
-#[test]
-fn a_roster_node_whose_clock_is_far_behind_is_not_waited_for() {
-    let mut net = without_keys(Shape { nodes: 7, validators: 21, committees: 1, ..Shape::default() });
-    (1..7).for_each(|node| net.start(node));
-    with_hooks(&net.configs[0], Hooks { clock: Clock::skewed(|| -1_500_000), ..Hooks::default() }, || {
-        net.wait_for_slot(net.slot() + 5);
-        wait_for_a_plain_no(&net, 9);
-    });
 }
 
 /// Node 3 is on the roster for three epochs and then off it for three, and is no key's operator.
@@ -153,9 +129,8 @@ fn with_a_stranger() -> Testnet {
     without_keys(Shape { nodes: 2, builders: 1, validators: 8, committees: 1, ..Shape::default() })
 }
 
-#[test]
-#[ignore = "long"]
-fn a_vote_that_comes_to_a_stranger_over_64_slots_late_holds_up_a_watch_unless_it_was_counted() {
+/// `meanwhile` is given the vote's slot.
+fn assert_a_very_late_vote_is_told_from_a_repeat(meanwhile: impl FnOnce(&mut Testnet, u64)) {
     let mut net = with_a_stranger();
     (0..3).for_each(|node| net.start(node));
     let slot = wait_for("a witnessed slot in which only validator 1 has voted", || {
@@ -163,8 +138,15 @@ fn a_vote_that_comes_to_a_stranger_over_64_slots_late_holds_up_a_watch_unless_it
         let is_counted = post_vote(&net, 0, 1, slot)?.0 == 200;
         (is_counted && has_voted(&net, slot, 0) == [Some(false); 3]).then_some(slot)
     });
+    meanwhile(&mut net, slot);
     [35, 70].into_iter().for_each(|later| net.wait_for_slot(slot + later));
     wait_for("a doubt of that key alone", || is_doubted_once_posted(&net, slot)?.then_some(()));
+}
+
+#[test]
+#[ignore = "long"]
+fn a_vote_that_comes_to_a_stranger_over_64_slots_late_holds_up_a_watch_unless_it_was_counted() {
+    assert_a_very_late_vote_is_told_from_a_repeat(|_, _| {});
 }
 
 #[test]
@@ -309,10 +291,11 @@ fn a_last_vote_at_a_stranger_whose_clock_is_half_a_second_behind_is_not_denied()
 
 /// Node 3 is told no epoch after the first. Validator 0 is node 0's, and validator 2 is node 1's.
 #[test]
-#[should_panic(expected = "a member of the batch is called idle")]
-fn known_issue_944_no_member_is_denied_of_a_batch_that_spans_operators_at_a_node_whose_chain_is_down() {
+fn no_member_is_denied_of_a_batch_that_spans_operators_at_a_node_whose_chain_is_down() {
     let mut net = fed_from_outside(Shape { nodes: 4, validators: 8, committees: 1, ..Shape::default() });
     net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
+    net.network.development = CHAIN;
+    net.network.save(&net.configs[0].network).unwrap();
     (0..4).for_each(|node| net.start(node));
     net.wait_for_slot(0);
     tell(&net, &[0, 1, 2, 3], Some(net.slot()), &[]);

@@ -141,15 +141,16 @@ fn a_silent_operators_keys_are_not_called_idle_in_a_running_epoch_once_their_dut
     (1..4).for_each(|node| net.start(node));
     let ask = |epoch, keys: std::ops::Range<u32>| {
         let keys = Value::from_iter(keys.map(|it| it.to_string()));
-        Some(net.post(1, &format!("/eth/v1/validator/liveness/{epoch}"), None, &keys)?.0)
+        Some(net.post(1, &format!("/eth/v1/validator/liveness/{epoch}"), None, &keys)?.1.to_string())
     };
-    let of_node_0 = wait_for("a plain answer for the others' keys", || {
+    let of_node_0 = wait_for("an epoch in which the others' keys wait only for that node", || {
         let epoch = net.slot() / SLOTS;
         net.wait_for_slot(epoch * SLOTS + SLOTS / 2);
         let (others, silent) = (ask(epoch, 16..64)?, ask(epoch, 0..16)?);
-        (others == 200 && net.slot() / SLOTS == epoch).then_some(silent)
+        (others.contains("node 0 does not answer and may be running") && net.slot() / SLOTS == epoch)
+            .then_some(silent)
     });
-    assert_eq!(of_node_0, 503);
+    assert!(of_node_0.contains("node 0, which is or was the operator"), "{of_node_0}");
 }
 
 #[test]

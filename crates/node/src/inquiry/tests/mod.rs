@@ -1,3 +1,5 @@
+mod silent;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use signer::PeersTime;
 use tokio::sync::oneshot;
 use types::{NodeId, Slot, Spec, ValidatorIndex};
 
+use super::replies::SMALL_ROSTER;
 use super::*;
 use crate::identity::{from_secret, peer_id};
 
@@ -23,6 +26,8 @@ struct Node {
     started: Duration,
     estranged: Option<NodeId>,
     is_reachable: bool,
+    /// None if it runs a release that lists no nodes.
+    lately: Option<Lately>,
 }
 
 /// An asker and a roster, in virtual time. It begins as [`SLOT`] ends, and datagrams take no time.
@@ -31,7 +36,6 @@ struct Network {
     share: Share,
     nodes: Vec<Node>,
     stopped: Vec<NodeId>,
-    lately_heard: Vec<NodeId>,
     loss: f64,
     rng: StdRng,
     now: Duration,
@@ -48,13 +52,13 @@ impl Network {
             started: Duration::ZERO,
             estranged: None,
             is_reachable: true,
+            lately: Some(Lately::new(&spec())),
         };
         Self {
             asker: Asker::new(&spec(), 64),
             share: Share::new(spec().slot_duration()),
             nodes: (0..nodes).map(node).collect(),
             stopped: Vec::new(),
-            lately_heard: Vec::new(),
             loss: 0.0,
             rng: StdRng::seed_from_u64(seed),
             now: spec().slot_start(SLOT + 1),
@@ -76,7 +80,6 @@ impl Network {
             behind_nat: Default::default(),
             departed: Default::default(),
             stopped: self.stopped.clone(),
-            lately_heard: self.lately_heard.clone(),
             validators: VALIDATORS,
         };
         let (client, mut replies) = oneshot::channel();
@@ -103,7 +106,8 @@ impl Network {
         if node.is_reachable && !self.rng.random_bool(self.loss) {
             self.answers += 1;
             let answer = node.witness.answer(question, (self.now, self.now - node.started), node.estranged);
-            self.asker.take(to, &Answer::decode(&answer.unwrap().encode()).unwrap());
+            let heard = node.lately.as_ref().map(|it| it.all(spec().slot_start(SLOT)));
+            self.asker.take(to, &Answer::decode(&Answer { heard, ..answer.unwrap() }.encode()).unwrap());
         }
     }
 }
@@ -117,8 +121,8 @@ fn clear(replies: &Replies, validator: u32, operator: usize) -> Result<(), Doubt
 #[test]
 fn under_drawn_faults_no_key_is_denied_that_voted_through_its_operator_or_a_node_that_answers() {
     let (mut cleared, mut refused) = (0, 0);
-    for seed in 0..300 {
-        let size = 1 + seed as usize % 40;
+    for (seed, more) in (0..300).flat_map(|seed| [(seed, 0), (seed, SMALL_ROSTER)]) {
+        let size = more + 1 + seed as usize % 40;
         let (mut net, fault_rate) = (Network::new(size, seed), [0.0, 0.1, 0.3][seed as usize % 3]);
         let spares = Vec::from_iter((0..size).map(|_| net.rng.random_range(0..size)));
         for (node, spare) in spares.iter().enumerate() {
@@ -139,6 +143,7 @@ fn under_drawn_faults_no_key_is_denied_that_voted_through_its_operator_or_a_node
             let spare_was_heard =
                 !matches!(clear(&replies, 3 * spare as u32 + 2, spare), Err(Doubt::SilentOperator { .. }));
             assert!(own.is_err() && (moved.is_err() || !spare_was_heard), "seed {seed}, node {node}");
+            assert!(moved.is_err() || more > 0 || net.nodes[spare].is_reachable, "seed {seed}, node {node}");
             assert!(idle.is_ok() || (fault_rate > 0.0 && idle.is_err_and(Doubt::is_silence)), "seed {seed}");
             cleared += usize::from(fault_rate > 0.0 && idle.is_ok());
             refused += usize::from(idle.is_err());
@@ -243,19 +248,19 @@ fn a_late_vote_of_an_epoch_that_its_node_slept_through_is_not_denied() {
 
 #[test]
 fn lost_datagrams_are_made_up_for_and_the_silent_are_asked_only_a_few_times() {
-    let mut net = Network::new(100, 0);
+    let mut net = Network::new(101, 0);
     (net.loss, net.nodes[0].is_reachable) = (0.1, false);
     let replies = net.ask();
-    assert!((1..100).all(|operator| clear(&replies, 7, operator).is_ok()));
+    assert!((1..101).all(|operator| clear(&replies, 7, operator).is_ok()));
     let before = net.to_the_silent;
     for _ in 0..100 {
         net.now += Duration::from_secs(1);
         net.answers = 0;
         assert!(clear(&net.ask(), 7, 0).is_err());
-        assert!(net.answers <= 99, "only a question that was lost is repeated");
+        assert!(net.answers <= 100, "only a question that was lost is repeated");
     }
     assert_eq!(net.to_the_silent - before, 10);
-    assert!(net.questions.len() < 101 * 112, "{} questions", net.questions.len());
+    assert!(net.questions.len() < 101 * 113, "{} questions", net.questions.len());
 }
 
 #[test]
@@ -384,6 +389,7 @@ fn an_answer_has_the_documented_bytes_and_no_others_cause_a_panic() {
     let question = Question { slot: Slot(10), from: 0 };
     let answer = Answer {
         lost: None,
+        heard: None,
         question,
         is_whole: true,
         slots_run: 0,
@@ -415,6 +421,7 @@ fn what_a_later_release_adds_to_a_question_or_an_answer_is_passed_over() {
             slots_run: 0,
             estranged: None,
             lost: None,
+            heard: None,
             validators: vec![4..=6, 9..=9],
         };
         let mut bytes = answer.encode();
@@ -432,28 +439,18 @@ fn known_issue_588_a_roster_node_that_names_every_key_holds_up_none() {
 }
 
 #[test]
-fn a_silent_node_that_was_lately_heard_keeps_any_key_from_being_called_idle_until_it_answers_or_is_named() {
-    let silent = |stopped: &[NodeId]| {
-        let mut net = Network::new(7, 0);
-        (net.nodes[5].is_reachable, net.lately_heard, net.stopped) = (false, vec![NodeId(5)], stopped.into());
-        net
-    };
-    let mut net = silent(&[]);
-    let replies = net.ask();
-    assert_eq!(clear(&replies, 0, 0), Err(Doubt::LatelyLost(NodeId(5))));
-    assert_eq!(replies.suffice_for(ValidatorIndex(0), Demand::AnyAnswer, None, []), Ok(()));
-    (net.nodes[5].is_reachable, net.nodes[5].started) = (true, net.now);
-    net.now += spec().slot_duration();
-    assert_eq!(clear(&net.ask(), 0, 0), Ok(()));
-    assert_eq!(clear(&silent(&[NodeId(5)]).ask(), 0, 0), Ok(()));
-}
-
-#[test]
 fn a_lost_node_is_told_as_an_id_that_no_roster_has() {
     let question = Question { slot: SLOT, from: 0 };
     let lost = Some(NodeId(5));
-    let answer =
-        Answer { question, is_whole: true, slots_run: 0, estranged: None, lost, validators: Vec::new() };
+    let answer = Answer {
+        question,
+        is_whole: true,
+        slots_run: 0,
+        estranged: None,
+        lost,
+        heard: None,
+        validators: Vec::new(),
+    };
     assert!(answer.encode().ends_with(&[0x80, 0, 0, 5]));
     assert_eq!(Answer::decode(&answer.encode()), Some(answer));
 }
