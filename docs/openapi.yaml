@@ -58,7 +58,8 @@ paths:
       tags: [Votes]
       summary: Submit single votes
       description: |
-        Beside a beacon chain the list goes to the beacon nodes too, whatever this node makes of it. If none takes it whole,
+        Beside a beacon chain the list goes to the beacon nodes too, whatever this node makes of it; with `--no-hand-over`,
+        as a rule only once aggregates are due. If none takes it whole,
         every item that this node has not refused fails with `not_handed_over`, although it is counted here. That is not so
         if a beacon node has found fault only with items that this node refuses too. If a beacon node took an item that this
         node refuses, such as a vote after its slot, the item's message says so.
@@ -758,6 +759,40 @@ paths:
                               type: object
                               required: [attestation_due_bps, aggregate_due_bps]
                               properties: {attestation_due_bps: {type: integer}, aggregate_due_bps: {type: integer}}
+        default: *error
+  /sealcast/v1/beacon/outstanding:
+    post:
+      tags: [Signer]
+      summary: Which of a signer's votes the beacon chain may lack
+      description: A remote signer asks in each slot, and posts those that are due as singles. The node reads the blocks after their slot if it must. A 404 says that the network does not follow a beacon chain.
+      security: *write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [data, validators]
+              properties:
+                data: {$ref: "#/components/schemas/AttestationData"}
+                validators: {type: array, maxItems: 65536, items: *uint}
+      responses:
+        "200":
+          description: What the node knows of those validators' votes for `data`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data:
+                    type: object
+                    required: [fits, lacking, is_due, is_settled]
+                    properties:
+                      fits: {type: boolean, description: "False if the value's branch has other committees than the chain, or no beacon node knows its target."}
+                      lacking: {type: array, items: *uint, description: "Those that the chain is not known to have, and that the node is not offering it."}
+                      is_due: {type: boolean, description: "Whether they fit, and the next block has left those out or is overdue."}
+                      is_settled: {type: boolean, description: "Whether each is in a block, or a beacon node has taken it, alone or in an aggregate."}
         default: *error
   /eth/v1/events:
     get:

@@ -3430,9 +3430,8 @@ def test_925_the_last_epoch_is_in_doubt_while_the_running_ones_committees_are_un
     assert not is_offered(node, 7)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signer seats its votes by the latest duties")
 @story
-def test_known_issue_926_votes_are_not_published_under_the_seats_that_a_reorg_has_given_them(rig):
+def test_926_votes_are_not_published_under_the_seats_that_a_reorg_has_given_them(rig):
     """A reorg turns each committee round, so that the same voters have other bits."""
     [only] = rig.beacon_nodes("main")
     rig.node(only, keys="0-3")

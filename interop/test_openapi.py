@@ -17,7 +17,7 @@ from programs import Programs
 DOCUMENT = yaml.safe_load((REPO / "docs" / "openapi.yaml").read_text())
 OPERATIONS = {(method, path) for path, methods in DOCUMENT["paths"].items() for method in methods}
 CHAIN_OPERATIONS = {(method, path) for method, path in OPERATIONS if path.startswith("/sealcast/v1/chain")}
-BEACON_OPERATIONS = {("get", "/sealcast/v1/beacon")}
+BEACON_OPERATIONS = {("get", "/sealcast/v1/beacon"), ("post", "/sealcast/v1/beacon/outstanding")}
 
 
 def closed(schema):
@@ -267,6 +267,8 @@ def test_the_beacon_operations_are_as_described(tmp_path):
         with subprocess.Popen([SEALCAST, "node", *flags]) as process:
             try:
                 assert wait_for("the node", lambda: client.call(Node(port), "get", "/sealcast/v1/beacon"))["data"]["forks"]
+                votes = {"data": beacon_node.chain.value(0, beacon_node.head()[1]), "validators": ["3"]}
+                assert client.call(Node(port), "post", "/sealcast/v1/beacon/outstanding", votes)["data"]["lacking"] == ["3"]
             finally:
                 process.kill()
     assert client.succeeded == BEACON_OPERATIONS

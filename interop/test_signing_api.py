@@ -51,16 +51,17 @@ class JustifyingChain(Chain):
 
 
 class PoolingNode(BeaconNode):
-    """Notes the singles that it is handed, by slot and validator."""
+    """Notes the singles that it is handed, by slot and validator, with when each first came."""
 
     def __init__(self, chain):
         super().__init__(chain)
-        self.is_upgraded, self.handed = True, set()
+        self.is_upgraded, self.handed = True, {}
 
     def reply(self, path, query, request):
         if path != ["beacon", "pool", "attestations"]:
             return super().reply(path, query, request)
-        self.handed |= {(int(it["data"]["slot"]), int(it["attester_index"])) for it in json.loads(request.body)}
+        for it in json.loads(request.body):
+            self.handed.setdefault((int(it["data"]["slot"]), int(it["attester_index"])), self.chain.now())
         return {}
 
 
@@ -228,7 +229,9 @@ def test_a_clients_copy_of_a_vote_breaks_no_batch_and_goes_to_the_beacon_node_on
         [committee] = [it for (at, _), it in operator.chain.committees(slot // 2).items() if at == slot and validator in it]
         # Otherwise an earlier life could have sealed the first slot of the next epoch.
         assert in_batch == (len(set(committee) & set(operator.validators)) > 1 and (has_resumed or slot != BACK_IN)), (slot, validator)
-        assert in_batch != ((slot, validator) in operator.beacon_node.handed), (slot, validator)
+        handed_at = operator.beacon_node.handed.get((slot, validator))
+        # This chain shows no blocks, so two slots later a signer that has lost track of a batch takes it for left over.
+        assert (handed_at is None or handed_at > slot + 2) if in_batch else handed_at is not None, (slot, validator)
     assert set(operator.in_batch.values()) == {True, False}
 
 

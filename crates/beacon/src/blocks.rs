@@ -12,6 +12,9 @@ use crate::client::Header;
 use crate::pool::Precedence;
 use crate::{BeaconFeed, BeaconNode, Pool};
 
+/// One reader's blocks may begin two of mainnet's epochs before another's.
+const KEPT_BEFORE: u64 = 64;
+
 /// The chain's recent blocks, and which of them have been read.
 #[derive(Default)]
 pub struct Blocks {
@@ -27,6 +30,8 @@ pub struct Blocks {
 pub struct Block {
     /// Its slot.
     pub slot: Slot,
+    /// Its root.
+    pub root: Hash256,
     /// What it holds.
     pub attestations: Vec<Attestation>,
     parent: Hash256,
@@ -128,7 +133,7 @@ pub struct KeptBlocks(Mutex<HashMap<Hash256, Block>>);
 impl KeptBlocks {
     /// All of the node's chain after the slot `after`, the latest first. Only those that are not kept are asked for.
     pub async fn read(&self, node: &BeaconNode, after: Slot) -> Result<Vec<Block>> {
-        self.0.lock().retain(|_, block| block.slot > after);
+        self.0.lock().retain(|_, block| block.slot.saturating_add(KEPT_BEFORE) > after);
         let (mut root, mut blocks) = (node.header("head").await?.root, Vec::<Block>::new());
         while let Some(block) = self.block(node, root, after).await? {
             let is_earlier = blocks.last().is_none_or(|child| block.slot < child.slot);
@@ -148,7 +153,7 @@ impl KeptBlocks {
             return Ok(None);
         }
         let attestations = node.attestations(root).await?;
-        let block = Block { slot: header.slot, attestations, parent: header.parent };
+        let block = Block { slot: header.slot, root, attestations, parent: header.parent };
         self.0.lock().insert(root, block.clone());
         Ok(Some(block))
     }

@@ -101,6 +101,7 @@ pub(crate) struct Head {
 }
 
 /// A block's place in the chain.
+#[derive(Clone, Copy)]
 pub(crate) struct Header {
     pub slot: Slot,
     pub root: Hash256,

@@ -18,7 +18,7 @@ use anyhow::{Result, anyhow, ensure};
 use chain::{Clock, EpochInfo, Feed, Monotonic};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, watch};
-use types::{AttestationData, Epoch, Hash256, Slot, Spec};
+use types::{AttestationData, Checkpoint, Epoch, Hash256, Slot, Spec};
 
 use crate::ancestry::{Ancestry, LONGEST_LAG};
 use crate::chain_time::{ChainTime, Reading, drift_in, reached};
@@ -420,6 +420,16 @@ impl BeaconFeed {
 
     pub(crate) fn lacked_ancestor(&self, now: Slot, head: Hash256) -> Option<Hash256> {
         self.state.read().ancestry.lacked(&self.spec, now, head)
+    }
+
+    pub(crate) fn recalled(&self, block: Hash256) -> Option<Header> {
+        self.state.read().ancestry.line(block).next().copied()
+    }
+
+    /// Whether the running slot's best value has this target, as far as there is one.
+    pub(crate) fn is_followed_target(&self, target: Checkpoint) -> bool {
+        let (state, now) = (self.state.read(), self.spec.slot_at(self.now()).unwrap_or_default());
+        self.best(&state, now).is_some_and(|it| it.value.target == target)
     }
 
     pub(crate) fn recall(&self, header: Header) {

@@ -9,12 +9,14 @@
 //! - [`follow`] keeps the feed current.
 //! - [`Balances`] reads what votes weigh.
 //! - [`Blocks`] reads which votes the chain has taken.
+//! - [`fits_chain`] tells which votes it could still take after a reorg.
 
 mod ancestry;
 mod asked;
 mod backlog;
 mod balances;
 mod blocks;
+mod branch;
 mod chain_time;
 mod client;
 mod constants;
@@ -40,6 +42,7 @@ mod via;
 pub use asked::latest_head;
 pub use balances::Balances;
 pub use blocks::{Block, Blocks, KeptBlocks, attesters};
+pub use branch::fits_chain;
 pub use chain::Clock;
 pub use client::{BeaconNode, Reply, contained};
 pub use feed::BeaconFeed;

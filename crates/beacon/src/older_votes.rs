@@ -9,13 +9,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use reqwest::StatusCode;
 use tokio::sync::Mutex;
 use types::{Epoch, Slot, Spec, ValidatorIndex};
 
 use crate::client::SLOW;
 use crate::epochs::assemble;
-use crate::refusal::Refused;
+use crate::refusal::is_not_found;
 use crate::{BeaconNode, Pool, attesters};
 
 /// A reorg can bring more of an old epoch's votes.
@@ -68,15 +67,11 @@ async fn read(node: &BeaconNode, spec: &Spec, epoch: Epoch) -> Result<Read> {
     let slots = stream::iter(Slot::range(first + 1..spec.first_slot(epoch + 2)));
     let mut blocks = slots.map(|slot| node.attestations(slot)).buffer_unordered(BLOCKS_AT_ONCE);
     while let Some(block) = blocks.next().await {
-        is_whole &= block.as_ref().err().is_none_or(is_an_empty_slot);
+        is_whole &= block.as_ref().err().is_none_or(is_not_found);
         for attestation in block.iter().flatten().filter(|it| spec.epoch_of(it.data.slot) == epoch) {
             let voters = attesters(attestation, &committees).context("a block's votes fit no committees")?;
             voters.into_iter().for_each(|voter| has_voted[voter.index()] = true);
         }
     }
     Ok(Read { at: Instant::now(), has_voted, is_whole })
-}
-
-fn is_an_empty_slot(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<Refused>().is_some_and(|it| it.status == StatusCode::NOT_FOUND)
 }

@@ -43,6 +43,10 @@ impl Refused {
     }
 }
 
+pub(crate) fn is_not_found(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Refused>().is_some_and(|it| it.status == StatusCode::NOT_FOUND)
+}
+
 /// Such a refusal finds no fault with the request.
 pub(crate) fn is_busy(status: StatusCode) -> bool {
     [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)

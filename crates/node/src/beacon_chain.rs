@@ -14,14 +14,17 @@ use chain::{Committees, Feed, Network, Registry, Roster};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tracing::warn;
-use types::{FeedKind, Hash256, SingleAttestation, Slot};
+use types::{AttestationData, FeedKind, Hash256, SingleAttestation, Slot};
 
+use crate::hand_over::Dues;
 use crate::slot_forks::{PREPARED_SLOTS, SlotForks};
 use crate::submitted::Submitted;
 use crate::{Clock, Config};
 
 /// The part of a slot that a beacon node has for an answer. One that hangs is then left before the votes are due.
 const TIMEOUT_DIVISOR: u32 = 4;
+/// The part of a slot for which a vote waits while the branch of another target than the followed one is traced.
+const FITS_DIVISOR: u32 = 16;
 
 /// A slot, and the committees that it was prepared with.
 #[derive(Clone)]
@@ -40,12 +43,15 @@ pub(crate) struct BeaconChain {
     pub(crate) forks: Arc<SlotForks>,
     pub(crate) balances: Arc<Balances>,
     pub(crate) submitted: Arc<Submitted>,
+    pub(crate) dues: Arc<Dues>,
+    /// None if this life began before genesis.
+    pub(crate) began_in: Option<Slot>,
     registry: Arc<Registry>,
     roster: Arc<Roster>,
     pub(crate) hands_over: bool,
     /// Whether the last try to read its blocks failed.
     pub(crate) cannot_read_blocks: Arc<AtomicBool>,
-    /// Those that a watch has had read.
+    /// Those that have been read for a watch, or for votes that may be left over.
     pub(crate) watched_blocks: Arc<KeptBlocks>,
     /// What a vouch has had read.
     pub(crate) older_votes: Arc<OlderVotes>,
@@ -64,8 +70,8 @@ impl BeaconChain {
         let nodes = config.beacon_nodes.iter().map(|url| BeaconNode::new(url, timeout));
         if !config.hand_over_votes {
             warn!(
-                "votes are not handed to the beacon nodes: each reaches a block only through an aggregator that is \
-                 on Sealcast; unless most of the chain's validators are, set hand_over_votes"
+                "votes are not handed to the beacon nodes at once: each reaches the next block only through an aggregator \
+                 that is on Sealcast; unless most of the chain's validators are, set hand_over_votes"
             );
         }
         let feeds_clock = clock.clone();
@@ -76,6 +82,8 @@ impl BeaconChain {
             feed: Arc::new(feed.in_step_with_clients(config.hand_over_votes)),
             balances: Arc::default(),
             submitted: Arc::default(),
+            dues: Arc::new(Dues::new(&network.spec)),
+            began_in: network.spec.slot_at(clock.unix_time()),
             registry: Arc::new(network.open_registry()?),
             roster: Arc::new(network.roster.clone()),
             hands_over: config.hand_over_votes,
@@ -89,6 +97,17 @@ impl BeaconChain {
     /// Gives singles to the beacon nodes at once, as a validator client would.
     pub(crate) fn hand_over(&self, singles: &[SingleAttestation]) -> Sending {
         self.pool.hand_over(self.feed.spec(), singles)
+    }
+
+    /// Whether votes for this value were cast under the committees that the chain has now.
+    pub(crate) async fn fits(&self, value: &AttestationData) -> bool {
+        beacon::fits_chain(&self.pool, &self.feed, value).await
+    }
+
+    /// The same for a vote that is due, and so goes in doubt.
+    pub(crate) async fn fits_in_time(&self, value: &AttestationData) -> bool {
+        let patience = self.feed.spec().slot_duration() / FITS_DIVISOR;
+        tokio::time::timeout(patience, self.fits(value)).await.unwrap_or(true)
     }
 
     pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {

@@ -42,8 +42,8 @@ pub struct Config {
     pub checker_threads: NonZeroUsize,
     /// The Beacon APIs to follow, the preferred one first, on a network whose feed is `beacon`.
     pub beacon_nodes: Vec<String>,
-    /// Whether each single from the signer or an API client goes to those beacon nodes too. Without that, a vote is lost
-    /// unless one of its committee's aggregators is on Sealcast.
+    /// Whether each single from the signer or an API client goes to those beacon nodes at once. Without that, a vote
+    /// misses the next block unless one of its committee's aggregators is on Sealcast.
     pub hand_over_votes: bool,
     /// Roster nodes that you know to be stopped, by id. Keys of theirs may be called idle though they do not answer.
     // Empty by default. It lets a watch pass for the keys of a dead machine. It is empty because a machine that does not

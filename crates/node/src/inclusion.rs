@@ -11,9 +11,9 @@ use beacon::{Blocks, attesters};
 use tracing::warn;
 use types::{Attestation, Slot};
 
-use crate::Handle;
 use crate::beacon_chain::BeaconChain;
 use crate::ledger::{Fate, Overdue};
+use crate::{Handle, hand_over};
 
 /// The share of a slot at which it reads: its block has come, and no vote or aggregate waits for the beacon node.
 const READ_AT: f64 = 0.9;
@@ -64,6 +64,9 @@ async fn read(node: &Handle, chain: &BeaconChain, blocks: &mut Blocks) -> Result
             Ok(attestations) => {
                 enter(node, chain, slot, &attestations);
                 blocks.note_read(slot);
+                for of in epoch.saturating_sub(1)..=epoch {
+                    hand_over::note_block(chain, of, root, &attestations).await;
+                }
             }
             Err(error) => {
                 blocks.note_failure(slot);

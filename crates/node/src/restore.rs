@@ -13,11 +13,11 @@ use tokio::time::{sleep, timeout};
 use tracing::info;
 use types::{Slot, ValidatorIndex};
 
-use crate::Handle;
 use crate::gate::Awaited;
 use crate::handle::Request;
 use crate::recent::{KeptVote, Left};
 use crate::replaced::as_root;
+use crate::{Handle, hand_over};
 
 const TRY_EVERY: Duration = Duration::from_millis(20);
 /// A small part of the core's queue for the API, so that clients' new votes still fit.
@@ -48,7 +48,9 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             }
         }
     };
-    let Left { mut votes, forwards, slots, served, mut quorums, names, forks } = left.unwrap_or_default();
+    let Left { mut votes, forwards, slots, served, mut quorums, names, forks, left_over } =
+        left.unwrap_or_default();
+    hand_over::restore(&node, left_over, votes.iter().filter_map(KeptVote::single));
     // Ahead of all votes, which wait until this task lets them go.
     _ = node.tell(Request::Forwarded(forwards));
     let written =

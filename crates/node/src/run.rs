@@ -166,9 +166,10 @@ async fn serve(
     let node = handle.clone();
     // If the core is too busy to hear of it, the next news brings it all.
     let on_news = move || _ = node.feed_changed();
-    beacon_chain
-        .iter()
-        .for_each(|chain| handle.spawn("inclusion", inclusion::run(handle.clone(), chain.clone())));
+    if let Some(chain) = &beacon_chain {
+        handle.spawn("inclusion", inclusion::run(handle.clone(), chain.clone()));
+        handle.spawn("hand-over", crate::hand_over::run(handle.clone(), chain.clone()));
+    }
     let following =
         OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news, on_reshuffle))));
     handle.spawn("report", report::run(handle.clone(), summarised));

@@ -27,7 +27,7 @@ use crate::history::Coverage;
 use crate::inclusion::BLOCKS_TO_WAIT;
 use crate::ledger::Place;
 use crate::testimony::Testimony;
-use crate::{Handle, KEPT_SLOTS};
+use crate::{Handle, KEPT_SLOTS, hand_over};
 
 type Validators = FxHashMap<ValidatorIndex, PublicKeyBytes>;
 
@@ -253,7 +253,11 @@ pub(crate) async fn in_blocks(
     let read = chain.pool.ask_followed(|node| chain.watched_blocks.read(node, start.saturating_sub(1))).await;
     let blocks = read.context("cannot read the chain's blocks")?;
     ensure!(!chain.feed.awaits_committees(start), "a reorg has put the committees of epoch {epoch} in doubt");
-    let mut found = InBlocks::default();
+    for block in &blocks {
+        hand_over::note_block(chain, epoch, block.root, &block.attestations).await;
+    }
+    // A vote was cast though a reorg has orphaned its block.
+    let mut found = InBlocks { voters: chain.dues.in_blocks(epoch, &validators), ..InBlocks::default() };
     let is_asked = |validator: &ValidatorIndex| validators.contains(validator);
     for (block, attestation) in blocks.iter().flat_map(|it| it.attestations.iter().map(|one| (it.slot, one)))
     {

@@ -48,7 +48,8 @@ pub struct Settings {
     /// Development keys, whose secrets everyone knows.
     pub interop_keys: InteropKeys,
     /// Whether to seal and batch, or to send only singles. If unset it does, except beside a beacon chain. That takes
-    /// no batches, so there a batched vote is lost unless one of its committee's aggregators is on Sealcast.
+    /// no batches, so there a batched vote misses the next block unless one of its committee's aggregators is on
+    /// Sealcast.
     // Off by default beside a beacon chain only. A batch stands for many singles; what that saves there was not
     // measured. It is off because a batched vote cannot be handed over: with 3% of validators on Sealcast and no
     // hand-over, 151 of 256 votes reached blocks (measured). Turn it on once most validators are on Sealcast. See
@@ -172,7 +173,7 @@ impl Settings {
         let batches = self.batches.unwrap_or(!is_beside_chain);
         if batches && is_beside_chain {
             tracing::warn!(
-                "batching is on: a batched vote reaches a block only through an aggregator that is on Sealcast; \
+                "batching is on: a batched vote reaches the next block only through an aggregator on Sealcast; \
                  switch it off unless most of the chain's validators are"
             );
         }

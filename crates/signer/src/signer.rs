@@ -308,7 +308,9 @@ impl<S: Scheme> Signer<S> {
                 let spared = Vec::from_iter(cast.map(|(slot, _)| *slot).take(room));
                 let repeats = self.repeats_in(slot);
                 insert(&mut self.plans, slot, &spared, || Plan::new(&duties, &self.keyring, &repeats));
-                self.record.prune(self.horizon.current().unwrap_or(Slot(0)));
+                // A beacon chain may be owed an epoch's votes.
+                let owed = if self.spec.feed == FeedKind::Beacon { self.spec.slots_per_epoch } else { 0 };
+                self.record.prune(self.horizon.current().unwrap_or(Slot(0)).saturating_sub(owed));
             }
         }
     }
@@ -386,20 +388,19 @@ impl<S: Scheme> Signer<S> {
 }
 
 impl Signer {
-    /// The recorded votes of these duties, but for those that went in a batch, which only aggregators may publish,
-    /// unless that `is_void`.
+    /// The recorded votes of these duties. Those that went in a batch are left to aggregators, unless `with_batched`.
     pub(crate) fn recorded_singles(
         &mut self,
         data: &AttestationData,
         mut duties: Vec<Duty>,
-        is_void: bool,
+        with_batched: bool,
     ) -> Vec<SingleAttestation> {
         let value = data.as_ssz_bytes();
         let voted = self.record.votes(data.slot).find(|(held, _)| *held == value).map(|(_, keys)| keys);
         let is_single = |duty: &Duty| {
             let (key, voted) = (self.keyring.any_id(duty.validator)?, voted?);
             let mut sealed =
-                self.record.seals(data.slot, duty.committee).map(|(_, keys)| keys).filter(|_| !is_void);
+                self.record.seals(data.slot, duty.committee).map(|(_, keys)| keys).filter(|_| !with_batched);
             Some(
                 voted.contains(key)
                     && !sealed.any(|keys| keys.contains(key) && keys.len() > 1 && keys.is_subset(voted)),

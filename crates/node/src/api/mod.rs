@@ -181,6 +181,7 @@ fn voters_routes(writers: Writers) -> Router<Api> {
     let writes = Router::new()
         .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
         .route("/sealcast/v1/beacon", get(relay::status))
+        .route("/sealcast/v1/beacon/outstanding", post(relay::outstanding))
         .route("/sealcast/v1/batches", post(submit::batches))
         .route("/sealcast/v1/credential", get(credential::need).post(credential::take))
         .route("/sealcast/v1/memberships", post(submit::memberships))

@@ -17,18 +17,20 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
 use beacon::{Errand, FROM_NODE, Pool, Proposed, Reply, Via};
 use futures::StreamExt;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
-use types::{Epoch, ValidatorIndex};
+use types::{AttestationData, Epoch, ValidatorIndex};
 
 use super::error::{ApiError, ApiResult};
 use super::events::UNBUFFERED;
 use super::format::{self, Number, data};
 use super::guard::{self, Intake, Writers};
 use super::quoted::Quoted;
-use super::state::Api;
-use super::{duties, liveness};
+use super::state::{Api, blocking};
+use super::{duties, liveness, signing};
+use crate::hand_over;
 
 const RELAYED_GROUPS: [&str; 5] = ["beacon", "builder", "config", "events", "validator"];
 /// What this node answers itself, within those.
@@ -108,6 +110,19 @@ pub(super) async fn status(State(api): State<Api>) -> ApiResult {
     Ok(data(json!({ "nodes": Vec::from_iter(nodes), "forks": api.spec().forks })))
 }
 
+/// Tells a remote signer which of its votes the chain may lack.
+pub(super) async fn outstanding(State(api): State<Api>, body: format::Body) -> ApiResult {
+    #[derive(Deserialize)]
+    struct Votes {
+        data: AttestationData,
+        validators: Vec<Quoted>,
+    }
+    let chain = api.node.beacon_chain().ok_or_else(no_beacon_chain)?;
+    let votes: Votes = blocking(move || body.json(r#"{"data", "validators"}"#)).await?;
+    let voters = signing::indices(&votes.validators)?;
+    Ok(data(hand_over::outstanding(&api.node, chain, &votes.data, voters).await))
+}
+
 fn no_beacon_chain() -> ApiError {
     ApiError::not_found("this network does not follow a beacon chain")
 }
@@ -132,7 +147,7 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     let for_all = beacon::FOR_ALL.into_iter().find(|it| *it == parts.uri.path());
     if let Some(path) = for_all.filter(|_| parts.method == Method::POST) {
         // To all: one that hangs must not hold up the others, and one that has not been told cannot take over.
-        let taking = pool.broadcast(path, headers, body);
+        let taking = pool.broadcast(path, headers, body.clone());
         let answer_by = spec.slot_start(slot) + spec.slot_duration().mul_f64(ANSWER_BY);
         let left = answer_by.checked_sub(node.clock().unix_time()).filter(|_| path == beacon::AGGREGATES);
         let taken = match left {
@@ -145,6 +160,9 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
             None => taking.await,
         };
         taken?;
+        if path == beacon::AGGREGATES {
+            tokio::spawn(note_published(api.clone(), body));
+        }
         return Ok(StatusCode::OK.into_response());
     }
     let is_stream = parts.uri.path() == "/eth/v1/events";
@@ -197,6 +215,12 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
     // A client opens a stream again when it ends, and so comes to hear the beacon node that is followed then.
     let body = if is_stream { Body::from_stream(body.take_until(outdated)) } else { Body::from_stream(body) };
     Ok((status, end_to_end(&headers), is_stream.then_some(UNBUFFERED), body).into_response())
+}
+
+/// The votes of a list in SSZ are looked for only in blocks.
+async fn note_published(api: Api, body: Bytes) {
+    let read = blocking(move || Ok(serde_json::from_slice::<Vec<_>>(&body).unwrap_or_default())).await;
+    hand_over::note_published(&api.node, &read.unwrap_or_default()).await;
 }
 
 fn proposed_at(path: &str) -> Option<Proposed> {

@@ -105,7 +105,7 @@ fn signer(api: &Api) -> ApiResult<SignerHandle> {
     })
 }
 
-fn indices(validators: &[Quoted]) -> ApiResult<Vec<ValidatorIndex>> {
+pub(super) fn indices(validators: &[Quoted]) -> ApiResult<Vec<ValidatorIndex>> {
     if validators.len() > MAX_ASKED {
         return Err(ApiError::bad_request(format!("name at most {MAX_ASKED} `validators` at once")));
     }

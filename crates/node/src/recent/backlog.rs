@@ -1,11 +1,11 @@
-//! All but votes that is still to be written. It stays here until a write succeeds, or it is too old to be kept.
+//! All but the running slot's votes that is still to be written. It stays here until a write succeeds, or it is too old to be kept.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
-use types::{Fork, Slot};
+use types::{Fork, SingleAttestation, Slot};
 
 use super::records::KeptQuorum;
 use crate::history::Ended;
@@ -17,6 +17,7 @@ pub(super) struct Backlog {
     pub(super) quorums: Queue<KeptQuorum>,
     pub(super) names: Queue<RoaringBitmap>,
     pub(super) forks: Queue<Vec<Fork>>,
+    pub(super) left_over: Queue<Vec<SingleAttestation>>,
 }
 
 impl Backlog {
@@ -28,6 +29,7 @@ impl Backlog {
             quorums: Queue::new(slots),
             names: Queue::new(epochs),
             forks: Queue::new(slots + 2),
+            left_over: Queue::new(slots),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use roaring::RoaringBitmap;
-use types::{Fork, Slot};
+use types::{Fork, SingleAttestation, Slot};
 
 use super::files::Files;
 use super::records::{KeptForward, KeptQuorum, KeptSlot, KeptVote};
@@ -25,12 +25,14 @@ pub(crate) struct Left {
     pub(crate) names: Vec<(Slot, RoaringBitmap)>,
     /// Those that each slot was [run under](crate::slot_forks), oldest first. Earlier releases wrote none.
     pub(crate) forks: Vec<(Slot, Vec<Fork>)>,
+    /// Confirmed singles that a beacon chain [was not known to have](crate::hand_over) two slots later.
+    pub(crate) left_over: Vec<SingleAttestation>,
 }
 
 impl Left {
     /// Also gives what readers got of running slots, which is yet to be [added](Self::add_served).
     pub(super) fn read(
-        [votes, forwards, slots, partial, served, quorums, names, forks]: [&mut Files; 8],
+        [votes, forwards, slots, partial, served, quorums, names, forks, left_over]: [&mut Files; 9],
     ) -> (Self, Vec<(Slot, Ended)>) {
         let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
         let decode =
@@ -48,6 +50,7 @@ impl Left {
                 quorums,
                 names,
                 forks,
+                left_over: left_over.read::<Vec<_>>().into_iter().flat_map(|(_, singles)| singles).collect(),
             },
             read_slots(served),
         )
@@ -68,6 +71,7 @@ impl Left {
         self.votes.extend(other.votes);
         self.names.extend(other.names);
         self.forks.extend(other.forks);
+        self.left_over.extend(other.left_over);
         for (ours, others) in [(&mut self.slots, other.slots), (&mut self.served, other.served)] {
             ours.extend(others);
             ours.sort_by_cached_key(|(slot, ended)| {

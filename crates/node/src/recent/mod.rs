@@ -33,7 +33,7 @@ use tokio::runtime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 use tracing::warn;
-use types::{Fork, Hash256, Slot, Spec};
+use types::{Fork, Hash256, SingleAttestation, Slot, Spec};
 
 pub(crate) use self::left::Left;
 pub(crate) use self::records::{KeptForward, KeptQuorum, KeptVote};
@@ -177,6 +177,12 @@ impl Recent {
     /// Those that a slot is [run under](crate::slot_forks). They are written before whatever is written next. Never waits.
     pub(crate) fn keep_forks(&self, slot: Slot, forks: Vec<Fork>) {
         self.desk.backlog.forks.push(slot, forks);
+    }
+
+    /// Confirmed singles that a beacon chain may still lack. Never waits.
+    pub(crate) fn keep_left_over(&self, slot: Slot, singles: Vec<SingleAttestation>) {
+        self.desk.backlog.left_over.push(slot, singles);
+        self.wake();
     }
 
     /// A slot's final result. Never waits.

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use protocol::{BatchProof, CommitteeIndex, Form, Forward, Message, SlotView, Value};
 use ssz_derive::{Decode, Encode};
-use types::{AttestationData, Bitlist, Hash256, Seat, Seats, SignatureBytes, ValidatorIndex};
+use types::{
+    AttestationData, Bitlist, Hash256, Seat, Seats, SignatureBytes, SingleAttestation, ValidatorIndex,
+};
 
 use crate::best::Best;
 use crate::history::Ended;
@@ -54,7 +56,7 @@ struct KeptProof {
 }
 
 impl KeptVote {
-    pub(super) fn new(view: &SlotView, message: &Message) -> Option<Self> {
+    pub(crate) fn new(view: &SlotView, message: &Message) -> Option<Self> {
         let committee = view.committee(message.committee)?;
         let proof = message.membership().map(|membership| KeptProof {
             batcher: committee.validator(membership.proof.batcher).0,
@@ -102,6 +104,14 @@ impl KeptVote {
 
     pub(crate) fn is_single(&self) -> bool {
         self.signed.proof.is_none()
+    }
+
+    /// None unless it is a single that this node has confirmed.
+    pub(crate) fn single(&self) -> Option<SingleAttestation> {
+        let Signed { committee, data, validators, signature, .. } = &self.signed;
+        let voter = validators.first().filter(|_| self.is_single() && self.kind == 0)?;
+        let (committee_index, attester_index) = ((*committee).into(), (*voter).into());
+        Some(SingleAttestation { committee_index, attester_index, data: data.clone(), signature: *signature })
     }
 
     /// None if the slot has other committees now.

@@ -130,6 +130,7 @@ pub(crate) struct Writer {
     quorums: Files,
     names: Files,
     forks: Files,
+    left_over: Files,
     /// So that repeats take no room.
     written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Written>),
     /// Whether a sync of those has failed, so that they must be written again.
@@ -186,6 +187,8 @@ impl Writer {
             // One more, for a slot that is written whole.
             served: files("served", served::SLOTS + 1, of_others),
             names: files("names", epochs, of_others),
+            // Blocks take votes for up to two epochs.
+            left_over: files("left-over", 2 * spec.slots_per_epoch as usize + 1, of_others),
             written: Default::default(),
             is_spoilt: Arc::default(),
             syncers: Some(syncers),
@@ -265,7 +268,7 @@ impl Writer {
         }
     }
 
-    fn files(&mut self) -> [&mut Files; 8] {
+    fn files(&mut self) -> [&mut Files; 9] {
         [
             &mut self.votes,
             &mut self.forwards,
@@ -275,11 +278,12 @@ impl Writer {
             &mut self.quorums,
             &mut self.names,
             &mut self.forks,
+            &mut self.left_over,
         ]
     }
 
     /// All but those of votes and forwards.
-    fn others(&mut self) -> [&mut Files; 6] {
+    fn others(&mut self) -> [&mut Files; 7] {
         let [_, _, others @ ..] = self.files();
         others
     }
@@ -308,11 +312,12 @@ impl Writer {
     /// A kind that fails holds up no other. Quorums come after the votes that prove them.
     fn write_backlog(&mut self) -> io::Result<()> {
         let served = self.write_forks().and(self.write_served());
-        let Backlog { slots, partial, quorums, names, .. } = &self.desk.backlog;
+        let Backlog { slots, partial, quorums, names, left_over, .. } = &self.desk.backlog;
         let outcome = served
             .and(slots.write(|slot, ended| self.slots.append(slot, &KeptSlot::from(ended))))
             .and(partial.write(|slot, ended| self.partial.append(slot, &KeptSlot::from(ended))))
             .and(quorums.write(|slot, quorum| self.quorums.append(slot, quorum)))
+            .and(left_over.write(|slot, singles| self.left_over.append(slot, singles)))
             .and(names.write(|slot, names| {
                 let mut bytes = Vec::new();
                 names.serialize_into(&mut bytes).and_then(|()| self.names.append(slot, &bytes))

@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use signer::service::Mailbox;
-use signer::{Aggregator, CommitteeAggregate, Duty, Gateway, Subscription};
+use signer::{Aggregator, CommitteeAggregate, Duty, Gateway, Outstanding, Subscription};
 use tree_hash::TreeHash;
 use types::{AttestationData, SignedAggregateAndProof, SingleAttestation, Slot, ValidatorIndex};
 
 use super::ballots::duty_in;
 use crate::beacon_chain::BeaconChain;
-use crate::hand_over::Seats;
-use crate::{Best, Handle, aggregate_choice};
+use crate::{Best, Handle, aggregate_choice, hand_over};
 
 pub(super) struct NodeGateway {
     pub(super) node: Handle,
@@ -64,14 +63,16 @@ impl Gateway for NodeGateway {
         Some(CommitteeAggregate::of(committee, chosen.await?))
     }
 
+    async fn outstanding(&self, data: &AttestationData, voters: &[ValidatorIndex]) -> Result<Outstanding> {
+        Ok(hand_over::outstanding(&self.node, &self.chain, data, voters.to_vec()).await)
+    }
+
     async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {
-        let seats = Seats::new(&self.node, &self.chain);
-        let is_for_chain = |it: &&SingleAttestation| {
-            self.chain.hands_over || seats.lack(it.data.slot, it.committee_index, it.attester_index)
-        };
-        let singles = Vec::from_iter(singles.iter().filter(is_for_chain).cloned());
-        // The node goes on offering them by itself, and the chain may well have them already.
-        drop(self.chain.hand_over(&singles).answer().await);
+        let (node, sending, singles) = (self.node.clone(), self.chain.hand_over(singles), singles.to_vec());
+        let answer = sending.clone().answer();
+        tokio::spawn(async move { hand_over::note_outcome(node, sending, &singles).await });
+        // The node goes on offering them by itself.
+        drop(answer.await);
         Ok(())
     }
 
@@ -82,6 +83,8 @@ impl Gateway for NodeGateway {
             Ok(()) => metrics.aggregates_published.inc_by(aggregates.len() as u64),
             Err(_) => metrics.aggregates_not_published.inc(),
         };
-        taken
+        taken?;
+        hand_over::note_published(&self.node, aggregates).await;
+        Ok(())
     }
 }

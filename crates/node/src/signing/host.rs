@@ -101,7 +101,14 @@ impl NodeHost {
         };
         let singles = Vec::from_iter(ballots.iter().filter_map(single));
         let node = self.node.clone();
-        self.spawn(async move { hand_over::note_outcome(node, chain.hand_over(&singles), &singles).await });
+        self.spawn(async move {
+            // After a restart, a slot's votes are sent again by the latest duties.
+            if let Some(first) = singles.first()
+                && chain.fits_in_time(&first.data).await
+            {
+                hand_over::note_outcome(node, chain.hand_over(&singles), &singles).await;
+            }
+        });
     }
 
     fn registry_of(&self, slot: Slot) -> Option<Arc<Registry>> {

@@ -57,7 +57,7 @@ pub(super) struct Source {
     // Off by default: `signer::Settings::sign_exits` says why, and when to turn it on.
     #[arg(long)]
     sign_exits: bool,
-    /// Send sealed batches beside a beacon chain too. A batched vote is lost unless one of its committee's aggregators is on Sealcast
+    /// Send sealed batches beside a beacon chain too. A batched vote misses the next block unless one of its committee's aggregators is on Sealcast
     // Off by default: `signer::Settings::batches` says why, and when to turn it on.
     #[arg(long)]
     batches: bool,

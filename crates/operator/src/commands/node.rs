@@ -74,7 +74,7 @@ pub struct Args {
     /// A beacon node's API, on a network that follows a beacon chain. Give several, the preferred one first
     #[arg(long = "beacon-node", value_name = "URL")]
     beacon_nodes: Vec<String>,
-    /// Give the beacon nodes only aggregates. A vote is then lost unless one of its committee's aggregators is on Sealcast
+    /// Give the beacon nodes only aggregates, and votes that those left out. A vote then misses the next block unless one of its committee's aggregators is on Sealcast
     // Off by default. The beacon nodes get no singles, and votes are cast 250 ms sooner, within the delivery promise;
     // the load that it saves was not measured. It is off because with 3% of validators on Sealcast only 151 of 256
     // votes then reached blocks (measured). Turn it on once most validators are on Sealcast. See

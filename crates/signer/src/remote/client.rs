@@ -22,11 +22,12 @@ use types::{
 use super::status::{ROUGH_SLOT, Status};
 use crate::credentials::{Holder, Need};
 use crate::lookout::{Blind, Signs};
-use crate::{CommitteeAggregate, Duty, Membership};
+use crate::{CommitteeAggregate, Duty, Membership, Outstanding};
 
 pub(super) const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 pub(super) const BATCHES: &str = "/sealcast/v1/batches";
 pub(super) const MEMBERSHIPS: &str = "/sealcast/v1/memberships";
+const OUTSTANDING: &str = "/sealcast/v1/beacon/outstanding";
 pub(super) const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 pub(super) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
 /// The header in which a node beside a beacon chain says which block decides the duties that go with a value.
@@ -439,6 +440,30 @@ impl Client {
             self.http.post(self.at(&format!("/eth/v1/validator/duties/attester/{epoch}"))).json(&["0"]);
         let body = Self::reply_in(self.call(request).await?).await?.and_then(Result::ok);
         Ok(body.map(|body| serde_json::from_slice::<Duties>(&body)).transpose()?.map(|it| it.dependent_root))
+    }
+
+    pub(super) async fn outstanding(
+        &self,
+        data: &AttestationData,
+        voters: &[ValidatorIndex],
+    ) -> Result<Outstanding> {
+        let mut all = Outstanding { fits: true, lacking: Vec::new(), is_due: false, is_settled: true };
+        for some in voters.chunks(ASKED_AT_ONCE).chain(voters.is_empty().then_some(voters)) {
+            let ids = Vec::from_iter(some.iter().map(ToString::to_string));
+            let request =
+                self.http.post(self.at(OUTSTANDING)).json(&json!({ "data": data, "validators": ids }));
+            let response = self.call(request).await?;
+            // A node of the previous release, or one whose proxy does not know the path. It is given only repeats.
+            if response.status() == StatusCode::NOT_FOUND {
+                return Ok(Outstanding { lacking: voters.to_vec(), ..all });
+            }
+            let part: Outstanding = Self::data_in(response).await?.context("the node is busy")?;
+            all.fits &= part.fits;
+            all.lacking.extend(part.lacking);
+            all.is_due |= part.is_due;
+            all.is_settled &= part.is_settled;
+        }
+        Ok(all)
     }
 
     /// Posts a list that the node passes on to its beacon nodes. `fork` is the name of its items' fork, if they have one.

@@ -19,7 +19,7 @@ use types::{
 };
 
 use super::client::{AGGREGATES, Client, Head, SINGLES, SUBSCRIPTIONS};
-use crate::{Clock, CommitteeAggregate, Duty, Gateway, Reached, Subscription};
+use crate::{Clock, CommitteeAggregate, Duty, Gateway, Outstanding, Reached, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
 const WATCH_DIVISOR: u32 = 8;
@@ -265,6 +265,10 @@ impl Gateway for Gateways<'_> {
         let found =
             self.ask(|node| async move { node.aggregate(committee, data).await?.context("it is busy") });
         Some(CommitteeAggregate::of(committee, found.await.ok()?))
+    }
+
+    async fn outstanding(&self, data: &AttestationData, voters: &[ValidatorIndex]) -> Result<Outstanding> {
+        self.ask(|node| node.outstanding(data, voters)).await
     }
 
     async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {

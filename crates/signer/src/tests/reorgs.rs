@@ -22,6 +22,16 @@ fn run_slot(rig: &Rig, signer: &mut Signer, slot: Slot) -> Vec<Vec<u32>> {
 }
 
 #[test]
+fn beside_a_beacon_chain_a_vote_can_be_repeated_for_a_whole_epoch_of_mainnets_length() {
+    let rig = Rig::on(FeedKind::Beacon, 32);
+    let mut signer = rig.sealed_for(Slot(10));
+    assert!(!rig.cast(&mut signer, Slot(10), &[]).is_empty());
+    Slot(11).through(Slot(10 + 32)).for_each(|slot| rig.enter(&mut signer, slot));
+    let recorded = signer.recorded_voters(Slot(10)).unwrap();
+    assert_eq!(Vec::from_iter(recorded.iter().map(|(_, voters)| voters.len())), [ALL.len()]);
+}
+
+#[test]
 fn a_duty_that_moves_later_in_its_epoch_is_not_done_again_on_any_disk() {
     for (feed, disk) in REAL_CHAINS.into_iter().flat_map(|feed| ["empty", "old", "own"].map(|it| (feed, it)))
     {

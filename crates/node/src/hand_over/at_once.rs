@@ -1,4 +1,4 @@
-//! Which singles go to the beacon nodes in any case, and whether one has taken those that it was given.
+//! Which singles go to the beacon nodes at once, and whether one has taken those that it was given.
 
 use std::sync::Arc;
 
@@ -31,14 +31,33 @@ impl<'a> Seats<'a> {
         self.0.iter().any(|(due, view)| *due == slot && view.as_deref().and_then(seat).is_none())
             || self.1.has_other_fork(slot)
     }
+
+    /// Whether one that is posted to the API goes at once. A copy of a vote that travels in a batch does not while its slot runs,
+    /// since with it anyone could make a sum that cuts across the batch.
+    pub(crate) fn let_go(&self, node: &Handle, single: &SingleAttestation, is_from_node: bool) -> bool {
+        let (spec, slot, now) = (node.chain().spec(), single.data.slot, node.clock().unix_time());
+        let travels_alone = || {
+            spec.slot_at(now) > Some(slot)
+                || !single.attester_index.try_into().is_ok_and(|voter| node.0.ledger.is_batched(slot, voter))
+        };
+        let is_after_aggregators = spec.slot_at(now) >= Some(slot) && spec.aggregates_due(slot) <= now;
+        ((self.1.hands_over || is_from_node || is_after_aggregators) && travels_alone())
+            || self.lack(slot, single.committee_index, single.attester_index)
+    }
 }
 
 /// Ends when a beacon node has taken them, or they are no longer offered to any.
 pub(crate) async fn note_outcome(node: Handle, sending: Sending, singles: &[SingleAttestation]) {
+    let Some(BeaconChain { dues, .. }) = node.beacon_chain() else { return };
+    dues.note_offer(singles, true);
     let note = |failure: Option<&NotTaken>| {
         for (at, single) in singles.iter().enumerate() {
             let Ok(voter) = ValidatorIndex::try_from(single.attester_index) else { continue };
-            node.0.ledger.handed_over(single.data.slot, voter, !failure.is_some_and(|it| it.includes(at)));
+            let is_taken = !failure.is_some_and(|it| it.includes(at));
+            node.0.ledger.handed_over(single.data.slot, voter, is_taken);
+            if is_taken {
+                dues.note_taken(single.data.slot, &[voter]);
+            }
         }
     };
     let failure = sending.clone().outcome().await.err();
@@ -52,4 +71,5 @@ pub(crate) async fn note_outcome(node: Handle, sending: Sending, singles: &[Sing
             info!(slot, votes, "a beacon node has taken these votes after all");
         }
     }
+    dues.note_offer(singles, false);
 }

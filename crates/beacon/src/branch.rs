@@ -1,0 +1,64 @@
+//! Whether a vote was cast under the committees that the chain has now.
+//!
+//! A beacon node reads a vote's committee and bits by the branch that the vote names. So after a reorg that has replaced the
+//! block which decides the committees, the vote is invalid under the new seats, and fits no block under the old. That
+//! block is an ancestor of the vote's target, so nothing has to be stored with the vote.
+
+use anyhow::{Result, ensure};
+use types::{AttestationData, Hash256};
+
+use crate::client::Header;
+use crate::refusal::is_not_found;
+use crate::{BeaconFeed, Pool};
+
+/// A beacon node has answered with another block than was asked for.
+#[derive(Debug, thiserror::Error)]
+#[error("it lacks that block")]
+struct OtherBlock;
+
+/// False if another block decides the committees of the value's branch, or the beacon nodes lack its target. Where they
+/// cannot tell it is true, since a vote that is refused costs less than one that is kept back.
+pub async fn fits_chain(pool: &Pool, feed: &BeaconFeed, value: &AttestationData) -> bool {
+    if feed.is_followed_target(value.target) {
+        return true;
+    }
+    match header(pool, feed, value.target.root).await {
+        Ok(target) => has_our_committees(pool, feed, value, target).await.unwrap_or(true),
+        // One that serves no headers gives a 404 too.
+        Err(error) if error.is::<OtherBlock>() || is_not_found(&error) => {
+            pool.ask(|node| node.header("head")).await.is_err()
+        }
+        Err(_) => true,
+    }
+}
+
+async fn has_our_committees(
+    pool: &Pool,
+    feed: &BeaconFeed,
+    value: &AttestationData,
+    mut block: Header,
+) -> Result<bool> {
+    let epoch = value.target.epoch;
+    let last_to_decide = feed.spec().first_slot(epoch.saturating_sub(1)).saturating_sub(1);
+    let Some(ours) = feed.dependent_root(epoch) else { return Ok(true) };
+    // That it is such a block shows that the beacon nodes go by the same rule.
+    ensure!(header(pool, feed, ours).await?.slot <= last_to_decide, "a later block decides its committees");
+    while block.slot > last_to_decide {
+        let parent = header(pool, feed, block.parent).await?;
+        ensure!(parent.slot < block.slot, "it has a block that is not later than its parent");
+        block = parent;
+    }
+    Ok(Some(block.root) == feed.dependent_root(epoch))
+}
+
+async fn header(pool: &Pool, feed: &BeaconFeed, root: Hash256) -> Result<Header> {
+    if let Some(known) = feed.recalled(root) {
+        return Ok(known);
+    }
+    let asking = pool.ask(|node| async move {
+        let header = node.header(&root.to_string()).await?;
+        ensure!(header.root == root, OtherBlock);
+        Ok(header)
+    });
+    asking.await.inspect(|header| feed.recall(*header))
+}
