@@ -69,7 +69,7 @@ and in full all outputs but events, evidence and a slot's aggregates. The sums w
 - `day` with 300 nodes on crowded machines.
 
 "Before" there is the commit that only moved files. Against the release build of `622ec361`, four runs gave the same `report.json` and the same trace of one duty.
-Nothing ran at 2,500 nodes, or on real processes.
+The 22 planted bugs that lie in the core are all still caught. Nothing ran at 2,500 nodes.
 
 The core's real time was not measured well. Under `perf`, one simulated run took 27,400 samples before and 27,600 after. By the clock, on an overloaded machine
 and with little inlining, seven pairs of runs took 0% to 32% longer.
