@@ -26,7 +26,11 @@ fn beside_a_beacon_chain_a_vote_can_be_repeated_for_a_whole_epoch_of_mainnets_le
     let rig = Rig::on(FeedKind::Beacon, 32);
     let mut signer = rig.sealed_for(Slot(10));
     assert!(!rig.cast(&mut signer, Slot(10), &[]).is_empty());
-    Slot(11).through(Slot(10 + 32)).for_each(|slot| rig.enter(&mut signer, slot));
+    // A record is pruned only by slots in which it has signed.
+    for slot in Slot(11).through(Slot(10 + 32)) {
+        signer.preseal(slot).unwrap();
+        rig.enter(&mut signer, slot);
+    }
     let recorded = signer.recorded_voters(Slot(10)).unwrap();
     assert_eq!(Vec::from_iter(recorded.iter().map(|(_, voters)| voters.len())), [ALL.len()]);
 }
