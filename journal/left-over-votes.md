@@ -33,6 +33,15 @@ After a deep reorg, a repeated vote got the new committees' seat, and was invali
 | Leave out a vote whose target is an orphan | A short reorg across an epoch's start keeps the committees, and blocks still take those votes |
 | **Trace the target back to its deciding block** | Chosen. The node has most of those headers already, and a vote for the followed target needs none |
 
+## What was run
+
+All is measured on real processes beside a made-up chain, on three cores of a busy machine.
+
+- The tester's five cases and their controls pass.
+- Of 13 random runs of 50 slots, with kills, cuts, reorgs and failing beacon nodes, none had an invalid vote or aggregate. Nine were of drafts of this change.
+  One lost four clients' votes under `--no-hand-over`: their node was cut off, and restored from an old disk a tenth of a slot after it had confirmed them. One called two outside keys idle, whose votes were in no block yet, after both beacon nodes had restarted.
+- A healthy node with 2,048 batched votes a slot hands over no single. It took 155 to 169 ms of CPU a slot, for 140 to 145 at `622ec361`; with 128 singles, 104 for 91. The new build was the less optimised, so these only bound the cost.
+
 ## What is left
 
 - A client's single is lost if its node's disk is, and no aggregator has published it. Peers hold it only in sums.
