@@ -3,6 +3,7 @@
 //! They are of use only where they outlive the record. Keystores may be read-only, or be restored from a backup, so the notes go
 //! both beside them and into a folder of their own. The keystores' path names that, so every command finds it without a flag.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -34,9 +35,14 @@ impl NotePlaces {
     }
 
     fn under(keystores: &Path, roots: impl IntoIterator<Item = PathBuf>) -> Self {
+        // A link may come to lead to a new copy, and another command may name the same folder without the link.
+        let given = std::path::absolute(keystores).map(|it| PathBuf::from_iter(it.components()));
         let keystores = resolved(keystores);
-        let name = format!("{:032x}", xxh3_128(keystores.as_os_str().as_encoded_bytes()));
-        Self { keystores, own: roots.into_iter().map(|root| resolved(&root).join(&name)).collect() }
+        let paths = BTreeSet::from_iter(given.iter().chain([&keystores]));
+        let name = |path: &&PathBuf| format!("{:032x}", xxh3_128(path.as_os_str().as_encoded_bytes()));
+        let in_root = |root: PathBuf| Vec::from_iter(paths.iter().map(|it| resolved(&root).join(name(it))));
+        let own = roots.into_iter().flat_map(in_root).collect();
+        Self { keystores, own }
     }
 
     /// The keystores' folder first.
@@ -82,6 +88,25 @@ mod tests {
             let unit = fs::read_to_string(file).unwrap();
             let made = unit.lines().find_map(|line| line.strip_prefix("StateDirectory=")).unwrap();
             assert!(made.split(' ').any(|it| it == name), "{made}");
+        }
+    }
+
+    #[test]
+    fn a_note_is_found_when_a_link_leads_to_a_new_copy_of_the_keystores_and_without_the_link() {
+        let dir = tempfile::tempdir().unwrap();
+        let at = |name: &str| dir.path().join(name);
+        let places = |name: &str| NotePlaces::under(&at(name), [at("state")]);
+        let link_to = |copy: &str| {
+            fs::create_dir(at(copy)).unwrap();
+            std::os::unix::fs::symlink(copy, at("link")).unwrap();
+            fs::rename(at("link"), at("current")).unwrap();
+        };
+        link_to("first");
+        assert!(places("current").write(&at("data"), |it| fs::write(it.join(LAST_VOTE_FILE), "")));
+        fs::remove_file(at("first").join(LAST_VOTE_FILE)).unwrap();
+        link_to("second");
+        for name in ["current", "current/", "first"] {
+            assert!(places(name).all().any(|it| it.join(LAST_VOTE_FILE).exists()), "{name}");
         }
     }
 
