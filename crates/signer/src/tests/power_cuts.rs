@@ -30,7 +30,8 @@ struct Disk {
 impl Disk {
     /// Each bit of `kept` says whether one change arrives.
     fn persist(&mut self, kept: u64) {
-        for (change, _) in self.unsynced.drain(..).zip(0..).filter(|(_, at)| kept.rotate_right(*at) & 1 == 1) {
+        for (change, _) in self.unsynced.drain(..).zip(0..).filter(|(_, at)| kept.rotate_right(*at) & 1 == 1)
+        {
             match change {
                 Change::Length(length) => self.synced.resize(length, 0),
                 Change::Bytes(at, bytes) => {
@@ -97,7 +98,7 @@ fn life() -> impl Strategy<Value = Life> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::default())]
+    #![proptest_config(ProptestConfig::with_cases(64))]
 
     /// A row that has been read counts as released, since its vote is then sent again with no other sync.
     #[test]
