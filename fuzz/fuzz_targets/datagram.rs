@@ -22,7 +22,7 @@ const CHALLENGE: u8 = 0x14;
 const MOVED: u8 = 0x1e;
 const DETOUR: u8 = 0x1f;
 /// From 0x10 on, with one that is unknown.
-const KINDS: u8 = 18;
+const KINDS: u8 = 20;
 
 #[derive(Arbitrary, Debug)]
 enum Step<'a> {

@@ -21,7 +21,7 @@ async fn as_guest(bytes: &[u8]) {
     let setup = Setup::guest(&node::identity::from_secret(rand::random()), NODE.handle.network()).unwrap();
     let mut guest: Box<dyn Transport> = Box::new(Datagrams::new(setup).unwrap());
     let (node, identity, address) = (NodeId(0), NODE.handle.peer_id(), NODE.p2p.to_string());
-    guest.set_roster(vec![Contact { node, identity, address }]);
+    guest.set_roster(vec![Contact { node, identity, address, family: None }]);
     guest.dial(node);
     // Once for the dial, and again for the node's welcome.
     while let Input::LinkUp(_) = guest.next_input().await {

@@ -79,6 +79,10 @@ impl Call {
         self.last_hello + self.rest.max(KEEP_ALIVE)
     }
 
+    fn is_answering(&self) -> bool {
+        self.path.is_some() && !self.is_silent()
+    }
+
     /// A welcome takes two hellos if the first is challenged.
     fn is_silent(&self) -> bool {
         self.unwelcomed > 1 + usize::from(self.challenged)
@@ -140,10 +144,11 @@ impl Calls {
 
     /// The nodes that hold a return path to us.
     pub(crate) fn answering(&self) -> impl Iterator<Item = NodeId> {
-        self.by_node
-            .iter()
-            .filter(|(_, call)| call.path.is_some() && !call.is_silent())
-            .map(|(node, _)| *node)
+        self.by_node.iter().filter(|(_, call)| call.is_answering()).map(|(node, _)| *node)
+    }
+
+    pub(crate) fn is_answering(&self, node: NodeId) -> bool {
+        self.by_node.get(&node).is_some_and(Call::is_answering)
     }
 
     /// Counts up, from another number for each node.

@@ -27,6 +27,8 @@ pub struct Config {
     pub meets_known_fellows: bool,
     /// The [fellows](crate::Endpoint::fellows) of an earlier life, who are called from the start.
     pub fellows: Vec<(PublicKey, SocketAddr)>,
+    /// Whether to probe the paths to roster nodes for a small MTU and for policers. Probes are answered either way.
+    pub tries_paths: bool,
     /// Bounds on what peers can cost.
     pub limits: Limits,
 }
@@ -45,6 +47,7 @@ impl Config {
             meets_fellows: false,
             meets_known_fellows: false,
             fellows: Vec::new(),
+            tries_paths: false,
             limits,
         }
     }

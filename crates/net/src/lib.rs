@@ -2,6 +2,7 @@
 //!
 //! - A payload arrives whole and at most once, or not at all, and in any order. Nothing is acknowledged or sent again.
 //! - Two roster nodes with inbound ports need exchange nothing but payloads, whether either has just restarted or not.
+//! - A path with a small MTU or a policer is found by probes, and then gets small datagrams, or no bursts.
 //! - Anyone else keeps a return path open with a hello each second. No payload goes to an address that is neither on
 //!   the roster nor proved.
 //! - A packet counts against a peer only once it is known to be that peer's, fresh, and no replay.
@@ -14,6 +15,7 @@
 mod admission;
 mod batch;
 mod calls;
+mod candidates;
 mod config;
 mod constants;
 mod cookie;
@@ -36,6 +38,7 @@ mod sieve;
 mod socket;
 mod strays;
 mod time;
+mod trials;
 
 pub use admission::Application;
 pub use batch::Batch;
@@ -47,11 +50,12 @@ pub use endpoint::{Endpoint, Event, Inquiry, Origin};
 pub use keys::{Identity, PublicKey};
 pub use pacer::{Pacer, Priority, Uplink};
 pub use packet::{MAX_DATAGRAM, MAX_PAYLOAD, OVERHEAD};
-pub use parts::{MAX_SPLIT_PAYLOAD, Size};
+pub use parts::{MAX_SLICE_DATAGRAM, MAX_SPLIT_PAYLOAD, Size};
 pub use peers::{FIRST_MEMBER, FIRST_STRANGER, LEASE, Listed, Peer};
 pub use quota::{Quota, Rate};
 pub use refusal::Refusal;
 pub use replay::CLOCK_TOLERANCE;
 pub use sieve::Sieve;
-pub use socket::{Contact, Options, Outlet, Shaper, Socket, Waker};
+pub use socket::{Contact, Family, Options, Outlet, Shaper, Socket, Waker};
 pub use time::Now;
+pub use trials::{Extent, PathFault};

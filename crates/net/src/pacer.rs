@@ -120,6 +120,16 @@ impl<T> Pacer<T> {
         self.quota.wait(self.rate, self.bytes_down_to(priority), now)
     }
 
+    /// Replaces [`Uplink::burst_bytes`].
+    pub(crate) fn set_burst(&mut self, bytes: u64) {
+        self.rate.burst = bytes;
+    }
+
+    /// Counts bytes that have left beside the items.
+    pub(crate) fn charge(&mut self, now: Duration, bytes: usize) {
+        self.quota.charge(self.rate, bytes as u64, now);
+    }
+
     /// How many items have expired or had to make room since the last call.
     pub fn take_dropped(&mut self) -> u64 {
         std::mem::take(&mut self.dropped)

@@ -17,6 +17,8 @@ pub(crate) const CHALLENGE_BYTES: usize = OVERHEAD + size_of::<Cookie>();
 pub(crate) const TIME_QUESTION_BYTES: usize = OVERHEAD + KEY + size_of::<Nonce>();
 pub(crate) const TIME_ANSWER_BYTES: usize = OVERHEAD + size_of::<Nonce>();
 pub(crate) const WELCOME_BYTES: usize = OVERHEAD + size_of::<u64>();
+/// A probe has flags and an index, and then padding.
+pub(crate) const PROBE_FIELDS: usize = 2;
 const HEADER: usize = 16;
 const KEY: usize = 32;
 
@@ -74,6 +76,18 @@ pub(crate) enum Kind {
     Detour = 0x1f,
     /// "Make me known to other guests, if you name me." Older nodes must not take it for `Fellows`.
     KnownFellows = 0x20,
+    /// "Send this back at the same size", or that echo. It also names the faults that its path has.
+    Probe = 0x21,
+    /// One small part of what another kind would hold, for a path that loses large datagrams.
+    Slice = 0x22,
+}
+
+impl Kind {
+    /// Whether its body travels as [parts](crate::parts), however short it is.
+    pub(crate) fn is_split(self) -> bool {
+        use Kind::*;
+        matches!(self, Part | Constants | Proof | Answer | Relay | Detour | Slice)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +122,12 @@ pub(crate) fn sender(datagram: &[u8]) -> Option<Hint> {
     (OVERHEAD..=MAX_DATAGRAM).contains(&datagram.len()).then(|| nonce(datagram))?.first_chunk().copied()
 }
 
+/// Whether a datagram seems to be a hello or a question on the time, whose sender needs no roster address.
+pub(crate) fn is_call(datagram: &[u8]) -> bool {
+    datagram.len() >= HELLO_BYTES
+        && matches!(Kind::from_repr(datagram[0]), Some(Kind::Hello | Kind::TimeQuestion))
+}
+
 /// The sender and the stamp, from bytes that start with a header.
 pub(crate) fn nonce(clear: &[u8]) -> [u8; 12] {
     std::array::from_fn(|index| clear[4 + index])
@@ -132,6 +152,7 @@ impl<'a> Packet<'a> {
                 (OVERHEAD..=MAX_DATAGRAM, HEADER)
             }
             Kind::Question | Kind::Answer | Kind::Relay | Kind::Detour => (OVERHEAD..=MAX_DATAGRAM, HEADER),
+            Kind::Probe | Kind::Slice => (OVERHEAD + PROBE_FIELDS..=MAX_DATAGRAM, HEADER),
             Kind::KnownFellows => (OVERHEAD..=OVERHEAD, HEADER),
             Kind::Welcome => (WELCOME_BYTES..=MAX_DATAGRAM, HEADER),
             Kind::Moved => (CHALLENGE_BYTES..=CHALLENGE_BYTES, HEADER),
@@ -192,7 +213,9 @@ mod tests {
                 (32, 1232),
                 (48, 48),
                 (32, 1232),
-                (32, 32)
+                (32, 32),
+                (34, 1232),
+                (34, 1232)
             ]
         );
     }

@@ -11,6 +11,10 @@ use crate::{Dropped, PublicKey};
 /// The largest payload of all: 38,336 bytes.
 pub const MAX_SPLIT_PAYLOAD: usize = MAX_PARTS * PART_BYTES;
 
+/// The largest datagram on a path that loses large ones. It fits the 576 bytes that any IPv4 host must take.
+pub const MAX_SLICE_DATAGRAM: usize = 508;
+pub(crate) const SLICE_BYTES: usize = MAX_SLICE_DATAGRAM - OVERHEAD - PREFIX;
+
 const MAX_PARTS: usize = 32;
 /// A part starts with its index and the count.
 const PREFIX: usize = 2;
@@ -41,7 +45,11 @@ impl Size {
     }
 
     pub(crate) fn in_parts(payload: usize) -> Self {
-        let datagrams = payload.div_ceil(PART_BYTES);
+        Self::split_as(Kind::Part, payload)
+    }
+
+    pub(crate) fn split_as(kind: Kind, payload: usize) -> Self {
+        let datagrams = payload.div_ceil(piece_bytes(kind));
         Self { datagrams, bytes: payload + datagrams * (OVERHEAD + PREFIX) }
     }
 
@@ -51,10 +59,14 @@ impl Size {
     }
 }
 
+fn piece_bytes(kind: Kind) -> usize {
+    if kind == Kind::Slice { SLICE_BYTES } else { PART_BYTES }
+}
+
 /// Each part's prefix and bytes, for a payload of 1 to [`MAX_SPLIT_PAYLOAD`] bytes.
-pub(crate) fn split(payload: &[u8]) -> impl ExactSizeIterator<Item = ([u8; PREFIX], &[u8])> {
-    let count = payload.len().div_ceil(PART_BYTES) as u8;
-    (0..count).zip(payload.chunks(PART_BYTES)).map(move |(index, bytes)| ([index, count], bytes))
+pub(crate) fn split(kind: Kind, payload: &[u8]) -> impl ExactSizeIterator<Item = ([u8; PREFIX], &[u8])> {
+    let count = payload.len().div_ceil(piece_bytes(kind)) as u8;
+    (0..count).zip(payload.chunks(piece_bytes(kind))).map(move |(index, bytes)| ([index, count], bytes))
 }
 
 #[derive(Default)]
@@ -88,7 +100,11 @@ impl Reassembly {
         let (&[index, count], bytes) = part.split_first_chunk().ok_or(Dropped::Malformed)?;
         let name = (sender, stamp.wrapping_sub(index.into()));
         let (index, count) = (usize::from(index), usize::from(count));
-        if index >= count || count > MAX_PARTS || (index + 1 < count && bytes.len() != PART_BYTES) {
+        let piece = piece_bytes(kind);
+        if index >= count
+            || count > MAX_SPLIT_PAYLOAD.div_ceil(piece)
+            || (index + 1 < count && bytes.len() != piece)
+        {
             return Err(Dropped::Malformed);
         }
         if !self.unfinished.contains_key(&name) {
@@ -155,7 +171,7 @@ mod tests {
             order in Just((0..MAX_PARTS).collect::<Vec<_>>()).prop_shuffle(),
         ) {
             let payload: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
-            let parts: Vec<Vec<u8>> = split(&payload).map(|(prefix, bytes)| [&prefix, bytes].concat()).collect();
+            let parts: Vec<Vec<u8>> = split(Kind::Part, &payload).map(|(prefix, bytes)| [&prefix, bytes].concat()).collect();
             let mut reassembly = Reassembly::default();
             let mut results: Vec<_> = order.into_iter().filter(|&index| index < parts.len())
                 .map(|index| add(&mut reassembly, 1, 70 + index as u64, &parts[index]))

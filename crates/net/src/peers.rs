@@ -10,15 +10,17 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use strum::EnumCount;
 use types::{Credential, NodeId, ValidatorIndex};
 
+use crate::candidates::Candidates;
 use crate::earnings::Earnings;
 use crate::keys::PairKeys;
 use crate::packet::Hint;
 use crate::quota::Quota;
 use crate::replay::Window;
 use crate::share::STRANGERS_PARTS;
-use crate::{CLOCK_TOLERANCE, Identity, PublicKey, Refusal};
+use crate::{CLOCK_TOLERANCE, Identity, PathFault, PublicKey, Refusal};
 
 /// A return path closes this long after the last hello that proved it.
 pub const LEASE: Duration = Duration::from_secs(8);
@@ -59,6 +61,11 @@ impl Peer {
     /// Whether it has proved an active validator key.
     pub fn is_member(self) -> bool {
         self.validator().is_some()
+    }
+
+    /// Its index, if it is on the roster.
+    pub fn node(self) -> Option<NodeId> {
+        if let Peer::Node(node) = self { Some(node) } else { None }
     }
 
     pub(crate) fn member(validator: ValidatorIndex) -> Self {
@@ -113,7 +120,16 @@ pub(crate) struct Entry {
     pub(crate) key: PublicKey,
     pub(crate) standing: Standing,
     pub(crate) address: Option<SocketAddr>,
+    /// If its name has several addresses.
+    pub(crate) candidates: Option<Box<Candidates>>,
     pub(crate) path: Option<Box<ReturnPath>>,
+    pub(crate) heard_at: Option<Duration>,
+    /// Until when we allow for each fault of its path, and when it may next be sent to if that is policed.
+    pub(crate) allowed_until: [Duration; PathFault::COUNT],
+    pub(crate) next_turn: Duration,
+    pub(crate) echoes: Quota,
+    /// Until then its probes belong to a train that is being echoed.
+    pub(crate) echoes_until: Duration,
     pub(crate) window: Window,
     pub(crate) banned_until: Duration,
     pub(crate) bytes: Quota,
@@ -145,7 +161,13 @@ impl Entry {
             key,
             standing,
             address,
+            candidates: None,
             path,
+            heard_at: None,
+            allowed_until: Default::default(),
+            next_turn: Duration::ZERO,
+            echoes: Quota::default(),
+            echoes_until: Duration::ZERO,
             window,
             banned_until,
             bytes,
@@ -173,15 +195,34 @@ impl Entry {
         self.path.as_ref().map(|path| path.address).or(self.address)
     }
 
-    /// Its route, and its roster address too while it may have moved there.
-    pub(crate) fn routes(&self, now: Duration) -> impl Iterator<Item = SocketAddr> + Clone + use<> {
+    /// Its route, and its roster address too while it may have moved there, or its other addresses while that is in doubt.
+    pub(crate) fn routes(&self, now: Duration) -> impl Iterator<Item = SocketAddr> + Clone {
         let doubted = self.path.as_ref().filter(|path| path.doubted_from <= now);
-        self.route().into_iter().chain(doubted.and_then(|path| self.address.filter(|it| *it != path.address)))
+        let listed = doubted.and_then(|path| self.address.filter(|it| *it != path.address));
+        let others =
+            self.candidates.iter().filter(|_| self.path.is_none()).flat_map(|it| it.copies(self.address));
+        self.route().into_iter().chain(listed).chain(others)
+    }
+
+    /// A packet that is known to be its own has come `from` there.
+    pub(crate) fn heard(&mut self, now: Duration, from: SocketAddr) {
+        self.heard_at = Some(now);
+        if self.candidates.as_mut().is_some_and(|it| it.heard(from)) {
+            self.address = Some(from);
+        }
+    }
+
+    /// Whether the roster has it there.
+    pub(crate) fn is_listed_at(&self, address: SocketAddr) -> bool {
+        self.address == Some(address) || self.candidates.as_ref().is_some_and(|it| it.all.contains(&address))
     }
 
     pub(crate) fn set_address(&mut self, address: Option<SocketAddr>) {
         if let Some(path) = self.path.as_mut().filter(|_| address != self.address) {
             path.doubted_from = Duration::ZERO;
+        }
+        if !address.is_some_and(|it| self.is_listed_at(it)) {
+            self.candidates = None;
         }
         self.address = address;
     }
@@ -279,7 +320,8 @@ impl Peers {
         for (mut peer, mut entry) in old.into_values() {
             if entry.standing == Standing::Node {
                 closed.extend(entry.close_path().then_some(peer));
-                (entry.standing, entry.address) = (Standing::Gone(now + FORGET_AFTER), None);
+                entry.standing = Standing::Gone(now + FORGET_AFTER);
+                entry.set_address(None);
                 peer = self.new_guest();
             }
             self.insert(peer, entry);
@@ -293,6 +335,11 @@ impl Peers {
 
     pub(crate) fn get_mut(&mut self, peer: Peer) -> Option<&mut Entry> {
         self.entries.get_mut(&peer).map(Box::as_mut)
+    }
+
+    /// In no order.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (Peer, &Entry)> {
+        self.entries.iter().map(|(peer, entry)| (*peer, entry.as_ref()))
     }
 
     /// Who may have sent a packet with this hint.

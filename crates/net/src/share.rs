@@ -109,6 +109,10 @@ impl Share {
         self.spend_from_pool(cost, now)
     }
 
+    pub(crate) fn pool_holds(&self, cost: u64, now: Duration) -> bool {
+        self.pool.wait(self.pool_rate, cost, now).is_zero()
+    }
+
     #[must_use]
     pub(crate) fn spend_from_pool(&mut self, cost: u64, now: Duration) -> bool {
         self.pool.spend(self.pool_rate, cost, now)

@@ -75,10 +75,11 @@ pub(crate) fn signer_stopped(node: &Handle) -> Option<Refusal> {
 
 /// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot. All by which it is
 /// ahead is cut off the slot's end, so less of that is allowed. Two clocks that are both right enough are never out of step.
+/// Packets that wait in a queue cut as much off the slot's end, so that counts as being ahead.
 pub(crate) fn out_of_step(node: &Handle) -> Option<f64> {
     let slot = node.chain().spec().slot_duration();
     let [behind, ahead] = [slot / 4, slot / 8].map(|it| it.max(WIDEST_GAP));
-    Some(node.metrics().clock_ahead())
+    Some(node.metrics().clock_ahead() + node.metrics().traffic.delay.get())
         .filter(|it| !(-behind.as_secs_f64()..=ahead.as_secs_f64()).contains(it))
 }
 

@@ -39,10 +39,24 @@ pub struct Traffic {
     pub(crate) members: Gauge,
     /// Seconds by which our clock is ahead of our peers'.
     pub clock_skew: Real,
+    /// Seconds by which their packets seem older than that explains, as when they wait in a queue.
+    pub(crate) delay: Real,
+    /// What was wrong with this host or its line in the last slot or two.
+    pub(crate) faults: Arc<Mutex<Vec<NetworkFault>>>,
     /// A few peers whose network files or chains differ from ours, and in what, until the log has said so.
     pub(crate) disagreements: Arc<Mutex<BTreeMap<Peer, String>>>,
     /// All such roster nodes, and those with other committees, since the last slot's end.
     pub(crate) estranged: Arc<Mutex<BTreeSet<NodeId>>>,
+}
+
+/// A fault of the host or of its line.
+#[derive(Clone, Debug, serde::Serialize)]
+pub(crate) struct NetworkFault {
+    pub(crate) reason: &'static str,
+    /// Its last part, after a semicolon, is the fix.
+    pub(crate) message: String,
+    /// False if the node gets round it.
+    pub(crate) costs_votes: bool,
 }
 
 /// The log names this many peers in a slot. Roster nodes come first, so strangers cannot hide one.
@@ -157,6 +171,8 @@ impl Metrics {
                 guests: add(r, "guests", "Builders and others off the roster that can be sent to"),
                 members: add(r, "members", "Guests that have proved an active validator key"),
                 clock_skew: add(r, "clock_skew_seconds", "How far this node's clock is ahead of its peers'"),
+                delay: Real::default(),
+                faults: Arc::default(),
                 disagreements: Arc::default(),
                 estranged: Arc::default(),
             },

@@ -12,6 +12,7 @@ use types::{Slot, ValidatorIndex};
 use crate::Handle;
 use crate::admission::Refused;
 use crate::ledger::{Delay, Fate};
+use crate::metrics::NetworkFault;
 
 /// Votes are promised only to a node whose clock is this close.
 pub(crate) const TOLERATED_SKEW: Duration = Duration::from_millis(250);
@@ -74,11 +75,18 @@ pub(crate) async fn run(handle: Handle, mut summaries: mpsc::Receiver<SlotSummar
         for Refused { reason, message, nodes } in &refusals {
             warn!(nodes, reason, "roster nodes refuse this node: {message}");
         }
+        let faults = metrics.traffic.faults.lock().clone();
+        for NetworkFault { reason, message, .. } in &faults {
+            warn!(reason, "{message}");
+        }
         if summary.whole && refusals.is_empty() && peers < FEW_PEERS.min(summary.possible_peers) {
-            warn!(
-                peers,
-                "too few peers; check the firewall, this node's address on the roster, and that all use one network file"
-            );
+            let fix = match faults.iter().any(|fault| fault.costs_votes) {
+                true => "mend the fault above",
+                false => {
+                    "check the firewall, this node's address on the roster, and that all use one network file"
+                }
+            };
+            warn!(peers, "too few peers; {fix}");
         }
         let disagreements = std::mem::take(&mut *metrics.traffic.disagreements.lock());
         handle

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use bls::Signature;
 use chain::{PeerId, RosterNode};
+use multiaddr::Protocol;
+use net::Family;
 pub use net::Inquiry;
 use protocol::{Input, Peer};
 use types::{ForkVersion, NodeId, Slot};
@@ -18,12 +20,19 @@ pub struct Contact {
     pub identity: PeerId,
     /// `host:port`, or nothing if the roster has no usable address.
     pub address: String,
+    /// The family that the roster gives for its name, if any.
+    pub family: Option<Family>,
 }
 
 impl Contact {
     /// From its entry on the roster.
     pub fn new(node: NodeId, entry: &RosterNode) -> Self {
-        Self { node, identity: entry.peer_id, address: entry.host_and_port().unwrap_or_default() }
+        let family = match entry.address.iter().next() {
+            Some(Protocol::Dns4(_)) => Some(Family::V4),
+            Some(Protocol::Dns6(_)) => Some(Family::V6),
+            _ => None,
+        };
+        Self { node, identity: entry.peer_id, address: entry.host_and_port().unwrap_or_default(), family }
     }
 }
 

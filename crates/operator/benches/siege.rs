@@ -152,7 +152,7 @@ fn main() -> ExitCode {
     let siege = Arc::new(Siege {
         chain: Chain::development(&network).unwrap(),
         network,
-        victim: Contact { node: NodeId(0), identity, address },
+        victim: Contact { node: NodeId(0), identity, address, family: None },
         submit_url: net.url(0, "/eth/v2/beacon/pool/attestations"),
         forgery: SecretKey::interop(0).sign(&Message::hash(types::Hash256::ZERO)),
         identities: 0.into(),

@@ -40,6 +40,7 @@ pub(crate) fn measure(costs: &mut Costs) -> anyhow::Result<()> {
                 node,
                 identity: identity::peer_id(&key(node)),
                 address: addresses[node.index()].to_string(),
+                family: None,
             };
             let mut links = open(me, addresses[me.index()])?;
             links.set_roster(nodes.clone().map(contact).collect());

@@ -38,11 +38,20 @@ impl Endpoint {
 
     /// Asks once, and reports an answer as [`Event::Time`]. `nonce` must be random.
     pub fn ask_time(&mut self, now: Now, to: NodeId, nonce: [u8; 16]) {
+        self.ask(now, Question { to, nonce, asked_at: now.steady, wants_time: true });
+    }
+
+    /// The same, but an answer is reported as [`Event::RoundTrip`].
+    pub fn time_round_trip(&mut self, now: Now, to: NodeId, nonce: [u8; 16]) {
+        self.ask(now, Question { to, nonce, asked_at: now.steady, wants_time: false });
+    }
+
+    fn ask(&mut self, now: Now, question @ Question { to, nonce, .. }: Question) {
         if self.questions.len() == OPEN_QUESTIONS {
             self.questions.pop_front();
         }
-        self.questions.push_back(Question { to, nonce, asked_at: now.steady });
-        self.queue_own(now, Outgoing::TimeQuestion { to, nonce }, Priority::High);
+        self.questions.push_back(question);
+        self.queue_own(now, Outgoing::TimeQuestion { to, nonce, only_at: None }, Priority::High);
     }
 
     pub(super) fn on_time_question(
@@ -72,21 +81,27 @@ impl Endpoint {
     }
 
     pub(super) fn on_time_answer(&mut self, now: Now, answer: &Packet<'_>) -> Result<(), Dropped> {
-        let nonce = answer.cookie();
-        let place = self.questions.iter().position(|it| Some(it.nonce) == nonce).ok_or(Dropped::Unasked)?;
-        let Question { to: node, asked_at, .. } = self.questions[place];
+        let nonce = answer.cookie().ok_or(Dropped::Malformed)?;
+        let Some(place) = self.questions.iter().position(|it| it.nonce == nonce) else {
+            return self.on_proof_of_address(now, answer, nonce);
+        };
+        let Question { to: node, asked_at, wants_time, .. } = self.questions[place];
         let keys = self.peers.get(Peer::Node(node)).and_then(|entry| entry.keys(&self.config.identity));
         if !keys.is_some_and(|keys| keys.open(answer, &mut self.plain)) {
             return Err(Dropped::Forged);
         }
         self.questions.remove(place);
+        if let Some(entry) = self.peers.get_mut(Peer::Node(node)) {
+            entry.heard_at = Some(now.steady);
+        }
         let round_trip = now.steady.saturating_sub(asked_at);
         let is_confirmed = match answer.header.network {
             CONFIRMED => Some(true),
             UNCONFIRMED => Some(false),
             _ => None,
         };
-        self.report(Event::Time { node, unix_micros: answer.header.stamp, round_trip, is_confirmed });
+        let time = Event::Time { node, unix_micros: answer.header.stamp, round_trip, is_confirmed };
+        self.report(if wants_time { time } else { Event::RoundTrip(round_trip) });
         Ok(())
     }
 }

@@ -149,6 +149,7 @@ impl Endpoint {
         }
         if arrived {
             self.report(Event::Arrived(peer));
+            self.give_notice(now, peer);
         }
         Ok(())
     }

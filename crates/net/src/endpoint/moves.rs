@@ -17,7 +17,7 @@ impl Endpoint {
     pub(super) fn mind_source(&mut self, now: Now, node: NodeId, from: SocketAddr) {
         // If we have no inbound port, the source may be a relay.
         let entry = self.peers.get(Peer::Node(node));
-        let Some(entry) = entry.filter(|it| it.address != Some(from) && self.is_reachable()) else { return };
+        let Some(entry) = entry.filter(|it| !it.is_listed_at(from) && self.is_reachable()) else { return };
         if !entry.is_calling(now.steady) {
             self.strays.heard(now.steady, node, from);
         } else if entry.route() != Some(from) {

@@ -76,7 +76,7 @@ impl Endpoint {
     ) -> Result<(), Dropped> {
         let Header { kind, network, stamp, .. } = packet.header;
         check_fresh(stamp, now, self.started).inspect_err(|_| self.check_clock(now, packet))?;
-        let (peer, key) = self.identify(now, packet)?;
+        let (peer, key) = self.identify(now, from, packet)?;
         if let Peer::Node(node) = peer {
             self.calls.heard(now.steady, node, from);
         }
@@ -84,7 +84,7 @@ impl Endpoint {
         let differs = network != self.network.fingerprint(stamp);
         if differs {
             self.tell_constants(now, peer);
-        } else if let (Peer::Node(node), Kind::Payload | Kind::Part | Kind::Question, None) =
+        } else if let (Peer::Node(node), Kind::Payload | Kind::Part | Kind::Slice | Kind::Question, None) =
             (peer, kind, origin.through)
         {
             self.mind_source(now, node, from);
@@ -130,6 +130,12 @@ impl Endpoint {
                     self.on_detour(now, peer, body, payloads)?;
                 }
             }
+            (Kind::Slice, _) => {
+                if let Some(whole) = reassembly.add(now.steady, (key, kind, stamp), &self.plain)? {
+                    self.on_sliced(now, (origin, differs), &whole, payloads)?;
+                }
+            }
+            (Kind::Probe, false) => self.on_probe(now, peer)?,
             (_, true) => return Err(Dropped::OtherNetwork),
             (_, false) => return Err(Dropped::Malformed),
         }
@@ -137,13 +143,21 @@ impl Endpoint {
     }
 
     /// Which of the peers with the packet's hint sent it.
-    fn identify(&mut self, now: Now, packet: &Packet<'_>) -> Result<(Peer, PublicKey), Dropped> {
+    fn identify(
+        &mut self,
+        now: Now,
+        from: SocketAddr,
+        packet: &Packet<'_>,
+    ) -> Result<(Peer, PublicKey), Dropped> {
         let mut why = Dropped::UnknownSender;
         for peer in self.peers.hinted(packet.header.sender) {
             let heard = self.peers.get(peer).filter(|entry| self.hears(entry, packet.header.kind));
             let Some(key) = heard.map(|entry| entry.key) else { continue };
             match self.open(now, peer, packet) {
-                Ok(_) => return self.pay_for(now, peer, packet).map(|()| (peer, key)),
+                Ok(entry) => {
+                    entry.heard(now.steady, from);
+                    return self.pay_for(now, peer, packet).map(|()| (peer, key));
+                }
                 Err(other) => why = other,
             }
         }
@@ -151,8 +165,8 @@ impl Endpoint {
     }
 
     /// What comes from one that may be a member in a moment is kept until then.
-    fn hears(&self, entry: &Entry, kind: Kind) -> bool {
-        let may_hold_votes = matches!(kind, Kind::Payload | Kind::Part | Kind::Proof);
+    pub(super) fn hears(&self, entry: &Entry, kind: Kind) -> bool {
+        let may_hold_votes = matches!(kind, Kind::Payload | Kind::Part | Kind::Slice | Kind::Proof);
         entry.is_heard()
             || (entry.is_placeless() && may_hold_votes && self.admission.waiting(&entry.key).is_none())
     }
@@ -196,6 +210,7 @@ impl Endpoint {
         }
         let is_paid = share.is_none_or(|share| match packet.header.kind {
             Kind::Detour => share.spend_from_pool(cost, now.steady),
+            Kind::Probe if peer.is_stranger() => share.spend_from_pool(cost, now.steady),
             _ => share.spend(&mut entry.taken, has_part, cost, now.steady),
         });
         if is_paid { Ok(()) } else { Err(Dropped::OverShare) }
@@ -241,6 +256,7 @@ impl Endpoint {
         };
         if self.calls.welcomed(node, u64::from_be_bytes(path)).ok_or(Dropped::Unasked)? {
             self.report(Event::Welcomed(node));
+            self.give_notice(now, peer);
         }
         if self.config.meets_any() && !self.is_on_roster() && self.fellows.should_ask(now.steady, node) {
             let kind = if self.config.meets_fellows { Kind::Fellows } else { Kind::KnownFellows };
@@ -288,7 +304,7 @@ impl Endpoint {
         }
     }
 
-    fn on_constants(&mut self, now: Now, from: Origin, bytes: &[u8]) -> Result<(), Dropped> {
+    pub(super) fn on_constants(&mut self, now: Now, from: Origin, bytes: &[u8]) -> Result<(), Dropped> {
         let (peer, ours) = (from.peer, self.network.constants(from.stamp));
         let entry = self.peers.get_mut(peer).filter(|entry| entry.report_from <= now.steady);
         entry.ok_or(Dropped::OverQuota)?.report_from = now.steady + REPEAT_CONSTANTS_AFTER / 2;

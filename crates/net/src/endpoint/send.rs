@@ -11,7 +11,7 @@ use super::state::{Endpoint, Inquiry};
 use crate::calls::{Held, RETRY};
 use crate::detour::way_of;
 use crate::keys::PairKeys;
-use crate::packet::{CONFIRMED, Cookie, HELLO_BYTES, Header, Kind, Tag, UNCONFIRMED};
+use crate::packet::{CONFIRMED, Cookie, HELLO_BYTES, Header, Kind, PROBE_FIELDS, Tag, UNCONFIRMED};
 use crate::{Batch, Dropped, Identity, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority, Size, parts};
 
 impl Endpoint {
@@ -112,11 +112,23 @@ impl Endpoint {
         for to in self.fellows.take_due(now.steady) {
             self.queue_own(now, Outgoing::HelloToFellow { to }, Priority::Low);
         }
+        self.queue_probes(now);
+        while let Some(first) = self.spaced.first_entry().filter(|first| first.key().0 <= now.steady) {
+            let (outgoing, priority, expires) = first.remove();
+            let _ = self.pace(now, outgoing, priority, expires);
+        }
         let before = datagrams.len();
         while let Some(outgoing) = self.pacer.pop(now.steady) {
             let (first, node, bound_for) = (datagrams.len(), outgoing.sealed_for(), outgoing.bound_for());
+            if let Some(node) = outgoing.addressed_to().filter(|_| self.has_candidates) {
+                self.mind_candidates(now, node);
+            }
+            let size = outgoing.size();
             if self.write(now, outgoing, datagrams).is_none() {
                 self.counters.count(Dropped::NoRoute, 1);
+            } else if datagrams.len() - first > size.datagrams {
+                let copies = (datagrams.len() - first) / size.datagrams - 1;
+                self.pacer.charge(now.steady, copies * size.on_the_wire());
             }
             for (to, datagram) in datagrams.iter_from(first) {
                 self.send_round(now, bound_for, to, datagram);
@@ -151,13 +163,37 @@ impl Endpoint {
         mut priority: Priority,
         lifetime: Duration,
     ) -> Result<(), Dropped> {
+        let outgoing = self.sliced(now, outgoing);
         let (bytes, expires) = (outgoing.size().on_the_wire(), now.steady.saturating_add(lifetime));
-        if let Outgoing::Sealed { to, kind, .. } = outgoing
-            && to.is_stranger()
-        {
+        let (to, kind) = match outgoing {
+            Outgoing::Sealed { to, kind, .. } => (to, kind),
+            Outgoing::Probes { to, .. } => (to, Kind::Probe),
+            _ => return self.pace(now, outgoing, priority, expires),
+        };
+        if to.is_stranger() {
             self.spend_on_stranger(now, to, kind, bytes as u64)?;
             priority = Priority::Low;
         }
+        // Probes must go on showing the policer.
+        let turn = if kind == Kind::Probe { Ok(None) } else { self.turn_of(now, to, bytes, expires) };
+        match turn {
+            Ok(None) => self.pace(now, outgoing, priority, expires),
+            Ok(Some(turn)) => {
+                self.spaced.insert((turn, to), (outgoing, priority, expires));
+                Ok(())
+            }
+            Err(why) => self.refuse(why),
+        }
+    }
+
+    fn pace(
+        &mut self,
+        now: Now,
+        outgoing: Outgoing,
+        priority: Priority,
+        expires: Duration,
+    ) -> Result<(), Dropped> {
+        let bytes = outgoing.size().on_the_wire();
         self.pacer
             .push(now.steady, outgoing, bytes, priority, expires)
             .or_else(|_| self.refuse(Dropped::QueueFull))
@@ -169,7 +205,7 @@ impl Endpoint {
         let has_part = self.peers.has_part(stranger);
         let Some(entry) = self.peers.get_mut(stranger) else { return self.refuse(Dropped::NoRoute) };
         let shares = if stranger.is_member() { &mut self.members } else { &mut self.strangers };
-        if kind == Kind::Detour {
+        if matches!(kind, Kind::Detour | Kind::Probe) {
             let has_room = shares.sent.spend_from_pool(bytes, now.steady);
             return if has_room { Ok(()) } else { self.refuse(Dropped::OverShare) };
         }
@@ -210,15 +246,9 @@ impl Endpoint {
             Some((entry.routes(now.steady), entry.keys(own)?))
         };
         match outgoing {
-            Outgoing::Sealed {
-                to,
-                kind:
-                    kind
-                    @ (Kind::Part | Kind::Constants | Kind::Proof | Kind::Answer | Kind::Relay | Kind::Detour),
-                body,
-            } => {
+            Outgoing::Sealed { to, kind, body } if kind.is_split() => {
                 let (addresses, keys) = ways_to(to)?;
-                for (prefix, part) in parts::split(&body) {
+                for (prefix, part) in parts::split(kind, &body) {
                     let header = header(kind);
                     for address in addresses.clone() {
                         datagrams.push_with(address, |out| _ = keys.seal(&header, &[&prefix, part], out));
@@ -255,8 +285,9 @@ impl Endpoint {
             Outgoing::Refusal { to, why, echo } => {
                 datagrams.push(to, &[&header(Kind::Refusal)[..], &[why as u8], &echo].concat());
             }
-            Outgoing::TimeQuestion { to, nonce } => {
+            Outgoing::TimeQuestion { to, nonce, only_at } => {
                 let (addresses, keys) = ways_to(Peer::Node(to))?;
+                let addresses = addresses.filter(|_| only_at.is_none()).chain(only_at);
                 let clear = [&header(Kind::TimeQuestion)[..], &own.public().0, &nonce].concat();
                 for address in addresses {
                     datagrams.push_with(address, |out| _ = keys.seal(&clear, &[], out));
@@ -265,6 +296,14 @@ impl Endpoint {
             Outgoing::TimeAnswer { to, keys, nonce } => {
                 let clear = [header(Kind::TimeAnswer), nonce];
                 datagrams.push_with(to, |out| _ = keys.seal(clear.as_flattened(), &[], out));
+            }
+            Outgoing::Probes { to, flags, first, count, bytes } => {
+                let (mut addresses, keys) = ways_to(to)?;
+                let (address, padding) = (addresses.next()?, &[0; MAX_PAYLOAD][PROBE_FIELDS..bytes]);
+                for nth in 0..count {
+                    let (header, fields) = (header(Kind::Probe), [flags, first + nth]);
+                    datagrams.push_with(address, |out| _ = keys.seal(&header, &[&fields, padding], out));
+                }
             }
             Outgoing::Raw { to, bytes } => datagrams.push(to, &bytes),
         }

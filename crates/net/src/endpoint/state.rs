@@ -1,15 +1,17 @@
 //! The parts that an endpoint is made of, and all that it does besides sending and receiving.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use strum::EnumCount;
 use types::{Credential, NodeId};
 
 use super::outgoing::Outgoing;
 use crate::admission::Admission;
 use crate::calls::Calls;
+use crate::candidates::Reason;
 use crate::constants::InForce;
 use crate::cookie::Cookies;
 use crate::fellows::{Askers, Fellows};
@@ -21,6 +23,7 @@ use crate::replay::Stamper;
 use crate::share::{Share, Shares};
 use crate::strays::Strays;
 use crate::time::micros;
+use crate::trials::Trials;
 use crate::{
     Config, Constants, Counters, DetourShare, Difference, Dropped, Listed, Now, Pacer, Peer, Priority,
     PublicKey, Refusal, Size,
@@ -88,6 +91,8 @@ pub enum Event {
         /// Whether it [stands for](Endpoint::confirm_clock) that clock. The previous release does not say.
         is_confirmed: Option<bool>,
     },
+    /// How long the answer to a [timed question](Endpoint::time_round_trip) took.
+    RoundTrip(Duration),
 }
 
 /// One of our questions on the time that has had no answer yet.
@@ -95,6 +100,7 @@ pub(super) struct Question {
     pub(super) to: NodeId,
     pub(super) nonce: Nonce,
     pub(super) asked_at: Duration,
+    pub(super) wants_time: bool,
 }
 
 /// Quotas that belong to no one peer.
@@ -107,6 +113,8 @@ pub(super) struct SharedQuotas {
     pub(super) clock_checks: Quota,
     pub(super) constants_sent: Quota,
     pub(super) time_questions: Quota,
+    pub(super) echoes: Quota,
+    pub(super) address_checks: [Quota; Reason::COUNT],
 }
 
 /// The transport's state.
@@ -126,6 +134,16 @@ pub struct Endpoint {
     pub(super) cookies: Cookies,
     pub(super) stamper: Stamper,
     pub(super) pacer: Pacer<Outgoing>,
+    /// What waits for its turn on a policed path, with its priority and its expiry.
+    pub(super) spaced: BTreeMap<(Duration, Peer), (Outgoing, Priority, Duration)>,
+    pub(super) trials: Option<Trials>,
+    pub(super) notices_due: Duration,
+    pub(super) last_noticed: Option<Peer>,
+    /// From then on no peer's path has a fault to allow for, so none need be looked up.
+    pub(super) allows_until: Duration,
+    /// Whether any node has had several addresses, and until when IPv4 and IPv6 are known to work.
+    pub(super) has_candidates: bool,
+    pub(super) family_works_until: [Duration; 2],
     /// For the roster and named guests, and for strangers, who could otherwise fill it.
     pub(super) reassembly: [Reassembly; 2],
     pub(super) quotas: SharedQuotas,
@@ -164,6 +182,13 @@ impl Endpoint {
             cookies: Cookies::new(cookie_secret),
             stamper: Stamper::default(),
             pacer: Pacer::new(config.uplink),
+            spaced: BTreeMap::new(),
+            trials: config.tries_paths.then(|| Trials::new(now.steady, config.identity.public().0[0])),
+            notices_due: Duration::ZERO,
+            last_noticed: None,
+            allows_until: Duration::ZERO,
+            has_candidates: false,
+            family_works_until: Default::default(),
             reassembly: Default::default(),
             quotas: SharedQuotas::default(),
             from_roster: Share::from_roster(&config.limits, 0),
@@ -208,15 +233,6 @@ impl Endpoint {
     /// Replaces the constants for packets that are stamped from this moment on, as at a fork. Call it ahead of that.
     pub fn change_constants(&mut self, from_unix_micros: u64, constants: Constants) {
         self.network.change(from_unix_micros, constants);
-    }
-
-    /// Sets where a roster node listens, as when its name has resolved.
-    pub fn set_address(&mut self, key: &PublicKey, address: SocketAddr) {
-        if let Some(node @ Peer::Node(_)) = self.peers.find(key)
-            && let Some(entry) = self.peers.get_mut(node)
-        {
-            entry.set_address(Some(address));
-        }
     }
 
     /// Replaces [`Config::inbound_port`], as when we begin to listen where the roster says.
@@ -284,7 +300,9 @@ impl Endpoint {
     /// When, by the steady clock, to call [`transmit`](Self::transmit) if nothing else happens.
     pub fn next_due(&self, now: Now) -> Option<Duration> {
         let sweep = self.peers.needs_sweeping().then_some(self.next_sweep);
-        [self.pacer.next_due(now.steady), self.calls.next_due(), self.fellows.next_due(), sweep]
+        let (turn, probe) =
+            (self.spaced.first_key_value().map(|((turn, _), _)| *turn), self.next_probe_due());
+        [self.pacer.next_due(now.steady), self.calls.next_due(), self.fellows.next_due(), sweep, turn, probe]
             .into_iter()
             .flatten()
             .min()
@@ -303,6 +321,21 @@ impl Endpoint {
     /// Where packets for a peer go now.
     pub fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
         self.peers.get(peer)?.route()
+    }
+
+    /// Where the roster has us, if we listen there.
+    pub fn own_address(&self) -> Option<SocketAddr> {
+        self.listed_address(&self.config.identity.public()).filter(|_| self.is_reachable())
+    }
+
+    /// The one of a roster node's addresses that is in use.
+    pub(crate) fn listed_address(&self, key: &PublicKey) -> Option<SocketAddr> {
+        self.peers.get(self.peers.find(key)?)?.address
+    }
+
+    /// The roster node whose packets go there.
+    pub(crate) fn node_at(&self, address: SocketAddr) -> Option<NodeId> {
+        self.peers.all().filter(|(_, entry)| entry.route() == Some(address)).find_map(|(peer, _)| peer.node())
     }
 
     /// The other guests that nodes have made known to us, and where they are.

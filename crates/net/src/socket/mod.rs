@@ -7,6 +7,8 @@
 //! [`Socket::next_due`], and when the [`Outlet`] is readable, unless the socket [is holding off](Socket::is_holding_off).
 
 mod resolver;
+mod roster;
+mod sources;
 mod udp;
 mod waker;
 
@@ -20,14 +22,15 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use rustc_hash::FxHashMap;
 use types::{Credential, NodeId, ValidatorIndex};
 
+pub use self::resolver::Family;
 use self::resolver::Resolver;
 pub use self::udp::Outlet;
 use self::udp::Udp;
 pub use self::waker::Waker;
 use crate::time::micros;
 use crate::{
-    Application, Batch, Config, Constants, Dropped, Endpoint, Event, Inquiry, Listed, Now, Origin, Peer,
-    Priority, PublicKey, Refusal,
+    Application, Batch, Config, Constants, Dropped, Endpoint, Event, Inquiry, Now, Origin, Peer, Priority,
+    PublicKey, Refusal,
 };
 
 /// After this many datagrams the caller's timers get their turn, flood or not.
@@ -109,7 +112,9 @@ pub struct Socket {
     started: Instant,
     waker: Waker,
     names: Vec<(PublicKey, String)>,
-    resolved: FxHashMap<PublicKey, SocketAddr>,
+    /// When the lookups of these began.
+    looking_since: Duration,
+    families: FxHashMap<PublicKey, Family>,
     /// The addresses that the roster gives as such.
     written: FxHashMap<PublicKey, SocketAddr>,
     /// What names had resolved to before a restart, until there is a roster.
@@ -138,7 +143,8 @@ impl Socket {
             started,
             waker,
             names: Vec::new(),
-            resolved: FxHashMap::default(),
+            looking_since: Duration::ZERO,
+            families: FxHashMap::default(),
             written: FxHashMap::default(),
             recalled: FxHashMap::default(),
             datagrams: Batch::default(),
@@ -153,48 +159,13 @@ impl Socket {
         let udp = Udp::bind((self.udp.local().ip(), port).into())?;
         self.options.shaper.bound(udp.outlet.clone());
         self.former = Some(std::mem::replace(&mut self.udp, udp));
+        self.note_own_address();
         Ok(())
     }
 
     /// Closes the port that it has moved from, if any.
     pub fn leave_former_port(&mut self) {
         self.former = None;
-    }
-
-    /// Replaces the roster. Names are looked up in the background; until then a node keeps the address that it had.
-    pub fn set_roster(&mut self, contacts: &[Contact]) -> io::Result<()> {
-        let (mut names, mut resolved, mut written) = (Vec::new(), FxHashMap::default(), FxHashMap::default());
-        let listed = |&Contact { node, key, ref address }: &Contact| {
-            let address = address.as_ref().and_then(|text| {
-                text.parse().ok().inspect(|&it| _ = written.insert(key, it)).or_else(|| {
-                    names.push((key, text.clone()));
-                    // With another port it has moved, and is not merely called by a name now.
-                    let has_stayed = |it: &&SocketAddr| text.ends_with(&format!(":{}", it.port()));
-                    let last = self.resolved.get(&key).or(self.written.get(&key).filter(has_stayed));
-                    last.or(self.recalled.get(text)).copied().inspect(|&last| _ = resolved.insert(key, last))
-                })
-            });
-            Listed { node, key, address }
-        };
-        let roster: Vec<Listed> = contacts.iter().map(listed).collect();
-        if names != self.names {
-            let in_order = resolver::in_order(&names, &self.names, |key| resolved.contains_key(key));
-            self.resolver = Resolver::start(&in_order, self.udp.local())?;
-        }
-        (self.names, self.resolved, self.written) = (names, resolved, written);
-        self.recalled.clear();
-        self.endpoint.set_roster(self.now(), &roster);
-        Ok(())
-    }
-
-    /// The roster's names that have an address, in the roster's order.
-    pub fn resolved_names(&self) -> impl Iterator<Item = (&str, SocketAddr)> {
-        self.names.iter().filter_map(|(key, name)| Some((name.as_str(), *self.resolved.get(key)?)))
-    }
-
-    /// Takes an earlier process's, for the first roster. Each is used until its name resolves, and is looked up first.
-    pub fn recall_names(&mut self, names: impl IntoIterator<Item = (String, SocketAddr)>) {
-        self.recalled.extend(names);
     }
 
     /// Queues a payload until the next [`flush`](Self::flush) or [`wait`](Self::wait). See [`Endpoint::send`].
@@ -224,6 +195,11 @@ impl Socket {
     /// See [`Endpoint::ask_time`].
     pub fn ask_time(&mut self, node: NodeId) {
         self.endpoint.ask_time(self.now(), node, rand::random());
+    }
+
+    /// See [`Endpoint::time_round_trip`].
+    pub fn time_round_trip(&mut self, node: NodeId) {
+        self.endpoint.time_round_trip(self.now(), node, rand::random());
     }
 
     /// See [`Endpoint::confirm_clock`].
@@ -322,6 +298,7 @@ impl Socket {
     /// See [`Endpoint::set_inbound_port`].
     pub fn set_inbound_port(&mut self, inbound_port: bool) {
         self.endpoint.set_inbound_port(inbound_port);
+        self.note_own_address();
     }
 
     /// See [`Endpoint::keep_open`].
@@ -439,13 +416,6 @@ impl Socket {
 
     fn now(&self) -> Now {
         Now { steady: self.started.elapsed(), unix_micros: (self.options.clock)() }
-    }
-
-    fn take_resolved(&mut self) {
-        for (key, address) in self.resolver.found() {
-            self.resolved.insert(key, address);
-            self.endpoint.set_address(&key, address);
-        }
     }
 
     /// Whether the socket is to be read, and whether a waker was used. Keys are derived in place of sleeping.

@@ -1,5 +1,5 @@
 //! Looks up the roster's DNS names in the background, again and again, so that a node that moves is found.
-//! While a name fails, its last address stays.
+//! While a name fails, its last addresses stay.
 //!
 //! The system's resolver blocks, for 10 s or more if a name's server is silent. So each lookup has a thread of its
 //! own, one that is overdue no longer counts against the others, and names that were slow last time have their own line.
@@ -23,27 +23,55 @@ const MAX_THREADS: usize = 512;
 /// A name whose lookup took this long is looked up again only while fewer than [`WIDTH`] lookups run in all.
 const SLOW: Duration = Duration::from_secs(1);
 
-type LookUp = Arc<dyn Fn(&str) -> Option<SocketAddr> + Send + Sync>;
+type LookUp = Arc<dyn Fn(&str) -> Vec<SocketAddr> + Send + Sync>;
+
+/// A version of IP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub enum Family {
+    /// 4.
+    #[strum(to_string = "IPv4")]
+    V4,
+    /// 6.
+    #[strum(to_string = "IPv6")]
+    V6,
+}
+
+impl Family {
+    /// An address's.
+    pub fn of(address: SocketAddr) -> Self {
+        if address.is_ipv4() { Self::V4 } else { Self::V6 }
+    }
+
+    /// Whether a socket that is bound to `local` sends and receives in it. Only `[::]` serves both.
+    pub fn is_served_by(self, local: SocketAddr) -> bool {
+        self == Self::of(local) || (local.is_ipv6() && local.ip().is_unspecified())
+    }
+}
 
 enum News {
     /// The lookup of the name with this index has ended.
-    Ended(usize, Option<SocketAddr>),
+    Ended(usize, Vec<SocketAddr>),
     Stop,
 }
 
 /// Its threads end when it is dropped, each once its lookup has.
 pub(super) struct Resolver {
-    found: Receiver<(PublicKey, SocketAddr)>,
+    found: Receiver<(PublicKey, Vec<SocketAddr>)>,
     news: Sender<News>,
     /// None if there is no name.
     thread: Option<thread::JoinHandle<()>>,
 }
 
 impl Resolver {
-    /// Finds for each `host:port` an address that a socket bound to `local` can send to.
+    /// Finds for each `host:port` the addresses that a socket bound to `local` can send to. If it has only others, it
+    /// gives those, so that the system's refusal names the cause.
     pub(super) fn start(names: &[(PublicKey, String)], local: SocketAddr) -> io::Result<Self> {
         // The system puts first the addresses that it has a route to.
-        let look_up = move |name: &str| name.to_socket_addrs().ok()?.find(|to| can_send(local, *to));
+        let look_up = move |name: &str| {
+            let all = name.to_socket_addrs().into_iter().flatten();
+            let (usable, others): (Vec<_>, Vec<_>) = all.partition(|to| Family::of(*to).is_served_by(local));
+            if usable.is_empty() { others } else { usable }
+        };
         Self::start_with(names, Arc::new(look_up))
     }
 
@@ -51,7 +79,7 @@ impl Resolver {
         let ((tell, found), (news, heard)) = (mpsc::sync_channel(names.len()), mpsc::channel());
         let now = Instant::now();
         let schedule = Schedule {
-            names: names.iter().map(|(key, name)| (*key, name.clone(), None)).collect(),
+            names: names.iter().map(|(key, name)| (*key, name.clone(), Vec::new())).collect(),
             prompt: (0..names.len()).map(|index| (now, index)).collect(),
             slow: BTreeSet::new(),
             running: BTreeMap::new(),
@@ -64,7 +92,7 @@ impl Resolver {
     }
 
     /// Panics if its thread has, so that a node does not run on with addresses that are never looked up again.
-    pub(super) fn found(&self) -> impl Iterator<Item = (PublicKey, SocketAddr)> {
+    pub(super) fn found(&self) -> impl Iterator<Item = (PublicKey, Vec<SocketAddr>)> {
         assert!(!self.thread.as_ref().is_some_and(|it| it.is_finished()), "the resolver's thread has died");
         self.found.try_iter()
     }
@@ -78,8 +106,8 @@ impl Drop for Resolver {
 
 /// Each name is in one of `prompt`, `slow` and `running`, by its index.
 struct Schedule {
-    /// With the address that was last told.
-    names: Vec<(PublicKey, String, Option<SocketAddr>)>,
+    /// With the addresses that were last told.
+    names: Vec<(PublicKey, String, Vec<SocketAddr>)>,
     /// By when they are due.
     prompt: BTreeSet<(Instant, usize)>,
     slow: BTreeSet<(Instant, usize)>,
@@ -90,20 +118,19 @@ struct Schedule {
 }
 
 impl Schedule {
-    fn run(mut self, heard: &Receiver<News>, tell: &SyncSender<(PublicKey, SocketAddr)>) {
+    fn run(mut self, heard: &Receiver<News>, tell: &SyncSender<(PublicKey, Vec<SocketAddr>)>) {
         loop {
             while let Some(index) = self.take_due() {
                 self.begin(index);
             }
             match heard.recv_timeout(self.rest()) {
-                Ok(News::Ended(index, address)) => {
-                    self.end(index, address.is_some());
+                Ok(News::Ended(index, addresses)) => {
+                    self.end(index, !addresses.is_empty());
                     let (key, _, last) = &mut self.names[index];
-                    if let Some(address) = address
-                        && last.replace(address) != Some(address)
-                    {
+                    if !addresses.is_empty() && *last != addresses {
+                        last.clone_from(&addresses);
                         // It fails only once the resolver is dropped.
-                        let _ = tell.send((*key, address));
+                        let _ = tell.send((*key, addresses));
                     }
                 }
                 Err(RecvTimeoutError::Timeout) => {}
@@ -160,15 +187,23 @@ pub(super) fn in_order(
     names
 }
 
+/// Without repeats, and with the families in turn, so that each is among the first few.
+pub(super) fn interleaved(addresses: Vec<SocketAddr>, first: Option<Family>) -> Vec<SocketAddr> {
+    let (first, mut seen, mut turns) =
+        (first.or(addresses.first().copied().map(Family::of)), HashSet::new(), [0; 2]);
+    let mut addresses = Vec::from_iter(addresses.into_iter().filter(|it| seen.insert(*it)));
+    addresses.sort_by_cached_key(|it| {
+        let rank = usize::from(Some(Family::of(*it)) != first);
+        turns[rank] += 1;
+        (turns[rank], rank)
+    });
+    addresses
+}
+
 /// The last two labels of a `host:port`.
 fn domain_of(name: &str) -> Vec<String> {
     let host = name.rsplit_once(':').map_or(name, |(host, _)| host);
     host.rsplit_terminator('.').take(2).map(str::to_ascii_lowercase).collect()
-}
-
-/// Only `[::]` serves both families.
-fn can_send(local: SocketAddr, to: SocketAddr) -> bool {
-    local.is_ipv4() == to.is_ipv4() || (local.is_ipv6() && local.ip().is_unspecified())
 }
 
 #[cfg(test)]
@@ -180,12 +215,20 @@ mod tests {
     #[test]
     #[should_panic(expected = "the resolver's thread has died")]
     fn a_thread_that_has_ended_does_not_go_unnoticed() {
-        let resolver = Resolver::start_with(&[(PublicKey([0; 32]), "a".into())], Arc::new(|_| None)).unwrap();
+        let resolver =
+            Resolver::start_with(&[(PublicKey([0; 32]), "a".into())], Arc::new(|_| Vec::new())).unwrap();
         resolver.news.send(News::Stop).unwrap();
         while !resolver.thread.as_ref().unwrap().is_finished() {
             thread::sleep(Duration::from_millis(1));
         }
         resolver.found().count();
+    }
+
+    #[test]
+    fn the_family_that_the_roster_names_comes_first_and_the_other_is_not_crowded_out() {
+        let [a, b, c, x] = ["[::1]:1", "[::2]:1", "[::3]:1", "192.0.2.1:1"].map(|it| it.parse().unwrap());
+        assert_eq!(interleaved(vec![a, b, a, c, x], None), [a, x, b, c]);
+        assert_eq!(interleaved(vec![a, b, c, x], Some(Family::V4)), [x, a, b, c]);
     }
 
     /// More silent names than there are threads, and then a good one.
@@ -199,7 +242,7 @@ mod tests {
     fn found_of(names: &[(PublicKey, String)], wanted: usize, patience: Duration) -> usize {
         let outage = Arc::new(RwLock::new(()));
         let (_until_the_end, server) = (outage.write().unwrap(), outage.clone());
-        let look_up = move |name: &str| name.parse().inspect_err(|_| drop(server.read())).ok();
+        let look_up = move |name: &str| Vec::from_iter(name.parse().inspect_err(|_| drop(server.read())));
         let resolver = Resolver::start_with(names, Arc::new(look_up)).unwrap();
         (0..wanted).take_while(|_| resolver.found.recv_timeout(patience).is_ok()).count()
     }

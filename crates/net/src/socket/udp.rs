@@ -1,30 +1,59 @@
 //! A UDP socket that moves many datagrams with each system call, and never blocks.
+//!
+//! A datagram for a neighbour that is switched off counts against its socket's send buffer for seconds, while the
+//! system asks for that neighbour. If the system grants a small buffer, a few such neighbours would stop all sending.
+//! So when it is full, *spare* sockets on the same port make up for what was not granted. They receive nothing.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
+use std::time::Instant;
 
 use nix::errno::Errno;
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg};
+use nix::libc::{BPF_RET, in_addr, in_pktinfo, in6_addr, in6_pktinfo, sock_filter, sock_fprog};
+use nix::sys::socket::{
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, SockaddrIn6, SockaddrLike,
+    recvmmsg, sendmmsg, setsockopt, sockopt,
+};
+use parking_lot::Mutex;
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 use socket2::{Domain, SockRef, Type};
 
-use crate::{Batch, MAX_DATAGRAM, Sieve};
+use super::sources::Sources;
+use crate::{Batch, MAX_DATAGRAM, Sieve, packet};
 
 /// The kernel charges about 2 kB for a datagram, so this holds a few slots' worth. `net.core.rmem_max` and
 /// `wmem_max` may allow less.
 const BUFFER_BYTES: usize = 4 << 20;
+const MOST_SPARES: usize = 32;
 /// Most reads find a few datagrams, and each place in a read must be set up whether it is used or not.
 pub(super) const READ_AT_ONCE: usize = 8;
 const SEND_AT_ONCE: usize = 256;
 /// A byte more than any packet, so that a longer datagram is not cut down to a valid length.
 const SLOT_BYTES: usize = MAX_DATAGRAM + 1;
+/// Refusals that are kept for the operator.
+const MOST_REFUSALS: usize = 16;
 
 /// A socket's sending end, which other threads may share. It also stands for the socket in a runtime's poll.
 #[derive(Clone, Debug)]
-pub struct Outlet {
-    socket: Arc<UdpSocket>,
+pub struct Outlet(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    socket: UdpSocket,
     local: SocketAddr,
+    /// What is asked for each socket's send buffer, and how many spares make up for what is not granted.
+    send_buffer: usize,
+    most_spares: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    sources: Sources,
+    spares: Vec<UdpSocket>,
+    refusals: Vec<(SocketAddr, Errno)>,
 }
 
 pub(super) struct Udp {
@@ -33,32 +62,64 @@ pub(super) struct Udp {
     slots: Box<[[u8; SLOT_BYTES]; READ_AT_ONCE]>,
 }
 
+/// A datagram, where it goes, and where it leaves from.
+type Parcel<'a> = (Option<IpAddr>, SocketAddr, [IoSlice<'a>; 1]);
+
 impl Udp {
     pub(super) fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
+        Self::bind_with(address, BUFFER_BYTES)
+    }
+
+    fn bind_with(address: SocketAddr, send_buffer: usize) -> io::Result<Self> {
+        let socket = unbound(address, send_buffer)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
-        socket.set_send_buffer_size(BUFFER_BYTES)?;
-        socket.set_nonblocking(true)?;
+        match address.ip() {
+            ip if !ip.is_unspecified() => {}
+            IpAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+            IpAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+        }
         socket.bind(&address.into())?;
+        // The system reports twice what it has granted.
+        let most_spares = (2 * BUFFER_BYTES / socket.send_buffer_size()?).saturating_sub(1).min(MOST_SPARES);
         let socket = UdpSocket::from(socket);
-        let outlet = Outlet { local: socket.local_addr()?, socket: Arc::new(socket) };
+        let local = socket.local_addr()?;
+        let outlet =
+            Outlet(Arc::new(Shared { socket, local, send_buffer, most_spares, state: Mutex::default() }));
         Ok(Self { outlet, sieve: Sieve::default(), slots: Box::new([[0; SLOT_BYTES]; READ_AT_ONCE]) })
     }
 
     pub(super) fn local(&self) -> SocketAddr {
-        self.outlet.local
+        self.outlet.0.local
     }
 
     pub(super) fn receive_buffer(&self) -> io::Result<usize> {
         SockRef::from(&self.outlet).recv_buffer_size()
     }
 
+    /// Says where the roster has us.
+    pub(super) fn set_listed(&self, listed: Option<IpAddr>) {
+        self.outlet.0.state.lock().sources.set_listed(listed.filter(|_| self.local().ip().is_unspecified()));
+    }
+
+    /// Some of the addresses that the system has refused to send to since the last call, and why.
+    pub(super) fn take_refusals(&self) -> Vec<(SocketAddr, Errno)> {
+        std::mem::take(&mut self.outlet.0.state.lock().refusals)
+    }
+
     /// Appends some of what has arrived, and says whether more may be waiting.
     pub(super) fn receive(&mut self, datagrams: &mut Batch<SocketAddr>) -> io::Result<bool> {
-        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(READ_AT_ONCE, None);
+        match self.local() {
+            SocketAddr::V4(_) => self.receive_as::<SockaddrIn>(datagrams),
+            SocketAddr::V6(_) => self.receive_as::<SockaddrIn6>(datagrams),
+        }
+    }
+
+    fn receive_as<A>(&mut self, datagrams: &mut Batch<SocketAddr>) -> io::Result<bool>
+    where
+        A: SockaddrLike + Copy + Into<SocketAddr>,
+    {
+        let control = self.local().ip().is_unspecified().then(|| nix::cmsg_space!(in6_pktinfo));
+        let mut headers = MultiHeaders::<A>::preallocate(READ_AT_ONCE, control);
         let mut slices = self.slots.each_mut().map(|slot| [IoSliceMut::new(slot)]);
         let messages =
             match recvmmsg(self.outlet.as_raw_fd(), &mut headers, &mut slices, MsgFlags::empty(), None) {
@@ -69,9 +130,16 @@ impl Udp {
         let mut count = 0;
         for message in messages {
             count += 1;
-            if let Some(from) = message.address.as_ref().and_then(canonical) {
-                datagrams.push(from, message.iovs().next().unwrap_or_default());
+            let Some(mut from): Option<SocketAddr> = message.address.map(Into::into) else { continue };
+            // An IPv4 address as itself, though an IPv6 socket received from it.
+            from.set_ip(from.ip().to_canonical());
+            let datagram = message.iovs().next().unwrap_or_default();
+            if packet::is_call(datagram)
+                && let Some(local) = message.cmsgs().into_iter().flatten().find_map(called_address)
+            {
+                self.outlet.0.state.lock().sources.called(Instant::now(), from, local);
             }
+            datagrams.push(from, datagram);
         }
         Ok(count == READ_AT_ONCE)
     }
@@ -80,54 +148,174 @@ impl Udp {
 impl Outlet {
     /// Returns how many the system refused. Those are lost like any others, and hold up none behind them.
     pub fn send(&self, datagrams: &Batch<SocketAddr>) -> u64 {
-        let (addresses, slices): (Vec<_>, Vec<_>) =
-            datagrams.iter().map(|(to, bytes)| (Some(self.native(to)), [IoSlice::new(bytes)])).unzip();
-        let (mut next, mut refused) = (0, 0);
-        while next < slices.len() {
-            let range = next..slices.len().min(next + SEND_AT_ONCE);
-            let mut headers = MultiHeaders::preallocate(range.len(), None);
-            let (slices, addresses) = (&slices[range.clone()], &addresses[range]);
-            match sendmmsg(self.socket.as_raw_fd(), &mut headers, slices, addresses, [], MsgFlags::empty()) {
-                Ok(sent) => next += sent.count(),
-                Err(Errno::EINTR) => {}
-                Err(_) => (next, refused) = (next + 1, refused + 1),
-            }
+        if datagrams.is_empty() {
+            return 0;
+        }
+        let (now, mut state) = (Instant::now(), self.0.state.lock());
+        let parcel = |(to, bytes)| (state.sources.choose(now, to), to, [IoSlice::new(bytes)]);
+        let mut parcels: Vec<Parcel<'_>> = datagrams.iter().map(parcel).collect();
+        // One system call has one source.
+        parcels.sort_by_key(|(source, ..)| *source);
+        let (mut rest, mut spare, mut refused, mut at_once) = (&mut parcels[..], None, 0, SEND_AT_ONCE);
+        while let Some(&(source, to, _)) = rest.first() {
+            let socket = spare.map_or(&self.0.socket, |nth: usize| &state.spares[nth]);
+            let alike = rest.iter().take(at_once).take_while(|(other, ..)| *other == source).count();
+            let sent = self.send_from(socket, source, &rest[..alike]);
+            // Many may be refused in a row, and each try sets up all of its datagrams.
+            at_once = if sent.is_ok() { SEND_AT_ONCE.min(2 * at_once) } else { 1 };
+            let next_spare = spare.map_or(0, |nth| nth + 1);
+            let done = match (sent, source) {
+                (Ok(sent), _) => sent,
+                (Err(Errno::EINTR), _) => 0,
+                (Err(why), Some(source))
+                    if why != Errno::EAGAIN && self.send_from(socket, None, &rest[..1]).is_ok() =>
+                {
+                    state.sources.refused(now, source, to);
+                    rest.iter_mut().take_while(|it| it.0 == Some(source)).for_each(|it| it.0 = None);
+                    1
+                }
+                (Err(Errno::EAGAIN), _) if self.has_spare(&mut state.spares, next_spare) => {
+                    spare = Some(next_spare);
+                    0
+                }
+                (Err(why), _) => {
+                    refused += 1;
+                    if state.refusals.len() < MOST_REFUSALS && !state.refusals.contains(&(to, why)) {
+                        state.refusals.push((to, why));
+                    }
+                    1
+                }
+            };
+            rest = &mut rest[done..];
         }
         refused
     }
 
-    fn native(&self, address: SocketAddr) -> SockaddrStorage {
-        match address.ip() {
-            IpAddr::V4(ip) if self.local.is_ipv6() => {
-                SocketAddr::from((ip.to_ipv6_mapped(), address.port())).into()
-            }
-            _ => address.into(),
+    /// Returns how many were sent, or else why the first was not.
+    fn send_from(
+        &self,
+        socket: &UdpSocket,
+        source: Option<IpAddr>,
+        parcels: &[Parcel<'_>],
+    ) -> nix::Result<usize> {
+        let addresses = parcels.iter().map(|(_, to, _)| *to);
+        if self.0.local.is_ipv6() {
+            let native = |to: SocketAddr| match to {
+                SocketAddr::V4(to) => std::net::SocketAddrV6::new(to.ip().to_ipv6_mapped(), to.port(), 0, 0),
+                SocketAddr::V6(to) => to,
+            };
+            let info = source.map(|ip| in6_pktinfo {
+                ipi6_addr: in6_addr { s6_addr: mapped(ip).octets() },
+                ipi6_ifindex: 0,
+            });
+            let control =
+                info.as_ref().map(|it| (ControlMessage::Ipv6PacketInfo(it), nix::cmsg_space!(in6_pktinfo)));
+            return send_all(
+                socket,
+                parcels,
+                addresses.map(|to| Some(SockaddrIn6::from(native(to)))),
+                control,
+            );
         }
+        let native = |to| if let SocketAddr::V4(to) = to { Some(Some(SockaddrIn::from(to))) } else { None };
+        let info = source.and_then(|ip| mapped(ip).to_ipv4_mapped()).map(|ip| in_pktinfo {
+            ipi_ifindex: 0,
+            ipi_spec_dst: in_addr { s_addr: ip.to_bits().to_be() },
+            ipi_addr: in_addr { s_addr: 0 },
+        });
+        let control =
+            info.as_ref().map(|it| (ControlMessage::Ipv4PacketInfo(it), nix::cmsg_space!(in_pktinfo)));
+        send_all(socket, parcels, addresses.map_while(native), control)
+    }
+
+    /// Makes the next one if need be.
+    fn has_spare(&self, spares: &mut Vec<UdpSocket>, nth: usize) -> bool {
+        if nth == spares.len() && nth < self.0.most_spares {
+            spares.extend(self.make_spare());
+        }
+        nth < spares.len()
+    }
+
+    /// The port was bound unshared, and so is ours. Only a socket of our own user that asks for it can join.
+    fn make_spare(&self) -> io::Result<UdpSocket> {
+        let spare = unbound(self.0.local, self.0.send_buffer)?;
+        SockRef::from(self).set_reuse_port(true)?;
+        spare.set_reuse_port(true)?;
+        spare.bind(&self.0.local.into())?;
+        let mut all_to_the_first = sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: 0 };
+        setsockopt(
+            self,
+            sockopt::AttachReusePortCbpf,
+            &sock_fprog { len: 1, filter: &raw mut all_to_the_first },
+        )?;
+        Ok(spare.into())
     }
 }
 
 impl PartialEq for Outlet {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.socket, &other.socket)
+        Arc::ptr_eq(&self.0, &other.0)
     }
 }
 
 impl AsRawFd for Outlet {
     fn as_raw_fd(&self) -> RawFd {
-        self.socket.as_raw_fd()
+        self.0.socket.as_raw_fd()
     }
 }
 
 impl AsFd for Outlet {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.0.socket.as_fd()
     }
 }
 
-/// An IPv4 address as itself, though an IPv6 socket received from it.
-fn canonical(address: &SockaddrStorage) -> Option<SocketAddr> {
-    let v4 = address.as_sockaddr_in().map(|&address| SocketAddr::from(address));
-    let mut address = v4.or_else(|| address.as_sockaddr_in6().map(|&address| address.into()))?;
-    address.set_ip(address.ip().to_canonical());
-    Some(address)
+fn unbound(address: SocketAddr, send_buffer: usize) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    // Routers may then fragment, which needs no ICMP to come back. A sandbox may lack the option, and then so be it.
+    let _ = set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DONT);
+    socket.set_send_buffer_size(send_buffer)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
 }
+
+/// Sends as many as there are `addresses`, which end before the first of a family that the socket lacks.
+fn send_all<A: SockaddrLike + Copy>(
+    socket: &UdpSocket,
+    parcels: &[Parcel<'_>],
+    addresses: impl Iterator<Item = Option<A>>,
+    control: Option<(ControlMessage<'_>, Vec<u8>)>,
+) -> nix::Result<usize> {
+    let (addresses, (control, space)) = (Vec::from_iter(addresses), control.unzip());
+    if addresses.is_empty() {
+        return Err(Errno::EAFNOSUPPORT);
+    }
+    let mut headers = MultiHeaders::preallocate(addresses.len(), space);
+    let slices = parcels.iter().map(|(.., slice)| slice);
+    let sent =
+        sendmmsg(socket.as_raw_fd(), &mut headers, slices, addresses, control.as_slice(), MsgFlags::empty())?;
+    Ok(sent.count())
+}
+
+fn mapped(ip: IpAddr) -> Ipv6Addr {
+    match ip {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    }
+}
+
+fn called_address(control: ControlMessageOwned) -> Option<IpAddr> {
+    match control {
+        ControlMessageOwned::Ipv4PacketInfo(info) => Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into()),
+        ControlMessageOwned::Ipv6PacketInfo(info) => {
+            Some(IpAddr::from(info.ipi6_addr.s6_addr).to_canonical())
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -9,11 +9,13 @@
 mod addresses;
 mod constants;
 mod credentials;
+mod faults;
 mod fellows;
 mod heard;
 mod metrics;
 mod port;
 mod reader;
+mod round_trips;
 mod setup;
 #[cfg(test)]
 mod tests;
@@ -31,6 +33,7 @@ use bytes::Bytes;
 use net::{Batch, Event, Inquiry, Origin, Priority, Socket};
 use protocol::wire::{Frame, Item};
 use protocol::{Input, Peer, Time};
+use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tracing::warn;
 use types::{ForkVersion, NodeId, Slot};
@@ -44,6 +47,7 @@ use self::metrics::DatagramMetrics;
 use self::port::OwnPort;
 pub(crate) use self::port::roster_port;
 use self::reader::Reader;
+use self::round_trips::RoundTrips;
 pub use self::setup::Setup;
 pub(crate) use self::setup::every_interface;
 pub(crate) use self::time_poll::Tally;
@@ -76,6 +80,7 @@ pub struct Datagrams {
     /// The peers whose links the core takes to be up, and since when.
     up: FxHashMap<Peer, Instant>,
     heard: Heard,
+    round_trips: RoundTrips,
     payloads: Batch<Origin>,
     inputs: VecDeque<Input<Signature>>,
     proofs: VecDeque<(Peer, Vec<u8>)>,
@@ -108,6 +113,7 @@ impl Datagrams {
             dial_lasts: slot * SLOTS_PER_DIAL,
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
+            round_trips: RoundTrips::default(),
             payloads: Batch::default(),
             inputs: VecDeque::new(),
             proofs: VecDeque::new(),
@@ -126,10 +132,7 @@ impl Datagrams {
     fn read(&mut self, cx: &mut Context<'_>) {
         // Before reading, so that what waited out a pause shares its window with what comes fresh.
         if self.heard.turn(Instant::now()) {
-            // A node whose clock is far out is sent too few packets to tell by, and its questions are still answered.
-            let by_stamps = Some(self.heard.clock_ahead()).filter(|ahead| *ahead != 0.0);
-            let ahead = by_stamps.or_else(|| self.timekeeper.as_ref()?.clock_far_ahead());
-            self.metrics.traffic.clock_skew.set(ahead.unwrap_or(0.0));
+            self.judge_window();
         }
         if let Some(own_port) = &mut self.own_port {
             own_port.poll(&mut self.socket, &mut self.reader, cx);
@@ -169,6 +172,24 @@ impl Datagrams {
         self.payloads = payloads;
     }
 
+    /// Publishes what the last window has shown of our clock, our host and our line.
+    fn judge_window(&mut self) {
+        let (traffic, by_stamps) = (&self.metrics.traffic, self.heard.clock_ahead());
+        let Some(timekeeper) = &self.timekeeper else {
+            traffic.clock_skew.set(by_stamps);
+            return;
+        };
+        let (ahead, delay) = timekeeper.clock_ahead_and_delay(by_stamps);
+        traffic.clock_skew.set(ahead);
+        traffic.delay.set(delay);
+        *traffic.faults.lock() = faults::take(&mut self.socket, delay, self.round_trips.turn());
+        let nodes = self.up.keys().filter_map(|peer| to_net(*peer).node());
+        let nodes = nodes.filter(|node| self.heard.lately(*node) || self.heard.count() == 0);
+        if let Some(node) = nodes.choose(&mut rand::rng()) {
+            self.socket.time_round_trip(node);
+        }
+    }
+
     fn on_event(&mut self, event: Event) {
         match event {
             Event::Arrived(peer) => self.meet(from_net(peer)),
@@ -200,6 +221,7 @@ impl Datagrams {
                     timekeeper.answered(&mut self.socket, node, time, round_trip, is_confirmed);
                 }
             }
+            Event::RoundTrip(round_trip) => self.round_trips.answered(round_trip),
             Event::Inquiry(peer, inquiry) if self.inquiries.len() < MOST_INQUIRIES => {
                 self.inquiries.push_back((from_net(peer), inquiry))
             }
@@ -246,7 +268,9 @@ impl Transport for Datagrams {
         if let Some(timekeeper) = &mut self.timekeeper {
             timekeeper.roster_changed(&contacts);
         }
-        let usable = |Contact { node, identity, address }| {
+        let family = |it: &Contact| Some((net::PublicKey(identity::public_key(&it.identity)?), it.family?));
+        self.socket.set_families(contacts.iter().filter(|it| it.family.is_some()).filter_map(family));
+        let usable = |Contact { node, identity, address, .. }| {
             let key = identity::public_key(&identity).map(net::PublicKey);
             if key.is_none() {
                 warn!(node = node.0, %identity, "this roster identity holds no Ed25519 key, and cannot be reached");

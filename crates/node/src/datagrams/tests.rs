@@ -46,6 +46,7 @@ impl Net {
             node: NodeId(number.into()),
             identity: identity::peer_id(&key(number)),
             address: hosts[usize::from(number)].local_address().to_string(),
+            family: None,
         });
         hosts.iter_mut().for_each(|host| host.set_roster(roster.to_vec()));
         Self { hosts, told: Default::default() }
@@ -180,6 +181,7 @@ impl Net {
             node: NodeId(number.into()),
             identity: identity::peer_id(&key(number)),
             address: format!("{}:{port}", names[usize::from(number)]),
+            family: None,
         };
         for (number, host) in (0..).zip(&mut self.hosts) {
             host.own_port = Some(OwnPort::new(identity::peer_id(&key(number)), true, true));
@@ -220,7 +222,7 @@ async fn a_node_that_leaves_keeps_its_port_to_its_last_slots_end_and_then_frees_
     net.prepare_slot_with_ports(&net.ports());
     let (leaver, identity) = (&mut net.hosts[0], identity::peer_id(&key(0)));
     let address = leaver.local_address();
-    leaver.set_roster(vec![Contact { node: NodeId(0), identity, address: String::new() }]);
+    leaver.set_roster(vec![Contact { node: NodeId(0), identity, address: String::new(), family: None }]);
     leaver.own_port.as_mut().unwrap().slot_prepared(PATIENCE, &mut leaver.socket, &mut leaver.reader);
     assert_eq!(leaver.local_address(), address);
 

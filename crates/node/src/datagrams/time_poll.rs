@@ -36,6 +36,8 @@ const OLD_PACKET: Duration = Duration::from_secs(1);
 const UNANSWERED_PAUSE: Duration = Duration::from_millis(500);
 /// Two clocks may drift apart by 50 ms in this time.
 const RENEW_AFTER: Duration = Duration::from_secs(100);
+/// While packets seem old, only answers that are fresh can clear our clock.
+const RENEW_IN_DOUBT_AFTER: Duration = Duration::from_secs(20);
 /// How far a good clock can seem from its peers': each may be out either way, and a question takes time to get there.
 const AGREES_WITHIN: Duration = Duration::from_millis(750);
 
@@ -237,7 +239,9 @@ impl TimePoll {
                 self.clocks(now).is_some_and(|it| is_off(it.earliest) || is_off(it.latest.max(clock)))
                     || !(-HARMLESS.as_secs_f64()..=OLD_PACKET.as_secs_f64()).contains(&seems_ahead_s);
             let has_enough = self.is_confirmed(now) && 2 * self.prompt_answers() > self.within_reach();
-            let is_old = self.renews && self.clocks(now).is_some_and(|it| it.age > Some(RENEW_AFTER));
+            let age = self.clocks(now).and_then(|it| it.age);
+            let is_old = (self.renews && age > Some(RENEW_AFTER))
+                || (seems_ahead_s > HARMLESS.as_secs_f64() && age > Some(RENEW_IN_DOUBT_AFTER));
             if self.peers.is_empty() || (has_enough && !differs && !is_old) {
                 self.due = now + self.slot;
                 return Vec::new();
@@ -289,6 +293,13 @@ impl TimePoll {
         let ahead = clock.saturating_sub(peers.earliest).as_secs_f64()
             - peers.latest.saturating_sub(clock).as_secs_f64();
         (ahead.abs() > AGREES_WITHIN.as_secs_f64()).then_some(ahead)
+    }
+
+    /// The same by the middle answer, however few there are. Time that an answer has spent in a queue does not count.
+    pub(super) fn ahead(&self, now: Monotonic, clock: Duration) -> Option<f64> {
+        let time = |it: &Answer| if it.is_prompt() { it.earliest(now) } else { it.latest(now) };
+        let [_, upper] = middles(self.answers.iter().map(time).collect())?;
+        Some(clock.as_secs_f64() - upper.as_secs_f64())
     }
 
     fn is_confirmed(&self, now: Monotonic) -> bool {

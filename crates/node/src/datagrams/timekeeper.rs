@@ -9,6 +9,7 @@ use tokio::time::{Sleep, sleep};
 use types::{FeedKind, NodeId};
 
 use super::time_poll::{TimePoll, bears_out, steady_time};
+use crate::report::TOLERATED_SKEW;
 use crate::{Contact, Handle};
 
 /// Several of the rounds of a peer that waits for the time.
@@ -76,8 +77,19 @@ impl Timekeeper {
         }
     }
 
-    pub(super) fn clock_far_ahead(&self) -> Option<f64> {
-        self.poll.far_ahead(steady_time(), self.node.clock().unix_time())
+    /// By how many seconds our clock is ahead, and by how many more peers' packets are old, if they seem so many old.
+    pub(super) fn clock_ahead_and_delay(&self, by_stamps: f64) -> (f64, f64) {
+        let (now, clock) = (steady_time(), self.node.clock().unix_time());
+        let ahead = match by_stamps {
+            // A node whose clock is far out is sent too few packets to tell by, and its questions are still answered.
+            0.0 => return (self.poll.far_ahead(now, clock).unwrap_or(0.0), 0.0),
+            // They may have waited in a queue, which only the answers can tell from a clock that is ahead.
+            old if old > TOLERATED_SKEW.as_secs_f64() => {
+                self.poll.ahead(now, clock).map_or(old, |it| it.clamp(0.0, old))
+            }
+            _ => by_stamps,
+        };
+        (ahead, by_stamps - ahead)
     }
 
     fn note_ports(&mut self) {

@@ -42,6 +42,7 @@ impl Net {
                 node: NodeId(node),
                 identity: Keypair::from(identity(node)).public().into(),
                 address,
+                family: None,
             });
         }
         for (node, listener) in (0..).zip(listeners) {

@@ -8,6 +8,7 @@ mod hostile;
 mod later;
 mod members;
 mod moves;
+mod paths;
 mod relays;
 mod roster;
 mod shares;

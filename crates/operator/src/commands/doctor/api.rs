@@ -79,6 +79,8 @@ pub(super) struct About {
     pub(super) is_member: bool,
     #[serde(default)]
     pub(super) refusals: Vec<Refusal>,
+    #[serde(default)]
+    pub(super) network_faults: Vec<NetworkFault>,
     pub(super) trouble: Option<String>,
     pub(super) upgrade_due: Option<String>,
     pub(super) beacon_nodes: Vec<BeaconNode>,
@@ -100,6 +102,13 @@ pub(super) struct About {
 pub(super) struct Refusal {
     pub(super) message: String,
     pub(super) nodes: usize,
+}
+
+/// A fault of its host or its line.
+#[derive(Deserialize)]
+pub(super) struct NetworkFault {
+    pub(super) message: String,
+    pub(super) costs_votes: bool,
 }
 
 #[derive(Deserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use chain::RosterNode;
 use node::Config;
 
-use super::api::{Peer, Refusal, Survey};
+use super::api::{NetworkFault, Peer, Refusal, Survey};
 use super::chain::cause_and_fix;
 use super::finding::Finding;
 
@@ -61,8 +61,16 @@ fn peers(own: &Survey) -> Vec<Finding> {
     }
     let is_cut_off = answering.is_empty() || answering.len() < silent.len();
     let mut findings = admission(own, is_cut_off);
+    findings.extend(own.about.network_faults.iter().map(|fault| of_network(fault, is_cut_off)));
     findings.push(if is_cut_off && !own.about.refusals.is_empty() {
         Finding::fail(what, "mend the refusal above")
+    } else if is_cut_off && own.about.network_faults.iter().any(|fault| fault.costs_votes) {
+        Finding::fail(what, "mend the fault above")
+    } else if let Some(family) = silent_family(&kinds_of_host(&answering), &kinds_of_host(&silent)) {
+        let what = format!("{what}; none that is listed by {family} does");
+        let fix =
+            format!("check that {family} works on this host, and that its firewall lets the node's UDP pass");
+        if is_cut_off { Finding::fail(what, fix) } else { Finding::warn(what, fix) }
     } else if is_cut_off {
         let port =
             own.about.node.map(|_| "open the node's port in the firewall (or set inbound_port = false), ");
@@ -83,6 +91,27 @@ fn peers(own: &Survey) -> Vec<Finding> {
         });
     }
     findings
+}
+
+fn of_network(fault: &NetworkFault, is_cut_off: bool) -> Finding {
+    let (cause, fix) = cause_and_fix(&fault.message);
+    if is_cut_off && fault.costs_votes { Finding::fail(cause, fix) } else { Finding::warn(cause, fix) }
+}
+
+/// The family of several silent peers, if no peer that answers may be reached by it. These give each peer's kind of host.
+fn silent_family(answering: &[&str], silent: &[&str]) -> Option<&'static str> {
+    let is_silent = |own, other| {
+        silent.iter().filter(|kind| **kind == own).count() > 1 && answering.iter().all(|kind| *kind == other)
+    };
+    match answering {
+        // That all are silent says nothing of IPv4, which is the usual one.
+        [] => silent.iter().all(|kind| *kind == "ip6").then_some("IPv6").filter(|_| silent.len() > 1),
+        _ => is_silent("ip6", "ip4").then_some("IPv6").or(is_silent("ip4", "ip6").then_some("IPv4")),
+    }
+}
+
+fn kinds_of_host(peers: &[&Peer]) -> Vec<&'static str> {
+    peers.iter().filter_map(|peer| peer.address.as_ref()?.protocol_stack().next()).collect()
 }
 
 fn admission(own: &Survey, is_cut_off: bool) -> Vec<Finding> {
@@ -112,7 +141,7 @@ async fn own_address(config: &Config, entry: &RosterNode) -> Option<Finding> {
         }
         Some(listen) if listen.ip().is_loopback() && !found.ip().is_loopback() => Some(Finding::fail(
             format!("it listens only on {listen}, but peers look for it at {address}"),
-            format!("set listen to 0.0.0.0:{}", found.port()),
+            format!("set listen to {}:{}", if found.is_ipv4() { "0.0.0.0" } else { "[::]" }, found.port()),
         )),
         Some(listen) if listen.port() != found.port() => Some(Finding::warn(
             format!("it listens on {listen}, but peers look for it at {address}"),
@@ -124,4 +153,19 @@ async fn own_address(config: &Config, entry: &RosterNode) -> Option<Finding> {
 
 fn address_of(peer: &Peer) -> String {
     peer.address.as_ref().map_or("an unknown address".into(), ToString::to_string)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_family_is_blamed_only_if_several_of_its_peers_are_silent_and_none_answers() {
+        assert_eq!(silent_family(&[], &["ip6", "ip6"]), Some("IPv6"));
+        assert_eq!(silent_family(&["ip4"], &["ip6", "ip4", "ip6"]), Some("IPv6"));
+        assert_eq!(silent_family(&["ip6"], &["ip4", "ip4"]), Some("IPv4"));
+        assert_eq!(silent_family(&[], &["ip4", "ip4"]), None);
+        assert_eq!(silent_family(&["ip4"], &["ip6"]), None);
+        assert_eq!(silent_family(&["ip4", "dns"], &["ip6", "ip6"]), None);
+    }
 }
