@@ -27,5 +27,7 @@ pub use deadlines::Deadlines;
 pub use forks::{Fork, ForkVersion, Forks, KNOWN_FORKS};
 pub use ids::{Epoch, MAX_VALIDATORS, NodeId, Seat, Slot, ValidatorIndex};
 pub use seats::Seats;
+#[cfg(feature = "share")]
+pub use seats::shared::share_bitsets;
 pub use spec::{Domain, FeedKind, Homes, MAX_COMMITTEE_SIZE, Spec};
 pub use tree_hash::Hash256;

@@ -8,6 +8,8 @@
 //! seat and length are known without its bitset, so it can be held against its committee before that is made.
 
 mod bits;
+#[cfg(feature = "share")]
+pub(crate) mod shared;
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -61,7 +63,7 @@ impl Seats {
         let end = first.index() + 8 * bitmap.len() - last.leading_zeros() as usize;
         (end <= u16::MAX.into()).then(|| {
             let words = Words::of_bitmap(first.index() + 8 * lowest, &bitmap[lowest..]);
-            Self::of_bits(start..end, words.count(&(start..end)), reach as u16, || Bits::Made(words))
+            Self::of_bits(start..end, words.count(&(start..end)), reach as u16, || Bits::Made(words)).shared()
         })
     }
 
@@ -72,7 +74,7 @@ impl Seats {
         assert!(runs.is_sorted_by(|one, next| one.end <= next.start), "runs must be in order");
         let span = span_of(&runs);
         let len = runs.iter().map(|run| run.end.index() - run.start.index()).sum();
-        Self::of_bits(span.clone(), len, (span.end / WORD) as u16, || Bits::of_runs(&runs))
+        Self::of_bits(span.clone(), len, (span.end / WORD) as u16, || Bits::of_runs(&runs)).shared()
     }
 
     /// The bitmap from the first seat to the last, lowest bit first.
@@ -216,7 +218,7 @@ impl Seats {
         words.insert(&common);
         [self, other].iter().for_each(|set| words.combine(set.bits(), &common, |ours, theirs| ours & theirs));
         meter::bitset(self.reach().into());
-        Seats::of_words(words.count(&common), self.reach(), words)
+        Seats::of_words(words.count(&common), self.reach(), words).shared()
     }
 
     /// The seats that are not in `other`.
@@ -235,6 +237,7 @@ impl Seats {
             *self = Seats::of_run(self.start.min(other.start).into()..self.end.max(other.end).into());
         } else if !other.is_subset(self) {
             meter::bitset(self.join(other).into());
+            self.share();
         }
     }
 
@@ -246,7 +249,21 @@ impl Seats {
         } else if !self.is_disjoint(other) {
             meter::bitset(self.reach().into());
             self.change(&self.span(), self.reach(), other, &common, |ours, theirs| ours & !theirs);
+            self.share();
         }
+    }
+
+    /// In the simulator, equal sets of different nodes have one bitset. In a node, this does nothing.
+    #[inline]
+    fn share(&mut self) {
+        #[cfg(feature = "share")]
+        self.bits.iter_mut().for_each(shared::share);
+    }
+
+    #[inline]
+    fn shared(mut self) -> Self {
+        self.share();
+        self
     }
 
     #[inline]

@@ -54,6 +54,7 @@ pub struct Finished {
 
 /// Runs a validated scenario on the current thread pool, and calls `progress` as each slot is judged.
 pub fn simulate(scenario: Scenario, options: Options, mut progress: impl FnMut(&SlotReport)) -> Finished {
+    types::share_bitsets();
     let mut world = World::new(Plan::new(scenario), options);
     let mut run = evidence::describe_run(
         &world.plan,

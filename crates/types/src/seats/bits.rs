@@ -25,6 +25,7 @@ pub(super) enum Bits {
 }
 
 /// Every span that its methods take must lie within its words.
+#[derive(PartialEq, Hash)]
 pub(super) struct Words {
     /// How many words of zeros are left out in front.
     skipped: u16,
@@ -80,6 +81,11 @@ impl Words {
         let mut made = Self::new(&span_of(runs));
         runs.iter().for_each(|run| made.insert(&(run.start.index()..run.end.index())));
         made
+    }
+
+    #[cfg(feature = "share")]
+    pub(super) fn len(&self) -> usize {
+        self.words.len()
     }
 
     /// The words that hold `span`.
