@@ -48,11 +48,12 @@ pub(crate) async fn run(node: Handle, mut left: oneshot::Receiver<Left>) {
             }
         }
     };
-    let Left { mut votes, forwards, slots, served, mut quorums, names, forks, left_over } =
+    let Left { mut votes, forwards, slots, served, mut quorums, names, forks, left_over, last_votes } =
         left.unwrap_or_default();
     hand_over::restore(&node, left_over, votes.iter().filter_map(KeptVote::single));
     // Ahead of all votes, which wait until this task lets them go.
     _ = node.tell(Request::Forwarded(forwards));
+    *node.recent().earlier_last_votes.lock() = last_votes;
     let written =
         slots.iter().chain(&served).map(|(slot, _)| *slot).chain(votes.iter().map(|it| it.data().slot));
     let written = BTreeSet::from_iter(written);

@@ -1,7 +1,14 @@
 //! Tells a vote that comes very late from a repeat of an old one, which anyone can make.
+//!
+//! It is saved now and then. An old copy is still true of the slots that it has witnessed, so any will do after a restart.
 
 use roaring::RoaringTreemap;
-use types::{Slot, ValidatorIndex};
+use types::{MAX_VALIDATORS, Slot, ValidatorIndex};
+use unsigned_varint::{decode, encode};
+
+/// It is saved after so many slots, and one more for each so many bytes that it last took.
+const SAVED_EVERY: usize = 8;
+const BYTES_PER_SLOT: usize = 8 << 10;
 
 #[derive(Default)]
 pub(super) struct LastVotes {
@@ -9,6 +16,9 @@ pub(super) struct LastVotes {
     witnessed: RoaringTreemap,
     /// For each validator, the slot after its last vote that was counted or proved.
     next: Vec<Slot>,
+    /// The slots that have ended since it was saved, and its size then.
+    unsaved: usize,
+    saved_bytes: usize,
 }
 
 impl LastVotes {
@@ -28,6 +38,46 @@ impl LastVotes {
     pub(super) fn is_news(&self, slot: Slot, voter: ValidatorIndex) -> bool {
         self.witnessed.contains(slot.0) && self.next.get(voter.index()).is_none_or(|next| *next <= slot)
     }
+
+    /// Counts a slot that has ended, and says whether it is time to [save](Self::save).
+    pub(super) fn is_due(&mut self) -> bool {
+        self.unsaved += 1;
+        self.unsaved >= SAVED_EVERY + self.saved_bytes / BYTES_PER_SLOT
+    }
+
+    pub(super) fn is_saved(&self) -> bool {
+        self.unsaved == 0
+    }
+
+    /// The witnessed slots, the latest of `next`, and for each run of equal ones its length and how much earlier it is.
+    pub(super) fn save(&mut self) -> Option<Vec<u8>> {
+        let (mut bytes, latest) = (Vec::new(), self.next.iter().max().map_or(0, |it| it.0));
+        self.witnessed.optimize();
+        Some(&self.witnessed).filter(|it| !it.is_empty())?.serialize_into(&mut bytes).ok()?;
+        let runs = self.next.chunk_by(Slot::eq).flat_map(|run| [run.len() as u64, latest - run[0].0]);
+        for number in [latest].into_iter().chain(runs) {
+            bytes.extend(encode::u64(number, &mut encode::u64_buffer()));
+        }
+        (self.unsaved, self.saved_bytes) = (0, bytes.len());
+        Some(bytes)
+    }
+
+    /// Adds what an earlier life has saved.
+    pub(super) fn restore(&mut self, mut bytes: &[u8]) -> Option<()> {
+        let witnessed = RoaringTreemap::deserialize_from(&mut bytes).ok()?;
+        let ((latest, mut bytes), mut end) = (decode::u64(bytes).ok()?, 0_u32);
+        while !bytes.is_empty() {
+            let (length, rest) = decode::u32(bytes).ok()?;
+            let (earlier, rest) = decode::u64(rest).ok()?;
+            let (first, next) = (end as usize, Slot(latest.checked_sub(earlier)?));
+            (end, bytes) = (end.checked_add(length).filter(|it| *it <= MAX_VALIDATORS)?, rest);
+            self.next.resize(self.next.len().max(end as usize), Slot(0));
+            self.next[first..end as usize].iter_mut().for_each(|it| *it = next.max(*it));
+        }
+        // Last, since without the votes of those slots any repeat would be news.
+        self.witnessed |= witnessed;
+        Some(())
+    }
 }
 
 #[cfg(test)]
@@ -42,5 +92,27 @@ mod tests {
             |last: &LastVotes, it| Vec::from_iter((0..12).filter(|slot| last.is_news(Slot(*slot), it)));
         [6, 5].into_iter().for_each(|slot| last.note(Slot(slot), [key].into_iter()));
         assert_eq!([key, idle].map(|it| news(&last, it)), [vec![7, 9], vec![5, 6, 7, 9]]);
+
+        let mut restored = LastVotes::default();
+        restored.witnessed(Slot(11));
+        restored.note(Slot(5), [key, idle].into_iter());
+        restored.restore(&last.save().unwrap()).unwrap();
+        assert_eq!([key, idle].map(|it| news(&restored, it)), [vec![7, 9, 11], vec![6, 7, 9, 11]]);
+    }
+
+    #[test]
+    fn a_record_of_validators_that_all_vote_is_small_and_a_large_one_is_saved_less_often() {
+        for (slots, most_bytes, slots_between) in [(1, 64, 8..9), (32, 810_000, 100..110)] {
+            let mut last = LastVotes::default();
+            (0..100_000).for_each(|slot| last.witnessed(Slot(slot)));
+            for nth in 0..slots {
+                last.note(
+                    Slot(99_000 + nth),
+                    ValidatorIndex::all(400_000).skip(nth as usize).step_by(slots as usize),
+                );
+            }
+            assert!(last.save().unwrap().len() <= most_bytes);
+            assert!(slots_between.contains(&(1..).find(|_| last.is_due()).unwrap()));
+        }
     }
 }

@@ -18,6 +18,7 @@ pub(super) struct Backlog {
     pub(super) names: Queue<RoaringBitmap>,
     pub(super) forks: Queue<Vec<Fork>>,
     pub(super) left_over: Queue<Vec<SingleAttestation>>,
+    pub(super) last_votes: Queue<Vec<u8>>,
 }
 
 impl Backlog {
@@ -30,6 +31,7 @@ impl Backlog {
             names: Queue::new(epochs),
             forks: Queue::new(slots + 2),
             left_over: Queue::new(slots),
+            last_votes: Queue::new(1),
         }
     }
 }

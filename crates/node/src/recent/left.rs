@@ -27,12 +27,14 @@ pub(crate) struct Left {
     pub(crate) forks: Vec<(Slot, Vec<Fork>)>,
     /// Confirmed singles that a beacon chain [was not known to have](crate::hand_over) two slots later.
     pub(crate) left_over: Vec<SingleAttestation>,
+    /// The latest record of witnessed slots and each validator's last vote. Earlier releases wrote none.
+    pub(crate) last_votes: Option<Vec<u8>>,
 }
 
 impl Left {
     /// Also gives what readers got of running slots, which is yet to be [added](Self::add_served).
     pub(super) fn read(
-        [votes, forwards, slots, partial, served, quorums, names, forks, left_over]: [&mut Files; 9],
+        [votes, forwards, slots, partial, served, quorums, names, forks, left_over, last_votes]: [&mut Files; 10],
     ) -> (Self, Vec<(Slot, Ended)>) {
         let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
         let decode =
@@ -51,6 +53,7 @@ impl Left {
                 names,
                 forks,
                 left_over: left_over.read::<Vec<_>>().into_iter().flat_map(|(_, singles)| singles).collect(),
+                last_votes: last_votes.read().pop().map(|(_, bytes)| bytes),
             },
             read_slots(served),
         )

@@ -1,5 +1,6 @@
 //! What a node writes down so that a restart does not lose it: the votes that its API has confirmed, the aggregates that
-//! it has served of running slots, those of its last slots with their quorums, its forwards, and whom its [witness](crate::inquiry::Witness) names.
+//! it has served of running slots, those of its last slots with their quorums, its forwards, whom its [witness](crate::inquiry::Witness) names,
+//! and when each validator last voted.
 //! All are in the folder `recent` of `data_dir`, which may be deleted at any time. Nodes
 //! without keys may share a `data_dir`, so each identity has a folder of its own there, and a builder with none locks
 //! the first that is free.
@@ -68,6 +69,8 @@ pub(crate) struct Recent {
     room: Arc<Semaphore>,
     desk: Arc<Desk>,
     flushes: Mutex<Flushes>,
+    /// What an earlier life has [kept](Self::keep_last_votes), until the network thread takes it.
+    pub(crate) earlier_last_votes: Mutex<Option<Vec<u8>>>,
     /// Lends its timer to readers, who may have no runtime.
     runtime: Option<runtime::Handle>,
 }
@@ -88,6 +91,7 @@ impl Recent {
             room: Arc::new(Semaphore::new(WAITING_MESSAGES)),
             desk: writer.desk.clone(),
             flushes: Mutex::default(),
+            earlier_last_votes: Mutex::default(),
             runtime: runtime::Handle::try_current().ok(),
         };
         (recent, writer)
@@ -171,6 +175,12 @@ impl Recent {
     /// More validators whose votes have entered here, in the epoch that begins with this slot. Never waits.
     pub(crate) fn keep_names(&self, slot: Slot, names: &RoaringBitmap) {
         self.desk.backlog.names.add(slot, names.clone(), |new, old| new | old);
+        self.wake();
+    }
+
+    /// Takes the place of the last such record. Never waits.
+    pub(crate) fn keep_last_votes(&self, now: Slot, bytes: Vec<u8>) {
+        self.desk.backlog.last_votes.push(now, bytes);
         self.wake();
     }
 

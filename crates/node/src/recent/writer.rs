@@ -131,6 +131,7 @@ pub(crate) struct Writer {
     names: Files,
     forks: Files,
     left_over: Files,
+    last_votes: Files,
     /// So that repeats take no room.
     written: (Slot, FxHashMap<(CommitteeIndex, Hash256, bool), Written>),
     /// Whether a sync of those has failed, so that they must be written again.
@@ -189,6 +190,8 @@ impl Writer {
             names: files("names", epochs, of_others),
             // Blocks take votes for up to two epochs.
             left_over: files("left-over", 2 * spec.slots_per_epoch as usize + 1, of_others),
+            // One is whole while the other is written.
+            last_votes: files("last-votes", 2, of_others),
             written: Default::default(),
             is_spoilt: Arc::default(),
             syncers: Some(syncers),
@@ -268,7 +271,7 @@ impl Writer {
         }
     }
 
-    fn files(&mut self) -> [&mut Files; 9] {
+    fn files(&mut self) -> [&mut Files; 10] {
         [
             &mut self.votes,
             &mut self.forwards,
@@ -279,11 +282,12 @@ impl Writer {
             &mut self.names,
             &mut self.forks,
             &mut self.left_over,
+            &mut self.last_votes,
         ]
     }
 
     /// All but those of votes and forwards.
-    fn others(&mut self) -> [&mut Files; 7] {
+    fn others(&mut self) -> [&mut Files; 8] {
         let [_, _, others @ ..] = self.files();
         others
     }
@@ -312,7 +316,7 @@ impl Writer {
     /// A kind that fails holds up no other. Quorums come after the votes that prove them.
     fn write_backlog(&mut self) -> io::Result<()> {
         let served = self.write_forks().and(self.write_served());
-        let Backlog { slots, partial, quorums, names, left_over, .. } = &self.desk.backlog;
+        let Backlog { slots, partial, quorums, names, left_over, last_votes, .. } = &self.desk.backlog;
         let outcome = served
             .and(slots.write(|slot, ended| self.slots.append(slot, &KeptSlot::from(ended))))
             .and(partial.write(|slot, ended| self.partial.append(slot, &KeptSlot::from(ended))))
@@ -321,7 +325,8 @@ impl Writer {
             .and(names.write(|slot, names| {
                 let mut bytes = Vec::new();
                 names.serialize_into(&mut bytes).and_then(|()| self.names.append(slot, &bytes))
-            }));
+            }))
+            .and(last_votes.write(|slot, bytes| self.last_votes.replace(slot, bytes)));
         self.is_behind = outcome.is_err();
         outcome
     }

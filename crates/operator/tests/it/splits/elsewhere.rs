@@ -150,6 +150,18 @@ fn a_vote_that_comes_to_a_stranger_over_64_slots_late_holds_up_a_watch_unless_it
 }
 
 #[test]
+#[ignore = "long"]
+fn a_vote_over_64_slots_late_holds_up_a_watch_though_the_roster_has_crashed_since_its_slot() {
+    assert_a_very_late_vote_is_told_from_a_repeat(|net, slot| {
+        net.wait_for_slot(slot + 16);
+        for node in 0..2 {
+            net.stop(node, Signal::KILL);
+            net.start(node);
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "a key that is running is called idle")]
 fn known_issue_585_a_strangers_vote_from_before_the_roster_started_holds_up_a_watch() {
     let mut net = with_a_stranger();
