@@ -34,7 +34,8 @@ pub(crate) struct Left {
 impl Left {
     /// Also gives what readers got of running slots, which is yet to be [added](Self::add_served).
     pub(super) fn read(
-        [votes, forwards, slots, partial, served, quorums, names, forks, left_over, last_votes]: [&mut Files; 10],
+        [votes, forwards, slots, partial, served, quorums, names, forks, left_over, last_votes]: [&mut Files;
+            10],
     ) -> (Self, Vec<(Slot, Ended)>) {
         let votes = votes.read::<Vec<KeptVote>>().into_iter().flat_map(|(_, votes)| votes).collect();
         let decode =

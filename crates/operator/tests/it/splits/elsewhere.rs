@@ -175,6 +175,16 @@ fn known_issue_585_a_strangers_vote_from_before_the_roster_started_holds_up_a_wa
     }
 }
 
+/// Four nodes with no keys, whose network file gives tests the committees that they are told.
+pub(super) fn start_and_tell_the_first_slot(net: &mut Testnet) {
+    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
+    net.network.development = CHAIN;
+    net.network.save(&net.configs[0].network).unwrap();
+    (0..4).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    tell(net, &[0, 1, 2, 3], Some(net.slot()), &[]);
+}
+
 /// Of four nodes, the last is told only the first slots. Then `post` gives it votes of validator 0, and none of 7.
 fn assert_only_those_are_doubted_with_its_chain_down(
     builders: u32,
@@ -187,13 +197,8 @@ fn assert_only_those_are_doubted_with_its_chain_down(
         committees: 1,
         ..Shape::default()
     });
-    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
     net.network.registry.operators.clear();
-    net.network.development = CHAIN;
-    net.network.save(&net.configs[0].network).unwrap();
-    (0..4).for_each(|node| net.start(node));
-    net.wait_for_slot(0);
-    tell(&net, &[0, 1, 2, 3], Some(net.slot()), &[]);
+    start_and_tell_the_first_slot(&mut net);
     let unfed = net.slot() + 4;
     wait_for("a doubt of that key alone", || {
         let slot = net.slot() + 1;
@@ -305,12 +310,7 @@ fn a_last_vote_at_a_stranger_whose_clock_is_half_a_second_behind_is_not_denied()
 #[test]
 fn no_member_is_denied_of_a_batch_that_spans_operators_at_a_node_whose_chain_is_down() {
     let mut net = fed_from_outside(Shape { nodes: 4, validators: 8, committees: 1, ..Shape::default() });
-    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
-    net.network.development = CHAIN;
-    net.network.save(&net.configs[0].network).unwrap();
-    (0..4).for_each(|node| net.start(node));
-    net.wait_for_slot(0);
-    tell(&net, &[0, 1, 2, 3], Some(net.slot()), &[]);
+    start_and_tell_the_first_slot(&mut net);
     let unfed = net.slot() + 4;
     let answers = wait_for("a slot in which another key is called idle", || {
         let slot = net.slot() + 1;

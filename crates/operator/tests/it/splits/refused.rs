@@ -7,6 +7,7 @@ use types::{
     AttestationData, BatchAttestation, Bitlist, SignatureBytes, SingleAttestation, Slot, ValidatorIndex,
 };
 
+use super::elsewhere::start_and_tell_the_first_slot;
 use super::wait_for_a_plain_no;
 use crate::answers::has_voted;
 use crate::own_chain::{CHAIN, fed_from_outside, tell, tell_epochs};
@@ -51,12 +52,7 @@ fn no_key_is_denied_of_thousands_of_late_singles_though_one_is_false() {
 fn assert_no_member_is_denied(lateness: u64) {
     let mut net =
         fed_from_outside(Shape { nodes: 3, builders: 1, validators: 256, committees: 64, slot_ms: 1000 });
-    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
-    net.network.development = CHAIN;
-    net.network.save(&net.configs[0].network).unwrap();
-    (0..4).for_each(|node| net.start(node));
-    net.wait_for_slot(0);
-    tell(&net, &[0, 1, 2, 3], Some(net.slot()), &[]);
+    start_and_tell_the_first_slot(&mut net);
     let next_slot = || {
         let slot = net.slot() + 1;
         net.wait_for_slot(slot);
