@@ -153,3 +153,19 @@ fn an_index_under_another_network_file_makes_no_running_feed_disown_a_boot_hash(
     std::io::copy(&mut fs::File::open(path).unwrap(), &mut its_index).unwrap();
     running.manifest(early).expect_err("after a restore in place");
 }
+
+#[test]
+fn changes_that_are_dropped_leave_the_index_and_the_snapshot_too() {
+    let [rig, other] = [Rig::new(), Rig::new()];
+    let kept = INDEXED_AT_ONCE as u64 + 300;
+    let (feed, spared) = (feed_with(&rig, 0..LONG, true), feed_with(&other, 0..kept, true));
+    feed.forget_from(2 * kept).unwrap();
+    for feed in [&feed, &rig.open()] {
+        assert_eq!((feed.status().boot_hash, feed.upgrades()), (spared.status().boot_hash, spared.upgrades()));
+        assert!(!feed.take_epoch(&change(7), LATER).unwrap(), "a repeat is welcome, and saved");
+    }
+    for feed in [&feed, &spared] {
+        feed.give_epoch(update(2 * kept, kept, json!({"exits": ["0"]})), LATER).unwrap();
+    }
+    assert_eq!(rig.open().status(), spared.status());
+}
