@@ -17,11 +17,9 @@ The promises that are known to break are the [known issues](../docs/known-issues
 In the node:
 
 - `cargo bench -p sealcast-operator --bench restart` [fails](bugs/774-slow-to-be-ready.md): with nearly all peers down, a node took up to 2.4 s to be ready, where 2 s is the aim.
-- A node cannot tell that its genesis was edited ([roster-edits](roster-edits.md)).
 - Builders offer detours to nodes of the previous release, which drop them.
 - Late votes that a Sealcast fallback has handed over are posted again, and hold up a stop.
 - A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there, and a short one gets only a warning. Under Gloas a beacon node is called slow only after a quarter of a slot.
-- An epoch without changes gets its 200 while the disk fails, and is only listed as unsaved. A stored aggregate is served unverified if the chain no longer gives its committees.
 - With a third of the roster behind NAT, guests may witness no slot.
 - Release 0.1.0 signs with retired development keys. Those wait for `import-history` if a data folder that was moved is then lost.
 - An export with an empty folder as `--keystores` is known only to the data folder, until a start or a history command meets both. `export-history` refuses a torn copy of a record.

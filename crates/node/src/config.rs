@@ -20,6 +20,10 @@ const CHECKER_THREADS: NonZeroUsize = NonZeroUsize::new(4).expect("it is not zer
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
+    /// The digest of a genesis to run under, although `data_dir` has run under another. The refusal to start gives it.
+    // None by default. It lets a node start on a corrected file; nothing else is gained. It is off because a node on an
+    // edited genesis hears none of its peers. Give it once, when all nodes move to that file. See `journal/roster-edits.md`.
+    pub accept_genesis: Option<String>,
     /// Roster nodes to fetch the network file, its key table and the chain's changes from, if those are not here yet.
     pub boot: Vec<BootAddress>,
     /// What they are checked against. Without it, the node waits for its chain to post one.
@@ -131,6 +135,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             network: "network.toml".into(),
+            accept_genesis: None,
             boot: Vec::new(),
             boot_hash: None,
             boot_service: true,

@@ -15,7 +15,7 @@ use futures::future::OptionFuture;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tracing::info;
-use types::FeedKind;
+use types::{FeedKind, Slot};
 
 use crate::beacon_chain::BeaconChain;
 use crate::calendar::Calendar;
@@ -86,6 +86,7 @@ async fn serve(
         Some(other) => other,
         None => own_stack(config, &network)?,
     };
+    let genesis_note = crate::genesis::check(config, &network)?;
     let identity = match &config.identity {
         Some(path) => identity::load(path)?,
         None => Identity::generate(),
@@ -174,6 +175,10 @@ async fn serve(
         OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news, on_reshuffle))));
     handle.spawn("report", report::run(handle.clone(), summarised));
     handle.spawn("reload", reload::run(handle.clone(), config.network.clone(), config.listen));
+    if let Some(note) = genesis_note {
+        let genesis = handle.chain().spec().slot_start(Slot(0));
+        tokio::spawn(note.write_after(genesis.saturating_sub(handle.clock().unix_time())));
+    }
     handle.spawn("upgrade", crate::upgrade::warn_operator(handle.clone()));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");
 

@@ -24,18 +24,28 @@ pub(super) fn fork_among(differences: &[Difference]) -> Option<ForkVersion> {
 
 /// The constants in `epoch`. `spec` is the network's, with the forks that the chain has told of since.
 pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch, wire: u8) -> anyhow::Result<Constants> {
+    let mut all = by_name(network, spec, epoch)?;
+    all.extend([("version".into(), wire.to_string()), (FORK.into(), spec.version_at(epoch).to_string())]);
+    Ok(Constants::new(all)?)
+}
+
+/// Those that no change, fork or upgrade can alter.
+pub(crate) fn of_genesis(network: &Network) -> anyhow::Result<BTreeMap<String, String>> {
+    by_name(&Network { changes: Vec::new(), ..network.clone() }, &network.spec, 0)
+}
+
+/// All but the wire and the fork.
+fn by_name(network: &Network, spec: &Spec, epoch: Epoch) -> anyhow::Result<BTreeMap<String, String>> {
     let (registry, roster) = (&network.registry, network.roster_at(epoch));
     let reassigned =
         RosterChange::in_force(&network.changes, epoch).iter().flat_map(|change| &change.operators);
     let grid = network.protocol.clone().try_into::<protocol::Settings>()?;
     let mut all = entries("chain", spec)?;
+    all.remove(FORK);
     if spec.feed == FeedKind::Development {
         all.extend(entries("development", &network.development)?);
     }
     let others = [
-        ("version", wire.to_string()),
-        // In place of the whole list.
-        (FORK, spec.version_at(epoch).to_string()),
         ("protocol.row_size", grid.row_size.to_string()),
         ("protocol.mergers", grid.mergers.to_string()),
         ("protocol.max_rows", grid.max_rows.to_string()),
@@ -51,7 +61,7 @@ pub(super) fn constants(network: &Network, spec: &Spec, epoch: Epoch, wire: u8) 
         ("node.stake", digest(roster.nodes().iter().map(|node| node.stake))?),
     ];
     all.extend(others.map(|(name, value)| (name.to_owned(), value)));
-    Ok(Constants::new(all)?)
+    Ok(all)
 }
 
 /// Follows a running node's forks and its network file.

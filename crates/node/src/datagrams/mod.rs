@@ -7,7 +7,7 @@
 //!   core cannot take it for a fresh start.
 
 mod addresses;
-mod constants;
+pub(crate) mod constants;
 mod credentials;
 mod faults;
 mod fellows;

@@ -14,6 +14,10 @@ use types::Hash256;
 pub struct Args {
     #[command(flatten)]
     files: super::files::Files,
+    /// Run under this genesis, although the data folder has run under another. The refusal to start gives the digest
+    // None by default: `node::Config::accept_genesis` says why, and when to give it.
+    #[arg(long, value_name = "DIGEST")]
+    accept_genesis: Option<String>,
     /// A roster node to fetch the network's files from, as /ip4/192.0.2.7/udp/9000/p2p/ID; may be given again
     #[arg(long, value_name = "ADDRESS")]
     boot: Vec<BootAddress>,
@@ -112,6 +116,7 @@ impl Args {
         if !self.beacon_nodes.is_empty() {
             config.beacon_nodes = self.beacon_nodes.iter().flat_map(|list| addresses(list)).collect();
         }
+        config.accept_genesis = self.accept_genesis.or(config.accept_genesis);
         config.hand_over_votes &= !self.no_hand_over;
         override_list(&mut config.stopped_nodes, self.stopped_node.into_iter().map(types::NodeId).collect());
         config.api.listen = self.api.unwrap_or(config.api.listen);

@@ -7,9 +7,10 @@ use std::path::Path;
 
 use bls::SecretKey;
 use chain::{Deposit, Network, PeerId};
+use rustix::process::Signal;
 use types::{NodeId, ValidatorIndex};
 
-use crate::support::{sealcast, unix_time};
+use crate::support::{refuses, sealcast, unix_time, wait_for};
 use crate::testnet::{Shape, Testnet};
 
 /// The exit code, and all that was printed.
@@ -350,4 +351,31 @@ fn a_node_can_move_after_a_record_from_a_fast_clock_that_only_its_chain_has_admi
         chain::NodeRecord::sift(&records, &roster, &net.network.spec).1.remove(&0)
     };
     assert_eq!(refusal(refusal("").unwrap().split('`').nth(1).unwrap()), None);
+}
+
+#[test]
+fn a_node_that_has_run_starts_on_an_edited_genesis_only_once_that_is_accepted() {
+    let mut net = Testnet::running(Shape { nodes: 1, ..Shape::default() });
+    let note = format!("genesis-{:x}.json", net.network.spec.genesis_validators_root);
+    let note = net.configs[0].data_dir.join(note);
+    let first = wait_for("the note", || std::fs::read(&note).ok());
+    net.stop(0, Signal::TERM);
+    net.network.name = "renamed".into();
+    net.network.save(&net.configs[0].network).unwrap();
+    net.start(0);
+    net.wait_until_ready(0);
+    net.stop(0, Signal::TERM);
+
+    net.network.registry.stake = vec![(ValidatorIndex(0), 1, 7).into()];
+    net.network.save(&net.configs[0].network).unwrap();
+    refuses(net.command(0).args(["--accept-genesis", "00"]), &["registry.stake"]);
+    let refusal = refuses(&mut net.command(0), &["registry.stake", "--accept-genesis"]);
+    let digest = refusal.rsplit("--accept-genesis ").next().unwrap()[..16].to_owned();
+    let mut accepting = net.command(0);
+    accepting.args(["--accept-genesis", &digest]);
+    net.start_as(0, accepting);
+    wait_for("the new note", || std::fs::read(&note).ok().filter(|it| *it != first));
+    net.stop(0, Signal::TERM);
+    net.start(0);
+    net.wait_until_ready(0);
 }
