@@ -134,6 +134,9 @@ paths:
             Sealcast-Witnessed:
               description: If false, more may have voted than this node could learn, as when it is cut off or a peer has votes that it lacks, so ask another too. Just after a slot's end the reply waits for the peers' word, for a second at most. Of an ended slot it is `witnessed` of `/sealcast/v1/slots`.
               schema: {type: boolean}
+            Sealcast-Last-Heard:
+              description: When the node last heard a roster peer, in Unix milliseconds by its clock. A node that has heard none since its start leaves it out.
+              schema: {type: integer}
           content:
             application/json:
               schema:
@@ -248,6 +251,7 @@ paths:
         Both have `witnessed`, which is what `Sealcast-Witnessed` says at that moment. If a slot ends unwitnessed and is
         still served, each `aggregate` that said `true` is sent again with `false`.
         `quorum` comes once in a slot, as soon as one value has two thirds of the stake that has a duty in it. Its `id` is the slot.
+        The stream ends with a comment at slots whose votes the node holds and can no longer weigh.
         `split` asks a signer to submit these votes from its batches again, as singles. `shared_keys` names
         validators of a batch sent here that are proven to be in another signer too. That risks slashing; until it
         is mended, their signer should batch them apart from its other keys, so that the batches stop overlapping.
@@ -901,7 +905,7 @@ paths:
       responses:
         "200":
           description: >-
-            Ready: it has been in touch with a roster peer since a slot began, or else has asked up to 32 and caught up with what they showed.
+            Ready: it has been in touch with a roster peer since a slot began, or else has asked the roster (32 nodes of it, if it is not on it) and caught up with what they showed.
             That says nothing of peers that it cannot reach, or that keep votes back, so a node on either side of a partition is ready.
             `Sealcast-Witnessed` is false if it has reason to think that votes pass it by, as when it reached no more than two thirds of the roster in the last slot.
             As `handing over`, it has not caught up with its peers, but gives every vote to a usable beacon node.

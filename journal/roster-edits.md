@@ -16,6 +16,6 @@ These choices were reasoned, not measured.
 | where changes are applied | in the calendar, over whatever the feed says | a `Feed` that wraps the others was the first plan. It would have to pass on every method that a feed gains, and one gained a method that same hour |
 | an edit with no `--from-epoch` | refused once the genesis time has passed and the roster has a node, unless `--before-start` is given, which keeps the old file as `.previous` | it used to rewrite genesis and exit 0, and a repeat with the flag wrote an empty change. The time alone cannot decide: genesis is "now" by default, and years ago beside a beacon chain. A mark that a node leaves at its start is on the wrong machine. Calling the roster's nodes takes a firewall's silence for "not started" |
 | a port in use | exit code 75 | 2 means that another start cannot help. The code alone would not have done: systemd gives up after five starts in ten seconds, which at 200 ms is one second, so the unit lifts that limit |
-| a genesis that was edited since a node's last run | the node refuses to start, by a note in its data folder of the constants that peers compare. `--accept-genesis` takes the new digest | the file's whole digest: names, addresses and later changes may differ. A plain switch: it would stay in a service's settings. The note is not synced, and is written only once genesis has passed |
+| a genesis that was edited since a node's last run | the node refuses to start, by a note in its data folder of the constants that peers compare. `--accept-genesis` takes the new digest | the file's whole digest: names, addresses and later changes may differ. A plain switch: it would stay in a service's settings. A note from the first start: a test showed that a node whose first file was wrong could then not be mended. So it is written once genesis has passed and a peer is heard |
 
 **Left open.** The commands do not keep a file's comments. A node whose own port changes needs a restart.

@@ -66,4 +66,10 @@ keeps a node from being ready until the next slot begins.
 **Attacked once more**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). In rosters of 2 and 6, a node was killed and restarted at 0.45 of a slot. It was ready by 0.75 of that slot or the next, and stayed ready. One dead peer of six made no other unready. Lying peers were not tried.
 
 **Tried: asking the whole roster.** On 800 nodes short of CPU, of which a fifth pause for 680 ms before one-third slot, it caused no miss on two seeds. Frames rose from 490 to 552 and from 482 to 504, and settle p99 by 60 ms (simulated).
-It is not merged yet. It was not run at full size, and a member would have every roster node check its credential at each start, so guests need a rule of their own.
+That was in the core, and is not merged.
+
+**Mended a fourth time, outside the core.** A roster node that is catching up now sends every other a digest with no marks, which the last release answers too ([`roll_call`](../../crates/node/src/driver/roll_call/mod.rs)). Only `ready` waits for the replies, and only until the slot ends.
+So one liar in 2,500 can delay a load balancer, and no vote. `a_node_finds_the_one_peer_among_a_hundred_that_holds_votes` fails without it. The core's test of that still fails as expected, since the core alone still asks 32.
+
+**What that costs.** Nothing in a healthy slot, or on a roster of up to 33. Otherwise one digest and one reply for each node, at most once in 64 slots. With 2,500 nodes, asking takes 1.25 s, and 0.8 s more if one of the last is down (calculated). The simulator does not charge it.
+Guests keep to the sample, since every roster node would check a member's credential. So does a second stall within those 64 slots.

@@ -17,5 +17,7 @@ A reply could wait for a fresh word from the peers. That is up to 400 ms for a s
 So the mark of a running slot means "so far". That of an ended slot rests on answers.
 `known_issue_771_a_running_slot_is_not_witnessed_just_after_a_cut` shows it.
 
+**What is always true** is when the node last heard a roster peer, and each read now gives that, as the header `Sealcast-Last-Heard` (`each_read_of_aggregates_says_when_a_peer_was_last_heard`).
+
 **Not a bug.** The same check saw a node that was paused again and again serve a slot without some votes, marked as unwitnessed, and expected a 503. A node that is paused is owed nothing, but still owes its readers the votes that it holds,
 as one that is cut off does. The mark says that there may be more (`short_stalls_add_up_in_a_running_slot`). A 503 would keep all 64 committees from a builder whose machine stalls, though it lacks a vote of one or none.

@@ -15,13 +15,16 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
 
-use crate::Config;
 use crate::datagrams::constants::of_genesis;
+use crate::{Config, Handle};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// A note that is yet to be written.
 pub(crate) struct Note {
     path: PathBuf,
     json: Vec<u8>,
+    is_first: bool,
 }
 
 /// Fails if the folder has run under another genesis, unless the operator has accepted this one. None if it is noted already.
@@ -42,14 +45,17 @@ pub(crate) fn check(config: &Config, network: &Network) -> Result<Option<Note>> 
         edited.join(" and "),
         config.data_dir.display(),
     );
-    Ok((noted != ours).then_some(Note { path, json }))
+    Ok((noted != ours).then_some(Note { path, json, is_first: noted.is_empty() }))
 }
 
 impl Note {
-    /// Until genesis the file may still be edited. It is not synced, since the signer is using the disk at this moment.
-    pub(crate) async fn write_after(self, until_genesis: Duration) {
-        sleep(until_genesis).await;
-        let Self { path, json } = self;
+    /// A file may be edited until genesis, and mended if no peer has shared it. The note is not synced, since the signer
+    /// is using the disk at that moment.
+    pub(crate) async fn write_once_in_use(self, node: Handle) {
+        let Self { path, json, is_first } = self;
+        while is_first && !(node.current_slot().is_some() && node.pulse().is_some_and(|it| it.is_in_touch)) {
+            sleep(LOOK_EVERY).await;
+        }
         let write = move || make_unsynced(folder_of(&path), 0o700).and_then(|()| std::fs::write(&path, json));
         if let Ok(Err(error)) = spawn_blocking(write).await {
             warn!(%error, "cannot note the genesis in data_dir, so the next start may overlook an edit of it");

@@ -125,6 +125,10 @@ pub(crate) struct Pulse {
     pub(crate) expects_receipts: bool,
     /// Whether it would hear of a vote that was cast elsewhere in the running slot.
     pub(crate) is_witnessing: bool,
+    /// False while it waits for the rest of a large roster to say what it holds, or for the votes that this has shown.
+    pub(crate) has_called_the_roll: bool,
+    /// When a roster peer was last heard, by the node's clock.
+    pub(crate) heard_at: Option<Time>,
     /// If it has not looked again by then, it has stood still, and this is no longer known.
     pub(crate) lapses: Instant,
 }
@@ -367,7 +371,7 @@ impl Handle {
     /// could not prepare the running slot.
     pub fn is_ready(&self) -> bool {
         !self.has_stopped()
-            && self.pulse().is_some_and(|pulse| pulse.is_ready)
+            && self.pulse().is_some_and(|pulse| pulse.is_ready && pulse.has_called_the_roll)
             && self.view(self.current_slot().unwrap_or_default()).is_some()
     }
 

@@ -15,7 +15,7 @@ use futures::future::OptionFuture;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tracing::info;
-use types::{FeedKind, Slot};
+use types::FeedKind;
 
 use crate::beacon_chain::BeaconChain;
 use crate::calendar::Calendar;
@@ -176,8 +176,7 @@ async fn serve(
     handle.spawn("report", report::run(handle.clone(), summarised));
     handle.spawn("reload", reload::run(handle.clone(), config.network.clone(), config.listen));
     if let Some(note) = genesis_note {
-        let genesis = handle.chain().spec().slot_start(Slot(0));
-        tokio::spawn(note.write_after(genesis.saturating_sub(handle.clock().unix_time())));
+        tokio::spawn(note.write_once_in_use(handle.clone()));
     }
     handle.spawn("upgrade", crate::upgrade::warn_operator(handle.clone()));
     info!(network = handle.network().name, strategy = %handle.strategy(), identity = %handle.peer_id(), "node started");

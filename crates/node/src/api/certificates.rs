@@ -8,7 +8,7 @@ use serde_json::json;
 use ssz::Encode;
 use types::Slot;
 
-use super::aggregates::{held_for_chain, marked};
+use super::aggregates::{LastHeard, held_for_chain};
 use super::duties::check_reach;
 use super::error::{ApiError, ApiResult};
 use super::format::{Encoded, Number, Query, data, wants_ssz};
@@ -29,7 +29,7 @@ pub(super) async fn of_slot(
         witnessed: bool,
         data: Vec<Certificate>,
     }
-    let (slot, is_ssz) = (Slot(slot), wants_ssz(&headers));
+    let (slot, is_ssz, heard) = (Slot(slot), wants_ssz(&headers), LastHeard::now(&api));
     let with_proofs = query.only(&["proofs"])?.optional("proofs")?.unwrap_or(false);
     if !api.node.has_begun(slot) {
         held_for_chain(&api, slot, None).await?;
@@ -58,7 +58,7 @@ pub(super) async fn of_slot(
         }
         let reply = Reply { witnessed: certificates.witnessed, data: certificates.by_stake };
         let body = if is_ssz { Encoded::ssz(reply.data.as_ssz_bytes()) } else { Encoded::json(&reply) };
-        Ok(marked(reply.witnessed, body))
+        Ok(heard.mark(reply.witnessed, body))
     })
     .await
 }

@@ -11,7 +11,7 @@ use serde_json::json;
 use signer::remote::{ROUGH_SLOT, time_headers};
 use types::{NodeId, Slot};
 
-use super::aggregates::marked;
+use super::aggregates::LastHeard;
 use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::{Query, data};
@@ -86,7 +86,7 @@ pub(super) async fn health(
         None => json!({ "state": state }),
     };
     // A node on the small side of a partition has caught up with all that it can reach, and knows that there is more.
-    Ok(marked(api.node.is_witnessing(), (code, Json(body))))
+    Ok(LastHeard::now(&api).mark(api.node.is_witnessing(), (code, Json(body))))
 }
 
 /// The status by which the client wants to be told that the node is catching up.

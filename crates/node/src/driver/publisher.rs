@@ -684,7 +684,7 @@ fn count(voters: &Voters) -> usize {
     voters.values().map(Seats::len).sum()
 }
 
-fn seats_in(aggregates: &[Aggregate<Signature>]) -> BTreeMap<CommitteeIndex, Seats> {
+pub(super) fn seats_in(aggregates: &[Aggregate<Signature>]) -> BTreeMap<CommitteeIndex, Seats> {
     let mut seats = BTreeMap::<_, Seats>::new();
     aggregates.iter().for_each(|it| seats.entry(it.committee).or_default().add(&it.seats));
     seats

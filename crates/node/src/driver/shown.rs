@@ -13,7 +13,7 @@ use protocol::{CommitteeIndex, SlotView, Time};
 use types::Seats;
 
 /// The bit of a digest's salt that makes it a reply.
-const REPLY: u16 = 1 << 15;
+pub(super) const REPLY: u16 = 1 << 15;
 /// Two calm rounds of repair fit in this.
 const SHORTEST_WINDOW: Duration = Duration::from_millis(500);
 

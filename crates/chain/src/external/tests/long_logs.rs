@@ -161,7 +161,10 @@ fn changes_that_are_dropped_leave_the_index_and_the_snapshot_too() {
     let (feed, spared) = (feed_with(&rig, 0..LONG, true), feed_with(&other, 0..kept, true));
     feed.forget_from(2 * kept).unwrap();
     for feed in [&feed, &rig.open()] {
-        assert_eq!((feed.status().boot_hash, feed.upgrades()), (spared.status().boot_hash, spared.upgrades()));
+        assert_eq!(
+            (feed.status().boot_hash, feed.upgrades()),
+            (spared.status().boot_hash, spared.upgrades())
+        );
         assert!(!feed.take_epoch(&change(7), LATER).unwrap(), "a repeat is welcome, and saved");
     }
     for feed in [&feed, &spared] {

@@ -279,6 +279,11 @@ impl Attendance {
         self.heard.is_some_and(|at| self.now.steady - at < length)
     }
 
+    /// When a roster peer was last heard, by what the node's clock says now.
+    pub(super) fn heard_at(&self) -> Option<Time> {
+        self.heard.map(|at| self.now.time - (self.now.steady - at))
+    }
+
     pub(super) fn running(&self) -> Option<&Arc<SlotView>> {
         self.slots.values().map(|it| &it.view).find(|it| (it.start..it.end()).contains(&self.now.time))
     }

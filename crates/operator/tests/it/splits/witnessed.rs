@@ -230,6 +230,22 @@ fn known_issue_771_a_running_slot_is_not_witnessed_just_after_a_cut() {
 }
 
 #[test]
+fn each_read_of_aggregates_says_when_a_peer_was_last_heard() {
+    let mut net = Testnet::running(Shape { nodes: 2, ..Shape::default() });
+    let began = unix_time().as_millis();
+    let slot = net.wait_for_votes(1, net.slot() + 1, 48);
+    net.stop(0, Signal::KILL);
+    let cut = unix_time().as_millis();
+    net.wait_for_slot(net.slot() + 3);
+    for read in ["aggregates", "attestations", "certificates"] {
+        let reply = http().get(net.url(1, &format!("/sealcast/v1/{read}/{slot}"))).send().unwrap();
+        let heard: u128 = reply.headers()["sealcast-last-heard"].to_str().unwrap().parse().unwrap();
+        // Its last frames may have waited to be read.
+        assert!((began..cut + 1000).contains(&heard), "{heard} is not between {began} and {cut}");
+    }
+}
+
+#[test]
 fn a_running_slot_is_not_witnessed_once_most_of_the_roster_has_lost_its_head() {
     let mut net =
         fed_from_outside(Shape { nodes: 3, builders: 0, validators: 8, committees: 1, slot_ms: 2000 });
