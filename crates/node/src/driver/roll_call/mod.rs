@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use protocol::wire::{Frame, Item};
 use protocol::{CommitteeIndex, SlotView, Time};
 use rustc_hash::FxHashSet;
@@ -77,18 +78,19 @@ impl RollCall {
         self.open.as_ref().filter(|call| call.is_waiting()).map(|call| call.due)
     }
 
-    /// Takes a node's first reply. True if the frame has nothing for the core, which would call that reply out of turn.
-    pub(super) fn take(&mut self, from: NodeId, frame: &[u8], now: Time) -> bool {
-        let Some(call) = self.open.as_mut().filter(|call| call.awaited.contains(&from)) else { return false };
-        let is_reply = |item: &Item| matches!(item, Item::Digest(salt, _) if *salt == call.salt | REPLY);
-        let frame = Frame::decode(frame).ok();
-        let Some(frame) = frame.filter(|it| it.slot == call.view.slot && it.items.iter().any(is_reply))
-        else {
-            return false;
+    /// Takes a node's first reply out of its frame, since the core would call that out of turn.
+    pub(super) fn take(&mut self, from: NodeId, bytes: &mut Bytes, now: Time) {
+        let Some(call) = self.open.as_mut().filter(|call| call.awaited.contains(&from)) else { return };
+        let Some(mut frame) = Frame::decode(bytes).ok().filter(|it| it.slot == call.view.slot) else {
+            return;
         };
-        call.awaited.remove(&from);
-        call.shown.note(&frame, now);
-        frame.items.iter().all(|item| is_reply(item) || matches!(item, Item::Seating(_) | Item::Lag(_)))
+        let is_reply = |item: &mut Item| matches!(item, Item::Digest(salt, _) if *salt == call.salt | REPLY);
+        let reply = Frame { slot: frame.slot, items: frame.items.extract_if(.., is_reply).collect() };
+        if !reply.items.is_empty() {
+            call.awaited.remove(&from);
+            call.shown.note(&reply, now);
+            *bytes = frame.encode();
+        }
     }
 
     /// Whether all have replied or had their time, and the node has `counted` as many votes as any has shown.

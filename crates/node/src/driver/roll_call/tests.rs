@@ -27,7 +27,11 @@ struct Fooled;
 impl Strategy<Signature> for Fooled {
     fn handle(&mut self, _: Time, input: Input<Signature>) {
         let Input::Frame(_, frame) = input else { return };
-        assert_eq!(Frame::decode(&frame).unwrap().items, [], "a reply that the core never asked for");
+        assert_eq!(
+            Frame::decode(&frame).unwrap().items,
+            [Item::Probe(1)],
+            "a reply that the core never asked for"
+        );
     }
 
     fn next_check(&mut self, _: Time) -> Option<Vec<Claim<Signature>>> {
@@ -81,7 +85,7 @@ impl Transport for Others {
         let (Frame { slot, items }, Peer::Node(node)) = (Frame::decode(frame).unwrap(), peer) else { return };
         self.asked.lock().push(peer);
         if let (Some(Item::Digest(salt, _)), Some(count)) = (items.last(), (self.votes_at)(node)) {
-            let items = vec![Item::Digest(salt | REPLY, vec![Mark { count, hash: 0 }])];
+            let items = vec![Item::Digest(salt | REPLY, vec![Mark { count, hash: 0 }]), Item::Probe(1)];
             self.inputs.push_back(Input::Frame(peer, Frame { slot, items }.encode()));
         }
     }
@@ -120,7 +124,7 @@ async fn start(nodes: u16, votes_at: fn(NodeId) -> Option<u16>, time: Duration) 
     node.tell(Request::Prepared(prepared, oneshot::channel().0)).unwrap();
 
     let (asked, sign_of_life) =
-        (Arc::<Mutex<_>>::default(), Frame { slot: Slot(0), items: Vec::new() }.encode());
+        (Arc::<Mutex<_>>::default(), Frame { slot: Slot(0), items: vec![Item::Probe(1)] }.encode());
     let inputs = [Input::Frame(Peer::Node(NodeId(1)), sign_of_life)].into();
     let parts = Parts {
         handle: node.clone(),
