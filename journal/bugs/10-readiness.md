@@ -73,3 +73,5 @@ So one liar in 2,500 can delay a load balancer, and no vote. `a_node_finds_the_o
 
 **What that costs.** Nothing in a healthy slot, or on a roster of up to 33. Otherwise one digest and one reply for each node, at most once in 64 slots. With 2,500 nodes, asking takes 1.25 s, and 0.8 s more if one of the last is down (calculated). The simulator does not charge it.
 Guests keep to the sample, since every roster node would check a member's credential. So does a second stall within those 64 slots.
+On 48 real nodes, half of them of the last release, a node that restarted at 0.3 of a slot was ready after 649 to 749 ms, against 712 to 1,398 before. With one peer dead it took 853 to 1,835 ms, against 882 to 1,068 (measured, three starts each, in turn, on three crowded cores).
+We had expected a reply to come in a frame of its own. Each came with an extension, and the core counted it as out of turn, until it was taken out of the frame.
