@@ -1471,6 +1471,16 @@ components:
             type: object
             required: [reason, message, nodes]
             properties: {reason: {enum: [no_room, bad_signature, not_active, untimely, key_in_use, busy, banned, other]}, message: {type: string}, nodes: *number}
+        network_faults:
+          description: What was wrong with its host's network or its line in the last slot or two. Each message ends with the fix.
+          type: array
+          items:
+            type: object
+            required: [reason, message, costs_votes]
+            properties:
+              reason: {enum: [small_mtu, policer, slow_line, names, listen, no_route, firewall, send_buffer, send_failed]}
+              message: {type: string}
+              costs_votes: {type: boolean, description: False if the node gets round it.}
         trouble: &trouble {type: [string, "null"], description: "Why no validator can vote here, with the fix."}
         upgrade_due: {type: [string, "null"], description: "A coming upgrade that this release cannot follow, with the fix."}
         beacon_nodes:

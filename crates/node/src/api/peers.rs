@@ -15,6 +15,7 @@ use super::format::data;
 use super::state::Api;
 use crate::admission::Refused;
 use crate::health::{self, BeaconNodeHealth, Trouble};
+use crate::metrics::NetworkFault;
 
 #[derive(Serialize)]
 struct ListedPeer {
@@ -41,6 +42,7 @@ struct Identity {
     /// Whether it is off the roster and has a credential to show.
     is_member: bool,
     refusals: Vec<Refused>,
+    network_faults: Vec<NetworkFault>,
     trouble: Option<Trouble>,
     /// Once that upgrade has begun, it is `trouble`.
     upgrade_due: Option<String>,
@@ -109,6 +111,7 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             is_member: node.node_id().is_none()
                 && node.0.admission.credential(node.clock().unix_time()).is_some(),
             refusals: node.0.admission.refusals(),
+            network_faults: node.metrics().traffic.faults.lock().clone(),
             trouble: health::trouble(node, trust.is_granted()),
             upgrade_due: crate::upgrade::outdated(node).filter(|it| !it.has_begun).map(|it| it.message),
             beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
