@@ -16,11 +16,12 @@ As a control, one set of keys ran in two signers. The judge found dozens of conf
 | change | attack | size | outcome |
 | --- | --- | --- | --- |
 | Replacing an epoch | Two nodes, at times told differently, with an embedded and a remote signer. Seeds, exits, homes and the order of deposits were replaced at any moment of a slot, and put back. Epochs had 1, 2 or 4 slots. Meanwhile came kills, old and empty disks, lost notes, clocks 3 s behind or 2 s ahead, lives of `622ec361`'s signer, and a client that asked for rivals | 840 slots, 650 replacements, 323 restarts; 4,798 votes, 5,015 seals, 511 memberships | no conflict |
+| Seals that wait for a late vote | The same, with heads as late as 0.8 of a slot | 300 slots; 1,802 votes, 2,147 seals, 199 memberships | no conflict |
 | Handing over, and bug 926 | A beacon chain with reorgs of up to 7 blocks, stuck beacon nodes, kills, pauses, and old and empty disks, with and without `--batches` and `--no-hand-over`. A client asked for rival votes and blocks up to 40 slots back, since the record is now pruned later | 600 slots in the first four runs; 2,702 votes, 2,975 blocks | no conflict |
 | One sync to open the record | Lives that die at any disk operation. `kill -9` keeps the kernel's cache, and a power cut keeps any subset of the unsynced writes. A row counts as released once it has been read | 3,000 records of 20 lives | none lost. Without the first sync it fails at the tenth record. It is now `power_cuts.rs` |
 | The same | `strace` of a restart, with each `fdatasync` delayed by 400 ms | one restart | the recorded vote left 6 ms after the sync ended, and nothing before |
 | Imports in one pass | Random histories with repeated keys and sources above targets, imported by either release or both in turn | 362 files, 7,531 entries | the same exports, none below the files' highest |
-| Imports and deletions that wait | Eight keys went back and forth between two signers, in requests padded to 12,000, while a client asked both for rivals | 15 moves, 13 kills, 1,256 votes, 1,304 seals | no conflict |
+| Imports and deletions that wait | Eight keys went back and forth between two signers, in requests padded to 12,000, while a client asked both for rivals | 31 moves, 26 kills, 2,720 votes, 2,808 seals | no conflict |
 | The note, and `confirm-time` | A roster of one, whose clock and chain both go back 7 slots. Keystores were read-only, restored or moved, and disks old or empty, across upgrades and rollbacks, with a false `confirm-time` too | 18 cases | bug 1120, and the limits below. `622ec361` voted twice with read-only keystores, and this release did not |
 | The vouch | A restored disk whose lost votes were only in old blocks. The beacon node served them, gave 500s, hung, or lacked the old states. Embedded, remote, and through a node of `622ec361` | 9 false vouches, 2 true | all false ones refused, both true ones taken |
 | Folders of `622ec361` | Written for 41 slots with two changes of validators, ended by `SIGKILL` or `SIGTERM`, and then opened by each release in turn | 103 reads after each start | the same aggregates, certificates, boot hash and signatures, until the record's usual pruning |
@@ -34,6 +35,11 @@ Each needs a wrong clock with no peer, or a false vouch, and none is new.
 | Read-only keystores move to another path, the record is lost, and clock and chain are behind | 24 double votes. No note is found, so it looks like a first start |
 | The same with an old record at the first start after the upgrade | 24 double votes. `622ec361` could write no note there |
 | A false vouch, beside a beacon node that gives 404 for old blocks and yet serves their committees | 72 conflicting pairs. [A 404 passes for an empty slot](bugs/901-a-vouch-read-no-old-block.md). Following the blocks' parents would tell the two apart |
+
+## Not explained
+
+In three of the first four runs beside a beacon chain, on a loaded machine, the beacon node got 11, 12 and 80 invalid votes or aggregates. Those are not slashable, but they are what [bug 926](bugs/926-bits-by-the-new-seats.md) was about, and their details were not kept.
+Fourteen later runs had none, where `622ec361` had dozens in each of two. The check of a vote's branch lets it go when it times out, but headers that were 120 ms late did not show that.
 
 ## Wrong guesses
 
