@@ -64,3 +64,23 @@ The simulator switches sharing on as it starts. A Cargo feature alone, as in the
 The rules of `622ec361`, simulated with all of the above. The cards are in [`results/baseline`](results/baseline), and can be given to `sealcast scorecard --compare`.
 `194553e3` repeats them: it differs from the sources that were built only in where the core's files lie.
 
+```bash
+sealcast scorecard --seed 690434648                         # all 41 rows
+sealcast scorecard --seed 540036201 ample short             # 32 rows
+sealcast sim --random 731000000..731000800 --size small
+```
+
+Three seeds and 20,000 networks were the aim. The machine was busy with other builds, and only these were run. Each cell is the first seed; the second.
+
+| row, 800 nodes | misses | late | settle p99, ms | longest slot's wait p99, ms | frames |
+| --- | --- | --- | --- | --- | --- |
+| `day/ample` | 0; 0 | 0; 0 | 426; 447 | 1,254; 1,241 | 730; 733 |
+| `day-1500ms/ample` | 21; 7 | 94; 679 | 351; 329 | 765; 768 | 703; 756 |
+| `moments/ample` | 0; 0 | 0; 0 | 550; 1,159 | 1,705; 1,677 | 1,129; 1,240 |
+| `moments/short` | 808; 2,068 | 43,811; 46,400 | 1,484; 2,229 | never; never | 1,017; 1,072 |
+| `half-split/short` | 2,021; 1,058 | 28; 16 | 1,543; 1,437 | 2,095; 2,199 | 1,263; 1,269 |
+| `censor/ample` | 4,317; 59 | 19,956; 0 | never; 1,192 | 1,422; 1,321 | 3,218; 2,485 |
+
+So one seed says little of `censor`. `day-1500ms/short` owed no vote on either seed, and is no longer a usual row; `day-2s/short` owed none on the second.
+
+Of the 800 networks, 17 failed: 12 broke `delivered_from_attackers`, 8 `late_delivered`, and one `delivered` (731000372). They are the start of a longer range, which was stopped some 60 seeds later.
