@@ -31,7 +31,7 @@ pub struct Options {
     pub trace: Option<(Slot, CommitteeIndex)>,
     /// How many of each slot's misses are traced, and how many of the late votes that it lost.
     // Off by default. It shows a miss's cause without a second run. It is off because it keeps all nodes' steps for two
-    // more slots. Turn it on for a run that misses. `journal/mending-the-laboratory.md` has its cost.
+    // more slots, at a cost that was not measured. Turn it on for a run that misses. See `journal/mending-the-laboratory.md`.
     pub trace_misses: usize,
 }
 
