@@ -436,3 +436,47 @@ fn a_key_that_comes_after_the_next_slot_was_sealed_votes_in_it_and_breaks_no_bat
     let batched = ledger.memberships.iter().filter(|((_, slot, _), _)| *slot == Slot(21));
     assert_eq!(batched.map(|(_, members)| members.len()).sum::<usize>(), ALL.len() - 1);
 }
+
+/// A host in slot 5 with no duties in it. It passes on the time at which it is asked for the next slot's.
+struct Sealing(AttestationData, Arc<AtomicU64>, Sender<u64>);
+
+impl Host for Sealing {
+    fn progress(&mut self) -> Option<Progress> {
+        Some(Progress { slot: Some(Slot(5)), unsure_by: 0, source: Some(self.0.source.epoch) })
+    }
+
+    fn duties(&mut self, slot: Slot, _: &mut Signer) -> Option<Vec<Duty>> {
+        if slot == Slot(6) {
+            self.2.send(self.1.load(Relaxed)).unwrap();
+        }
+        Some(Vec::new())
+    }
+
+    fn head(&mut self, _: Slot) -> Option<AttestationData> {
+        Some(self.0.clone())
+    }
+
+    fn announce(&mut self, _: Slot, _: Vec<Arc<Membership>>) {}
+    fn submit(&mut self, _: &AttestationData, _: Vec<Ballot>, _: Duration) {}
+    fn voted(&mut self, _: Slot, _: Duration, _: &[(Refusal, Vec<ValidatorIndex>)]) {}
+    fn missed(&mut self, _: Slot, _: u64) {}
+    fn synced(&mut self, _: Duration) {}
+}
+
+#[test]
+fn the_next_slots_seals_wait_for_a_late_vote_to_spread() {
+    for (vote_ms, seal_ms) in [(1000, 2900), (2000, 3350), (2950, 4000), (3500, 3050)] {
+        let (rig, (told, heard)) = (Rig::new(), channel());
+        let signer = rig.sealed_for(Slot(5));
+        rig.set_clock(Slot(5), 0);
+        let (start, host) =
+            (rig.now_ms.load(Relaxed), Sealing(rig.value(Slot(5), 0), rig.now_ms.clone(), told));
+        let turn = move |_| Some(Turn { after: Duration::from_millis(vote_ms), ..Turn::default() });
+        let mut worker = Worker::new(signer, Routine { batches: true, script: Some(Arc::new(turn)) }, host);
+        for _ in 0..=80 {
+            while worker.step().is_none() {}
+            rig.now_ms.fetch_add(50, Relaxed);
+        }
+        assert_eq!(heard.try_recv().unwrap() - start, seal_ms, "a vote at {vote_ms} ms");
+    }
+}
