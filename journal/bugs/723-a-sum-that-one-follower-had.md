@@ -13,5 +13,7 @@ And a follower that held more than all others saw nothing amiss, so it never lea
 
 **Cost.** A probe to a supplier in each round in which the node is ahead, and none while it is short of CPU.
 
-**What is left.** At round trips of 120 ms between all nodes, 9 of 192 get a late sum too late: `known_issue_55_a_late_sum_that_only_one_follower_was_sent_crosses_a_wide_network`. Asking a round sooner saved one of them.
-If the only holder is a builder (K79), there is [no fix](no-fix.md): the counting promise lets no merge come from it.
+**A third cause.** The dead mergers' other followers never learnt of their loss, so a late sum reached them only by digests. The test passed by luck: its last case failed on 7 of 12 seeds.
+The late pulses now probe suppliers first, and all 12 pass, at round trips of 80 and of 120 ms. Asking a round sooner saved only a few nodes, and was not kept.
+
+**What is left.** If the only holder is a builder (K79), there is [no fix](no-fix.md): the counting promise lets no merge come from it.

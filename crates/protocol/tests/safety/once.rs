@@ -171,8 +171,7 @@ fn a_sum_that_only_one_follower_was_sent_arrives_everywhere() {
 }
 
 #[test]
-#[should_panic(expected = "the slot ended first")]
-fn known_issue_55_a_late_sum_that_only_one_follower_was_sent_crosses_a_wide_network() {
+fn a_late_sum_that_only_one_follower_was_sent_crosses_a_wide_network() {
     assert_eq!(misses_of_a_lone_sum(&long_rows(60), 2990), 0, "the slot ended first");
 }
 

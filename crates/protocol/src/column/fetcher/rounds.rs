@@ -12,7 +12,7 @@ use crate::column::egress::{Io, Turn};
 use crate::column::handover::{Lane, Wait};
 use crate::column::policy::{NEVER, SLACK, Scene, Times};
 use crate::column::spread::Following;
-use crate::column::tally::Duty;
+use crate::column::tally::{Duty, covers_late};
 use crate::{Point, Time};
 
 /// After this many rounds in which nothing was amiss, every other one is left out.
@@ -45,7 +45,7 @@ impl Fetcher {
         let third = scene.times.third;
         self.timers.hurried = None;
         let is_first = self.timers.last_round.replace(io.now).is_none_or(|at| at < third) && io.now >= third;
-        if is_first {
+        if is_first && !scene.turnout.is_thin() {
             probe_silent_rows(duties, scene, io);
         }
         self.heed_replies(duties, following, scene, io);
@@ -80,11 +80,12 @@ impl Fetcher {
         });
     }
 
-    /// Returns whether late votes are to be repaired too from now on.
-    pub(crate) fn end_round(&mut self, is_amiss: bool, times: &Times, now: Time) -> bool {
+    /// Returns whether the owed votes are all in, and most votes are not yet to come, so that late ones can be repaired too.
+    pub(crate) fn end_round(&mut self, is_amiss: bool, scene: &Scene, now: Time) -> bool {
         self.timers.calm_rounds = if is_amiss { 0 } else { self.timers.calm_rounds + 1 };
-        let is_free = self.timers.calm_rounds >= 2 && now >= times.late_totals(0).end;
-        now >= times.third && (is_free || now >= times.deadline)
+        self.timers.calm_rounds >= 2
+            && now >= scene.times.late_totals(0).end
+            && !(scene.turnout.is_thin() && scene.turnout.has_many_to_come())
     }
 
     /// Sends the round's digests. If our row `was_short`, many votes may be on their way from sources that vote on a timer.
@@ -109,7 +110,8 @@ impl Fetcher {
 
     /// Any reply that differs is heeded by a merger, in a few committees, or after a fault, and else only a majority.
     fn heed_replies<P>(&mut self, duties: &[Duty<P>], following: &[Following], scene: &Scene, io: &Io<P>) {
-        let (replies, agreed) = self.digests.take_replies();
+        let (mut replies, agreed) = self.digests.take_replies();
+        replies.retain(|(_, salt, _)| scene.minds_late || !covers_late(*salt));
         let hear = |(at, (it, duty)): (usize, (&mut Lacking, &Duty<P>))| {
             let marks =
                 replies.iter().filter_map(|(from, salt, marks)| Some((*from, *salt, *marks.get(at)?)));

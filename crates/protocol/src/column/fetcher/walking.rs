@@ -96,14 +96,17 @@ impl<P: Point> Repair<'_, P> {
 
     /// What is amiss, if anything.
     pub(crate) fn lack(&self, is_widespread: bool, scene: &Scene, io: &Io<P>) -> Option<Lack> {
-        let is_searching = io.now >= scene.times.third && self.walk.steps < SEARCHES;
+        // Digests will show any votes that it has after all.
+        let may_be_empty = scene.turnout.expects_none(scene.committee(self.duty.committee).size())
+            && self.duty.own.unshown.is_disjoint(self.duty.holding.owed());
+        let is_searching = io.now >= scene.times.third && self.walk.steps < SEARCHES && !may_be_empty;
         let rows = if is_searching { self.empty_rows(scene, io) } else { Vec::new() };
         // A split can leave a cell on its way, so that only some regions have it.
         let is_cut_off = is_searching && self.duty.i_merge && io.peers.is_troubled();
         // Beside another chain, many committees have no vote here, and to keep asking would use up every quota.
         let is_empty = self.doubt.is_shared && self.walk.steps >= SEARCHES && !io.peers.has_been_troubled();
         let has_gap = is_cut_off || !rows.is_empty();
-        let is_amiss = has_gap || self.is_in_doubt() || (self.lacks_total() && !is_empty);
+        let is_amiss = has_gap || self.is_in_doubt() || (self.lacks_total() && !is_empty && !may_be_empty);
         let trusts_waves = !scene.is_alarmed || scene.times.is_mending;
         let can_wait =
             trusts_waves && io.now < self.following.pouring_until() && !(has_gap && self.walk.steps == 0);
@@ -128,7 +131,7 @@ impl<P: Point> Repair<'_, P> {
             return self.duty.silent_rows(scene).filter(is_empty).collect();
         }
         let is_large =
-            |row: &Row| io.turnout * Seats::from(members.subtree(*row)).len() as f64 >= MUCH as f64;
+            |row: &Row| scene.turnout.expected(Seats::from(members.subtree(*row)).len()) >= MUCH as f64;
         let is_due = self.following.has_total()
             && !io.peers.is_troubled()
             && io.now >= scene.times.first_round + SLACK;
@@ -146,8 +149,8 @@ impl<P: Point> Repair<'_, P> {
         self.doubt.is_raised |= !lack.rows.is_empty();
 
         let (walk, following, times) = (&*self.walk, &*self.following, &scene.times);
-        let is_thin =
-            4.0 * (self.duty.held() as f64) < io.turnout * scene.committee(self.duty.committee).size() as f64;
+        let is_thin = 4.0 * (self.duty.held() as f64)
+            < scene.turnout.expected(scene.committee(self.duty.committee).size());
         // A fault delays the first totals by about a round.
         let is_on_its_way = !following.has_total()
             && times.is_mending

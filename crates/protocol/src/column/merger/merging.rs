@@ -28,6 +28,8 @@ pub(crate) struct Merger {
     /// When the column last pushed something.
     pushed_at: Option<Time>,
     was_short: bool,
+    /// How many of our row's votes have come late, checked or not.
+    late_votes: usize,
 }
 
 /// A wave has left.
@@ -52,7 +54,7 @@ fn seems_cut_off<P: Point>(node: NodeId, duty: &Duty<P>, scene: &Scene, io: &Io<
         && place.takeovers(duty.committee) == 0
         && io.now >= scene.times.close + peers.distance(place.region_of(node)) / 2 + SLACK
         && !(peers.is_live(node) || duty.has_pushed(node))
-        && duty.expects_cell_of(node, scene, io)
+        && duty.expects_cell_of(node, scene)
 }
 
 impl Merger {
@@ -62,10 +64,17 @@ impl Merger {
 
     /// The slot begins again at this time.
     pub(crate) fn rewind(&mut self, start: Time) {
-        (self.waves, self.since, self.pushed_at, self.was_short) = Default::default();
+        (self.waves, self.since, self.pushed_at, self.was_short, self.late_votes) = Default::default();
         if self.duties.iter().any(Cells::is_fresh) {
             self.waves.grew(false, start);
         }
+    }
+
+    /// The share of our row's seats, in the committees that we merge, whose votes have come late.
+    pub(crate) fn late_share<P>(&self, duties: &[Duty<P>], scene: &Scene) -> f64 {
+        let subtrees = merged(duties).map(|duty| scene.committee(duty.committee).subtree(scene.place.row));
+        self.late_votes as f64
+            / subtrees.map(|it| it.end.index() - it.start.index()).sum::<usize>().max(1) as f64
     }
 
     /// How our row's originals have come.
@@ -95,7 +104,9 @@ impl Merger {
         }
         let cells = &mut self.duties[usize::from(duty.committee)];
         let is_shared = matches!(message.form, Form::Batch(_)) && !message.seats.is_disjoint(cells.arrived());
+        let before = cells.arrived().len();
         if cells.arrive(from, &message.seats) {
+            self.late_votes += if is_late { cells.arrived().len() - before } else { 0 };
             // The cell may leave before the second of two batches that overlap has had its turn to be checked.
             if is_shared {
                 cells.contest(&message.seats);
@@ -130,7 +141,7 @@ impl Merger {
         {
             io.memory.shun(node, scene.slot());
         }
-        let expected = io.turnout * (subtree.end.index() - subtree.start.index()) as f64;
+        let expected = scene.turnout.expected(subtree.end.index() - subtree.start.index());
         let cells = &mut self.duties[usize::from(duty.committee)];
         // A foreign piece speaks for its row only if the row cannot.
         io.peers.is_troubled()
@@ -280,7 +291,7 @@ impl Merger {
     ) {
         let (place, Some(duty)) = (&scene.place, merged(duties).next()) else { return };
         let is_expected = |node: &_| {
-            place.region_of(*node) == place.region(place.row) && duty.expects_cell_of(*node, scene, io)
+            place.region_of(*node) == place.region(place.row) && duty.expects_cell_of(*node, scene)
         };
         let near: Vec<_> = place.column(duty.committee).filter(is_expected).collect();
         let missed = near.iter().filter(|node| !duty.has_pushed(**node)).count();

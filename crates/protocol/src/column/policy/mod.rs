@@ -1,5 +1,5 @@
 //! The numbers that the parts go by: the slot's `times`, the `effort` that the network's size allows, each peer's `quotas`,
-//! and our `place` in the grid. A `scene` has them all for one slot.
+//! the `turnout` that repair expects, and our `place` in the grid. A `scene` has them all for one slot.
 //!
 //! They follow from the slot, the roster and what `watch` has measured. Parts only read them, and they send nothing.
 
@@ -8,6 +8,7 @@ mod place;
 mod quotas;
 mod scene;
 mod times;
+mod turnout;
 mod waves;
 
 pub(crate) use self::effort::{Effort, MUCH};
@@ -26,4 +27,5 @@ pub(crate) use self::scene::Scene;
 #[cfg(test)]
 pub(crate) use self::times::Trips;
 pub(crate) use self::times::{LONGEST_TRIP, NEVER, SKEW, SLACK, TICK, Times};
+pub(crate) use self::turnout::{Seen, Turnout};
 pub(crate) use self::waves::Waves;

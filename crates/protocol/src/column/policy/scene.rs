@@ -9,6 +9,7 @@ use types::{NodeId, Slot};
 use super::effort::Effort;
 use super::place::Place;
 use super::times::{LONGEST_TRIP, SLACK, Times, Trips};
+use super::turnout::Turnout;
 use crate::column::egress::Io;
 use crate::column::watch::Peers;
 use crate::{Committee, CommitteeIndex, Peer, Row, SlotView};
@@ -20,6 +21,7 @@ pub(crate) struct Scene {
     pub(crate) place: Arc<Place>,
     pub(crate) times: Times,
     pub(crate) effort: Effort,
+    pub(crate) turnout: Turnout,
     /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
     pub(crate) rows: Vec<Row>,
     /// Whether we were told of the slot only after it had begun, as after a restart.
@@ -31,7 +33,7 @@ pub(crate) struct Scene {
     /// Whether committees are also so small that mergers then fetch all their pieces ahead.
     pub(crate) is_forearmed: bool,
 
-    /// Whether late votes are repaired too, because the owed ones are all in or the deadline has passed.
+    /// Whether late votes are repaired too: the owed ones leave time for that, and no large wave is under way.
     pub(crate) minds_late: bool,
 }
 
@@ -46,6 +48,7 @@ impl Scene {
             view,
             place,
             times,
+            turnout: Turnout::after(io.turnout),
             rows,
             is_joined_late,
             is_after_gap: is_joined_late,

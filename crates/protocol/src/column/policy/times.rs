@@ -44,14 +44,14 @@ pub(crate) struct Times {
     pub(crate) last_call: Time,
     /// Two-thirds slot, by our clock or by most peers', whichever is later.
     pub(crate) deadline: Time,
-    end: Time,
+    pub(super) end: Time,
     /// A vote that is asked for later cannot be owed, whoever's clock is right.
     pub(crate) owed_until: Time,
     /// One that is asked for later than this need not reach everyone by the slot's end.
     pub(crate) due_until: Time,
     /// Until then a guest is sent no total, unless the slot is so short that it would get none in time.
     pub(crate) guests: Time,
-    /// When votes leave their sources that are probably not owed, and three times for those that are certainly not.
+    /// When late votes leave their sources. The first wave is in time for any that may be owed after all.
     late_waves: [Time; 4],
     /// A vote that is asked for by then is sent as an owed one.
     timely_until: Time,
@@ -202,9 +202,7 @@ impl Times {
 
     /// Rule 2: the wave that a vote which was asked for at this time waits for. An owed one waits for none.
     pub(crate) fn late_wave(&self, asked_at: Time) -> Option<Time> {
-        let waves = &self.late_waves[usize::from(asked_at > self.owed_until)..];
-        let wave =
-            if asked_at > self.owed_until { waves.iter().find(|at| **at >= asked_at) } else { waves.first() };
+        let wave = self.late_waves.iter().find(|at| asked_at <= self.owed_until.max(**at));
         (asked_at > self.timely_until).then(|| wave.copied().unwrap_or(asked_at))
     }
 

@@ -9,6 +9,7 @@ mod repairing;
 mod schedule;
 mod state;
 mod unheard;
+mod weighing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

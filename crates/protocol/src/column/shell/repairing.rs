@@ -40,7 +40,15 @@ impl<P: Point> SlotState<P> {
         let (now, times, since) = (io.now, self.scene.times, self.fetcher.round_waits_since());
         let due = since.unwrap_or_else(|| self.round_due());
         for at in (0..self.duties.len()).take_while(|_| due <= now && since.is_none()) {
-            let held = self.spread.duties[at].end_turn(now + 2 * TICK, self.fetcher.walk(at).steps, &times);
+            let (following, steps) = (&mut self.spread.duties[at], self.fetcher.walk(at).steps);
+            let size = self.scene.committee(self.duties[at].committee).size();
+            let turnout = &self.scene.turnout;
+            let mut held = if turnout.is_thin() {
+                following.take_total(turnout.expected(size), steps)
+            } else {
+                Vec::new()
+            };
+            held.extend(following.end_turn(now + 2 * TICK, steps, &times));
             self.enqueue_fullest_first(held, io);
         }
         if let Some(later) = self.queue.wait_for(self.fetcher.wait_for_round(due, &times), now) {
@@ -50,7 +58,8 @@ impl<P: Point> SlotState<P> {
         self.replace_failed_columns(lasting, io);
         self.bridge.go_betweens.reconsider();
         let is_amiss = self.repair_all(io);
-        self.scene.minds_late |= self.fetcher.end_round(is_amiss, &times, now);
+        self.has_time_for_late |= self.fetcher.end_round(is_amiss, &self.scene, now);
+        self.weigh(io);
         if now >= times.third {
             let (was_short, readiness) = (self.merger.was_short(), &mut lasting.readiness);
             self.fetcher.send_digests(was_short, readiness, &self.duties, &self.scene, io);

@@ -27,10 +27,7 @@ impl<P: Point> SlotState<P> {
             self.rewind();
         }
         self.scene.measure(io);
-        // A small network can afford to mend both at once.
-        let times = &self.scene.times;
-        self.scene.minds_late |=
-            io.now >= times.deadline || (io.peers.is_troubled() && self.scene.effort.is_small);
+        self.weigh(io);
         if self.values.due() <= io.now {
             self.values.give_up(io.now, self.scene.slot(), io);
         }
@@ -174,7 +171,8 @@ impl<P: Point> SlotState<P> {
             }
         }
         self.roll_call.set_supplied(self.spread.supplied_at().is_some());
-        self.roll_call.tend(&self.scene, io).min(self.peers_due.unwrap_or(NEVER))
+        let is_supplier = |node| self.spread.duties.iter().any(|it| it.supplier() == Some(node));
+        self.roll_call.tend(is_supplier, &self.scene, io).min(self.peers_due.unwrap_or(NEVER))
     }
 
     /// The first hop. What we are to gather ourselves goes straight to the second.

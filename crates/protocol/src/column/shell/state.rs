@@ -69,6 +69,9 @@ pub(crate) struct SlotState<P> {
     /// The seats in all committees, and how many votes of our signer and clients have been counted.
     pub(super) seats: usize,
     pub(super) own_votes: usize,
+    /// When the turnout was last weighed, and whether the owed votes are all in or their deadline has passed.
+    pub(super) weighed_at: Time,
+    pub(super) has_time_for_late: bool,
     /// When peers that have fallen silent or turned up are next acted on, if any have, and the earliest for that.
     pub(super) peers_due: Option<Time>,
     pub(super) peers_rested: Time,
@@ -96,6 +99,8 @@ impl<P: Point> SlotState<P> {
             roll_call: RollCall::default(),
             seats: scene.view.committees.iter().map(|committee| committee.size()).sum(),
             own_votes: 0,
+            weighed_at: Time(0),
+            has_time_for_late: false,
             peers_due: None,
             peers_rested: Time(0),
             next: Time(0),
@@ -124,7 +129,8 @@ impl<P: Point> SlotState<P> {
 
     /// The clock leapt into this slot and came back. Peers refused all that we sent then, so it begins again.
     pub(super) fn rewind(&mut self) {
-        (self.phase, self.scene.is_joined_late, self.scene.minds_late) = (Phase::Measured, false, false);
+        self.phase = Phase::Measured;
+        (self.scene.is_joined_late, self.weighed_at, self.has_time_for_late) = Default::default();
         (self.scene.is_after_gap, self.peers_due, self.peers_rested, self.roll_call) = Default::default();
         self.source.rewind();
         self.merger.rewind(self.scene.view.start);

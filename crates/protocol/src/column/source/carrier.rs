@@ -474,7 +474,7 @@ impl Parcel {
         if self.is_own && io.now >= scene.times.deadline {
             if place.mergers(self.home, committee).all(|node| io.peers.is_silent(node)) {
                 self.copies = self.copies.max(WITNESSES);
-            } else if self.is_late {
+            } else if self.is_late && !scene.turnout.has_many_to_come() {
                 self.copies = self.copies.max(scene.effort.late_copies);
             }
         }

@@ -213,6 +213,12 @@ impl Following {
             self.held.remove(busiest.unwrap_or(0));
         }
         self.held.push(answer);
+        self.take_total(expected, steps)
+    }
+
+    /// Returns the first total, if the last sender's sums that wait are enough for one, with so many votes `expected`.
+    pub(crate) fn take_total(&mut self, expected: f64, steps: usize) -> Vec<Waiting> {
+        let Some(from) = self.held.last().map(|it| it.from) else { return Vec::new() };
         let size_of = |from: &Source| {
             let theirs = self.held.iter().filter(|it| it.from == *from);
             theirs.fold(Seats::new(), |all, it| all.union(&it.message.seats)).len()

@@ -109,9 +109,9 @@ impl Spread {
     ) -> Admitted {
         let (committee, times) = (sum.message.committee, &scene.times);
         let following = &mut self.duties[usize::from(committee)];
-        let share = if io.peers.is_troubled() { 0.0 } else { io.turnout };
+        let size = if io.peers.is_troubled() { 0 } else { scene.committee(committee).size() };
         let had_total = following.has_total();
-        let sums = following.admit(sum, share * scene.committee(committee).size() as f64, steps, io.now);
+        let sums = following.admit(sum, scene.turnout.expected(size), steps, io.now);
         let early = if io.now < times.third && following.holds_back() { io.now + TICK } else { NEVER };
         let (due, is_first_total) =
             (following.next_due(times).min(early), !had_total && following.has_total());

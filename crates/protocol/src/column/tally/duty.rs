@@ -272,9 +272,9 @@ impl<P: Point> Duty<P> {
     }
 
     /// Whether a merger's row has so many votes that it surely has a cell to push.
-    pub(crate) fn expects_cell_of(&self, node: NodeId, scene: &Scene, io: &Io<P>) -> bool {
+    pub(crate) fn expects_cell_of(&self, node: NodeId, scene: &Scene) -> bool {
         let row = scene.place.topology.row_of(node).unwrap_or(scene.place.row);
-        io.turnout * Seats::from(scene.committee(self.committee).subtree(row)).len() as f64 >= FEW_VOTES
+        scene.turnout.expected(Seats::from(scene.committee(self.committee).subtree(row)).len()) >= FEW_VOTES
     }
 
     /// The other rows that have seats in the committee, and of which the column has pushed nothing.

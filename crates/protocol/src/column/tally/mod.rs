@@ -19,7 +19,7 @@ pub(crate) use self::duty::Duty;
 pub(crate) use self::evidence::Witness;
 pub(crate) use self::holding::Holding;
 pub use self::marks::is_mark_of;
-pub(crate) use self::marks::{History, REPLY, WITH_LATE, mark_of_all};
+pub(crate) use self::marks::{History, REPLY, WITH_LATE, covers_late, mark_of_all};
 pub(crate) use self::own::Own;
 pub(crate) use self::pool::{Fit, Piece, Pool, Tally};
 #[cfg(test)]

@@ -76,7 +76,7 @@ fn a_guest_calls_all_of_a_huge_roster_only_if_few_answer() {
         silence(0..100, &mut io);
         for millis in (2000..4000).step_by(2) {
             io.now = at(millis);
-            roll_call.tend(&scene, &mut io);
+            roll_call.tend(|_| false, &scene, &mut io);
             while let Some((Peer::Node(node), ..)) = io.outbox.next(&mut io.limiter, io.now) {
                 io.peers.probed(node, 0, io.now);
                 called += 1;

@@ -6,7 +6,7 @@ use super::scripted::Size::{Large, Small};
 use super::scripted::{FOLLOWER, MERGER, Node, Size, request, sum};
 use super::*;
 use crate::column::policy::WITNESSES;
-use crate::wire::Delivery::{Last, Late, LateAnswer, LateWave, Wave};
+use crate::wire::Delivery::{Answer, Last, Late, LateAnswer, LateWave, Wave};
 use crate::wire::Mark;
 
 /// A seat of row 0, which the follower's total lacks.
@@ -92,7 +92,18 @@ fn far_mergers_are_still_asked_several_at_once() {
 
 #[test]
 fn in_a_small_network_a_late_vote_goes_to_four_gatherers_at_once() {
-    assert_eq!([Small, Large].map(|size| post(&mut follower(size, 3000)).len()), [WITNESSES / 2, 2]);
+    let gatherers = |size| {
+        let mut node = follower(size, 1450);
+        node.hear(node.supplier(), [sum(SEAT + 2..64, Answer)]);
+        node.run_until(3000);
+        post(&mut node).len()
+    };
+    assert_eq!([Small, Large].map(gatherers), [WITNESSES / 2, 2]);
+}
+
+#[test]
+fn but_only_to_its_mergers_if_many_more_are_to_come() {
+    assert_eq!(post(&mut follower(Small, 3000)).len(), 2);
 }
 
 #[test]

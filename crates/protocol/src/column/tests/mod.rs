@@ -40,6 +40,7 @@ mod spares;
 mod splits;
 mod times;
 mod trouble;
+mod turnout;
 mod walk;
 mod waves;
 

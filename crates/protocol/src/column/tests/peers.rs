@@ -113,3 +113,13 @@ fn one_that_is_given_another_chance_is_not_live_by_an_older_answer() {
     peers.give_another_chance(NodeId(0));
     assert!(peers.is_unknown(NodeId(0)));
 }
+
+#[test]
+fn the_ack_of_an_older_probe_is_not_timed_from_a_newer_one() {
+    let (mut peers, node) = (Peers::default(), NodeId(1));
+    [0, 20].into_iter().for_each(|millis| peers.probed(node, 0, at(millis)));
+    peers.acked(node, stamp(at(0)), at(200));
+    peers.probed(node, 0, at(210));
+    peers.acked(node, stamp(at(20)), at(220));
+    assert_eq!(peers.health(node).round_trip, Some(Duration::from_millis(200)));
+}

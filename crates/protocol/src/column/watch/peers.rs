@@ -173,7 +173,10 @@ impl Peers {
         let Some(contact) = self.contacts.get_mut(&node) else { return false };
         let waited = contact.probed_at.map_or(LONGEST_TRIP, |at| now.since(at).min(LONGEST_TRIP));
         let age = Duration::from_millis(stamp(now).wrapping_sub(number).into());
-        let sample = age.min(waited);
+        // The ack of an older probe would be timed from the newer one's start, or else by the peer's word alone.
+        let is_of_older = waited < LONGEST_TRIP && age > waited + Duration::from_millis(1);
+        let sample =
+            if is_of_older { contact.trip.unwrap_or(age.min(LONGEST_TRIP)) } else { age.min(waited) };
         let trip = contact.trip.map_or(sample, |trip| sample.min((trip * 3 + sample) / 4));
         // Else whoever spoke last would own the medians.
         let is_awaited = contact.probed_at.is_some();
@@ -379,6 +382,11 @@ impl Peers {
     pub(crate) fn is_scarce(&self) -> bool {
         let is_small_side = self.most_live * SMALL_SIDE_ONE_IN < self.silent;
         self.silent >= 4 * FEW && (self.live * SCARCE_ONE_IN < self.silent || is_small_side)
+    }
+
+    /// The share of those that we have tried who answer. A few that are silent are no fault, and do not count.
+    pub(crate) fn share_in_reach(&self) -> f64 {
+        if self.is_troubled() { self.live as f64 / (self.live + self.silent) as f64 } else { 1.0 }
     }
 
     /// How likely an unknown peer is to answer, in trouble.

@@ -71,18 +71,23 @@ impl RollCall {
     }
 
     /// Returns when it is next due.
-    pub(crate) fn tend<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+    pub(crate) fn tend<P>(
+        &mut self,
+        is_supplier: impl Fn(NodeId) -> bool,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Time {
         // Trouble that has passed, as after a stall, must not have used up the calls that a true fault needs.
         if self.has_sampled && !self.is_rearmed && !io.peers.is_troubled() && !io.peers.is_uneasy() {
             (self.was_uneasy, self.has_sampled, self.is_rearmed) = (false, false, true);
         }
         // A node that deals with few peers would else not notice that many are gone.
         if io.peers.is_uneasy() && !std::mem::replace(&mut self.was_uneasy, true) {
-            call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, scene, io);
+            call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, |_| true, scene, io);
             call(SAMPLE / 4, scene, io);
         }
         if !io.peers.is_troubled() {
-            return if io.peers.has_been_troubled() { NEVER } else { self.beat(scene, io) };
+            return if io.peers.has_been_troubled() { NEVER } else { self.beat(is_supplier, scene, io) };
         }
         if !std::mem::replace(&mut self.has_sampled, true) {
             // With many rows the search for suppliers tries many too, and a network that lags can afford no more.
@@ -110,7 +115,7 @@ impl RollCall {
     }
 
     /// The pulses, from one-third slot until the digests do their work. Returns when the next step is due.
-    fn beat<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Time {
+    fn beat<P>(&mut self, is_supplier: impl Fn(NodeId) -> bool, scene: &Scene, io: &mut Io<P>) -> Time {
         if let Some((time, called)) = self.pulse.take_if(|(time, _)| time.end <= io.now) {
             let missed =
                 called.iter().filter(|node| !io.peers.has_answered_since(**node, time.start)).count();
@@ -127,7 +132,14 @@ impl RollCall {
         if self.pulse_at <= io.now && pulses.contains(&io.now) {
             self.pulse_at = times.next_pulse(io.now).min(pulses.end);
             let due = io.now + io.peers.least_patience(scene.place.region(scene.place.row));
-            self.pulse.get_or_insert((io.now..due, call_row(PULSE - far, scene, io)));
+            // After the deadline no missing total shows that a supplier has died. They go first if chance would miss them.
+            let row = scene.place.topology.members(scene.place.row);
+            let are_first = io.now >= times.deadline
+                && 2 * PULSE * row.iter().filter(|node| is_supplier(**node)).count() < row.len();
+            let mut called = call_row(PULSE - far, |node| are_first && is_supplier(node), scene, io);
+            let others = call_row(PULSE - far - called.len(), |node| !called.contains(&node), scene, io);
+            called.extend(others);
+            self.pulse.get_or_insert((io.now..due, called));
             sample(far, scene, io);
         }
         let from = self.pulse_at.max(io.now);
@@ -155,10 +167,10 @@ pub(crate) fn alert<P>(scene: &Scene, io: &mut Io<P>) {
     }
 }
 
-/// Probes so many of our row that we have heard from, and returns them.
-fn call_row<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+/// Probes so many of our row that we have heard from and that are `wanted`, and returns them.
+fn call_row<P>(count: usize, wanted: impl Fn(NodeId) -> bool, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
     let row = scene.place.topology.members(scene.place.row).iter().copied();
-    let live = row.filter(|node| io.peers.is_live(*node) && !io.peers.is_probed(*node));
+    let live = row.filter(|node| io.peers.is_live(*node) && !io.peers.is_probed(*node) && wanted(*node));
     let called = live.choose_multiple(&mut io.rng, count);
     called.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Request));
     called

@@ -1,0 +1,66 @@
+# Late blocks
+
+Why did a block that came 270 ms late cost a fifth of the votes, and what ends that? Figures are simulated unless marked. *Lost* counts the nodes and committees that ended the slot without a vote that was cast by three quarters of it.
+
+## The problem
+
+In `box-160-late` all votes come at 40% of the slot. At `622ec361`, nodes ended it with 80% of them, sent 1,650 frames for the 510 of a burst just before one-third slot, and had their quorum at 3.6 s or never.
+`--breakdown` showed four causes, which fed each other.
+
+1. **Repair sought votes that nobody had cast.** It expected the last slot's turnout, found no total, and followed about five more suppliers for each committee. All of them then sent the burst, in sums that crossed.
+2. **A vote that was asked for at 1,600 ms waited until 2,667.** The wave at 1,866 took only votes that might still be owed.
+3. **After the deadline each late vote went to four gatherers.** That was meant for a trickle. In a burst it doubled the checks of seals, and the witnesses pushed their pieces to the whole column.
+4. **Digests covered late votes while the wave was on its way.** All differed, so repair began again.
+
+A fifth lay in the signer. It sealed the next slot at 0.72 whatever else it had to do. A vote that was asked for just after that waited, and so did the singles for a batch that had a rival.
+That is why some nodes "never counted their client's votes": the client was the node's own signer, whose singles came after the slot's end.
+
+## The rules
+
+[Timing](../docs/timing.md#rule-7-ask) has them, and [`turnout.rs`](../crates/protocol/src/column/policy/turnout.rs) most of their code. The idea of the first is from a prototype, in which it began at twelve rows. Here it is the same at every size.
+
+One slot after one of warm-up, on a fresh seed (8801), with [the switches](../experiments/late-blocks/README.md). The network is that of `box-160-late`. The last column has 2 s slots, half a core and homes by operator. Each cell is lost / frames.
+
+| | all at 40% | all at 60% | half on time, half at 50% to 60% | all at 60% of 2 s |
+| --- | --- | --- | --- | --- |
+| the old rules | 3,469 / 1,702 | 6,929 / 1,701 | 378 / 902 | 1,503 / 1,602 |
+| only: expect what has come | 4,673 / 1,224 | 3,998 / 1,036 | 313 / 708 | 662 / 743 |
+| only: no copies while many are to come | 4,008 / 1,700 | 308 / 1,440 | 7 / 802 | 224 / 1,542 |
+| only: pause while a wave comes | 882 / 1,494 | 5,648 / 1,524 | 358 / 772 | 1,995 / 1,422 |
+| only: the first wave for all | 0 / 960 | 6,929 / 1,701 | 378 / 902 | 401 / 1,556 |
+| only: later seals | 3,471 / 1,684 | 5,539 / 1,617 | 360 / 919 | 2,072 / 1,668 |
+| **all** | **0 / 574** | **0 / 500** | **0 / 543** | **0 / 592** |
+| all but: expect what has come | 1 / 933 | 0 / 1,180 | 0 / 698 | 5 / 1,348 |
+| all but: no copies | 0 / 574 | 3,543 / 822 | 353 / 623 | 290 / 680 |
+| all but: the pause | 0 / 644 | 0 / 540 | 0 / 646 | 9 / 680 |
+| all but: the first wave | 37 / 685 | 0 / 500 | 0 / 543 | 1 / 583 |
+| all but: later seals | 0 / 588 | 7 / 515 | 4 / 551 | 21 / 597 |
+| all but: expecting late votes too | 0 / 578 | 20 / 522 | 0 / 543 | 2 / 601 |
+| all but: no early repair of late votes | 0 / 574 | 5 / 504 | 4 / 598 | 0 / 592 |
+
+The last rule was added for half-late slots of 500 nodes, where it took 56 lost to none and 1,440 frames to 1,020.
+
+## The first form reached too far
+
+It weighed from close on, by the node's own row, in any slot with under 70% of the votes, and paused before the deadline too. Nine rows of the scorecard and 1,000 fresh small networks were no worse with it. But seven of the simulator's tests then failed, most by one miss.
+
+- One was a true regression. With most clocks fast, a vote is late by the majority and still owed. The pause kept it from the node that asked: 7 of 60 seeds missed, for 2. So nothing pauses before the deadline.
+- In the others we traced no step of the new rules. But a split or a withholding fifth also leaves under 70%, so the rules ran where no block was late, and sent those runs another way.
+  A fault's missing votes must be sought, so the rule now asks first whether a fault explains them, and waits for first total, by when pulses have shown most faults. That also deleted the weighing of the own row.
+
+We made those changes after seeing which saved seeds had failed. The figures below are from fresh seeds.
+
+## Wrong guesses, and what lost
+
+- We expected the prototype's rule to do most of the work. At 160 nodes it saves the most frames, but the copies and the long wait lost the votes.
+- No copies only when a third of the votes are to come: votes spread over 800 ms still lost 335. With a tenth they lost none.
+- Sending at once after the deadline gained nothing, since mergers still wait for the wave (1,943 lost for 1,468 at 74% of 2 s). The mergers must call the wave, which is the next step.
+- Later cells, a longer or shorter pause, and a finer trigger for it were all level.
+- A pause that ended 420 ms before the end was over before the last totals of a 2 s slot had left: 1,130 frames for 650.
+- Holding clients' late votes for the wave saves a seventh of the frames in a half-late slot. But the client waits that long for its answer, and no vote is saved.
+- No audit in a thin slot saves about 67 frames when half are late. It saved no vote, and a censor's thin cell needs the audit.
+
+## Round trips
+
+The ack of an older probe was timed from the newer one's start, so `/sealcast/v1/peers` and the core's timeouts had round trips down to 0 ms. Such an ack now leaves the peer's round trip as it was.
+To believe its stamp, as a first trial did, would let a peer feign distance.
