@@ -51,18 +51,32 @@ class JustifyingChain(Chain):
 
 
 class PoolingNode(BeaconNode):
-    """Notes the singles that it is handed, by slot and validator, with when each first came."""
+    """Notes the singles that it is handed, by slot and validator. Each block holds all votes since the one before, so none is left over."""
 
     def __init__(self, chain):
         super().__init__(chain)
-        self.is_upgraded, self.handed = True, {}
+        self.is_upgraded, self.handed = True, set()
 
     def reply(self, path, query, request):
-        if path != ["beacon", "pool", "attestations"]:
-            return super().reply(path, query, request)
-        for it in json.loads(request.body):
-            self.handed.setdefault((int(it["data"]["slot"]), int(it["attester_index"])), self.chain.now())
-        return {}
+        blocks = [(max(0, int(at)), it) for at, it in self.chain.blocks if at <= self.chain.now()]
+        links = {it: (slot, *parent) for (slot, it), parent in zip(blocks, [(0, "0x" + "00" * 32), *blocks])}
+        match path:
+            case ["beacon", "pool", "attestations"]:
+                self.handed |= {(int(it["data"]["slot"]), int(it["attester_index"])) for it in json.loads(request.body)}
+                return {}
+            case ["beacon", "headers", name] if (name := blocks[-1][1] if name == "head" else name) in links:
+                slot, _, parent = links[name]
+                return {"data": {"root": name, "header": {"message": {"slot": str(slot), "parent_root": parent}}}}
+            case ["beacon", "blocks", name, "attestations"] if name in links:
+                slot, since, parent = links[name]
+                return {"data": [it for at in range(since, slot) for it in self.all_votes(at, parent)]}
+        return super().reply(path, query, request)
+
+    def all_votes(self, slot, head):
+        for (at, index), members in self.chain.committees(slot // 2).items():
+            if at == slot:
+                bits = {"aggregation_bits": f"0x{(2 << len(members)) - 1:02x}", "committee_bits": f"0x{1 << index:02x}" + "00" * 7}
+                yield bits | {"data": self.chain.value(slot, head), "signature": SOME_SIGNATURE}
 
 
 class Client(Node):
@@ -229,9 +243,7 @@ def test_a_clients_copy_of_a_vote_breaks_no_batch_and_goes_to_the_beacon_node_on
         [committee] = [it for (at, _), it in operator.chain.committees(slot // 2).items() if at == slot and validator in it]
         # Otherwise an earlier life could have sealed the first slot of the next epoch.
         assert in_batch == (len(set(committee) & set(operator.validators)) > 1 and (has_resumed or slot != BACK_IN)), (slot, validator)
-        handed_at = operator.beacon_node.handed.get((slot, validator))
-        # This chain shows no blocks, so two slots later a signer that has lost track of a batch takes it for left over.
-        assert (handed_at is None or handed_at > slot + 2) if in_batch else handed_at is not None, (slot, validator)
+        assert ((slot, validator) in operator.beacon_node.handed) == (not in_batch), (slot, validator)
     assert set(operator.in_batch.values()) == {True, False}
 
 

@@ -17,7 +17,7 @@ fn a_large_roster_waits_for_each_node_that_has_just_fallen_silent_and_for_none_t
     let mut net =
         without_keys(Shape { nodes: 101, builders: 0, validators: 101, committees: 1, slot_ms: 4000 });
     (0..99).for_each(|node| net.start(node));
-    with_hooks(&net.configs[99], Hooks { clock: Clock::skewed(|| -1_500_000), ..Hooks::default() }, || {
+    with_hooks(&net.configs[99], Hooks { clock: Clock::skewed(|| -6_000_000), ..Hooks::default() }, || {
         net.wait_for_slot(net.slot() + 5);
         assert_eq!(has_voted(&net, wait_for_a_plain_no(&net, 9), 100), [None; 3]);
         for node in [30, 50, 70] {
