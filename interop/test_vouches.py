@@ -147,6 +147,33 @@ def test_901_beside_a_beacon_node_that_cannot_give_old_epochs_a_true_vouch_needs
     assert (answer := story.vouch("--allow-unchecked")).returncode == 0, answer.stderr
 
 
+@pytest.mark.parametrize("story", ["a"], indirect=True)
+def test_1140_a_404_counts_as_an_empty_slot_only_if_the_blocks_around_it_link(story):
+    chain, first = story.chain, story.last + EPOCH
+    # The second run of empty slots goes on past the last block that could hold a vote of the epoch which begins with `first`.
+    chain.empty = {first + 3, first + 2 * EPOCH - 1, first + 2 * EPOCH}
+    story.restart(lambda: story.rig.until(first + 2 * EPOCH + 1.2))
+
+    def lacking(slots, *kinds):
+        def fault(path, *question):
+            match path.split("/")[4:]:
+                case [("blocks" | "headers") as kind, name, *_] if name != "head":
+                    block = chain.block(int(name)) if name.isdigit() else name
+                    if block in map(chain.block, [*chain.empty, *(slots if kind in kinds else [])]):
+                        refuse(404)
+                    return chain.reply(path.replace(f"/{name}", f"/{block}"), *question)
+
+        return fault
+
+    # As after a sync from a checkpoint; with only the headers kept; with one block gone; and with its header kept.
+    for slots in (range(first + 2), [first + 1]):
+        for kinds in (["blocks", "headers"], ["blocks"]):
+            chain.fault = lacking(slots, *kinds)
+            assert "--allow-unchecked" in story.vouch().stderr, (slots, kinds)
+    chain.fault = lacking([])
+    assert (answer := story.vouch()).returncode == 0, answer.stderr
+
+
 def test_512_a_clients_aggregate_explains_a_beacon_nodes_word_after_a_restart_but_only_in_its_epoch(story):
     story.rig.until(slot := story.last + EPOCH)
     story.aggregate(slot)

@@ -19,4 +19,4 @@ A node also kept back a vote that it had at once, until a remote signer had give
 **Second fix.** An epoch that the beacon node could not give in time was not checked, and the vouch was taken. The argument was that a refusal would let a slow or pruned beacon node silence a true vouch for good. A model that read it again saw that a flag answers that.
 A node now says whether it read every block of the epoch, recent ones too, and the signer refuses unless one node has for each key. A node that is down, or of an earlier release, has not. `--allow-unchecked` lifts only that refusal (`a_vouch_that_cannot_be_checked_...`).
 
-**What is left.** A beacon node that answers 404 for a block that it has never had looks like one whose slot was empty. That is [the rest of bug 506](506-a-vouch-was-not-checked.md).
+A 404 for a block that the beacon node never had still passed for an empty slot, until [bug 1140](1140-a-404-passed-for-an-empty-slot.md) was mended.

@@ -2,17 +2,21 @@
 //!
 //! A beacon node may have to replay an old state for the committees. So one epoch is read at a time, in the order in which
 //! they were asked for, and each only once for all who ask.
+//!
+//! It gives the same 404 for an empty slot and for a block that it has pruned or never had. So a slot counts as empty only if
+//! the next block's parent is earlier.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 use types::{Epoch, Slot, Spec, ValidatorIndex};
 
-use crate::client::SLOW;
+use crate::client::{Header, SLOW};
 use crate::epochs::assemble;
 use crate::refusal::is_not_found;
 use crate::{BeaconNode, Pool, attesters};
@@ -20,6 +24,10 @@ use crate::{BeaconNode, Pool, attesters};
 /// A reorg can bring more of an old epoch's votes.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 const BLOCKS_AT_ONCE: usize = 4;
+/// For showing that an epoch's slots were empty. The votes that were found wait for that, and so do other epochs.
+const LINK_WITHIN: Duration = Duration::from_secs(3);
+/// The next block is looked for in so many slots.
+const LONGEST_GAP: u64 = 64;
 
 /// See the [module](self).
 #[derive(Default)]
@@ -29,7 +37,7 @@ struct Read {
     at: Instant,
     /// By validator.
     has_voted: Vec<bool>,
-    /// Whether no block failed to be read.
+    /// Whether each slot's block was read, or shown not to exist.
     is_whole: bool,
 }
 
@@ -65,13 +73,54 @@ async fn read(node: &BeaconNode, spec: &Spec, epoch: Epoch) -> Result<Read> {
     let (committees, count) = assemble(spec, epoch, listed)?;
     let (mut has_voted, mut is_whole) = (vec![false; count as usize], true);
     let slots = stream::iter(Slot::range(first + 1..spec.first_slot(epoch + 2)));
-    let mut blocks = slots.map(|slot| node.attestations(slot)).buffer_unordered(BLOCKS_AT_ONCE);
-    while let Some(block) = blocks.next().await {
-        is_whole &= block.as_ref().err().is_none_or(is_not_found);
+    let reads = slots.map(|slot| async move { (slot, node.attestations(slot).await) });
+    let (mut blocks, mut not_found) = (reads.buffer_unordered(BLOCKS_AT_ONCE), BTreeSet::new());
+    while let Some((slot, block)) = blocks.next().await {
+        match &block {
+            Err(error) if is_not_found(error) => _ = not_found.insert(slot),
+            read => is_whole &= read.is_ok(),
+        }
         for attestation in block.iter().flatten().filter(|it| spec.epoch_of(it.data.slot) == epoch) {
             let voters = attesters(attestation, &committees).context("a block's votes fit no committees")?;
             voters.into_iter().for_each(|voter| has_voted[voter.index()] = true);
         }
     }
+    let linking = timeout(LINK_WITHIN, are_empty(node, not_found));
+    let is_whole = is_whole && matches!(linking.await, Ok(Ok(true)));
     Ok(Read { at: Instant::now(), has_voted, is_whole })
+}
+
+/// Whether the node's chain passes over all these slots.
+async fn are_empty(node: &BeaconNode, mut slots: BTreeSet<Slot>) -> Result<bool> {
+    while let Some(last) = slots.pop_last() {
+        let before = last_block_up_to(node, last).await?.slot;
+        if before >= last || slots.contains(&before) {
+            return Ok(false);
+        }
+        slots.retain(|slot| *slot < before);
+    }
+    Ok(true)
+}
+
+/// By the parent of the next block, or else by the head.
+async fn last_block_up_to(node: &BeaconNode, slot: Slot) -> Result<Header> {
+    let head = node.header("head").await?;
+    if head.slot <= slot {
+        return Ok(head);
+    }
+    for later in (slot + 1).through(head.slot.min(slot + LONGEST_GAP)) {
+        match node.header(&later.to_string()).await {
+            Err(error) if is_not_found(&error) => {}
+            next => {
+                let next = next?;
+                let parent = node.header(&next.parent.to_string()).await?;
+                ensure!(
+                    next.slot == later && parent.root == next.parent,
+                    "it has answered with another block"
+                );
+                return Ok(parent);
+            }
+        }
+    }
+    bail!("it has no block in the {LONGEST_GAP} slots after slot {slot}")
 }
