@@ -780,6 +780,7 @@ paths:
               properties:
                 data: {$ref: "#/components/schemas/AttestationData"}
                 validators: {type: array, maxItems: 65536, items: *uint}
+                dependent_root: {oneOf: [*root, {type: "null"}], description: "That of the duties by which the votes will be seated. By default it is the node's."}
       responses:
         "200":
           description: What the node knows of those validators' votes for `data`.
@@ -793,7 +794,7 @@ paths:
                     type: object
                     required: [fits, lacking, is_due, is_settled]
                     properties:
-                      fits: {type: boolean, description: "False if the value's branch has other committees than the chain, or no beacon node knows its target."}
+                      fits: {type: boolean, description: "False if the value's branch has other committees than those of `dependent_root`, or no beacon node knows its target."}
                       lacking: {type: array, items: *uint, description: "Those that the chain is not known to have, and that the node is not offering it."}
                       is_due: {type: boolean, description: "Whether they fit, and the next block has left those out or is overdue."}
                       is_settled: {type: boolean, description: "Whether each is in a block, or a beacon node has taken it, alone or in an aggregate."}

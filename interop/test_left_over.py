@@ -4,7 +4,7 @@ The stories run side by side, as those of test_faulty_beacon_nodes.py do.
 """
 
 from eth_consensus_specs.utils import bls
-from faulty_beacon_nodes import AGGREGATES, EPOCH, SECONDS, SINGLES, Rig, block_root, key_of, refuse
+from faulty_beacon_nodes import AGGREGATES, EPOCH, SECONDS, SINGLES, VALUE, Rig, block_root, key_of, refuse
 from network import free_ports, wait_for
 from oracle import public_key
 from test_faulty_beacon_nodes import (
@@ -121,7 +121,7 @@ def test_1023_only_an_aggregators_first_aggregate_stands_in_for_its_votes(rig):
 
 
 def assert_batches_go_as_singles_if_their_aggregates_fail(rig, is_remote):
-    """Only those of slots 5 and 6 do. A busy machine may make an aggregate late, so one slot with no singles will do."""
+    """Only those of slots 5 and 6 do. No block holds any vote."""
     [only] = rig.beacon_nodes("main")
     is_lost = lambda it: it["message"]["aggregate"]["data"]["slot"] in ("5", "6")
     only.fault = lambda path, _, body: path == AGGREGATES and any(map(is_lost, body)) and refuse(400)
@@ -135,7 +135,7 @@ def assert_batches_go_as_singles_if_their_aggregates_fail(rig, is_remote):
         key, signature = public_key(int(it["attester_index"])), bytes.fromhex(it["signature"][2:])
         assert bls.Verify(key, vote_root(it["data"]), signature)
     rig.until(12)
-    assert any(bits_taken(only, it) and not only.votes(it) for it in range(7, 10))
+    assert [("0xff01" in bits_taken(only, it), only.votes(it)) for it in range(7, 10)] == [(True, [])] * 3
 
 
 @story
@@ -232,6 +232,35 @@ def test_926_nor_by_a_remote_signer(rig):
 def test_926_those_of_an_orphaned_target_are_sent_again_if_the_committees_are_the_same(rig):
     only = after_a_reorg(rig, 7, is_remote=False)
     wait_for("the votes", lambda: (voters(only, 8), bits_taken(only, 8)) == ([0, 1, 2, 3], ["0x0f01"]))
+
+
+def assert_no_aggregate_is_seated_anew(rig, is_remote):
+    """The chain leaves the branch of slot 9's votes before their aggregators' turn, and then is slow to give values and headers."""
+    [only] = rig.beacon_nodes("main")
+    header, keys = with_branches(only), "0-3,8-11"
+
+    def fault(path, *_):
+        if only.parts_at < 99 and (path == VALUE or "/headers/" in path):
+            rig.until(10)
+        return header(path)
+
+    only.fault = fault
+    rig.signer(rig.node(only, keys=None), keys=keys) if is_remote else rig.node(only, keys=keys)
+    rig.until(9)
+    wait_for("the votes", lambda: voters(only, 9))
+    only.parts_at = 2
+    rig.until(11.5)
+    assert set(bits_taken(only, 9)) <= {"0x0f01"} and bits_taken(only, 8)
+
+
+@story
+def test_1141_votes_are_not_aggregated_under_the_new_seats_while_the_new_branch_is_unread(rig):
+    assert_no_aggregate_is_seated_anew(rig, is_remote=False)
+
+
+@story
+def test_1141_nor_by_a_remote_signer(rig):
+    assert_no_aggregate_is_seated_anew(rig, is_remote=True)
 
 
 def test_1024_all_votes_of_a_large_signer_outlast_an_outage_and_a_crash(tmp_path):

@@ -34,12 +34,12 @@ Each needs a wrong clock with no peer, or a false vouch, and none is new.
 | --- | --- |
 | Read-only keystores move to another path, the record is lost, and clock and chain are behind | 24 double votes. No note is found, so it looks like a first start |
 | The same with an old record at the first start after the upgrade | 24 double votes. `622ec361` could write no note there |
-| A false vouch, beside a beacon node that gives 404 for old blocks and yet serves their committees | 72 conflicting pairs. [A 404 passes for an empty slot](bugs/901-a-vouch-read-no-old-block.md). Following the blocks' parents would tell the two apart |
+| A false vouch, beside a beacon node that gives 404 for old blocks and yet serves their committees | 72 conflicting pairs. Since mended, as [bug 1140](bugs/1140-a-404-passed-for-an-empty-slot.md) |
 
-## Not explained
+## Explained later
 
 In three of the first four runs beside a beacon chain, on a loaded machine, the beacon node got 11, 12 and 80 invalid votes or aggregates. Those are not slashable, but they are what [bug 926](bugs/926-bits-by-the-new-seats.md) was about, and their details were not kept.
-Fourteen later runs had none, where `622ec361` had dozens in each of two. The check of a vote's branch lets it go when it times out, but headers that were 120 ms late did not show that.
+Fourteen later runs had none, where `622ec361` had dozens in each of two. The check of a vote's branch lets it go when it times out, but headers that were 120 ms late did not show that. Late values and committees did: see [bug 1141](bugs/1141-seats-and-branch-from-two-moments.md).
 
 ## Wrong guesses
 

@@ -14,4 +14,4 @@ Nothing is stored, so the signing record is as it was. See [left-over votes](../
 
 **Tests.** The `test_926_` stories in `interop/test_left_over.py` and `test_faulty_beacon_nodes.py`. The three stories that the first fix broke are unchanged.
 
-**Cost.** One request to its node in each slot of a remote signer that aggregates, and after a reorg up to two epochs' headers. Where the beacon nodes give no header in time, the vote is sent, and may be refused.
+**Cost.** One request to its node in each slot of a remote signer that aggregates, and after a reorg up to two epochs' headers. Where the beacon nodes give no header in time, the vote is sent, and may be refused. [Bug 1141](1141-seats-and-branch-from-two-moments.md) has more on that.

@@ -18,12 +18,25 @@ struct OtherBlock;
 
 /// False if another block decides the committees of the value's branch, or the beacon nodes lack its target. Where they
 /// cannot tell it is true, since a vote that is refused costs less than one that is kept back.
-pub async fn fits_chain(pool: &Pool, feed: &BeaconFeed, value: &AttestationData) -> bool {
+///
+/// `seated_by` is the block that decided the seats which the asker will use. Those may be newer than the feed's, or older.
+pub async fn fits_chain(
+    pool: &Pool,
+    feed: &BeaconFeed,
+    value: &AttestationData,
+    seated_by: Option<Hash256>,
+) -> bool {
+    // A doubt may name no block.
+    let ours = || seated_by.or_else(|| feed.dependent_root(value.target.epoch)).filter(|it| !it.is_zero());
+    // This goes first: after a reorg the followed value may be the old branch's still, and the new one's headers unread.
+    if let Some((its, ours)) = feed.named_decider(value.target).zip(ours()) {
+        return its == ours;
+    }
     if feed.is_followed_target(value.target) {
         return true;
     }
     match header(pool, feed, value.target.root).await {
-        Ok(target) => has_our_committees(pool, feed, value, target).await.unwrap_or(true),
+        Ok(target) => has_our_committees(pool, feed, value, target, ours).await.unwrap_or(true),
         // One that serves no headers gives a 404 too.
         Err(error) if error.is::<OtherBlock>() || is_not_found(&error) => {
             pool.ask(|node| node.header("head")).await.is_err()
@@ -37,18 +50,22 @@ async fn has_our_committees(
     feed: &BeaconFeed,
     value: &AttestationData,
     mut block: Header,
+    ours: impl Fn() -> Option<Hash256>,
 ) -> Result<bool> {
     let epoch = value.target.epoch;
     let last_to_decide = feed.spec().first_slot(epoch.saturating_sub(1)).saturating_sub(1);
-    let Some(ours) = feed.dependent_root(epoch) else { return Ok(true) };
+    let Some(decider) = ours() else { return Ok(true) };
     // That it is such a block shows that the beacon nodes go by the same rule.
-    ensure!(header(pool, feed, ours).await?.slot <= last_to_decide, "a later block decides its committees");
+    ensure!(
+        header(pool, feed, decider).await?.slot <= last_to_decide,
+        "a later block decides its committees"
+    );
     while block.slot > last_to_decide {
         let parent = header(pool, feed, block.parent).await?;
         ensure!(parent.slot < block.slot, "it has a block that is not later than its parent");
         block = parent;
     }
-    Ok(Some(block.root) == feed.dependent_root(epoch))
+    Ok(Some(block.root) == ours())
 }
 
 async fn header(pool: &Pool, feed: &BeaconFeed, root: Hash256) -> Result<Header> {

@@ -66,6 +66,8 @@ struct State {
     /// The same by each one's place in the list, without what Sealcast nodes have said as mere fallbacks.
     begun_by: BTreeMap<usize, Slot>,
     epochs: BTreeMap<Epoch, EpochInfo>,
+    /// Each block that has decided one of those, on whichever branch.
+    seeds: BTreeSet<(Epoch, Hash256)>,
     /// The epochs whose committees a head has put in doubt, each with the block that it says decides them.
     doubts: BTreeMap<Epoch, Hash256>,
     /// When each of them came into doubt.
@@ -395,6 +397,13 @@ impl BeaconFeed {
         state.ancestry.line(head).find(|it| it.slot < after).map(|it| it.root)
     }
 
+    /// The same for the chain of a target, and only if the beacon nodes have at some time named that very block.
+    pub(crate) fn named_decider(&self, Checkpoint { epoch, root }: Checkpoint) -> Option<Hash256> {
+        let (state, after) = (self.state.read(), self.spec.first_slot(epoch.saturating_sub(1)));
+        let decider = state.ancestry.line(root).find(|it| it.slot < after)?.root;
+        state.seeds.contains(&(epoch, decider)).then_some(decider)
+    }
+
     pub(crate) fn set_head(&self, rank: usize, block: Hash256) {
         self.state.write().heads.insert(rank, block);
     }
@@ -535,8 +544,9 @@ impl BeaconFeed {
 
     pub(crate) fn set_epoch(&self, epoch: Epoch, info: EpochInfo) {
         let kept = EPOCHS_KEPT + self.empty_epochs().count();
-        let State { epochs, doubts, outdated, .. } = &mut *self.state.write();
+        let State { epochs, seeds, doubts, outdated, .. } = &mut *self.state.write();
         let seed = info.seed;
+        seeds.insert((epoch, seed));
         // A reorg that reaches an epoch's deciding block may reach that of the epoch before too.
         if epochs.insert(epoch, info).is_some_and(|old| old.seed != seed)
             && let Some(before) = epoch.checked_sub(1).filter(|before| !epochs.contains_key(before))
@@ -553,6 +563,7 @@ impl BeaconFeed {
             *outdated = (*outdated).max(dropped.filter(|epoch| doubts.contains_key(epoch)));
         }
         doubts.retain(|epoch, _| epochs.contains_key(epoch));
+        seeds.retain(|(epoch, _)| epochs.contains_key(epoch));
     }
 
     /// Notes which block decides the committees of `epoch`, by the followed node.

@@ -101,7 +101,7 @@ impl BeaconChain {
 
     /// Whether votes for this value were cast under the committees that the chain has now.
     pub(crate) async fn fits(&self, value: &AttestationData) -> bool {
-        beacon::fits_chain(&self.pool, &self.feed, value).await
+        beacon::fits_chain(&self.pool, &self.feed, value, None).await
     }
 
     /// The same for a vote that is due, and so goes in doubt.

@@ -13,7 +13,7 @@ use tracing::debug;
 use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
 use crate::Duty;
-use crate::aggregator::{Aggregator, Gateway, Since};
+use crate::aggregator::{Aggregator, Gateway, Seats, Since};
 
 /// Votes that are signed again in one turn of the signer's thread, which takes about 50 ms.
 const AT_ONCE: usize = 256;
@@ -102,11 +102,13 @@ impl<G: Gateway> Aggregator<'_, G> {
     async fn hand_over_lacking(&self, slot: Slot) -> Result<bool> {
         let mut is_settled = true;
         for (data, voters) in self.recorded(slot).await? {
-            let votes = self.gateway.outstanding(&data, &voters).await?;
+            let votes = self.gateway.outstanding(&data, &voters, None).await?;
             is_settled &= votes.is_settled;
             if votes.is_due && !votes.lacking.is_empty() {
-                let duties = self.gateway.duties(slot, &votes.lacking).await?;
-                self.hand_over(&data, &duties, true).await?;
+                let Seats { duties, decided_by } = self.gateway.duties(slot, &votes.lacking).await?;
+                if self.gateway.outstanding(&data, &[], decided_by).await?.fits {
+                    self.hand_over(&data, &duties, true).await?;
+                }
             }
         }
         Ok(is_settled)
@@ -117,9 +119,8 @@ impl<G: Gateway> Aggregator<'_, G> {
         let mut is_settled = true;
         let (mut seats, mut singles) = (Vec::new(), Vec::new());
         for (data, voters) in self.recorded(slot).await? {
-            // In this order, no seat is from a reorg that the answer has missed.
-            let mut duties = self.gateway.duties(slot, &voters).await?;
-            let mut votes = self.gateway.outstanding(&data, &voters).await?;
+            let Seats { mut duties, decided_by } = self.gateway.duties(slot, &voters).await?;
+            let mut votes = self.gateway.outstanding(&data, &voters, decided_by).await?;
             is_settled &= votes.is_settled;
             if votes.fits && (is_void || !votes.is_settled || !votes.lacking.is_empty()) {
                 seats.extend(&duties);

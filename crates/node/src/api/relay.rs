@@ -21,7 +21,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
-use types::{AttestationData, Epoch, ValidatorIndex};
+use types::{AttestationData, Epoch, Hash256, ValidatorIndex};
 
 use super::error::{ApiError, ApiResult};
 use super::events::UNBUFFERED;
@@ -116,11 +116,12 @@ pub(super) async fn outstanding(State(api): State<Api>, body: format::Body) -> A
     struct Votes {
         data: AttestationData,
         validators: Vec<Quoted>,
+        dependent_root: Option<Hash256>,
     }
     let chain = api.node.beacon_chain().ok_or_else(no_beacon_chain)?;
     let votes: Votes = blocking(move || body.json(r#"{"data", "validators"}"#)).await?;
     let voters = signing::indices(&votes.validators)?;
-    Ok(data(hand_over::outstanding(&api.node, chain, &votes.data, voters).await))
+    Ok(data(hand_over::outstanding(&api.node, chain, &votes.data, voters, votes.dependent_root).await))
 }
 
 fn no_beacon_chain() -> ApiError {

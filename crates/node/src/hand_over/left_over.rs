@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use signer::{Outstanding, hand_over_due};
 use tokio::time::{sleep, timeout};
-use types::{AttestationData, SingleAttestation, Slot, ValidatorIndex};
+use types::{AttestationData, Hash256, SingleAttestation, Slot, ValidatorIndex};
 
 use super::at_once::note_outcome;
 use super::reached::note_block;
@@ -88,14 +88,16 @@ async fn read_blocks(chain: &BeaconChain, oldest: Slot, now: Slot) -> Option<Slo
     before_last_block.max(now.checked_sub(LONGEST_WAIT))
 }
 
-/// What a signer has yet to do about these validators' votes for `value`.
+/// What a signer has yet to do about these validators' votes for `value`, if it seats them by the block `seated_by`.
 pub(crate) async fn outstanding(
     node: &Handle,
     chain: &BeaconChain,
     value: &AttestationData,
     mut voters: Vec<ValidatorIndex>,
+    seated_by: Option<Hash256>,
 ) -> Outstanding {
-    let (slot, dues, fits) = (value.slot, &chain.dues, chain.fits(value).await);
+    let (slot, dues) = (value.slot, &chain.dues);
+    let fits = beacon::fits_chain(&chain.pool, &chain.feed, value, seated_by).await;
     let now = node.current_slot().unwrap_or_default();
     let is_lacking = |voter: &ValidatorIndex| !dues.has(slot, *voter) && !dues.is_on_offer(slot, *voter);
     let spec = node.chain().spec();

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use signer::service::Mailbox;
-use signer::{Aggregator, CommitteeAggregate, Duty, Gateway, Outstanding, Subscription};
+use signer::{Aggregator, CommitteeAggregate, Gateway, Outstanding, Seats, Subscription};
 use tree_hash::TreeHash;
-use types::{AttestationData, SignedAggregateAndProof, SingleAttestation, Slot, ValidatorIndex};
+use types::{AttestationData, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, ValidatorIndex};
 
 use super::ballots::duty_in;
 use crate::beacon_chain::BeaconChain;
@@ -35,11 +35,13 @@ impl Gateway for NodeGateway {
         Ok(committees.context("the chain has not given them")?.of_slot(slot).map(<[_]>::to_vec).collect())
     }
 
-    async fn duties(&self, slot: Slot, validators: &[ValidatorIndex]) -> Result<Vec<Duty>> {
+    async fn duties(&self, slot: Slot, validators: &[ValidatorIndex]) -> Result<Seats> {
         ensure!(!self.chain.feed.awaits_committees(slot), "a reorg has put them in doubt");
-        let committees = self.node.chain().committees(self.node.chain().spec().epoch_of(slot));
-        let committees = committees.context("the chain has not given them")?;
-        Ok(validators.iter().filter_map(|validator| duty_in(&committees, slot, *validator)).collect())
+        let epoch = self.node.chain().spec().epoch_of(slot);
+        let info = self.node.chain().feed().epoch(epoch).context("the chain has not given them")?;
+        let committees = self.node.chain().committees_of(epoch, &info);
+        let duties = validators.iter().filter_map(|validator| duty_in(&committees, slot, *validator));
+        Ok(Seats { duties: duties.collect(), decided_by: Some(info.seed) })
     }
 
     async fn subscribe(&self, subscriptions: &[Subscription]) -> Result<()> {
@@ -63,8 +65,13 @@ impl Gateway for NodeGateway {
         Some(CommitteeAggregate::of(committee, chosen.await?))
     }
 
-    async fn outstanding(&self, data: &AttestationData, voters: &[ValidatorIndex]) -> Result<Outstanding> {
-        Ok(hand_over::outstanding(&self.node, &self.chain, data, voters.to_vec()).await)
+    async fn outstanding(
+        &self,
+        data: &AttestationData,
+        voters: &[ValidatorIndex],
+        seated_by: Option<Hash256>,
+    ) -> Result<Outstanding> {
+        Ok(hand_over::outstanding(&self.node, &self.chain, data, voters.to_vec(), seated_by).await)
     }
 
     async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {

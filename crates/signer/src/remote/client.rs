@@ -62,6 +62,13 @@ pub(super) struct Head {
     pub is_old: bool,
 }
 
+/// An epoch's duties, by one node.
+pub(super) struct Places {
+    pub listed: Vec<(Slot, Duty)>,
+    /// The block that decides them all.
+    pub decided_by: Option<Hash256>,
+}
+
 /// Why one item of a list was refused.
 #[derive(Deserialize)]
 pub(super) struct Failure {
@@ -333,7 +340,8 @@ impl Client {
             validator_index: Quoted<ValidatorIndex>,
             home: Quoted<u32>,
         }
-        let Some(listed) = self.places(spec.epoch_of(slot), validators, decided_by).await? else {
+        let Some(Places { listed, .. }) = self.places(spec.epoch_of(slot), validators, decided_by).await?
+        else {
             return Ok(None);
         };
         let ids: Vec<_> = listed.iter().map(|(_, duty)| Quoted { value: duty.validator }).collect();
@@ -353,8 +361,8 @@ impl Client {
         &self,
         epoch: Epoch,
         validators: &[ValidatorIndex],
-        decided_by: Option<Hash256>,
-    ) -> Result<Option<Vec<(Slot, Duty)>>> {
+        mut decided_by: Option<Hash256>,
+    ) -> Result<Option<Places>> {
         #[derive(Deserialize)]
         struct Reply {
             dependent_root: Option<Hash256>,
@@ -377,6 +385,7 @@ impl Client {
             let response = self.call(self.http.post(self.at(&path)).json(some)).await?;
             let is_ours = |reply: &Reply| decided_by.is_none() || reply.dependent_root == decided_by;
             let Some(reply) = Self::json_in(response).await?.filter(is_ours) else { return Ok(None) };
+            decided_by = reply.dependent_root;
             listed.extend(reply.data);
         }
         let duty = |it: &Listed| Duty {
@@ -386,7 +395,7 @@ impl Client {
             committee_size: it.committee_length.value,
             home: 0,
         };
-        Ok(Some(listed.iter().map(|it| (it.slot, duty(it))).collect()))
+        Ok(Some(Places { listed: listed.iter().map(|it| (it.slot, duty(it))).collect(), decided_by }))
     }
 
     /// The forks that the node has learnt from its beacon nodes.
@@ -446,12 +455,15 @@ impl Client {
         &self,
         data: &AttestationData,
         voters: &[ValidatorIndex],
+        seated_by: Option<Hash256>,
     ) -> Result<Outstanding> {
         let mut all = Outstanding { fits: true, lacking: Vec::new(), is_due: false, is_settled: true };
         for some in voters.chunks(ASKED_AT_ONCE).chain(voters.is_empty().then_some(voters)) {
             let ids = Vec::from_iter(some.iter().map(ToString::to_string));
-            let request =
-                self.http.post(self.at(OUTSTANDING)).json(&json!({ "data": data, "validators": ids }));
+            let request = self
+                .http
+                .post(self.at(OUTSTANDING))
+                .json(&json!({ "data": data, "validators": ids, "dependent_root": seated_by }));
             let response = self.call(request).await?;
             // A node of the previous release, or one whose proxy does not know the path. It is given only repeats.
             if response.status() == StatusCode::NOT_FOUND {

@@ -18,8 +18,8 @@ use types::{
     Spec, ValidatorIndex,
 };
 
-use super::client::{AGGREGATES, Client, Head, SINGLES, SUBSCRIPTIONS};
-use crate::{Clock, CommitteeAggregate, Duty, Gateway, Outstanding, Reached, Subscription};
+use super::client::{AGGREGATES, Client, Head, Places, SINGLES, SUBSCRIPTIONS};
+use crate::{Clock, CommitteeAggregate, Gateway, Outstanding, Reached, Seats, Subscription};
 
 /// The part of a slot after which a node is asked again how it is, and that it has for any answer before the next is asked.
 const WATCH_DIVISOR: u32 = 8;
@@ -242,12 +242,14 @@ impl Gateway for Gateways<'_> {
         .await
     }
 
-    async fn duties(&self, slot: Slot, validators: &[ValidatorIndex]) -> Result<Vec<Duty>> {
+    async fn duties(&self, slot: Slot, validators: &[ValidatorIndex]) -> Result<Seats> {
         let epoch = self.spec.epoch_of(slot);
         let listed = self.ask(|node| async move {
             node.places(epoch, validators, None).await?.context("the node has none")
         });
-        Ok(listed.await?.into_iter().filter(|(at, _)| *at == slot).map(|(_, duty)| duty).collect())
+        let Places { listed, decided_by } = listed.await?;
+        let duties = listed.into_iter().filter(|(at, _)| *at == slot).map(|(_, duty)| duty);
+        Ok(Seats { duties: duties.collect(), decided_by })
     }
 
     /// Through all, since a beacon node that has not subscribed has no aggregate to give.
@@ -267,8 +269,13 @@ impl Gateway for Gateways<'_> {
         Some(CommitteeAggregate::of(committee, found.await.ok()?))
     }
 
-    async fn outstanding(&self, data: &AttestationData, voters: &[ValidatorIndex]) -> Result<Outstanding> {
-        self.ask(|node| node.outstanding(data, voters)).await
+    async fn outstanding(
+        &self,
+        data: &AttestationData,
+        voters: &[ValidatorIndex],
+        seated_by: Option<Hash256>,
+    ) -> Result<Outstanding> {
+        self.ask(|node| node.outstanding(data, voters, seated_by)).await
     }
 
     async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {
