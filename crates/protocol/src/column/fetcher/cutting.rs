@@ -41,6 +41,15 @@ impl<P: Point> Repair<'_, P> {
                 ours.for_each(|piece| self.tangled.add(&piece.seats));
             }
             if !self.duty.i_merge && !is_piece {
+                // A spare's pieces may be as coarse as its sums, and only a merger is sure to have some that fit.
+                let merges = |node: NodeId| scene.place.merges(node, self.duty.committee);
+                if let Peer::Node(node) = peer
+                    && times.is_after_last_call(io.now)
+                    && merges(node)
+                    && self.following.supplier().is_some_and(|it| !merges(it))
+                {
+                    self.following.prefer(node);
+                }
                 // Until our supplier knows what we hold, each of its sums may cut across what another merger gave us.
                 if self.following.crossed(from, times, io.now) {
                     self.requests.plan_rest(WantKind::Follow, peer);

@@ -167,6 +167,11 @@ impl Following {
         self.supplier.is_some_and(|node| from == Source::Peer(Peer::Node(node)))
     }
 
+    /// A node that has answered is our supplier from now on.
+    pub(crate) fn prefer(&mut self, node: NodeId) {
+        (self.supplier, self.told_until) = (Some(node), Time(0));
+    }
+
     /// An answer cut across what we hold. Returns whether it is the supplier's, and that is to be told now what we hold.
     pub(crate) fn crossed(&mut self, from: Source, times: &Times, now: Time) -> bool {
         self.crossings += 1;

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::scripted::Size::{Large, Small};
-use super::scripted::{FOLLOWER, Node};
+use super::scripted::{FOLLOWER, Node, sum};
 use super::*;
+use crate::wire::Delivery::Answer;
 
 const GUEST: u32 = 200;
 
@@ -67,4 +68,22 @@ fn a_small_side_that_is_split_again_finds_out_at_once_that_its_mergers_are_gone(
     (0..4).for_each(|merger| node.probe(merger));
     node.run_for(250);
     assert_eq!(node.supplier(), spare);
+}
+
+#[test]
+fn after_the_last_call_a_merger_whose_total_does_not_fit_takes_the_place_of_a_spare() {
+    let is_told = |millis| {
+        let mut node = Node::new(Small, FOLLOWER);
+        node.lost.extend(0..8);
+        node.run_until(20);
+        let merger = node.supplier();
+        node.run_until(1400);
+        assert!(Small.merges(merger) && !Small.merges(node.supplier()));
+        node.hear(node.supplier(), [sum(64..256, Answer)]);
+        node.run_until(millis);
+        node.hear(merger, [sum(0..100, Answer)]);
+        node.run_for(1);
+        node.asked(WantKind::Follow) == [merger]
+    };
+    assert!(is_told(2100) && !is_told(1500));
 }

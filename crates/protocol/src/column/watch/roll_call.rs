@@ -83,7 +83,7 @@ impl RollCall {
         }
         // A node that deals with few peers would else not notice that many are gone.
         if io.peers.is_uneasy() && !std::mem::replace(&mut self.was_uneasy, true) {
-            call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, |_| true, scene, io);
+            call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, scene, io);
             call(SAMPLE / 4, scene, io);
         }
         if !io.peers.is_troubled() {
@@ -132,15 +132,11 @@ impl RollCall {
         if self.pulse_at <= io.now && pulses.contains(&io.now) {
             self.pulse_at = times.next_pulse(io.now).min(pulses.end);
             let due = io.now + io.peers.least_patience(scene.place.region(scene.place.row));
-            // After the deadline no missing total shows that a supplier has died. They go first if chance would miss them.
-            let row = scene.place.topology.members(scene.place.row);
-            let are_first = io.now >= times.deadline
-                && 2 * PULSE * row.iter().filter(|node| is_supplier(**node)).count() < row.len();
-            let mut called = call_row(PULSE - far, |node| are_first && is_supplier(node), scene, io);
-            let others = call_row(PULSE - far - called.len(), |node| !called.contains(&node), scene, io);
-            called.extend(others);
-            self.pulse.get_or_insert((io.now..due, called));
+            self.pulse.get_or_insert((io.now..due, call_row(PULSE - far, scene, io)));
             sample(far, scene, io);
+            if io.now >= times.deadline {
+                call_suppliers(is_supplier, scene, io);
+            }
         }
         let from = self.pulse_at.max(io.now);
         let pulses = times.pulses(from);
@@ -167,13 +163,25 @@ pub(crate) fn alert<P>(scene: &Scene, io: &mut Io<P>) {
     }
 }
 
-/// Probes so many of our row that we have heard from and that are `wanted`, and returns them.
-fn call_row<P>(count: usize, wanted: impl Fn(NodeId) -> bool, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+/// Probes so many of our row that we have heard from, and returns them.
+fn call_row<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
     let row = scene.place.topology.members(scene.place.row).iter().copied();
-    let live = row.filter(|node| io.peers.is_live(*node) && !io.peers.is_probed(*node) && wanted(*node));
+    let live = row.filter(|node| io.peers.is_live(*node) && !io.peers.is_probed(*node));
     let called = live.choose_multiple(&mut io.rng, count);
     called.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Request));
     called
+}
+
+/// After the deadline no missing total shows that a supplier has died. Probes those in our row, if they are so few that
+/// a pulse would miss them. They are no part of its sample, which must be fair.
+fn call_suppliers<P>(is_supplier: impl Fn(NodeId) -> bool, scene: &Scene, io: &mut Io<P>) {
+    let row = scene.place.topology.members(scene.place.row);
+    let suppliers = Vec::from_iter(row.iter().copied().filter(|node| is_supplier(*node)));
+    for node in suppliers.iter().take_while(|_| 2 * PULSE * suppliers.len() < row.len()) {
+        if io.peers.is_live(*node) && !io.peers.is_probed(*node) {
+            io.probe(*node, scene.slot(), Turn::Request);
+        }
+    }
 }
 
 /// Probes peers at random. A split may leave each row whole, and a go-between takes several round trips to find.
