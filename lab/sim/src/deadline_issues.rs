@@ -7,16 +7,17 @@ use super::suites::Trial;
 use super::{Costs, Machines, Options};
 
 fn misses(options: &Options, case: &str, changes: &[&str]) -> bool {
-    breaks(Delivered, options, case, changes)
+    breaks(Delivered, &[], options, case, changes)
 }
 
-/// Whether the case breaks it with these keys changed. If anything else is wrong, it fails with other words than a test expects.
-fn breaks(clause: Clause, options: &Options, case: &str, changes: &[&str]) -> bool {
+/// Whether the case breaks it with these keys changed. If anything else is wrong that does not `follow` from the same cause,
+/// it fails with other words than a test expects.
+fn breaks(clause: Clause, follow: &[Clause], options: &Options, case: &str, changes: &[&str]) -> bool {
     let set = changes.iter().map(ToString::to_string).collect();
     let case = Scenario::parse(case).unwrap().with(&Overrides { set, ..Overrides::default() }).unwrap();
     let trial = Trial::run(case, options);
     println!("{changes:?}: {trial}");
-    let allowed = [&Clause::KNOWN_ISSUES[..], &[Delivered, LateSpread]].concat();
+    let allowed = [&Clause::KNOWN_ISSUES[..], &[Delivered, LateSpread], follow].concat();
     assert!(trial.passed_but_for(&allowed), "this is not the known issue");
     trial.broken().contains(&clause)
 }
@@ -32,7 +33,10 @@ fn known_issue_880_machines_that_lose_half_their_time_miss_nothing() {
     };
     let case = include_str!("../cases/880-stalled-machines.toml");
     for seed in (1..=20).map(|it| format!("seed={it}")) {
-        let misses_by_stalls = misses(&losing(0.5), case, &[&seed]) && !misses(&losing(0.0), case, &[&seed]);
+        // They starve their signers too, as in bug 510. Without stalls, none of that may break.
+        let starved = [Clause::VotesWhenAsked, Clause::LateAccepted];
+        let misses_by_stalls = breaks(Delivered, &starved, &losing(0.5), case, &[&seed])
+            && !misses(&losing(0.0), case, &[&seed]);
         assert!(!misses_by_stalls, "`delivered` is broken");
     }
 }
@@ -75,6 +79,6 @@ fn known_issue_722_late_votes_cross_the_bridges_of_a_large_roster() {
     let (options, case) = (Options::default(), include_str!("../../scorecard/cases/bridges.toml"));
     for seed in (1..=5).map(|it| format!("seed={it}")) {
         let changes = ["operators.nodes=200", "chain.validators=32000", &seed];
-        assert!(!breaks(LateDelivered, &options, case, &changes), "`late_delivered` is broken");
+        assert!(!breaks(LateDelivered, &[], &options, case, &changes), "`late_delivered` is broken");
     }
 }

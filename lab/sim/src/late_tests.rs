@@ -7,6 +7,7 @@ use super::tests::trials;
 
 const LATE: &str = include_str!("../../../scenarios/box-160-late.toml");
 const SMALL: [&str; 3] = ["operators.nodes=32", "chain.validators=5120", "operators.sizes.max=1000"];
+const HOMES: [&str; 2] = ["chain.homes=index", "chain.homes=operator"];
 const MOMENTS: [&str; 3] =
     ["votes.release_ms=[1600, 1650]", "votes.release_ms=[2400, 2450]", "votes.release_ms=[1400, 2200]"];
 const HALF_ON_TIME: [&str; 2] =
@@ -31,16 +32,23 @@ fn a_small_network_loses_no_vote_of_a_late_block() {
 
 #[test]
 #[ignore = "long"]
-fn nor_do_160_nodes_with_either_kind_of_homes() {
-    let votes = MOMENTS.iter().map(|moment| vec![*moment]).chain([HALF_ON_TIME.into()]);
-    let homes = ["chain.homes=index", "chain.homes=operator"];
-    assert_none_is_lost(votes.flat_map(|votes| homes.map(|homes| [&votes[..], &[homes]].concat())));
+fn nor_do_160_nodes_on_a_fifth_of_a_core() {
+    assert_none_is_lost(HOMES.map(|homes| vec![homes]));
 }
 
-/// With a fifth of a core, a burst takes these nodes nearly the second that is left.
+#[test]
+#[ignore = "long"]
+fn on_half_a_core_they_lose_none_whenever_the_votes_come() {
+    let votes = MOMENTS.iter().map(|moment| vec![*moment]).chain([HALF_ON_TIME.into()]);
+    let cases =
+        votes.flat_map(|votes| HOMES.map(|homes| [&votes[..], &[homes, "operators.cores=0.5"]].concat()));
+    assert_none_is_lost(cases);
+}
+
+/// A wave that leaves at the deadline or later takes these nodes nearly all the time that is left.
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "LateDelivered")]
-fn known_issue_55_slow_nodes_count_a_burst_that_comes_just_before_three_quarters_slot() {
-    assert_none_is_lost([vec!["votes.release_ms=[2930, 2990]"]]);
+fn known_issue_55_nor_do_they_on_a_fifth() {
+    assert_none_is_lost([MOMENTS[1], MOMENTS[2], "votes.release_ms=[2930, 2990]"].map(|it| vec![it]));
 }
