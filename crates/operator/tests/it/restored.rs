@@ -265,6 +265,7 @@ fn a_lone_node_still_votes_after_a_restart_with_a_new_peer_that_is_absent() {
     let peer = node::identity::peer_id(&node::identity::Identity::generate());
     net.network.roster.add(chain::RosterNode::new(peer, address)).unwrap();
     net.network.save(&net.configs[0].network).unwrap();
+    crate::support::forget_genesis(&net.path(""));
     Life { net: &net, votes, remote, head: 0, slots_behind: 0 }.votes_in(1);
     votes.assert_one_a_slot();
 }

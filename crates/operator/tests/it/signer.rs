@@ -71,6 +71,7 @@ fn killed_all_through_the_slot_onto_old_empty_and_damaged_disks_it_never_signs_t
         // Every life is shown another chain and another batcher, so whatever it signs anew differs.
         net.network.development.seed = life;
         net.network.save(&net.configs[0].network).unwrap();
+        crate::support::forget_genesis(&net.path(""));
         net.start(0);
         let mut asked: Vec<(&str, u64, Value)> =
             released.values().cloned().map(|(request, _)| request).collect();

@@ -47,3 +47,9 @@ pub(crate) fn refuses(command: &mut Command, words: &[&str]) -> String {
     assert!(words.iter().all(|word| message.contains(word)), "{words:?} are not all in: {message}");
     message
 }
+
+/// Lets the data folders under this one start on an edited genesis, which they would else refuse.
+pub(crate) fn forget_genesis(folder: &std::path::Path) {
+    let status = Command::new("find").arg(folder).args(["-name", "genesis-*.json", "-delete"]).status();
+    assert!(status.unwrap().success());
+}

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 
 use super::Desk;
-use crate::support::{http, refuses, wait_for};
+use crate::support::{forget_genesis, http, refuses, wait_for};
 use crate::testnet::free_address;
 
 pub(super) const STORED: &str = "--keystores keystores --password-file password";
@@ -27,6 +27,8 @@ impl Desk {
                 .find_map(|it| it.strip_prefix("sealcast_signer_keys{state=\"signing\"} ")?.parse().ok())
         });
         node.kill().and_then(|()| node.wait()).unwrap();
+        // Time passes here by edits of the genesis.
+        forget_genesis(self.dir.path());
         count
     }
 
