@@ -51,11 +51,13 @@ fn the_line_under_a_headroom_replays_its_first_miss() {
     assert_eq!(code, Some(0), "{output}");
     let found = &json(&card)["rows"]["day/headroom"]["outcome"]["headroom"];
     let replay = output.lines().find_map(|line| line.strip_prefix("    sealcast ")).expect(&output);
-    let misses = |line: &str| {
+    // Signers that are too slow to vote in time owe nothing, but then the slot never settles.
+    let fails = |line: &str| {
         run(&format!("{line} --out {}", dir.path().display()));
-        json(&dir.path().join("report.json"))["clauses"]["delivered"]["broken"].as_u64().unwrap()
+        let report = json(&dir.path().join("report.json"));
+        report["clauses"]["delivered"]["broken"].as_u64().unwrap() > 0 || report["settle_ms"]["p99"].is_null()
     };
-    assert!(misses(replay) > 0, "{output}");
+    assert!(fails(replay), "{output}");
     let unscaled = replay.split(" --cost-factor").next().unwrap();
-    assert_eq!(misses(&format!("{unscaled} --cost-factor {}", found["holds"])), 0, "{output}");
+    assert!(!fails(&format!("{unscaled} --cost-factor {}", found["holds"])), "{output}");
 }
