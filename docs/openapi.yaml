@@ -606,6 +606,7 @@ paths:
         503 for a validator that a node names. Once the slot of the validator's duty has ended, it is 503 too until
         its present and former operators and over two thirds of the roster have answered. Unless votes are handed over
         to a beacon chain, they must also have run since that slot began, or if the epoch has ended, since that began.
+        Every other roster node must then have answered too, or on a roster of over 100, every one that was lately heard.
 
         If any of the validators is live, the answer is 200 all the same, and leaves out those of whom the node cannot tell.
       parameters: [*epoch]

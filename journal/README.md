@@ -46,6 +46,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [waves](waves.md) | Where do a healthy slot's frames go, and which could be spared? |
 | [orphans-and-censors](orphans-and-censors.md) | Why did a full network miss in a split, and a censor do more harm in its second slot? |
 | [stalled-nodes](stalled-nodes.md) | Why did one slow source make every node miss, and a few forgers double all frames? |
+| [late-blocks](late-blocks.md) | Why did a late block cost a fifth of the votes, and what ends that? |
 | [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
 
 ### Transport and joining
@@ -55,6 +56,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [tcp-links](tcp-links.md) | TCP or QUIC streams, what does a frame cost, and who gets a connection? |
 | [transport](transport.md) | How does any node reach any other at once, for a third of the CPU? |
 | [strangers](strangers.md) | How did 32 strangers silence a node, and what do any number get now? |
+| [hosts-and-lines](hosts-and-lines.md) | How do votes get past a small MTU, a second address, a broken IP family, dead neighbours and a policer? |
 | [members](members.md) | How does a node that is on no list prove that it runs a validator, and what does that earn it? |
 | [boot](boot.md) | How does a newcomer get the network's files from a node that it cannot trust? |
 | [drawn mergers](drawn-mergers.md) | Who merges when the roster outgrows the grid, and how does a node list itself? |
@@ -87,6 +89,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [stake](stake.md) | Where is stake counted, and what must a root commit to so that no quorum can be faked? |
 | [beacon-node](beacon-node.md) | How does a node follow a real beacon chain, and where were votes lost on the way to its blocks? |
 | [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
+| [left-over-votes](left-over-votes.md) | How does a vote reach a beacon chain if no aggregator publishes it, and under whose committees? |
+| [replacing-epochs](replacing-epochs.md) | How does a chain correct an epoch that a node was told wrongly? |
 | [mainnet](mainnet.md) | What does a chain of a million active validators cost to follow, and what does Gloas change? |
 | [other-clients](other-clients.md) | What must the signer guard under Gloas, and what do other clients and beacon nodes need? |
 
@@ -139,6 +143,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [simulator-speed](simulator-speed.md) | Why can the simulator not be made four times as fast from outside the core? |
 | [true-prices](true-prices.md) | Which prices predict real machines, and how well? |
 | [scorecard](scorecard.md) | How is a change to the core judged by all cases at once, and short of CPU? |
+| [mending-the-laboratory](mending-the-laboratory.md) | What did the simulator leave out, how are waits counted, and what is the baseline for a new core? |
 
 ### Checking the promises
 
@@ -153,6 +158,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [audit-last](audit-last.md) | What still failed after the last fixes, and were the changed tests as strict? |
 | [record-of-a812170d](record-of-a812170d.md) | Which promises held in a record of clients' requests under loss, one-way cuts and stalls? |
 | [record-after-the-fixes](record-after-the-fixes.md) | Which promises held in such a record once the worst bugs were fixed? |
+| [attacking-the-signing-changes](attacking-the-signing-changes.md) | Can the changes since `622ec361` be made to sign something slashable? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since `a812170d` cost? |
 | [fuzzing-the-new-decoders](fuzzing-the-new-decoders.md) | Do the decoders that are new since the first release panic? |
 | [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
@@ -176,6 +182,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | page | the question |
 | --- | --- |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
+| [core-parts](core-parts.md) | How was the core cut into parts that own their state, with the same runs, and what is left to cut? |
 | [plumbing](plumbing.md) | Which repeated or hand-made plumbing was merged, and which libraries were turned down? |
 | [packages](packages.md) | How is the program installed under one name, and what made the README's commands quick? |
 | [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |

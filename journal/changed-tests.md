@@ -805,3 +805,47 @@ Changed after that reading, up to `a480ab1e`:
 | `a_lone_node_still_votes_`, `a_vote_at_a_stranger_whose_chain_is_down_`, `real_chain.py` | as strict | Only their set-up changed. The last was not read. |
 
 The planted bug `keystore-deletion-unsynced` was no longer caught, since marking a deleted key now syncs its folder a second time. The plant takes out both syncs, and the same clause catches it again. Nobody else has read that change.
+
+## From `622ec361` on
+
+A model that wrote none of these changes read them, up to `76678475`, and ran few.
+
+**Weaker**
+
+- `test_a_clients_copy_of_a_vote_breaks_no_batch_` (test_signing_api.py): **weaker.** "Never handed over" became "not within two slots". The new rule forces that here, but the stand-in, `test_1023_batched_votes_`, passes if only one of three published slots has no singles. No test now demands it of every published batch.
+- `a_roster_node_whose_clock_is_far_behind_` (now in `splits/large.rs`): **weaker.** The skew stayed 1.5 s while the slot grew from 1 s to 4 s, so it is 0.4 slots behind, for 1.5. Such a node may simply answer. `-6_000_000` would restore the ratio (not run).
+
+**Changed with their rule, and as strict about the new one**
+
+- `a_node_that_missed_a_change_takes_no_epoch_`: two of three conflicts are now lawful replacements; two wrong counts took their place.
+- `test_730_a_true_vouch_` (now 901), `on_a_chain_that_is_not_justifying_`: stricter; a refusal first, then the flag.
+- `own_chain::post`, `released/fed.rs`: a 202 is taken only for a listed unsaved epoch, or is followed by a 200; that case was a 200 before.
+- `keys/{copies,model,retired,returns}.rs`: only `--new-keystores` is added. The random model never meets the new refusal; `keys.rs` tests it.
+- `a_node_with_one_of_four_down_`, `a_node_that_is_cut_off_is_not_taken_`, `a_silent_operators_keys_`: the control "no" is now a 503 with its reason checked; more is demanded of safety.
+- `a_node_that_has_been_down_for_a_while_`: moved to 101 nodes, the same demand, but now only among the long tests.
+- `the_larger_side_of_a_split_`, `the_larger_side_says_nothing_`: stricter; the row is protected even when named as stopped.
+- `under_drawn_faults_no_key_is_denied_`: stricter on denials; its floors of 1,000 now span twice the runs, so they bind less.
+- `lost_datagrams_are_made_up_for_`: the limits grow by exactly the one node.
+- `in_a_small_network_a_late_vote_goes_to_four_gatherers_`: the old input now gives 2, not 4, and is pinned by `but_only_to_its_mergers_`; the old demand stands on a fuller total.
+- `a_run_in_which_nothing_was_owed_fails`, and the judge's `if !owed.is_empty()`: no miss can be hidden, since lacks are a subset of owed; only `checked` falls.
+
+**Stricter**
+
+- `a_vote_at_a_roster_node_that_was_lately_cut_off_`: any denial fails it again, as before `d96b91f0`, with no retry over a denial.
+- `known_issue_940_..._long_been_cut_off`, `known_issue_944_`, `test_known_issue_926_`: must now pass (940 only among the long tests).
+- `known_issue_945_`: replaced by a test that must pass, with the same 3,000 and 250 ms, and one on real nodes.
+- `a_silent_node_that_was_lately_heard_`: all its demands are in `on_a_small_roster_any_silent_node_`, for a node nobody heard.
+- `a_signer_that_missed_genesis_`, `the_json_has_every_field_`, three in `test_openapi.py`, `each_kind_has_its_lengths`, `a_vote_is_news_once_`: only add.
+
+**As strict**
+
+- `restored.rs` (four) and the signer's `blocks.rs` (four): the time is confirmed by the life's own clock, so only the note can stop the second signature.
+- `Desk::signing`: waits for a log line; no assertion changed.
+- The core's unit tests after the cut: no input, limit or expected value changed. `Lone` copies some of the shell's wiring, so these no longer cover that wiring.
+- Planted bugs in `5-core.toml`: paths, and two anchors for the same expressions. I did not run them.
+- The checker's `connected.rs`, `intake.rs`, `packing.rs`, `hosts.rs`: the same logic moved, and waits added.
+- `a_reader_that_is_parked_`, `a_vote_that_comes_to_a_stranger_over_64_`, `a_vouch_that_was_taken_`, three in `inquiry/tests`, two in `driver/proofs.rs`, and those of `parts`, `resolver` and `datagrams`: new signatures or helpers only.
+- No existing scenario or scorecard case file changed.
+- `a_guest_calls_all_of_a_huge_roster_`: a new argument only. `no_member_is_denied_of_a_batch_`: its start moved to a helper.
+- `known_issue_55_a_late_sum_`: stricter; the same body must now pass.
+- The scorecard drops the short-of-CPU row only of `day-1500ms`, which is new.

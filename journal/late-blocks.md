@@ -48,7 +48,13 @@ It weighed from close on, by the node's own row, in any slot with under 70% of t
 - In the others we traced no step of the new rules. But a split or a withholding fifth also leaves under 70%, so the rules ran where no block was late, and sent those runs another way.
   A fault's missing votes must be sought, so the rule now asks first whether a fault explains them, and waits for first total, by when pulses have shown most faults. That also deleted the weighing of the own row.
 
-We made those changes after seeing which saved seeds had failed. The figures below are from fresh seeds.
+We made those changes after seeing which saved seeds had failed, and the saved seeds still pass partly by chance. Three more flipped on the way.
+
+| test | traced to | mend |
+| --- | --- | --- |
+| a lone late sum among 192 nodes | Followers never learnt that their supplier had died. The old rules failed 7 of 12 seeds too | [They probe it](bugs/723-a-sum-that-one-follower-had.md), and none of 12 fails |
+| `random-4972`, which the simulator's new charges had flipped | A follower in a split had made a spare its supplier. The far mergers' totals did not fit, and only a supplier is told so at once | After the last call, such a merger takes the spare's place |
+| `random-156` | A flood of singles that the old rules finish with no time to spare. Its run changed because the first form of that probe took places in the pulse's sample | The probe is apart from the sample, which should be fair anyway. The flood is no faster |
 
 ## Wrong guesses, and what lost
 
@@ -56,6 +62,7 @@ We made those changes after seeing which saved seeds had failed. The figures bel
 - No copies only when a third of the votes are to come: votes spread over 800 ms still lost 335. With a tenth they lost none.
 - Sending at once after the deadline gained nothing, since mergers still wait for the wave (1,943 lost for 1,468 at 74% of 2 s). The mergers must call the wave, which is the next step.
 - Later cells, a longer or shorter pause, and a finer trigger for it were all level.
+- Ending the pause a round after most committees are full mended the two runs that we had traced. On eleven fresh seeds of four cases it lost 414 for 186, with 5% more frames.
 - A pause that ended 420 ms before the end was over before the last totals of a 2 s slot had left: 1,130 frames for 650.
 - Holding clients' late votes for the wave saves a seventh of the frames in a half-late slot. But the client waits that long for its answer, and no vote is saved.
 - No audit in a thin slot saves about 67 frames when half are late. It saved no vote, and a censor's thin cell needs the audit.
@@ -64,3 +71,9 @@ We made those changes after seeing which saved seeds had failed. The figures bel
 
 The ack of an older probe was timed from the newer one's start, so `/sealcast/v1/peers` and the core's timeouts had round trips down to 0 ms. Such an ack now leaves the peer's round trip as it was.
 To believe its stamp, as a first trial did, would let a peer feign distance.
+
+## What is left
+
+A wave that leaves at the deadline has 1,333 ms, and one at 0.76 has 960. On a fifth of a core, `box-160-late` needs about 900 ms for any burst, so a lost frame or a short row's busy merger leaves no time.
+Of about 10,000 nodes and committees in a slot, 2 to 4 then lack a vote of a burst at 60% (eleven seeds), and about 50 at 70% (three). The old rules lost 7,000 to 8,800. With a quarter of the nodes dead as well, a few stand-ins run out of CPU, and about 150 lose.
+These need the waves to leave when the votes are in, and cheaper checks. `known_issue_55_nor_do_they_on_a_fifth` shows it.

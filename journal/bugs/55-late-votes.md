@@ -29,6 +29,8 @@ At `9857cb7`, its first ten slots, which have no fault, broke the clause on none
 **Tests,** which are expected to fail: `known_issue_55_a_late_vote_is_at_every_node_by_the_end` and `known_issue_55_a_late_vote_is_at_every_node_of_a_random_network`, in `lab/sim/src/known_issues.rs`.
 Seed 1700035 of `fuzz_fair` passes now, as `a_late_single_reaches_a_builder_among_hostile_nodes`.
 
+**After a late block,** when most votes are late, it was far worse, and had [causes of its own](../late-blocks.md).
+
 **Attacked.** A second reader read the added wave. Its time comes from the slot's timetable, and it carries only votes that are not owed, so a peer cannot hold an owed
 vote for it. A hostile node that sent 68 late singles to each of 23 others delayed no owed vote past the deadline, in 20 runs of whole cores (simulated).
 A tester of the later rules found late votes complete in 800 of 800 final readings, on 4 to 24 real nodes under kills, pauses and cuts (measured).

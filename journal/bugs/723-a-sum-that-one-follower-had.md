@@ -14,6 +14,6 @@ And a follower that held more than all others saw nothing amiss, so it never lea
 **Cost.** A probe to a supplier in each round in which the node is ahead, and none while it is short of CPU.
 
 **A third cause.** The dead mergers' other followers never learnt of their loss, so a late sum reached them only by digests. The test passed by luck: its last case failed on 7 of 12 seeds.
-The late pulses now probe suppliers first, and all 12 pass, at round trips of 80 and of 120 ms. Asking a round sooner saved only a few nodes, and was not kept.
+The late pulses now probe a node's few suppliers too, and all 12 pass, at round trips of 80 and of 120 ms. Asking a round sooner saved only a few nodes, and was not kept.
 
 **What is left.** If the only holder is a builder (K79), there is [no fix](no-fix.md): the counting promise lets no merge come from it.

@@ -61,6 +61,14 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 940 to 959 | votes that were denied, and nodes that join or leave |
 | 960 to 969 | the audit and the checks |
 | 970 to 979 | delivery with fast clocks or keys that vote twice |
+| 1000 to 1019 | the laboratory's verdicts |
+| 1020 to 1039 | votes that never reached a beacon chain, and reorgs |
+| 1040 to 1059 | the signer: a slow restart, the note of the last vote, large imports, exports and `health`; 1041 and 1043 are risks of slashing |
+| 1060 to 1079 | keys that vote and were called idle |
+| 1080 to 1099 | epochs that could not be corrected, and quorums that were passed over |
+| 1100 to 1119 | faults of a host and its line |
+| 1120 to 1139 | found by attacking the changes to signing; 1120 is a risk of slashing |
+| 1140 to 1149 | what the review of signing left; 1140 is a risk of slashing |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.
