@@ -43,21 +43,33 @@ fn a_comparison_repeats_the_saved_workload_and_never_overwrites_it() {
     assert_eq!(json(old.as_ref()), before);
 }
 
-#[test]
-fn the_line_under_a_headroom_replays_its_first_miss() {
+/// Finds the day's headroom on this seed, and replays both its ends. Returns the misses at the upper one.
+fn replay_headroom(seed: u64) -> u64 {
     let dir = tempfile::tempdir().unwrap();
     let card = dir.path().join("card.json");
-    let (code, output) = run(&format!("scorecard day/headroom --nodes 6 --seed 3 --save {}", card.display()));
+    let (code, output) =
+        run(&format!("scorecard day/headroom --nodes 6 --seed {seed} --save {}", card.display()));
     assert_eq!(code, Some(0), "{output}");
     let found = &json(&card)["rows"]["day/headroom"]["outcome"]["headroom"];
     let replay = output.lines().find_map(|line| line.strip_prefix("    sealcast ")).expect(&output);
     // Signers that are too slow to vote in time owe nothing, but then the slot never settles.
-    let fails = |line: &str| {
+    let misses_and_settles = |line: &str| {
         run(&format!("{line} --out {}", dir.path().display()));
         let report = json(&dir.path().join("report.json"));
-        report["clauses"]["delivered"]["broken"].as_u64().unwrap() > 0 || report["settle_ms"]["p99"].is_null()
+        (report["clauses"]["delivered"]["broken"].as_u64().unwrap(), !report["settle_ms"]["p99"].is_null())
     };
-    assert!(fails(replay), "{output}");
     let unscaled = replay.split(" --cost-factor").next().unwrap();
-    assert!(!fails(&format!("{unscaled} --cost-factor {}", found["holds"])), "{output}");
+    assert_eq!(
+        misses_and_settles(&format!("{unscaled} --cost-factor {}", found["holds"])),
+        (0, true),
+        "{output}"
+    );
+    let (misses, settles) = misses_and_settles(replay);
+    assert!(misses > 0 || !settles, "{output}");
+    misses
+}
+
+#[test]
+fn the_line_under_a_headroom_replays_its_first_miss() {
+    assert!([3, 5].map(replay_headroom).iter().any(|misses| *misses > 0));
 }
