@@ -849,3 +849,14 @@ A model that wrote none of these changes read them, up to `76678475`, and ran fe
 - `a_guest_calls_all_of_a_huge_roster_`: a new argument only. `no_member_is_denied_of_a_batch_`: its start moved to a helper.
 - `known_issue_55_a_late_sum_`: stricter; the same body must now pass.
 - The scorecard drops the short-of-CPU row only of `day-1500ms`, which is new.
+
+Another model read what changed after that, up to `4a5c8f12`.
+
+| test | verdict | note |
+| --- | --- | --- |
+| `known_issue_880_machines_that_lose_half_` | **looser** | With the simulator's new charges, five of its first eight stalled runs also break `late_accepted` and `votes_when_asked`, and the first of those does so with the old rules too. Stalled runs may now break those two. Seeds, workload and the control are unchanged. Only cheaper signing, or the old charges under a name, would make it as strict. |
+| `late_tests.rs`, which is new | eased after it failed | Two of its eight cases on a fifth of a core lost 4 and 8 votes. All eight must lose none on half a core. On the reader's advice they also still run on a fifth, where they may lose 20 and break nothing else. |
+| `the_line_under_a_headroom_` | as strict, after the reader's advice | The search also ends where the slot never settles, and its seed now does. A second seed must show a true miss, and the lower end must now settle too. |
+| `forget_genesis`, in five of the operator's tests | as strict | They edit a genesis on purpose, which a data folder now refuses. |
+| `test_a_clients_copy_`, `splits/large.rs` | as strict again | The two that the first reader found weaker. |
+| `test_1023_` | stricter | All three slots. |

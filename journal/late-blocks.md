@@ -56,6 +56,45 @@ We made those changes after seeing which saved seeds had failed, and the saved s
 | `random-4972`, which the simulator's new charges had flipped | A follower in a split had made a spare its supplier. The far mergers' totals did not fit, and only a supplier is told so at once | After the last call, such a merger takes the spare's place |
 | `random-156` | A flood of singles that the old rules finish with no time to spare. Its run changed because the first form of that probe took places in the pulse's sample | The probe is apart from the sample, which should be fair anyway. The flood is no faster |
 
+## The result
+
+Measured on real processes, on a quiet machine of 32 cores, `622ec361` and `4a5c8f12` in turn on seeds 640100 to 640102. Each cell is old → new.
+
+| | misses | lost | quorum p50, ms | frames | CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| `box-160-late` | none owed | 36,747 to 38,758 → **0** | never → 2,547 to 2,553 | 1,470 to 1,514 → 505 to 519 | 522 to 543 → 391 to 408 |
+| `box-128`, six slots | 0 → 0 | 0 → 0 | 1,496 to 1,505 → 1,497 to 1,508 | 434 to 462 → 435 to 454 | 268 to 276 → 267 to 280 |
+| `box-160-day`, eight slots | 0 → 0, 0, **4** | 0 → **4,** 0, 0 | 1,978 to 1,981 → 1,975 to 1,976 | 492 to 501 → 491 to 501 | 433 to 463 → 437 to 465 |
+
+The day's 4 and 4 are not traced. `622ec361`'s core has missed 4, 0 and 468 there on other seeds.
+
+At 2,500 nodes, `larchmont-moments` on seed 640201 lost and missed nothing. Its bursts at 40% and 60% took 801 and 763 frames, and waited 839 and 908 ms at p99.
+`larchmont-day-2s` on seed 9302 no longer breaks `late_accepted`. It had 196 misses and 127 lost, for 164 and 63 with the old rules at the same prices.
+
+[The scorecard](results/late-blocks-690434648.json) at `4a5c8f12`, on one seed, against the old rules at the same prices. The other rows have no miss or loss on either side.
+
+| row | misses | late | frames |
+| --- | --- | --- | --- |
+| `day-2s/short` | 18,908 → 14,610 | 102,400 → 102,400 | 894 → 874 |
+| `day-2s/stalled` | 324 → 59 | 994 → 960 | 821 → 751 |
+| `day-1500ms/ample` | 21 → 30 | 94 → 746 | 703 → 686 |
+| `moments/ample` | 0 → 0 | 0 → 0 | 1,129 → 675 |
+| `moments/short` | 808 → 1,055 | 43,811 → 13 | 1,017 → 661 |
+| `fifth-crash/short` | 0 → 0 | 0 → 6 | 964 → 951 |
+| `half-split/short` | 2,021 → 1,914 | 28 → 44 | 1,263 → 1,256 |
+| `half-split/stalled` | 3 → 1 | 0 → 0 | 1,585 → 1,549 |
+| `heal/short` | 2 → 9 | 0 → 0 | 1,251 → 1,265 |
+| `bridges/ample` | 63 → 99 | 41,448 → 46,534 | 2,707 → 2,831 |
+| `bridges/short` | 50,175 → 50,094 | 51,113 → 51,177 | 1,396 → 1,396 |
+| `overlap/short` | 0 → 2 | 183 → 91 | 1,276 → 1,271 |
+| `censor/ample` | 4,317 → 849 | 19,956 → 9,926 | 3,218 → 3,137 |
+| `censor/short` | 18,572 → 19,239 | 81,777 → 82,851 | 1,231 → 1,226 |
+| `day-attacks/ample` | 154 → 107 | 1,300 → 1,376 | 1,211 → 1,201 |
+| `day-attacks/short` | 7,283 → 5,486 | 9,424 → 6,784 | 1,047 → 997 |
+
+**That card showed a regression in short slots.** There the quarter that is late on any day comes after the deadline, and the pause took the time that its repair needs. On five fresh seeds of `day-1500ms`, the old rules lost 1,460, these 4,175, and 1,396 once the pause was kept to slots that were thin until the deadline.
+The late cases above were unchanged by that. Misses on those seeds were 187, 227 and 294: that may be a true rise, and is not traced. The real runs, the card and the runs of 2,500 nodes were not repeated with that last rule.
+
 ## Wrong guesses, and what lost
 
 - We expected the prototype's rule to do most of the work. At 160 nodes it saves the most frames, but the copies and the long wait lost the votes.
@@ -77,3 +116,6 @@ To believe its stamp, as a first trial did, would let a peer feign distance.
 A wave that leaves at the deadline has 1,333 ms, and one at 0.76 has 960. On a fifth of a core, `box-160-late` needs about 900 ms for any burst, so a lost frame or a short row's busy merger leaves no time.
 Of about 10,000 nodes and committees in a slot, 2 to 4 then lack a vote of a burst at 60% (eleven seeds), and about 50 at 70% (three). The old rules lost 7,000 to 8,800. With a quarter of the nodes dead as well, a few stand-ins run out of CPU, and about 150 lose.
 These need the waves to leave when the votes are in, and cheaper checks. `known_issue_55_on_a_fifth_they_lose_none` shows it.
+
+A model that read the rules found no way for one peer to stop repair, and two possible delays, which nobody has played. A hostile merger's unchecked total can displace an honest spare, even if it is shunned.
+And with one committee, a supplier that withholds makes the slot look thin to a node that merges nothing, which then waits a round for digests.
