@@ -93,7 +93,8 @@ At 2,500 nodes, `larchmont-moments` on seed 640201 lost and missed nothing. Its 
 | `day-attacks/short` | 7,283 → 5,486 | 9,424 → 6,784 | 1,047 → 997 |
 
 **That card showed a regression in short slots.** There the quarter that is late on any day comes after the deadline, and the pause took the time that its repair needs. On five fresh seeds of `day-1500ms`, the old rules lost 1,460, these 4,175, and 1,396 once the pause was kept to slots that were thin until the deadline.
-The late cases above were unchanged by that. Misses on those seeds were 187, 227 and 294: that may be a true rise, and is not traced. The real runs, the card and the runs of 2,500 nodes were not repeated with that last rule.
+Three late cases were unchanged by that. Misses on those seeds were 187, 227 and 294: that may be a true rise, and is not traced.
+**That mend is not in the product,** but [in a patch](../experiments/late-blocks/README.md). With it, `a_realistic_day_is_delivered_while_a_fifth_withholds` misses, and we have not traced that run. An earlier form's miss there was a follower that lost a sum, and asked only 600 ms later.
 
 ## Wrong guesses, and what lost
 

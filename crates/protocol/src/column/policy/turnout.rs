@@ -38,8 +38,6 @@ pub(crate) struct Turnout {
     last: f64,
     part: f64,
     has_many_to_come: bool,
-    /// Whether most votes came on time.
-    is_timely: bool,
     /// The late shares at which the last waves were noticed: of all seats, and of our row's.
     noticed: (f64, f64),
     pouring_until: Time,
@@ -48,21 +46,13 @@ pub(crate) struct Turnout {
 impl Turnout {
     /// That of a slot of which nothing is known, after one with this share of the seats.
     pub(crate) fn after(last: f64) -> Self {
-        Turnout {
-            last,
-            part: 1.0,
-            has_many_to_come: false,
-            is_timely: false,
-            noticed: (0.0, 0.0),
-            pouring_until: Time(0),
-        }
+        Turnout { last, part: 1.0, has_many_to_come: false, noticed: (0.0, 0.0), pouring_until: Time(0) }
     }
 
     pub(crate) fn weigh(&mut self, seen: Seen, times: &Times, now: Time) {
         // A vote needs its source and a merger. What a fault explains must still be sought.
         let left = self.last * seen.in_reach * seen.in_reach;
         self.part = seen.typical.filter(|it| *it < AS_USUAL * left).map_or(1.0, |it| it / self.last);
-        self.is_timely |= now < times.deadline && seen.typical.is_some() && !self.is_thin();
         self.has_many_to_come = seen.all < (1.0 - MANY) * left;
         // Totals follow each other within two rounds. Originals have the three hops ahead of them.
         let rest = if seen.late >= self.noticed.0 + MANY * self.last {
@@ -75,8 +65,7 @@ impl Turnout {
             return;
         };
         // Until the deadline a late vote may be owed after all, if most clocks are fast.
-        // And the quarter that is late on any day makes too small a wave to be worth the time that repair would lose.
-        if now < times.deadline || self.is_timely {
+        if now < times.deadline {
             return;
         }
         let latest = (times.end - 7 * SLACK).max(times.late_totals(2).end - SLACK);

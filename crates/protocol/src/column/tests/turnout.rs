@@ -61,15 +61,6 @@ fn digests_leave_late_votes_out_while_many_come() {
 }
 
 #[test]
-fn but_not_if_most_came_on_time() {
-    let mut node = Node::without(Small, FOLLOWER, []).with_total();
-    node.run_until(2900);
-    node.hear(node.supplier(), [sum(0..64, LateAnswer)]);
-    node.run_for(20);
-    assert_eq!(digests_for(&mut node, 500), [true]);
-}
-
-#[test]
 fn a_merger_knows_that_from_its_rows_originals() {
     let mut node = Node::without(Small, MERGER, []);
     node.run_until(2900);
