@@ -48,6 +48,11 @@ impl Message {
         Self(affine)
     }
 
+    /// A key to sort by, which brings equal messages together.
+    pub(crate) fn order(&self) -> u64 {
+        self.0.x.fp[0].l[0]
+    }
+
     /// The point's uncompressed encoding: `x.c1, x.c0, y.c1, y.c0`.
     pub fn to_uncompressed(&self) -> [u8; 192] {
         let mut bytes = [0; 192];

@@ -56,7 +56,7 @@ impl Residue {
     /// The same, given `Σ weight·signature`.
     pub(crate) fn given(terms: &[Term<'_>], signatures: &Signature) -> Self {
         let mut by_message: Vec<&Term<'_>> = terms.iter().collect();
-        by_message.sort_by_key(|term| term.message.0.x.fp[0].l[0]);
+        by_message.sort_by_key(|term| term.message.order());
         let groups: Vec<_> = by_message.chunk_by(|a, b| a.message == b.message).collect();
         let sparse = bulk::weighted_keys(&Vec::from_iter(groups.iter().map(|same| {
             Vec::from_iter(same.iter().filter_map(|term| Some((&term.key, term.sparse_weight()?))))

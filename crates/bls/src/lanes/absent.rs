@@ -2,6 +2,7 @@
 
 use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
 
+use crate::joint::Sifted;
 use crate::sparse::Sparse;
 use crate::{KeySum, PublicKey, Signature};
 
@@ -18,6 +19,10 @@ pub(crate) fn weighted_keys(terms: &[(&blst_p1_affine, &Sparse)]) -> Vec<Option<
 }
 
 pub(crate) fn tested_sum(_: &[(&blst_p2_affine, &Sparse)]) -> Option<Signature> {
+    None
+}
+
+pub(crate) fn sifted_sums(_: &[Sifted<'_>]) -> Option<(Signature, Vec<KeySum>)> {
     None
 }
 

@@ -74,6 +74,49 @@ pub(super) fn tested_sums_agree(terms: &[(blst_p2_affine, Sparse)]) {
     assert_eq!(tested_sum(&terms), (*IS_ON && are_sound && !terms.is_empty()).then(expected));
 }
 
+/// A point times a digit of a dense weight, by blst. `of_sparse` multiplies by a sparse one.
+fn times_digit<P>(digit: dense::Digit, of_sparse: impl Fn(&Sparse) -> P, minus: impl Fn(&P, &P) -> P) -> P {
+    let unit = |power: usize| {
+        // Ten of the eleven digits cancel.
+        let of = |nth: usize| sparse::Digit {
+            place: 0,
+            power: (power % 3) as u8,
+            is_negative: digit.is_negative() ^ (nth % 2 == 1),
+        };
+        of_sparse(&Sparse(from_fn(of)))
+    };
+    if digit.is_long() { minus(&unit(digit.power()), &unit(digit.power() + 1)) } else { unit(digit.power()) }
+}
+
+/// Each term is a key, a signature and its message's number. Says whether the vector code gave sums: it must not if a
+/// place's sum is outside the subgroup, and need not if partial sums meet.
+pub(super) fn sifted_sums_agree(
+    terms: &[(PublicKey, blst_p2_affine, usize)],
+    weights: &[dense::Dense],
+) -> bool {
+    // Not affine, as most sums of keys are not.
+    let keys = Vec::from_iter(terms.iter().map(|(key, ..)| KeySum::from(key).doubled().minus(&key.into())));
+    let sifted =
+        terms.iter().zip(&keys).map(|(&(_, signature, message), key)| Sifted { key, signature, message });
+    let Some(found) = sifted_under(&Vec::from_iter(sifted), weights) else { return false };
+    let (mut signature, mut keys) =
+        (Signature::identity(), vec![KeySum::default(); terms[terms.len() - 1].2 + 1]);
+    for place in (0..dense::PLACES).rev() {
+        let mut of_place = Signature::identity();
+        keys.iter_mut().for_each(|sum| *sum = sum.doubled().doubled());
+        for ((key, point, message), weight) in terms.iter().zip(weights) {
+            let of_key = |by: &Sparse| sparse::weighted_keys_by_blst([(&key.0, by)].into_iter());
+            let of_point = |by: &Sparse| sparse::weighted_signatures([(point, by)].into_iter());
+            keys[*message] = keys[*message].plus(&times_digit(weight[place], of_key, KeySum::minus));
+            of_place = of_place.plus(&times_digit(weight[place], of_point, Signature::minus));
+        }
+        assert!(of_place.is_in_subgroup(), "place {place}");
+        signature = signature.doubled().doubled().plus(&of_place);
+    }
+    assert_eq!(found, (signature, keys));
+    true
+}
+
 pub(super) fn weighted_keys_agree(groups: &[Vec<(blst_p1_affine, Sparse)>]) {
     let groups = groups.iter().map(|terms| Vec::from_iter(terms.iter().map(|(key, weight)| (key, weight))));
     let (groups, by_blst) =
@@ -191,7 +234,7 @@ pub fn compare(bytes: &[u8]) {
 
 fn compare_next(input: &mut Unstructured<'_>) -> Result<()> {
     let pool = &*POOL;
-    match input.arbitrary::<u8>()? % 8 {
+    match input.arbitrary::<u8>()? % 9 {
         0 => {
             let groups = list(input, 12, |input| Ok(list(input, 3, some_keys)?.concat()))?;
             key_sums_agree(&groups);
@@ -224,6 +267,19 @@ fn compare_next(input: &mut Unstructured<'_>) -> Result<()> {
             };
             let (keys, messages): (Vec<_>, Vec<_>) = list(input, 18, pair)?.into_iter().unzip();
             pairings_agree(&keys, &messages);
+        }
+        7 => {
+            let (mut message, mut rng) = (0, StdRng::seed_from_u64(input.arbitrary()?));
+            let mut terms = list(input, 40, |input| {
+                let term = (*input.choose(&pool.keys)?, *input.choose(&pool.signatures)?, message);
+                message += usize::from(input.ratio(1, 8)?);
+                Ok(term)
+            })?;
+            if let Some(point) = Some(curve_point(input)?).filter(|point| !point.is_identity()) {
+                let at = input.choose_index(terms.len())?;
+                terms[at].1 = signature::to_affine([&point].into_iter())[0];
+            }
+            sifted_sums_agree(&terms, &Vec::from_iter(terms.iter().map(|_| dense::random(&mut rng))));
         }
         _ => {
             let elements = list(input, 8, |input| Ok([field_element(input)?, field_element(input)?]))?;

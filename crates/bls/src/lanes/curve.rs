@@ -6,12 +6,13 @@
 
 use std::array::from_fn;
 
-use blst::{blst_fp2, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
+use blst::{blst_fp, blst_fp2, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
 use super::coordinate::{Coordinate, Fp1x8, Packed};
 use super::extension::{Extension, Fp2x8};
 use super::field::Fp8;
 use super::vector::Vector;
+use crate::Signature;
 use crate::sparse::{DIGITS, PLACES, ROOTS, Sparse};
 
 /// The curve's parameter `z` is minus this.
@@ -41,6 +42,15 @@ impl Points<Fp1x8> {
         Self { x: Packed(x), y: Packed(y), z: Packed(Fp8::one()) }
     }
 
+    /// From blst's Jacobian form. None is the identity.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn of_sums(sums: [&blst_p1; 8]) -> Self {
+        // SAFETY: this function has the instructions.
+        let part = |of: fn(&blst_p1) -> &blst_fp| Packed(unsafe { Fp8::from_blst(sums.map(of)) });
+        let z = part(|sum| &sum.z);
+        Self { x: part(|sum| &sum.x).times(&z), y: part(|sum| &sum.y), z: z.squared().times(&z) }
+    }
+
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn to_blst(self) -> [blst_p1; 8] {
         let [x, y, z] = self.jacobian().map(|coordinate| coordinate.0.to_blst());
@@ -60,10 +70,11 @@ impl Points<Fp2x8> {
         Self { x: Fp2x8::from_blst(x), y: Fp2x8::from_blst(y), z: Fp2x8::one() }
     }
 
+    /// The sum of all eight.
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn to_blst(self) -> [blst_p2; 8] {
+    pub(super) fn total(&self) -> Signature {
         let [x, y, z] = self.jacobian().map(|coordinate| coordinate.to_blst().map(|fp| blst_fp2 { fp }));
-        from_fn(|lane| blst_p2 { x: x[lane], y: y[lane], z: z[lane] })
+        from_fn::<_, 8, _>(|lane| Signature(blst_p2 { x: x[lane], y: y[lane], z: z[lane] })).iter().sum()
     }
 
     /// The lanes in which both are the same point.
@@ -112,6 +123,15 @@ impl<F: Coordinate> Points<F> {
             x: F::dot([(&xy, &less), (&yz.negated(), &xz3b)]),
             y: F::dot([(&more, &less), (&xx3, &xz3b)]),
             z: F::dot([(&yz, &more), (&xx3, &xy)]),
+        }
+    }
+
+    /// Adds these to a sum, which may have no term yet.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn add_to(&self, sum: &mut Option<Self>) {
+        match sum {
+            Some(sum) => *sum = sum.plus(self),
+            None => *sum = Some(*self),
         }
     }
 

@@ -132,6 +132,80 @@ fn no_weighted_sum_is_given_if_any_lane_has_a_part_outside_the_subgroup() {
     }
 }
 
+/// Terms with so many messages, of which the first has half, and their weights.
+fn sifted(count: usize, kinds: usize) -> (Vec<(PublicKey, blst_p2_affine, usize)>, Vec<dense::Dense>) {
+    let mut rng = StdRng::seed_from_u64(count as u64);
+    let message = |at: usize| at.saturating_sub(count / 2).min(kinds - 1);
+    let terms = keys(count as u32).into_iter().zip(messages(count)).enumerate();
+    terms.map(|(at, (key, point))| ((PublicKey(key), point, message(at)), dense::random(&mut rng))).unzip()
+}
+
+fn plus(point: &blst_p2_affine, more: &Signature) -> blst_p2_affine {
+    signature::to_affine([more.plus_affine(point)].iter())[0]
+}
+
+#[test]
+fn sifted_sums_are_blsts_for_any_number_of_terms_and_messages() {
+    for count in (0..=25).chain([64, 203]) {
+        for kinds in [1, 2, 300] {
+            let (terms, weights) = sifted(count, kinds);
+            assert_eq!(sifted_sums_agree(&terms, &weights), *IS_ON && count >= 8);
+        }
+    }
+    let (mut terms, weights) = sifted(24, 1);
+    let opposites = [SecretKey::interop(1).negated(), SecretKey::interop(1)].map(|it| it.public_key());
+    terms.iter_mut().enumerate().for_each(|(at, term)| term.0 = opposites[at / 8 % 2]);
+    assert_eq!(sifted_sums_agree(&terms, &[&weights[..8]; 3].concat()), *IS_ON);
+}
+
+#[test]
+fn signatures_whose_sums_meet_are_not_sifted() {
+    for other in [1, 2, 4, 8] {
+        for is_opposite in [false, true] {
+            let (mut terms, mut weights) = sifted(2 * other.max(4), 1);
+            for at in (0..terms.len()).filter(|at| at & other != 0) {
+                let (point, none) = (Signature::from_affine(&terms[at ^ other].1), Signature::identity());
+                let point = if is_opposite { none.minus(&point) } else { point };
+                terms[at].1 = signature::to_affine([point].iter())[0];
+                weights[at][5] = weights[at ^ other][5];
+            }
+            assert!(!sifted_sums_agree(&terms, &weights));
+        }
+    }
+}
+
+#[test]
+fn a_stray_part_of_any_order_in_any_term_is_not_sifted() {
+    for count in [8, 11, 17] {
+        let (honest, weights) = sifted(count, 2);
+        for (stray, at) in strays(2).into_iter().flat_map(|stray| (0..count).map(move |at| (stray, at))) {
+            for point in [plus(&honest[at].1, &stray), plus(&blst_p2_affine::default(), &stray)] {
+                let mut terms = honest.clone();
+                terms[at].1 = point;
+                assert!(!sifted_sums_agree(&terms, &weights));
+            }
+        }
+    }
+}
+
+#[test]
+fn stray_parts_that_cancel_in_all_places_but_any_one_are_not_sifted_under_any_other_digit_there() {
+    let (mut terms, mut weights) = sifted(19, 2);
+    for stray in [Signature::of_order_13(), strays(1)[1]] {
+        (terms[2].1, terms[18].1) =
+            (plus(&terms[2].1, &stray), plus(&terms[18].1, &Signature::identity().minus(&stray)));
+        weights[18] = weights[2];
+        assert_eq!(sifted_sums_agree(&terms, &weights), *IS_ON, "the one weight that hides them");
+        for (place, step) in
+            (0..dense::PLACES).flat_map(|place| (1..dense::DIGITS).map(move |it| (place, it)))
+        {
+            let mut weights = weights.clone();
+            weights[18][place].0 = (weights[18][place].0 + step) % dense::DIGITS;
+            assert!(!sifted_sums_agree(&terms, &weights));
+        }
+    }
+}
+
 #[test]
 fn a_product_of_pairings_has_blsts_very_value() {
     let (keys, messages) = (keys(60), messages(60));
