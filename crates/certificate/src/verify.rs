@@ -1,7 +1,6 @@
 //! The verifier. It trusts the root, and nothing in the certificate. No input makes it panic.
 
 use bls::{KeySum, Message};
-use tree_hash::TreeHash;
 use types::{Bitlist, Hash256, MAX_VALIDATORS};
 
 use crate::certificate::{Certificate, Proof};
@@ -81,7 +80,7 @@ impl Certificate {
             sum => KeySum::from(&sum.decode()?),
         };
         let listed = KeySum::of(&keys);
-        let message = Message::hash(hash_pair(&self.data.tree_hash_root(), &proof.domain));
+        let message = Message::hash(hash_pair(&self.data.root(), &self.data.domain().beside(proof.domain)));
         Ok(self.signature.decode()?.verify(&message, if lists_signers { listed } else { all.minus(&listed) }))
     }
 }

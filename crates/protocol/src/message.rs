@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tree_hash::{Hash256, TreeHash};
+use tree_hash::Hash256;
 use types::{AttestationData, Seat, Seats, Slot};
 
 use crate::{Committee, CommitteeIndex, Refusal};
@@ -19,14 +19,14 @@ pub type ValueName = [u8; 32];
 pub struct Value {
     /// The signed data.
     pub data: AttestationData,
-    /// Its hash tree root.
+    /// Its [root](AttestationData::root).
     pub root: Hash256,
 }
 
 impl Value {
     /// Names this data.
     pub fn new(data: AttestationData) -> Arc<Self> {
-        Arc::new(Value { root: data.tree_hash_root(), data })
+        Arc::new(Value { root: data.root(), data })
     }
 
     /// What it is called on the wire.

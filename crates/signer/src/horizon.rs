@@ -31,6 +31,7 @@
 //! The last line of the table rules out surrounding a forgotten vote, whichever fork that was on. A vote's source is
 //! before its target, so the floor is the epoch before that of `H`. An external chain may make the two the same, so
 //! there it is that of `H`, unless the note rules that out. Only an operator's [vouch](crate::vouch) lifts it.
+//! A chain's own value surrounds nothing, so only the first line holds for it.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -168,6 +169,8 @@ pub(crate) struct Horizon {
     begun_by_feed: Option<Slot>,
     /// The highest source that the feed has shown.
     highest_source: Option<Epoch>,
+    /// Whether its keys have been asked to vote for a chain's own value.
+    has_own_values: bool,
 }
 
 impl Horizon {
@@ -191,6 +194,7 @@ impl Horizon {
             source_before: None,
             begun_by_feed: None,
             highest_source: None,
+            has_own_values: false,
         };
         horizon.read_clock();
         horizon
@@ -392,6 +396,12 @@ impl Horizon {
         }
     }
 
+    /// The same, to be recorded with a chain's own value. Such a chain may never show a source, so no lot waits for one.
+    pub(crate) fn source_for_own_value(&mut self) -> Epoch {
+        self.has_own_values = true;
+        self.lowest_source()
+    }
+
     /// Whether one lot can have the keys of both.
     pub(crate) fn begins_as(&self, other: &Horizon) -> bool {
         self.first_slot == other.first_slot && self.lost == other.lost
@@ -404,7 +414,9 @@ impl Horizon {
         let source = self.lowest_source();
         has_passed
             && self.first_slot >= earlier.first_slot
-            && (source == earlier.lowest_source() || Some(source) <= self.highest_source)
+            && (source == earlier.lowest_source()
+                || Some(source) <= self.highest_source
+                || self.has_own_values)
     }
 
     fn bars(&mut self, slot: Slot, slots_ahead: u64) -> Option<Refusal> {

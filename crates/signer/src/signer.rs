@@ -343,13 +343,12 @@ impl<S: Scheme> Signer<S> {
         let is_clients_status = basis == Basis::Client && data.index == 1;
         let barred = if self.spec.check_index(data).is_err() && !is_clients_status {
             Some(Refusal::BadValue("its index is not one that its fork allows"))
-        } else if data.target.epoch != self.spec.epoch_of(data.slot) {
+        } else if self.spec.target_of(data) != self.spec.epoch_of(data.slot) {
             Some(Refusal::BadValue("its target is not its slot's epoch"))
         } else {
             self.horizon.bars_vote(data.slot, data.source.epoch, basis)
         };
         let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
-        let span = Span { source: data.source.epoch, target: data.target.epoch };
         let mut off_duty = match basis {
             Basis::OwnFeed => {
                 self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty)
@@ -360,9 +359,11 @@ impl<S: Scheme> Signer<S> {
             off_duty |= &self.noted.keys;
         }
         let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch, basis));
+        let span = self.span_of(data, keys);
         let mut unsure = self.arrivals.barred(|horizon| horizon.bars_source(span.source));
         unsure.extend(self.horizon.bars_source(span.source).map(|why| (why, keys.clone())));
         unsure.iter_mut().for_each(|(_, keys)| *keys -= &self.vouched);
+        unsure.retain(|_| !data.is_own());
         self.record.claim_vote(data.slot, span, &data.as_ssz_bytes(), keys, |verdict| match barred {
             Some(why) => verdict.refuse_new(why),
             None => {
@@ -371,6 +372,24 @@ impl<S: Scheme> Signer<S> {
                 verdict.refuse_each(&unsure);
             }
         })
+    }
+
+    /// The epochs under which the record holds these keys' vote for `data`.
+    ///
+    /// A chain's own value has no source, and is given the lowest that a vote in Ethereum's form could have in its place.
+    /// So the record's last vote still stands for any that it has lost, as a vouch and an export take it to.
+    pub(crate) fn span_of(&mut self, data: &AttestationData, keys: &KeySet) -> Span {
+        let target = self.spec.target_of(data);
+        if !data.is_own() {
+            return Span { source: data.source.epoch, target };
+        }
+        let (unvouched, mut source) = (keys - &self.vouched, 0);
+        for (lot, horizon) in self.arrivals.lots().chain([(keys, &mut self.horizon)]) {
+            if !lot.is_disjoint(&unvouched) {
+                source = source.max(horizon.source_for_own_value());
+            }
+        }
+        Span { source: source.min(target), target }
     }
 
     /// Refuses the new seals for this slot that a horizon bars, or that another signer may have made: history has no seals.

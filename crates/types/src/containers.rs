@@ -5,39 +5,9 @@
 use serde::{Deserialize, Serialize};
 use serde_utils::quoted_u64;
 use ssz_derive::{Decode, Encode};
-use tree_hash::Hash256;
 use tree_hash_derive::TreeHash;
 
-use crate::{Bitlist, Epoch, SignatureBytes, Slot};
-
-/// An epoch and the block at its start.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode, TreeHash,
-)]
-pub struct Checkpoint {
-    /// The epoch.
-    #[serde(with = "quoted_u64")]
-    pub epoch: Epoch,
-    /// The block's root.
-    pub root: Hash256,
-}
-
-/// A value: what a vote says.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode, TreeHash)]
-pub struct AttestationData {
-    /// The slot voted in.
-    #[serde(with = "quoted_u64")]
-    pub slot: Slot,
-    /// Not a committee, so that all committees sign the same bytes: 0 in Electra, and the payload's status from Gloas on.
-    #[serde(with = "quoted_u64")]
-    pub index: u64,
-    /// The head voted for.
-    pub beacon_block_root: Hash256,
-    /// The latest justified checkpoint.
-    pub source: Checkpoint,
-    /// The checkpoint of this epoch.
-    pub target: Checkpoint,
-}
+use crate::{AttestationData, Bitlist, SignatureBytes, Slot};
 
 /// One validator's signed vote.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -106,6 +106,8 @@ pub enum Domain {
     ProposerPreferences = 0x0D00_0000,
     /// A node's credential. The last bit marks an application's domain, which no consensus message may have.
     Credential = 0x5343_0001,
+    /// A vote for a chain's own value. It is an application's domain too.
+    OwnValue = 0x5356_0001,
 }
 
 impl Domain {
@@ -114,6 +116,12 @@ impl Domain {
     /// Still, neither can pass for a seal. The right child of their tree is a mask of a few bits, and that of a seal's is a
     /// hash, so equal roots would break SHA-256. That holds only while no root is signed on a client's word.
     pub const BEACON_BUILDER: Self = Self::BatchSeal;
+
+    /// This domain on the chain and fork that `other` is of.
+    pub fn beside(self, mut other: Hash256) -> Hash256 {
+        other[..4].copy_from_slice(&(self as u32).to_be_bytes());
+        other
+    }
 }
 
 impl Spec {
@@ -216,10 +224,14 @@ impl Spec {
         self.forks.has_begun("gloas", self.epoch_of(slot))
     }
 
-    /// Fails, with the rule, unless the fork of a value's slot allows its `index`.
+    /// Fails, with the rule, unless the fork of a value's slot allows its `index`, or it is a chain's own value.
     pub fn check_index(&self, data: &AttestationData) -> Result<(), &'static str> {
         match data.index {
             0 => Ok(()),
+            _ if data.is_own() && self.feed == FeedKind::Beacon => {
+                Err("a beacon chain has no values of its own")
+            }
+            _ if data.is_own() => Ok(()),
             _ if !self.has_gloas(data.slot) => Err("it must be 0 until the chain's Gloas fork"),
             1 => Ok(()),
             _ => Err("it must be 0, or 1 if the block's payload is present"),
@@ -236,9 +248,14 @@ impl Spec {
         hash_pair(&object_root, &self.domain(domain, epoch))
     }
 
+    /// The epoch that a vote for `data` counts in, and under whose fork it is signed.
+    pub fn target_of(&self, data: &AttestationData) -> Epoch {
+        if data.is_own() { self.epoch_of(data.slot) } else { data.target.epoch }
+    }
+
     /// What a vote for `data` signs.
     pub fn vote_root(&self, data: &AttestationData) -> Hash256 {
-        self.signing_root(data.tree_hash_root(), Domain::BeaconAttester, data.target.epoch)
+        self.signing_root(data.root(), data.domain(), self.target_of(data))
     }
 
     /// The same, under the fork that its sender has `told`, under ours, and then under those of a beacon node that has missed
@@ -248,12 +265,12 @@ impl Spec {
         data: &AttestationData,
         told: Option<ForkVersion>,
     ) -> Vec<Hash256> {
-        let began = self.forks.at(data.target.epoch).map_or(0, |fork| fork.epoch);
+        let began = self.forks.at(self.target_of(data)).map_or(0, |fork| fork.epoch);
         let later = self.forks.ever().into_iter().filter(|it| it.epoch > began).map(|it| it.version);
         let (begun, mut roots) = ([began, began.saturating_sub(1)].map(|it| self.version_at(it)), Vec::new());
         for version in told.into_iter().chain(begun).chain(later) {
-            let domain = compute_domain(Domain::BeaconAttester, version, &self.genesis_validators_root);
-            let root = hash_pair(&data.tree_hash_root(), &domain);
+            let domain = compute_domain(data.domain(), version, &self.genesis_validators_root);
+            let root = hash_pair(&data.root(), &domain);
             if !roots.contains(&root) {
                 roots.push(root);
             }
@@ -301,7 +318,6 @@ impl Spec {
 fn compute_domain(domain: Domain, version: ForkVersion, genesis_validators_root: &Hash256) -> Hash256 {
     let fork_data_root = hash_pair(&Hash256::right_padding_from(&version.0), genesis_validators_root);
     let mut bytes = Hash256::ZERO;
-    bytes[..4].copy_from_slice(&(domain as u32).to_be_bytes());
     bytes[4..].copy_from_slice(&fork_data_root[..28]);
-    bytes
+    domain.beside(bytes)
 }

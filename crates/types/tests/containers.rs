@@ -129,3 +129,29 @@ fn gloas_hashes_an_aggregate_as_the_consensus_specs_do() {
     spec.forks.replace(vec![sealcast_types::Fork { name: "gloas".into(), epoch: 0, version, deadlines }]);
     assert_eq!(lengths.map(root), ["ae264c32", "e05a5738", "f54b4f97", "057980f1", "588e9907"]);
 }
+
+#[test]
+fn a_chains_own_value_has_its_own_json_root_and_domain() {
+    #[derive(tree_hash_derive::TreeHash)]
+    struct OwnValue {
+        slot: u64,
+        value: Hash256,
+    }
+    let (spec, bytes) = (Spec::ethereum(1), Hash256::repeat_byte(1));
+    let (own, json) =
+        (AttestationData::own(Slot(70), bytes), serde_json::json!({"slot": "70", "value": bytes}));
+    assert_eq!(serde_json::to_value(&own).unwrap(), json);
+    assert_eq!(serde_json::from_value::<AttestationData>(json).unwrap(), own);
+    assert_eq!(AttestationData::from_ssz_bytes(&own.as_ssz_bytes()).unwrap(), own);
+
+    let root = OwnValue { slot: 70, value: bytes }.tree_hash_root();
+    assert_eq!(spec.vote_root(&own), spec.signing_root(root, Domain::OwnValue, 2));
+    assert_eq!(spec.domain(Domain::OwnValue, 2)[..4], [0x53, 0x56, 0, 1]);
+
+    let with_a_source = AttestationData { source: value().source, ..own.clone() };
+    assert!(spec.check_index(&own).is_ok() && spec.check_index(&with_a_source).is_err());
+    let mut both = serde_json::to_value(value()).unwrap();
+    assert_eq!(both["index"], "0");
+    both["value"] = serde_json::json!(bytes);
+    assert!(serde_json::from_value::<AttestationData>(both).is_err());
+}

@@ -3,7 +3,7 @@
 use baselines::aggregators;
 use bls::{Message, SecretKey, Signature};
 use protocol::{CommitteeIndex, Point, SlotView, Value};
-use types::{Bitlist, Domain, Hash256, Seats, Slot, Spec, ValidatorIndex};
+use types::{Bitlist, Hash256, Seats, Slot, Spec, ValidatorIndex};
 
 /// What an attacker can have signed.
 #[derive(Clone, Copy, Debug)]
@@ -26,7 +26,7 @@ impl Signable<'_> {
     pub fn root(self, spec: &Spec) -> Hash256 {
         match self {
             Signable::Vote(value) => {
-                spec.signing_root(value.root, Domain::BeaconAttester, value.data.target.epoch)
+                spec.signing_root(value.root, value.data.domain(), spec.target_of(&value.data))
             }
             Signable::Seal { slot, committee, batcher } => spec.seal_root(slot, committee.into(), batcher),
             Signable::Membership { view, committee, seats } => {

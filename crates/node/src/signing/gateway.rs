@@ -6,7 +6,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use signer::service::Mailbox;
 use signer::{Aggregator, CommitteeAggregate, Gateway, Outstanding, Seats, Subscription};
-use tree_hash::TreeHash;
 use types::{AttestationData, Hash256, SignedAggregateAndProof, SingleAttestation, Slot, ValidatorIndex};
 
 use super::ballots::duty_in;
@@ -61,7 +60,7 @@ impl Gateway for NodeGateway {
 
     async fn aggregate(&self, committee: u32, data: &AttestationData) -> Option<CommitteeAggregate> {
         let duty = (data.slot, committee.try_into().ok()?);
-        let chosen = aggregate_choice::for_aggregator(&self.node, &self.chain, duty, data.tree_hash_root());
+        let chosen = aggregate_choice::for_aggregator(&self.node, &self.chain, duty, data.root());
         Some(CommitteeAggregate::of(committee, chosen.await?))
     }
 

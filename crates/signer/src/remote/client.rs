@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_utils::quoted_u32::Quoted;
 use serde_utils::{quoted_u32, quoted_u64};
-use tree_hash::TreeHash;
 use types::json::{List, default_if_null};
 use types::{
     Attestation, AttestationData, Bitlist, Credential, Epoch, Fork, Hash256, PublicKeyBytes, SignatureBytes,
@@ -423,7 +422,7 @@ impl Client {
         committee: u32,
         data: &AttestationData,
     ) -> Result<Option<Attestation>> {
-        let (slot, root) = (data.slot, data.tree_hash_root());
+        let (slot, root) = (data.slot, data.root());
         let query = format!("slot={slot}&committee_index={committee}&attestation_data_root={root}");
         self.get(&format!("/eth/v2/validator/aggregate_attestation?{query}")).await
     }

@@ -105,6 +105,10 @@ impl Request {
         let signing_root = match kind {
             Kind::Attestation => {
                 let data: AttestationData = body.at("attestation").read()?;
+                // The root below is in Ethereum's domain, where all such votes would have one target.
+                if data.is_own() {
+                    return Err("`attestation` is a chain's own value, which this API does not sign".into());
+                }
                 subject = Subject::Vote(data.clone());
                 in_epoch(data.tree_hash_root(), Domain::BeaconAttester, data.target.epoch)?
             }

@@ -107,3 +107,15 @@ fn a_wrong_field_of_a_payload_is_named() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+#[test]
+fn a_chains_own_value_is_not_signed_in_ethereums_domain() {
+    let (root, zero) = (Hash256::repeat_byte(1), json!({"epoch": "0", "root": Hash256::ZERO}));
+    let spelt_out = json!({
+        "slot": "3", "index": u64::MAX.to_string(), "beacon_block_root": root, "source": zero, "target": zero
+    });
+    for value in [json!({"slot": "3", "value": root}), spelt_out] {
+        let error = read_under("gloas", &json!({"type": "ATTESTATION", "attestation": value})).unwrap_err();
+        assert!(error.contains("a chain's own value"), "{error}");
+    }
+}
