@@ -1,5 +1,7 @@
 //! A [`Worker`] on a thread of its own.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::thread::JoinHandle;
 
@@ -14,6 +16,7 @@ const QUEUE: usize = 1024;
 
 enum Request {
     Run(Box<dyn FnOnce(&mut Signer) + Send>),
+    Look(Box<dyn FnOnce(&Signer) + Send>),
     Split(Slot, Vec<ValidatorIndex>),
     Resend,
     Wake,
@@ -27,12 +30,15 @@ pub struct Busy;
 
 /// A way to reach a running [`Service`]. No public call blocks.
 #[derive(Clone)]
-pub struct Mailbox(SyncSender<Request>);
+pub struct Mailbox {
+    requests: SyncSender<Request>,
+    turns: Arc<AtomicU64>,
+}
 
 impl Mailbox {
     /// Runs `job` on the signer's thread, between steps.
     pub fn run(&self, job: impl FnOnce(&mut Signer) + Send + 'static) -> Result<(), Busy> {
-        self.0.try_send(Request::Run(Box::new(job))).map_err(|_| Busy)
+        self.requests.try_send(Request::Run(Box::new(job))).map_err(|_| Busy)
     }
 
     /// The same, with the job's result.
@@ -45,19 +51,38 @@ impl Mailbox {
         result.await.map_err(|_| Busy)
     }
 
-    /// The same, but waits for room in the queue and for the job's result.
+    /// The same for a job that changes nothing, and so is no [turn](Self::turns).
+    pub(crate) async fn look<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Signer) -> T + Send + 'static,
+    ) -> Result<T, Busy> {
+        let (reply, result) = tokio::sync::oneshot::channel();
+        let job = Box::new(move |signer: &Signer| drop(reply.send(job(signer))));
+        self.requests.try_send(Request::Look(job)).map_err(|_| Busy)?;
+        result.await.map_err(|_| Busy)
+    }
+
+    /// How often the thread has woken for work, which it does at least once a slot. While this stays as it was before a
+    /// [look](Self::look), the signer stays as that found it.
+    pub(crate) fn turns(&self) -> u64 {
+        self.turns.load(Ordering::Relaxed)
+    }
+
+    /// As [`ask`](Self::ask), but waits for room in the queue and for the job's result.
     pub(crate) fn call<T: Send + 'static>(
         &self,
         job: impl FnOnce(&mut Signer) -> T + Send + 'static,
     ) -> Result<T, Busy> {
         let (reply, result) = sync_channel(1);
-        self.0.send(Request::Run(Box::new(move |signer| drop(reply.send(job(signer)))))).map_err(|_| Busy)?;
+        self.requests
+            .send(Request::Run(Box::new(move |signer| drop(reply.send(job(signer))))))
+            .map_err(|_| Busy)?;
         result.recv().map_err(|_| Busy)
     }
 
     /// Has these validators' votes submitted again, as singles.
     pub fn split(&self, slot: Slot, validators: Vec<ValidatorIndex>) -> Result<(), Busy> {
-        self.0.try_send(Request::Split(slot, validators)).map_err(|_| Busy)
+        self.requests.try_send(Request::Split(slot, validators)).map_err(|_| Busy)
     }
 
     /// Says that these validators are [in another signer too](Signer::note_shared).
@@ -67,13 +92,13 @@ impl Mailbox {
 
     /// Has the current slot's memberships and votes sent again, for a node that has none of them.
     pub fn resend(&self) -> Result<(), Busy> {
-        self.0.try_send(Request::Resend).map_err(|_| Busy)
+        self.requests.try_send(Request::Resend).map_err(|_| Busy)
     }
 
     /// Says that the host has news.
     pub fn wake(&self) {
         // With a full queue the thread is awake anyway.
-        let _ = self.0.try_send(Request::Wake);
+        let _ = self.requests.try_send(Request::Wake);
     }
 }
 
@@ -91,10 +116,12 @@ impl Service {
         host: impl FnOnce(Mailbox) -> H,
     ) -> std::io::Result<Self> {
         let (sender, requests) = sync_channel(QUEUE);
-        let mailbox = Mailbox(sender);
+        let turns = Arc::<AtomicU64>::default();
+        let mailbox = Mailbox { requests: sender, turns: turns.clone() };
         let worker = Worker::new(signer, routine, host(mailbox.clone()));
-        let thread =
-            std::thread::Builder::new().name("signer".into()).spawn(move || serve(worker, &requests))?;
+        let thread = std::thread::Builder::new()
+            .name("signer".into())
+            .spawn(move || serve(worker, &requests, &turns))?;
         Ok(Service { mailbox, thread: Some(thread) })
     }
 
@@ -111,25 +138,34 @@ impl Service {
 
 impl Drop for Service {
     fn drop(&mut self) {
-        let _ = self.mailbox.0.send(Request::Stop);
+        let _ = self.mailbox.requests.send(Request::Stop);
         self.thread.take().map(JoinHandle::join);
     }
 }
 
-fn serve<H: Host>(mut worker: Worker<H>, requests: &Receiver<Request>) -> Result<(), RecordError> {
+fn serve<H: Host>(
+    mut worker: Worker<H>,
+    requests: &Receiver<Request>,
+    turns: &AtomicU64,
+) -> Result<(), RecordError> {
     // Every node waits for our votes, so they go before any checking.
     raise_priority();
     worker.start()?;
     loop {
         let wait = worker.step();
         worker.signer().note_last_signed();
-        let Some(wait) = wait else { continue };
+        let Some(wait) = wait else {
+            turns.fetch_add(1, Ordering::Relaxed);
+            continue;
+        };
         let request = match requests.recv_timeout(wait) {
             Ok(request) => request,
             Err(RecvTimeoutError::Timeout) => Request::Wake,
             Err(RecvTimeoutError::Disconnected) => Request::Stop,
         };
+        turns.fetch_add((!matches!(request, Request::Look(_))).into(), Ordering::Relaxed);
         match request {
+            Request::Look(job) => job(worker.signer()),
             Request::Run(job) => {
                 job(worker.signer());
                 worker.signer().note_last_signed();
