@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use ssz::{Decode, Encode};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
-use types::{AttestationData, ForkVersion, NodeId, Slot, Spec, ValidatorIndex};
+use types::{AttestationData, ForkVersion, NodeId, Seat, Slot, Spec, ValidatorIndex};
 
 use super::last_votes::LastVotes;
 use super::proof_pieces::{Begun, cut};
@@ -127,7 +127,8 @@ pub(super) fn voters<'a>(
 ) -> impl Iterator<Item = ValidatorIndex> + 'a {
     let known = counted.iter().filter_map(|it| Some((view.committee(it.committee)?, &it.seats)));
     known.flat_map(|(members, seats)| {
-        seats.iter().filter_map(|seat| members.validators().get(seat.index()).copied())
+        let seated = |seat: Seat| seat.index().min(members.size());
+        seats.runs().flat_map(move |run| &members.validators()[seated(run.start)..seated(run.end)]).copied()
     })
 }
 
