@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use signer::beat::next_beat;
 use signer::known_time::{BootTime, LOOK_EVERY};
 use signer::{Backing, CLOCK_MARGIN, PeersClocks, PeersTime, record_dir};
 use tokio::task::spawn_blocking;
@@ -65,6 +66,6 @@ pub(crate) async fn keep(node: Handle, data_dir: PathBuf) {
             }
             _ => {}
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        next_beat(LOOK_EVERY).await;
     }
 }

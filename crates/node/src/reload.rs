@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use chain::{Network, NetworkError};
+use signer::beat::next_beat;
 use tracing::{info, warn};
 use types::{Epoch, Slot};
 
@@ -17,7 +18,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub(crate) async fn run(handle: Handle, path: PathBuf, listen: Option<SocketAddr>) {
     let mut watch = Watch { handle, path, listen, seen: None, is_unread: false };
     loop {
-        tokio::time::sleep(LOOK_EVERY).await;
+        next_beat(LOOK_EVERY).await;
         let mut next = watch.clone();
         let look = move || {
             next.look(Network::load);

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use chain::Upgrade;
+use signer::beat::next_beat;
 use tracing::{error, warn};
 use types::Epoch;
 
@@ -77,7 +78,7 @@ pub(crate) async fn warn_operator(node: Handle) {
                 false => warn!("an upgrade is due: {message}"),
             }
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        next_beat(LOOK_EVERY).await;
     }
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 const FILE: &str = "known-time";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// How often to see whether the note is still right.
-pub const LOOK_EVERY: Duration = Duration::from_millis(250);
+pub const LOOK_EVERY: Duration = crate::beat::BEAT;
 /// A smaller change is not worth a write.
 const GRAIN: Duration = Duration::from_millis(50);
 

@@ -24,6 +24,7 @@ use tokio::task::spawn_blocking;
 use tracing::warn;
 use types::{Epoch, FeedKind, PublicKeyBytes};
 
+use crate::beat::{BEAT, next_beat};
 use crate::lookout::{LOOK_BACK_FOR, Lookout, Seen, Signs};
 use crate::record::KeySet;
 use crate::service::Mailbox;
@@ -33,7 +34,7 @@ const REQUEST_FILE: &str = "vouch";
 /// That file's content for [`Unchecked::Allow`].
 const ALLOW_UNCHECKED: &str = "allow-unchecked";
 const ANSWER_FILE: &str = "vouch-answer";
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = BEAT;
 /// For the signer to take a vouch. Its answer may take as much longer as its nodes look.
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// The nodes are asked about so many epochs up to the signer's start, and as many up to now. A beacon chain keeps
@@ -219,7 +220,7 @@ impl Inbox {
     /// Waits for a vouch, and removes it.
     async fn next(&self) -> Unchecked {
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
+            next_beat(LOOK_EVERY).await;
             let request = self.0.clone();
             let take = move || {
                 let is_allowed = fs::read(&request).is_ok_and(|it| it == ALLOW_UNCHECKED.as_bytes());

@@ -33,7 +33,7 @@ use crate::vouch::Inbox;
 use crate::{Clock, Floors, Key, LastVote, Settings, Signer, record_dir};
 
 /// A signer that starts on the same folder signs nothing for longer than this.
-const LOOK_AT_FOLDER_EVERY: Duration = Duration::from_millis(250);
+const LOOK_AT_FOLDER_EVERY: Duration = crate::beat::BEAT;
 const COPY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 /// What [`KeyManager::note_unwritable`] says.
@@ -202,7 +202,7 @@ async fn copy_history(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
 
 async fn hold_folder(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
     while keys.lock().await.folder().is_some() {
-        tokio::time::sleep(LOOK_AT_FOLDER_EVERY).await;
+        crate::beat::next_beat(LOOK_AT_FOLDER_EVERY).await;
         let _ = aside(keys, signer, HeldKeys::hold_folder).await;
     }
 }
