@@ -21,6 +21,8 @@ use types::Slot;
 /// Holds 100,000 singles.
 const LONGEST_FILE: u64 = 32 << 20;
 const CHECKSUM: usize = 16;
+/// A multiple of 3, so that only a line's end is padded.
+const ENCODED_AT_ONCE: usize = 3 << 13;
 /// On the coarsest file system.
 const TIMES_ARE_OFF_BY: Duration = Duration::from_secs(2);
 
@@ -155,14 +157,22 @@ impl Files {
         self.files.push_back((number, Some(slot)));
 
         self.serial = self.serial.saturating_add(1);
-        let bytes = [&slot.0.to_le_bytes()[..], &self.serial.to_le_bytes(), &item.as_ssz_bytes()].concat();
-        // The break comes first, in case the line before was torn.
-        let line = format!("\n{}", STANDARD.encode([self.checksum(&bytes), bytes].concat()));
-        if file.metadata()?.len() + line.len() as u64 > LONGEST_FILE {
+        // Each copy of a large item would cost a page fault for every 4 kB, so there is only this one.
+        let mut bytes = [&[0; CHECKSUM][..], &slot.0.to_le_bytes(), &self.serial.to_le_bytes()].concat();
+        bytes.reserve_exact(item.ssz_bytes_len());
+        item.ssz_append(&mut bytes);
+        let checksum = self.checksum(&bytes[CHECKSUM..]);
+        bytes[..CHECKSUM].copy_from_slice(&checksum);
+        if file.metadata()?.len() + 1 + 4 * bytes.len().div_ceil(3) as u64 > LONGEST_FILE {
             return Err(ErrorKind::FileTooLarge.into());
         }
         self.touched.insert(self.path(number));
-        file.write_all(line.as_bytes())
+        // The break comes first, in case the line before was torn.
+        let mut text = String::from('\n');
+        bytes.chunks(ENCODED_AT_ONCE).try_for_each(|some| {
+            STANDARD.encode_string(some, &mut text);
+            file.write_all(text.as_bytes()).map(|()| text.clear())
+        })
     }
 
     fn open(&self, number: usize, appends: bool) -> io::Result<File> {
