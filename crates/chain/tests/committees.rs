@@ -32,6 +32,16 @@ fn the_published_shuffles_are_reproduced() {
 }
 
 #[test]
+fn items_of_any_size_move_as_their_indices_do() {
+    let seed = Hash256::repeat_byte(3);
+    for factor in [0, 1, 100, 10_000, 4_000_001] {
+        let mut list = Vec::from_iter((0..1000).map(|index| index * factor));
+        shuffle(&mut list, &seed);
+        assert_eq!(list, Vec::from_iter(shuffled(1000, &seed).into_iter().map(|index| index * factor)));
+    }
+}
+
+#[test]
 fn a_full_size_shuffle_agrees_with_following_single_indices() {
     let (count, seed) = (400_003, Hash256::repeat_byte(7));
     let follow = |index: u32, round: u8| {
