@@ -10,7 +10,7 @@ pub(crate) fn are_on() -> bool {
     false
 }
 
-pub(crate) fn key_sums(_: &[Vec<&PublicKey>]) -> Option<Vec<KeySum>> {
+pub(crate) fn key_sums(_: &[&[&PublicKey]]) -> Option<Vec<KeySum>> {
     None
 }
 

@@ -32,6 +32,7 @@ fn each_when_on<T: Copy>(expected: &[T]) -> Vec<Option<T>> {
 
 /// Says whether the vector code did the sums, since it leaves equal and opposite keys to blst.
 pub(super) fn key_sums_agree(groups: &[Vec<&PublicKey>]) -> bool {
+    let groups = &Vec::from_iter(groups.iter().map(Vec::as_slice));
     let expected = || Vec::from_iter(groups.iter().map(|keys| KeySum::by_blst(keys)));
     let [by_fours, by_eights] = [key_sums_by_fours(groups), key_sums_by_eights(groups)];
     assert_eq!(by_eights.is_some(), *IS_ON && by_fours.is_some());

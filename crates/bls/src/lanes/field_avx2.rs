@@ -12,9 +12,9 @@ use std::arch::x86_64::{
 use std::array::from_fn;
 use std::hint::black_box;
 
-use blst::blst_fp;
+use blst::{blst_fp, blst_fp_add};
 
-use super::vector::{MINUS_INVERSE_OF_P, MODULUS, Vector, cut, joined};
+use super::vector::{MINUS_INVERSE_OF_P, MODULUS, Vector, cut};
 
 /// A loop over the limbs, written out so that they stay in registers.
 macro_rules! each_limb {
@@ -115,7 +115,7 @@ impl Vector<4> for Fp4 {
 
     fn store(&self) -> [blst_fp; 4] {
         assert!(self.bound <= 2);
-        joined(bytemuck::cast_slice(&self.limbs), WIDTH)
+        joined(bytemuck::cast_slice(&self.limbs))
     }
 
     #[inline(always)]
@@ -213,4 +213,20 @@ fn carried(mut limbs: Limbs, bound: u64) -> Fp4 {
         limbs[at] = _mm256_and_si256(limbs[at], splat(LIMB));
     });
     Fp4 { limbs, bound }
+}
+
+/// Each lane's integer, which is below `2 * P`, reduced.
+#[inline(always)]
+fn joined(limbs: &[[u64; 4]]) -> [blst_fp; 4] {
+    from_fn(|lane| {
+        let mut words = [0; 8];
+        for (at, limb) in limbs.iter().enumerate() {
+            let bits = u128::from(limb[lane]) << (WIDTH * at % 64);
+            words[WIDTH * at / 64] |= bits as u64;
+            words[WIDTH * at / 64 + 1] |= (bits >> 64) as u64;
+        }
+        let mut reduced = blst_fp::default();
+        unsafe { blst_fp_add(&mut reduced, &blst_fp { l: from_fn(|at| words[at]) }, &blst_fp::default()) };
+        reduced
+    })
 }

@@ -9,7 +9,7 @@
 //! point on an isomorphic curve, and the addition formulas do not involve the constant in which the two curves differ.
 
 use std::any::Any;
-use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
 use std::array::from_fn;
 use std::cell::Cell;
 
@@ -138,6 +138,7 @@ unsafe fn load<const N: usize, V: Vector<N>>(runs: &[&[&PublicKey]], nth: usize,
             keys[lane] = &key.0;
             lanes |= 1 << lane;
         }
+        run.get(nth + 3).inspect(|key| fetch::<_MM_HINT_T0>(key));
     }
     into.x = unsafe { V::load(from_fn(|lane| &keys[lane].x), shift(V::BITS, 2)) };
     into.y = unsafe { V::load(from_fn(|lane| &keys[lane].y), shift(V::BITS, 3)) };
@@ -192,11 +193,16 @@ impl Coming<'_> {
             }
             let [key, rest @ ..] = self.keys else { return };
             self.keys = rest;
-            // SAFETY: every x86-64 has the instruction, and it reads nothing. A key lies in two cache lines.
-            unsafe {
-                _mm_prefetch::<_MM_HINT_T1>((&raw const key.0.x.l[0]).cast());
-                _mm_prefetch::<_MM_HINT_T1>((&raw const key.0.y.l[5]).cast());
-            }
+            fetch::<_MM_HINT_T1>(key);
         }
+    }
+}
+
+#[inline(always)]
+fn fetch<const CACHE: i32>(key: &PublicKey) {
+    // SAFETY: every x86-64 has the instruction, and it reads nothing. A key lies in two cache lines.
+    unsafe {
+        _mm_prefetch::<CACHE>((&raw const key.0.x.l[0]).cast());
+        _mm_prefetch::<CACHE>((&raw const key.0.y.l[5]).cast());
     }
 }

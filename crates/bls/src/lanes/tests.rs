@@ -44,8 +44,8 @@ fn groups_of_many_runs_sum_as_in_blst_even_where_those_runs_have_equal_sums() {
 fn equal_and_opposite_keys_are_left_to_blst() {
     let secret = SecretKey::interop(1);
     let (key, opposite) = (secret.public_key(), secret.negated().public_key());
-    assert_eq!(key_sums(&[vec![&key; 200]]), None);
-    assert_eq!(key_sums(&[[&key, &opposite].repeat(100)]), None);
+    assert_eq!(key_sums(&[&[&key; 200]]), None);
+    assert_eq!(key_sums(&[&[&key, &opposite].repeat(100)]), None);
 }
 
 #[test]

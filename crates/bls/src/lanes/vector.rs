@@ -4,7 +4,7 @@
 
 use std::array::from_fn;
 
-use blst::{blst_fp, blst_fp_add, blst_fp_inverse, blst_fp_mul};
+use blst::{blst_fp, blst_fp_inverse, blst_fp_mul};
 
 /// The field's modulus, `P`, lowest word first.
 pub(super) const MODULUS: [u64; 6] = [
@@ -169,22 +169,6 @@ pub(super) const fn cut<const LIMBS: usize>(words: [u64; 6], width: usize, shift
         word += 1;
     }
     limbs
-}
-
-/// Each lane's integer, which is below `2 * P`, from limbs of `width` bits; reduced.
-#[inline(always)]
-pub(super) fn joined<const N: usize>(limbs: &[[u64; N]], width: usize) -> [blst_fp; N] {
-    from_fn(|lane| {
-        let mut words = [0; 8];
-        for (at, limb) in limbs.iter().enumerate() {
-            let bits = u128::from(limb[lane]) << (width * at % 64);
-            words[width * at / 64] |= bits as u64;
-            words[width * at / 64 + 1] |= (bits >> 64) as u64;
-        }
-        let mut reduced = blst_fp::default();
-        unsafe { blst_fp_add(&mut reduced, &blst_fp { l: from_fn(|at| words[at]) }, &blst_fp::default()) };
-        reduced
-    })
 }
 
 /// One to `N` items, with some again in the lanes that are left. Four or fewer are the same in each four lanes.
