@@ -1,0 +1,1 @@
+"""The steps of bench/time_goes.py, which says what they are for."""
