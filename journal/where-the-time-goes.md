@@ -19,7 +19,7 @@ Written before any machine was started, from the earlier runs and a rehearsal wi
 
 ## The answer
 
-**The day took 9 to 18 times the limit, and broke the promises of delivery and lateness in every slot.** Slots of 2 s collapsed.
+**The day took 9 to 18 times the limit, and broke the promises of delivery and lateness.** Slots of 2 s collapsed.
 Most nodes mostly waited: for timers, while a third of the cores were idle. The last ones were on ten starved machines, or were slow to ask for what they lacked.
 
 All figures are **measured,** once, unless marked. The machines were virtual, with AVX-512 IFMA. Their traffic goes through tunnels on the same cores, and their speeds differ by up to a factor of two.
@@ -41,7 +41,7 @@ One request to sign took 15 ms as a rule, and 296 at the slowest 1%. From a sign
 ### The limit
 
 Each vote leaves when its signer is asked, and goes straight to each node in half of the scenario's round trip. Signing adds 0.9 ms: a sync, a hash and a signature.
-One check of 64 totals adds 9.8 ms, at [the measured prices](../lab/sim/costs/quiet.toml) and 0.4 of a core for each node. The limit is when 90% of the nodes would then have the job's votes. No design can beat it, and three hops cannot reach it.
+One check of 64 totals adds 9.8 ms, at [the measured prices](../lab/sim/costs/quiet.toml) and 0.4 of a core for each node. The limit is when 90% of the nodes would then have the job's votes. No layout can beat it, and three hops cannot reach it.
 
 Neither cores nor lines set it. A node's least work in a tidy slot is [104 ms](near-the-floor.md#distance-to-the-roofline) (calculated), of the 1,600 that it has; it used 695. Its 485 kB are 4% of its uplink.
 
@@ -61,7 +61,7 @@ Only the last row counts a node that never finished. The others leave it out or,
 
 ### What the machines did, up to the 90%
 
-From the kernel's figures for every thread, read each 25 ms.
+From the kernel's figures for every thread, read each 25 ms. The kernel and the tunnels are what is left of the machine's time.
 
 | % of all cores | a quorum | 99% of owed | all owed | 99% of late | whole slot |
 | --- | --- | --- | --- | --- | --- |
@@ -124,7 +124,7 @@ Counting and forwarding held in both judged runs. The day's summaries were cut t
 - **All votes at 400 to 450 ms was the dearest slot,** with 3,522 frames. Half of the mergers had two thirds of their row at 726 ms, but half of the nodes had a quorum only at 1,588.
 - **All votes at 1,600 ms** gave a quorum at 90% of the nodes 1,199 ms later. At 2,400 ms, over a tenth never had one.
 
-**This day was far worse than [the last](full-size-again.md),** which had 248 misses, 947 frames and 399 ms at `c69ac67d`. The hypervisor took less this time. Preparing a slot, which is fixed work, took 115 ms against an earlier 94, so the cores were a little slower and the rest is more work.
+**This day was far worse than [the last](full-size-again.md),** which had 248 misses, 947 frames and 399 ms at `c69ac67d`. The hypervisor took no more this time. Preparing a slot, which is fixed work, took 115 ms against an earlier 94, so the cores were a little slower and the rest is more work.
 **We cannot say whether the code or the machines caused that.** The sampling did not: the warm-up, which it leaves alone, had 1,527 to 2,273 frames. The next visit should run the old and the new code on the same machines.
 
 ## What to change
@@ -136,7 +136,7 @@ Counting and forwarding held in both judged runs. The day's summaries were cut t
 
 ## What we got wrong
 
-- **We expected four times the limit, and cores over 80% busy.** It was nine times or more, with a third of them idle. Computing was 5% of a way.
+- **We expected four times the limit, and cores over 80% busy.** It was nine times or more, with a third of them idle. Computing was at most 6% of a way.
 - **We expected a few hundred misses.**
 - **The script first timed only *all* the votes,** which shows the slowest signer and little else. We added the jobs of 99% after seeing the day, and reduced the same records again.
 - **It had two faults during these runs,** both since mended. It took a clock with two skews to have one, which put 7 signers' requests 70 ms late. That explains 2,169 of the 2,536 messages that the day's table warns of; the rest are not traced.
