@@ -8,6 +8,7 @@ mod advice;
 mod connections;
 mod door;
 mod events;
+mod line;
 mod names;
 mod pages;
 mod server;
@@ -24,12 +25,13 @@ use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-pub use tokio_rustls::TlsAcceptor;
+pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::addresses::endpoint;
 pub use self::advice::tls_advice;
 pub use self::connections::Connection;
 pub use self::events::events;
+pub use self::line::{Line, connector};
 pub use self::pages::is_from_a_page;
 pub use self::server::{Server, Trust};
 pub use self::share::{Account, apart};
@@ -55,18 +57,27 @@ pub fn client_for(url: &Url, ca_file: Option<&Path>) -> Result<ClientBuilder> {
 
 /// The server's end, from PEM files: a certificate followed by its chain, and its key.
 pub fn acceptor(certificate_file: &Path, key_file: &Path) -> Result<TlsAcceptor> {
-    let (chain, key_name) = (certificates(certificate_file)?, key_file.display());
-    let pem = text::read(key_file).with_context(|| format!("TLS key file {key_name}"))?;
-    // The parser's own message may quote the file.
-    let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
-        .map_err(|_| anyhow!("TLS key file {key_name} must hold a private key in PEM, with no passphrase"))?;
     let config = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(chain, key);
-    let mismatch =
-        || format!("{key_name} must be the key of the first certificate in {}", certificate_file.display());
-    Ok(Arc::new(config.with_context(mismatch)?).into())
+        .with_single_cert(certificates(certificate_file)?, private_key(key_file)?);
+    Ok(Arc::new(config.with_context(|| key_mismatch(certificate_file, key_file))?).into())
+}
+
+fn private_key(file: &Path) -> Result<PrivateKeyDer<'static>> {
+    let name = file.display();
+    let pem = text::read(file).with_context(|| format!("TLS key file {name}"))?;
+    // The parser's own message may quote the file.
+    PrivateKeyDer::from_pem_slice(pem.as_bytes())
+        .map_err(|_| anyhow!("TLS key file {name} must hold a private key in PEM, with no passphrase"))
+}
+
+fn key_mismatch(certificate_file: &Path, key_file: &Path) -> String {
+    format!(
+        "{} must be the key of the first certificate in {}",
+        key_file.display(),
+        certificate_file.display()
+    )
 }
 
 /// The certificate that a server with this PEM file presents, in DER.

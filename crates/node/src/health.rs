@@ -50,7 +50,7 @@ pub(crate) fn takes_votes(node: &Handle) -> bool {
 /// Why its own signer cast none of its latest votes, if that lasts until the chain or the operator does something.
 /// Other signers can vote here all the same.
 pub(crate) fn signer_stopped(node: &Handle) -> Option<Refusal> {
-    use Refusal::{AheadOfPeers, BarredForLong, Disk, NeedsVouch, TimeUnconfirmed};
+    use Refusal::{AheadOfPeers, BarredForLong, Disk, Left, NeedsVouch, SharedRecord, TimeUnconfirmed};
     for (_, record) in node.0.ledger.ended().into_iter().rev() {
         let mut lasting = None;
         for vote in record.votes.values().filter(|vote| vote.is_signers) {
@@ -59,7 +59,13 @@ pub(crate) fn signer_stopped(node: &Handle) -> Option<Refusal> {
                 Stage::NotSigned(why) => {
                     let lasts = matches!(
                         *why,
-                        NeedsVouch { .. } | TimeUnconfirmed | AheadOfPeers | BarredForLong { .. } | Disk(_)
+                        NeedsVouch { .. }
+                            | TimeUnconfirmed
+                            | AheadOfPeers
+                            | BarredForLong { .. }
+                            | Disk(_)
+                            | Left
+                            | SharedRecord(_)
                     );
                     lasting = lasting.or(lasts.then_some(why));
                 }

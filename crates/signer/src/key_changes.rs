@@ -5,6 +5,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use types::{Epoch, FeedKind, PublicKeyBytes, Slot, ValidatorIndex};
 
+use crate::horizon::Ceiling;
 use crate::interchange::{ImportError, Interchange};
 use crate::lookout::Sign;
 use crate::record::{KeySet, Row};
@@ -98,6 +99,12 @@ impl<S: Scheme> Signer<S> {
         self.load()?;
         self.record.include(keys);
         let added = self.ids_of(keys) - self.keyring.ids();
+        self.bar_anew(added);
+        self.agreed(|signer| signer.record.sync_row(Row::Keys))
+    }
+
+    /// Bars keys as if the signer had just started. They may have signed, until now, what the record lacks.
+    pub(crate) fn bar_anew(&mut self, added: KeySet) {
         if !added.is_empty() {
             self.vouched -= &added;
             self.vouched_ahead -= &added;
@@ -105,12 +112,12 @@ impl<S: Scheme> Signer<S> {
             self.arrivals.add(added, self.horizon.anew());
             self.keys_changed = true;
         }
-        self.record.sync_row(Row::Keys)
     }
 
-    /// The same for keys that are about to be stored, and which a start may therefore find.
+    /// As [`Self::enrol`], for keys that are about to be stored, and which a start may therefore find.
     pub(crate) fn expect(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
         self.enrol(keys)?;
+        self.record.set_left(keys, false)?;
         self.strike_from_note(&(self.ids_of(keys) - self.keyring.ids()))
     }
 
@@ -119,19 +126,30 @@ impl<S: Scheme> Signer<S> {
     /// Those who had sealed a batch with one of them vote as singles in that slot.
     pub fn remove_keys(&mut self, keys: &[PublicKeyBytes]) -> Result<Interchange, RemovalError> {
         self.load()?;
-        let (leaving, mut unrecorded) = (self.ids_of(keys), Vec::new());
-        for (lot, horizon) in self.arrivals.lots().chain([(&leaving, &mut self.horizon)]) {
+        self.unrecorded(&self.ids_of(keys))?;
+        self.record.set_left(keys, true)?;
+        // That may have shown a shared record to be another one.
+        self.catch_up();
+        let leaving = self.ids_of(keys);
+        let unrecorded = self.unrecorded(&leaving)?;
+        self.drop_keys(keys);
+        Ok(self.record.export_of(&leaving, &unrecorded, &self.vouched))
+    }
+
+    /// The most that these keys may have signed and the record lacks.
+    fn unrecorded(&mut self, leaving: &KeySet) -> Result<Vec<(Ceiling, KeySet)>, RemovalError> {
+        let mut unrecorded = Vec::new();
+        for (lot, horizon) in self.arrivals.lots().chain([(leaving, &mut self.horizon)]) {
             horizon.read_clock();
-            if !horizon.has_caught_up() && !lot.is_disjoint(&leaving) {
+            if !horizon.has_caught_up() && !lot.is_disjoint(leaving) {
                 return Err(RemovalError::NotCaughtUp);
             }
-            if horizon.is_far_ahead() && !lot.is_disjoint(&leaving) {
+            if horizon.is_far_ahead() && !lot.is_disjoint(leaving) {
                 return Err(RemovalError::FarAhead);
             }
             unrecorded.extend(horizon.earlier_lives().map(|ceiling| (ceiling, lot.clone())));
         }
-        self.drop_keys(keys);
-        Ok(self.record.export_of(&leaving, &unrecorded, &self.vouched))
+        Ok(unrecorded)
     }
 
     /// Signs no more with these keys. Returns those that it had.

@@ -20,6 +20,15 @@ impl<S: Scheme> Signer<S> {
         slot: Slot,
         root: Hash256,
     ) -> Result<S::Signature, Refusal> {
+        self.agreed(|signer| signer.try_block(key, slot, root))
+    }
+
+    fn try_block(
+        &mut self,
+        key: &PublicKeyBytes,
+        slot: Slot,
+        root: Hash256,
+    ) -> Result<S::Signature, Refusal> {
         let key = self.held(key)?;
         let bars = |horizon: &mut Horizon| horizon.bars_block(slot);
         let too_new = self.arrivals.barred(bars).into_iter().find(|(_, keys)| keys.contains(key));
@@ -89,11 +98,13 @@ impl<S: Scheme> Signer<S> {
         root: Hash256,
     ) -> Result<S::Signature, Refusal> {
         let id = self.held(key)?;
-        self.note_use(id, slot);
-        // A note that is lost can only have a vouch refused, so a disk that fails costs no signature.
-        if !self.record.has_failed {
-            let _ = self.record.sync_row(Row::Uses);
-        }
+        self.agreed(|signer| {
+            signer.note_use(id, slot);
+            // A note that is lost can only have a vouch refused, so a disk that fails costs no signature.
+            if !signer.record.has_failed {
+                let _ = signer.record.sync_row(Row::Uses);
+            }
+        });
         self.sign_unslashable(key, root)
     }
 

@@ -2,6 +2,8 @@
 
 use types::{Epoch, Slot, Spec};
 
+use crate::RecordError;
+
 /// A start bars slots until the end of the next epoch at most. A clock that was a little out adds up to so many.
 const SLOTS_OF_GRACE: u64 = 8;
 
@@ -85,6 +87,14 @@ pub enum Refusal {
         /// The slot of its latest block.
         highest: Slot,
     },
+    /// It was deleted or exported at a signer of the same record.
+    #[error(
+        "the key has left the shared record; delete it here too, or import it again at any of its signers"
+    )]
+    Left,
+    /// The shared record's store cannot be reached or written.
+    #[error("{0}")]
+    SharedRecord(String),
     /// The record cannot be made durable.
     #[error("the signing record cannot be written: {0}")]
     Disk(String),
@@ -106,8 +116,12 @@ impl Refusal {
     }
 }
 
-impl From<crate::RecordError> for Refusal {
-    fn from(error: crate::RecordError) -> Self {
-        Refusal::Disk(error.to_string())
+impl From<RecordError> for Refusal {
+    fn from(error: RecordError) -> Self {
+        match error {
+            RecordError::Store(_) => Refusal::SharedRecord(error.to_string()),
+            RecordError::Found(slot) => Refusal::Barred { first: slot.saturating_add(1) },
+            _ => Refusal::Disk(error.to_string()),
+        }
     }
 }

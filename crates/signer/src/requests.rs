@@ -56,21 +56,24 @@ impl<S: Scheme> Signer<S> {
         statement: Statement<'_>,
         root: Hash256,
         row: Row,
-        claim: impl FnOnce(&mut Self, &KeySet) -> Verdict,
+        claim: impl Fn(&mut Self, &KeySet) -> Verdict,
     ) -> Vec<Result<S::Signature, Refusal>> {
         self.witness.see(statement, validators.iter().copied(), Step::Asked);
         let mut answers = Vec::with_capacity(validators.len());
-        let outcome = self.load().and_then(|()| {
-            let repeats = if let Row::Votes(slot) = row { self.repeats_in(slot) } else { KeySet::new() };
-            let keys = validators.iter().filter_map(|&it| self.keyring.id_or_among(it, &repeats)).collect();
-            let verdict = claim(self, &keys);
-            let message = self.keyring.scheme.hash(root);
+        let outcome = self.agreed(|signer| {
+            signer.load()?;
+            let repeats = if let Row::Votes(slot) = row { signer.repeats_in(slot) } else { KeySet::new() };
+            let keys = validators.iter().filter_map(|&it| signer.keyring.id_or_among(it, &repeats)).collect();
+            let verdict = claim(signer, &keys);
+            let message = signer.keyring.scheme.hash(root);
             let sign = |&validator: &ValidatorIndex| {
-                verdict
-                    .of(self.keyring.id_or_among(validator, &repeats).ok_or(Refusal::UnknownValidator)?)?;
-                Ok(self.keyring.sign(validator, &message))
+                verdict.of(signer
+                    .keyring
+                    .id_or_among(validator, &repeats)
+                    .ok_or(Refusal::UnknownValidator)?)?;
+                Ok(signer.keyring.sign(validator, &message))
             };
-            self.record.release(&[row], validators.iter().map(sign), |answer| answers.push(answer))
+            signer.record.release(&[row], validators.iter().map(sign), |answer| answers.push(answer))
         });
         if let Err(error) = outcome {
             answers = vec![Err(error.into()); validators.len()];

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use types::{FeedKind, Spec};
 
 use crate::worker::Routine;
-use crate::{ANNOUNCE_UP_TO, InteropKeys, Options};
+use crate::{ANNOUNCE_UP_TO, InteropKeys, Options, SharedRecord};
 
 /// The `[signer]` table of a settings file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +60,12 @@ pub struct Settings {
     /// The largest batch whose membership is sent at the slot's start, so that mergers can check it before the
     /// votes come. If one member of such a batch does not vote, the others go as singles. With 0, none is sent.
     pub announce_up_to: usize,
+    /// The etcd cluster that holds the signing record, for several signers of the same keys at once.
+    // Off by default. With it, a signer that dies or is upgraded costs no vote (measured). It is off because it needs
+    // three more servers, and adds a few milliseconds to a vote. Turn it on to run a second signer. See
+    // `journal/shared-record.md`.
+    #[serde(skip_serializing_if = "SharedRecord::is_unset")]
+    pub shared_record: SharedRecord,
 }
 
 impl Default for Settings {
@@ -77,6 +83,7 @@ impl Default for Settings {
             batches: None,
             min_batch: 2,
             announce_up_to: ANNOUNCE_UP_TO,
+            shared_record: SharedRecord::default(),
         }
     }
 }
@@ -129,6 +136,7 @@ impl Settings {
 
     /// Fails if no signer can start with them, whatever its files hold.
     pub fn check(&self) -> anyhow::Result<()> {
+        self.shared_record.check()?;
         if let Some(address) = self.keymanager_api {
             ensure!(
                 self.keystores.is_some(),
@@ -159,7 +167,9 @@ impl Settings {
 
     /// The settings that are paths.
     pub fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        self.keystores.iter_mut().chain(&mut self.password_file).chain(&mut self.keymanager_token_file)
+        let own =
+            self.keystores.iter_mut().chain(&mut self.password_file).chain(&mut self.keymanager_token_file);
+        own.chain(self.shared_record.paths())
     }
 
     /// The options for a signer on the machine's clocks.

@@ -178,7 +178,7 @@ impl<S: Scheme> Signer<S> {
             self.begin(read)?;
         }
         // So that an export lists keys that have yet to sign on this disk. After a failure, the next sync carries them.
-        let _ = self.record.sync_row(Row::Keys);
+        let _ = self.agreed(|signer| signer.record.sync_row(Row::Keys));
         tracing::info!(keys = self.public_keys().count(), first_slot = self.first_slot().0, "signer started");
         Ok(())
     }
@@ -188,6 +188,9 @@ impl<S: Scheme> Signer<S> {
         match read {
             Ok(()) => self.take_up_record(),
             Err(error @ RecordError::Disk(..)) => tracing::error!(%error, "not signing until the disk works"),
+            Err(error @ RecordError::Store(_)) => {
+                tracing::error!(%error, "not signing until the store answers")
+            }
             Err(error) => return Err(error),
         }
         Ok(())
@@ -207,6 +210,11 @@ impl<S: Scheme> Signer<S> {
         self.heed_earlier_vote();
         self.resume();
         self.heed_carried_votes();
+        // The store may have been restored since this life began.
+        if self.record.is_shared() {
+            let arrived = self.record.take_arrived() | self.keyring.ids();
+            self.bar_anew(arrived);
+        }
         for (slot, duties) in self.unplanned.take().unwrap_or_default() {
             self.assign(slot, duties);
         }

@@ -42,7 +42,11 @@ impl<S: Scheme> Signer<S> {
     /// Returns whether a note would save anything, and has been claimed.
     fn note(&mut self, slot: Slot, left_out: &KeySet) -> bool {
         let next_slot = slot.saturating_add(1);
-        if !self.horizon.saves_by_resuming(next_slot) || next_slot < self.noted.next_slot {
+        // Another signer of a shared record may yet vote in this slot.
+        if self.record.is_shared()
+            || !self.horizon.saves_by_resuming(next_slot)
+            || next_slot < self.noted.next_slot
+        {
             return false;
         }
         let (held, mut lowest_source) = (self.keyring.ids(), 0);

@@ -84,6 +84,10 @@ impl Signing {
             ..settings.options()
         };
         let store = store.through(hooks.disk);
+        let shared = settings.shared_store(data_dir, chain.spec())?;
+        if let Some(store) = shared.clone() {
+            node.metrics().extend(|registry| registry.register_collector(Box::new(store)));
+        }
         let signing_api = SigningApi::bind(settings, chain.spec(), options.clock.clone())?;
         node.metrics().extend(|registry| signing_api.register(registry));
         let registry = epoch.as_ref().map(|epoch| &*epoch.registry);
@@ -94,6 +98,7 @@ impl Signing {
         let help = "Changes with the set of keys that the signer has from keystores";
         node.metrics().register("signer_keystores_digest", help, manager.digest());
         let signer = Signer::unread(Bls, chain.spec().clone(), manager.take_ready(), store, options)
+            .sharing(shared)
             .held_to(manager.floors())
             .watching(manager.watched());
         let signer = manager.share_notes(signer)?;

@@ -4,6 +4,7 @@ mod begin_record;
 mod folder;
 mod history;
 mod import;
+mod shared_record;
 mod unfinished;
 
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ use signer::vouch::{Unchecked, Vouched};
 use self::folder::Folder;
 use self::history::{History, nothing_to_vouch_for};
 use self::import::import;
+use self::shared_record::SharedFlags;
 use super::files::write_new;
 
 /// The flags that give `node` and `signer` their keys.
@@ -64,10 +66,12 @@ pub(super) struct Source {
     /// Development keys to vote with, whose secrets everyone knows, such as 0-99,250
     #[arg(long, value_name = "INDICES")]
     interop_keys: Option<InteropKeys>,
+    #[command(flatten)]
+    shared: SharedFlags,
 }
 
 impl Source {
-    pub(super) fn apply_to(self, settings: &mut signer::Settings) {
+    pub(super) fn apply_to(self, settings: &mut signer::Settings) -> Result<()> {
         settings.keystores = self.keystores.or(settings.keystores.take());
         settings.password_file = self.password_file.or(settings.password_file.take());
         settings.key_cache &= !self.no_key_cache;
@@ -80,6 +84,9 @@ impl Source {
         if let Some(keys) = self.interop_keys {
             settings.interop_keys = keys;
         }
+        settings.shared_record = self.shared.over(std::mem::take(&mut settings.shared_record));
+        // Before the settings are printed, since an address may hold a password.
+        settings.shared_record.check().map(drop)
     }
 }
 

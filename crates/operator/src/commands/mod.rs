@@ -28,7 +28,7 @@ pub enum Command {
     /// Make or show a node's identity
     Identity(identity::Args),
     /// Run a signer apart from its nodes
-    Signer(signer::Args),
+    Signer(Box<signer::Args>),
     /// Make, import and list validator keys, and move their signing history
     Keys(keys::Args),
     /// Make, change or describe a network file
@@ -45,7 +45,7 @@ impl Command {
         let outcome = match self {
             Command::Node(args) => node::run(*args),
             Command::Identity(args) => identity::run(args),
-            Command::Signer(args) => signer::run(args),
+            Command::Signer(args) => signer::run(*args),
             Command::Keys(args) => keys::run(args),
             Command::Network(args) => network::run(args),
             Command::Doctor(args) => doctor::run(args),

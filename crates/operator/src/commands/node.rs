@@ -125,7 +125,7 @@ impl Args {
         config.api.key_file = self.api_key_file.or(config.api.key_file);
         config.api.chain_token_file = self.chain_token_file.or(config.api.chain_token_file);
         config.api.signer_endpoints |= self.signer_endpoints;
-        self.keys.apply_to(&mut config.signer);
+        self.keys.apply_to(&mut config.signer)?;
         Ok(config)
     }
 }

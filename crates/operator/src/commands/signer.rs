@@ -42,7 +42,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     config.token_file = args.token_file.or(config.token_file);
     config.ca_file = args.ca_file.or(config.ca_file);
     config.metrics = args.metrics.or(config.metrics);
-    args.keys.apply_to(&mut config.signer);
+    args.keys.apply_to(&mut config.signer)?;
     if args.files.print_config {
         super::files::anchor(args.files.config.as_deref(), config.paths())?;
         print!("{}", config.to_toml()?);

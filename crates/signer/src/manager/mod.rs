@@ -30,7 +30,7 @@ use crate::last_vote::Scribe;
 pub use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign, Signs};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
-use crate::{Clock, Floors, Key, LastVote, Settings, Signer, record_dir};
+use crate::{Clock, Floors, Key, LastVote, RecordKind, Settings, Signer, record_dir};
 
 /// A signer that starts on the same folder signs nothing for longer than this.
 const LOOK_AT_FOLDER_EVERY: Duration = crate::beat::BEAT;
@@ -75,6 +75,9 @@ impl KeyManager {
             .map(|dir| open_folder(dir, settings, data_dir))
             .transpose()?
             .unzip();
+        if !settings.shared_record.urls.is_empty() {
+            RecordKind::of(data_dir, settings.keystores.as_deref()).mark_shared()?;
+        }
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
         let (mut beside_record, mut data_folder) =
             (KeptHistory::read(&record_dir(data_dir))?, DataFolder::at(data_dir)?);

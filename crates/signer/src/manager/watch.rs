@@ -117,6 +117,12 @@ impl Watch {
         let seen = lookout.voters(epoch, &watched).await.map_err(|error| {
             if error.is::<Blind>() || https::is_not_listening(&error) { error } else { error.context(Doubt) }
         })?;
+        // The other signers of a shared record are no doppelgangers.
+        let seen = signer
+            .ask(
+                move |it| if it.record.is_shared() { it.unexplained(Sign::Live, epoch, &seen) } else { seen },
+            )
+            .await?;
         let earliest = time.earliest.context("the chain or the node's peers have not told the time yet")?;
         let (mut keys, signer, enough) = (keys.clone().lock_owned().await, signer.clone(), self.epochs);
         if !seen.is_empty() {

@@ -26,6 +26,9 @@ impl Record {
         if slot < history.marks.first_slot {
             return Err(Refusal::TooOld);
         }
+        if history.left.contains(key) {
+            return Err(Refusal::Left);
+        }
         barred.map_or(Ok(()), Err)?;
         history.blocks.entry(slot).or_default().insert(key, root.0);
         self.unsynced.insert(Row::Blocks(slot));

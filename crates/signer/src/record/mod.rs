@@ -19,6 +19,7 @@ pub mod interchange;
 mod kept;
 mod quick_open;
 mod rows;
+mod shared;
 mod store;
 mod uses;
 
@@ -36,12 +37,19 @@ use history::{History, WINDOW};
 pub(crate) use history::{KeyId, KeySet, Members, Sealed, Span, Stop, Verdict};
 use roaring::MultiOps;
 use rustc_hash::FxHashMap;
+use shared::Replica;
+pub(crate) use shared::TRIES;
+pub use shared::{RecordKind, SharedRecord, SharedStore};
 pub use store::{Changes, RecordError, Row, Store};
 use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
+
+use crate::Refusal;
 
 /// A locked folder and the history in it.
 pub struct Record {
     store: Box<dyn Store>,
+    /// If the record is shared, its rows are there instead.
+    replica: Option<Replica>,
     genesis_validators_root: Hash256,
     keys: Vec<PublicKeyBytes>,
     ids: FxHashMap<PublicKeyBytes, KeyId>,
@@ -64,7 +72,17 @@ pub struct Record {
 impl Record {
     /// Locks the folder and reads its record, or starts one.
     pub fn open(dir: &Path, genesis_validators_root: Hash256) -> Result<Self, RecordError> {
+        Self::open_in(dir, genesis_validators_root, None)
+    }
+
+    /// The same, but reads the shared record if there is one.
+    pub fn open_in(
+        dir: &Path,
+        genesis_validators_root: Hash256,
+        shared: Option<SharedStore>,
+    ) -> Result<Self, RecordError> {
         let mut record = Self::new(Box::new(FileStore::lock(dir)?), genesis_validators_root);
+        record.share(shared);
         record.load()?;
         Ok(record)
     }
@@ -73,6 +91,7 @@ impl Record {
     pub(crate) fn new(store: Box<dyn Store>, genesis_validators_root: Hash256) -> Self {
         Record {
             store,
+            replica: None,
             genesis_validators_root,
             keys: Vec::new(),
             ids: FxHashMap::default(),
@@ -102,6 +121,9 @@ impl Record {
     }
 
     fn load(&mut self) -> Result<(), RecordError> {
+        if self.is_shared() {
+            return self.load_shared();
+        }
         let rows = self.store.read_all()?;
         let damaged = |why: String| RecordError::Damaged(self.store.path(), why);
         if rows.first().is_some_and(|(row, _)| *row != Row::Keys) {
@@ -110,20 +132,10 @@ impl Record {
         let (mut history, mut last_stop) = (History::default(), None);
         let mut owner: ([u8; 32], Vec<u8>) = (self.genesis_validators_root.0, Vec::new());
         for (row, bytes) in &rows {
-            use postcard::from_bytes;
             match *row {
-                Row::Keys => from_bytes(bytes).map(|row| owner = row),
-                Row::Marks => rows::read_marks(bytes).map(|row| {
-                    (history.marks, [history.only_imported, history.begun, history.reimported]) = row
-                }),
+                Row::Keys => postcard::from_bytes(bytes).map(|row| owner = row),
                 Row::Stop => rows::read_stop(bytes).map(|row| last_stop = row),
-                Row::Uses => from_bytes(bytes).map(|row| history.uses = row),
-                Row::Votes(slot) => from_bytes(bytes).map(|row| drop(history.votes.insert(slot, row))),
-                Row::Seals(slot) => from_bytes(bytes).map(|row| drop(history.seals.insert(slot, row))),
-                Row::Blocks(slot) => from_bytes(bytes).map(|row| drop(history.blocks.insert(slot, row))),
-                Row::Memberships(slot) => {
-                    rows::read_memberships(bytes).map(|row| drop(history.memberships.insert(slot, row)))
-                }
+                row => history.read_row(row, bytes),
             }
             .map_err(|error| damaged(format!("{row:?}: {error}")))?;
         }
@@ -175,6 +187,7 @@ impl Record {
         restrict: impl FnOnce(&mut Verdict),
     ) -> Verdict {
         let mut verdict = self.history.judge_vote(slot, span, value, keys);
+        verdict.refuse(&self.history.left, Refusal::Left);
         restrict(&mut verdict);
         if !verdict.new.is_empty() {
             self.unsynced.insert(Row::Votes(slot));
@@ -197,6 +210,7 @@ impl Record {
         restrict: impl FnOnce(&mut Verdict),
     ) -> Verdict {
         let mut verdict = self.history.judge_seal(slot, sealed, keys);
+        verdict.refuse(&self.history.left, Refusal::Left);
         restrict(&mut verdict);
         if !verdict.new.is_empty() {
             self.unsynced.insert(Row::Seals(slot));
@@ -216,7 +230,8 @@ impl Record {
         if let Some(recorded) = self.history.membership(slot, batcher, committee) {
             return Some(recorded.clone());
         }
-        let wanted = wanted.filter(|_| slot >= self.history.marks.first_slot)?;
+        let wanted = wanted
+            .filter(|_| slot >= self.history.marks.first_slot && !self.history.left.contains(batcher))?;
         self.history.memberships.entry(slot).or_default().insert((batcher, committee), wanted.clone());
         self.unsynced.insert(Row::Memberships(slot));
         Some(wanted)
@@ -270,14 +285,16 @@ impl Record {
     /// know that from the chain: that the record lacks their votes shows nothing.
     pub fn begin(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
         let keys: KeySet = keys.iter().map(|key| self.enrol(key)).collect();
-        self.history.begun |= keys;
-        self.unsynced.insert(Row::Marks);
-        self.sync()
+        self.agreed(|record| {
+            record.history.begun |= &keys;
+            record.unsynced.insert(Row::Marks);
+            record.sync()
+        })
     }
 
     /// The keys that can be vouched for. In the place of a damaged record, an import may be older than what was lost.
     pub(crate) fn vouchable(&self) -> KeySet {
-        if self.store.keeps_damaged() {
+        if self.store.keeps_damaged() || self.replica.as_ref().is_some_and(Replica::has_lost) {
             KeySet::new()
         } else {
             (self.voters() - &self.history.reimported) | &self.history.begun
@@ -313,6 +330,7 @@ impl Record {
         mut signing: impl Iterator<Item = T>,
         mut out: impl FnMut(T),
     ) -> Result<(), RecordError> {
+        self.replica.iter_mut().try_for_each(|replica| replica.permits(needs))?;
         if needs.iter().any(|row| self.unsynced.contains(row)) {
             let mut held = Vec::new();
             self.sync_while(&mut || signing.next().map(|signed| held.push(signed)).is_some())?;
@@ -339,7 +357,12 @@ impl Record {
     }
 
     fn sync_while(&mut self, meanwhile: &mut dyn FnMut() -> bool) -> Result<(), RecordError> {
-        let outcome = match self.store.write(self.changes(), meanwhile) {
+        let written = if self.is_shared() {
+            self.write_shared(meanwhile)
+        } else {
+            self.store.write(self.changes(), meanwhile)
+        };
+        let outcome = match written {
             Err(RecordError::Damaged(_, why)) => {
                 self.rewrite = true;
                 self.replace_file(&why).and_then(|()| self.store.write(self.changes(), meanwhile))
@@ -354,18 +377,7 @@ impl Record {
     }
 
     fn changes(&self) -> Changes {
-        let History {
-            marks,
-            only_imported,
-            reimported,
-            begun,
-            kept: _,
-            votes,
-            seals,
-            memberships,
-            blocks,
-            uses,
-        } = &self.history;
+        let History { marks, votes, seals, memberships, blocks, uses, .. } = &self.history;
         let mut rows = self.unsynced.clone();
         if self.rewrite {
             rows.extend([Row::Keys, Row::Marks]);
@@ -378,19 +390,14 @@ impl Record {
         let encode = |row| match row {
             Row::Keys => {
                 let keys: Vec<u8> = self.keys.iter().flat_map(|key| key.0).collect();
-                postcard::to_stdvec(&(self.genesis_validators_root.0, keys))
+                postcard::to_stdvec(&(self.genesis_validators_root.0, keys)).expect("it is plain data")
             }
-            Row::Marks => postcard::to_stdvec(&(marks, only_imported, begun, reimported)),
-            Row::Stop => rows::write_stop(self.last_stop.as_ref()),
-            Row::Uses => postcard::to_stdvec(uses),
-            Row::Votes(slot) => postcard::to_stdvec(&votes[&slot]),
-            Row::Seals(slot) => postcard::to_stdvec(&seals[&slot]),
-            Row::Memberships(slot) => rows::write_memberships(&memberships[&slot]),
-            Row::Blocks(slot) => postcard::to_stdvec(&blocks[&slot]),
+            Row::Stop => rows::write_stop(self.last_stop.as_ref()).expect("it is plain data"),
+            row => self.history.write_row(row),
         };
         Changes {
             drop_before: rows.contains(&Row::Marks).then_some(marks.first_slot),
-            rows: rows.into_iter().map(|row| (row, encode(row).expect("rows are plain data"))).collect(),
+            rows: rows.into_iter().map(|row| (row, encode(row))).collect(),
         }
     }
 }

@@ -2,20 +2,22 @@
 
 use std::sync::Arc;
 
-use axum::Router;
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use axum::{Json, Router};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use serde_json::json;
 use strum::VariantNames;
 use tokio::net::TcpListener;
 
-use crate::Refusal;
 use crate::manager::{KEY_COUNTS_HELP, KeyCounts, NOTE_UNWRITABLE_HELP};
 use crate::signing_api::SigningApi;
+use crate::{Refusal, SharedStore};
 
 /// Whoever reads metrics shows no token, and so is a stranger.
 const CONNECTIONS: usize = 64;
@@ -28,6 +30,7 @@ type ByNode<M> = Family<[(&'static str, String); 1], M>;
 
 pub(super) struct Metrics {
     registry: Registry,
+    shared: Option<SharedStore>,
     pub(super) slot: Gauge,
     pub(super) votes: Counter,
     pub(super) missed: Counter,
@@ -42,13 +45,25 @@ fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metri
     metric
 }
 
+fn health(hindrance: Option<Refusal>) -> (StatusCode, Json<serde_json::Value>) {
+    let Some(why) = hindrance else { return (StatusCode::OK, Json(json!({"state": "ready"}))) };
+    let body = json!({"state": "not signing", "reason": why.label(), "message": why.to_string()});
+    (StatusCode::SERVICE_UNAVAILABLE, Json(body))
+}
+
 impl Metrics {
-    pub(super) fn new(keys: KeyCounts, note_unwritable: Gauge, signing_api: &SigningApi) -> Self {
+    pub(super) fn new(
+        keys: KeyCounts,
+        note_unwritable: Gauge,
+        signing_api: &SigningApi,
+        shared: Option<SharedStore>,
+    ) -> Self {
         let mut registry = Registry::with_prefix("sealcast");
         let r = &mut registry;
         add(r, "signer_keys", KEY_COUNTS_HELP, keys);
         add(r, "signer_note_unwritable", NOTE_UNWRITABLE_HELP, note_unwritable);
         signing_api.register(r);
+        shared.iter().for_each(|store| r.register_collector(Box::new(store.clone())));
         let sync_times = Histogram::new(exponential_buckets(0.001, 2.0, 12));
         let metrics = Metrics {
             slot: add(r, "signer_slot", "The last slot in which it was asked to vote", Gauge::default()),
@@ -79,6 +94,7 @@ impl Metrics {
                 Family::default(),
             ),
             registry,
+            shared,
         };
         // A counter that first appears at 1 shows no increase.
         Refusal::VARIANTS.iter().chain([&NO_HEAD]).for_each(|reason| drop(metrics.not_signed(reason)));
@@ -97,8 +113,12 @@ impl Metrics {
         self.refused_by_node.get_or_create_owned(&[("node", node.into())])
     }
 
-    /// Serves `/metrics` until it is dropped.
+    /// Serves `/metrics`, and with a shared record `/health`, until it is dropped.
     pub(super) async fn serve(self: Arc<Self>, listener: TcpListener) {
+        let mut routes = Router::new();
+        if let Some(store) = self.shared.clone() {
+            routes = routes.route("/health", get(async move || health(store.hindrance())));
+        }
         let text = async move || {
             let mut text = String::new();
             prometheus_client::encoding::text::encode(&mut text, &self.registry)
@@ -106,6 +126,6 @@ impl Metrics {
             ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
         };
         let server = https::Server { listener, tls: None, places: CONNECTIONS };
-        server.serve(|_| false, Router::new().route("/metrics", get(text))).await;
+        server.serve(|_| false, routes.route("/metrics", get(text))).await;
     }
 }

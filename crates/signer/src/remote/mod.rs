@@ -162,6 +162,7 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
     ensure!(uses_tls || config.ca_file.is_none(), "--ca-file is set, but no --node begins with https://");
     let metrics_port = config.metrics.map(|address| listen_on(address, "--metrics")).transpose()?;
     let store = FileStore::lock(&record_dir(&config.data_dir))?.through(hooks.disk);
+    let shared = config.signer.shared_store(&config.data_dir, &spec)?;
     let mut options = Options { observer: hooks.observer, ..config.signer.options() };
     options.clock = hooks.clock.unwrap_or(options.clock);
     let signing_api = SigningApi::bind(&config.signer, &spec, options.clock.clone())?;
@@ -169,12 +170,13 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         KeyManager::open(&config.signer, &config.data_dir, &spec, options.clock.clone(), None)?;
     let (keys, metrics) = (
         manager.take_ready(),
-        Arc::new(Metrics::new(manager.counts(), manager.note_unwritable(), &signing_api)),
+        Arc::new(Metrics::new(manager.counts(), manager.note_unwritable(), &signing_api, shared.clone())),
     );
     let knowledge = Knowledge::new(keys.iter().chain(&*manager.watched().borrow()));
     let knowledge = Arc::new(knowledge.with_keystores(config.signer.keystores.is_some()));
     let (clock, monotonic) = (options.clock.clone(), options.monotonic.clone());
     let signer = Signer::unread(Bls, spec.clone(), keys, store, options)
+        .sharing(shared)
         .held_to(manager.floors())
         .watching(manager.watched());
     let signer = manager.share_notes(signer)?;

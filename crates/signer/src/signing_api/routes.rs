@@ -120,7 +120,7 @@ impl From<Refusal> for Error {
     fn from(why: Refusal) -> Self {
         let status = match why {
             Refusal::UnknownValidator => StatusCode::NOT_FOUND,
-            Refusal::Disk(_) => StatusCode::INTERNAL_SERVER_ERROR,
+            Refusal::Disk(_) | Refusal::SharedRecord(_) => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::PRECONDITION_FAILED,
         };
         Error(status, format!("{}: {why}", why.label()))
@@ -165,7 +165,7 @@ async fn sign(State(api): State<Arc<Api>>, Path(key): Path<String>, headers: Hea
 
     let answer = api.dispatcher.sign(key, request).await?;
     count(kind.into(), answer.as_ref().map_or_else(Refusal::label, |_| "signed"));
-    if !matches!(answer, Err(Refusal::UnknownValidator | Refusal::Disk(_))) {
+    if !matches!(answer, Err(Refusal::UnknownValidator | Refusal::Disk(_) | Refusal::SharedRecord(_))) {
         api.attendance.note(key);
     }
     match (subject, &answer) {

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use chain::Network;
-use signer::{CLOCK_MARGIN, InteropKeys, Record, record_dir};
+use signer::{CLOCK_MARGIN, InteropKeys};
 use types::PublicKeyBytes;
 
 use super::history::{latest_time, stated_keys};
+use super::shared_record::SharedFlags;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -32,6 +33,8 @@ pub(super) struct Args {
     /// The certificates to trust for an https node, in place of the machine's
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
+    #[command(flatten)]
+    shared: SharedFlags,
 }
 
 pub(super) fn run(args: Args) -> Result<()> {
@@ -57,12 +60,15 @@ pub(super) fn run(args: Args) -> Result<()> {
         "these keys have been activated, so they may have voted and it is too late to begin their record; \
          bring their history with `sealcast keys import-history`, or wait for the chain to justify"
     );
-    Record::open(&record_dir(&args.data_dir), spec.genesis_validators_root)?.begin(&new)?;
-    println!(
-        "began the record of {} keys in {}; sign with them only from that --data-dir",
-        new.len(),
-        std::path::absolute(&args.data_dir)?.display()
-    );
+    args.shared.open(&args.data_dir, args.folder().as_deref(), &spec)?.begin(&new)?;
+    let place = match args.shared.is_given() {
+        true => "the shared record; sign with them only with that --shared-record".into(),
+        false => format!(
+            "{}; sign with them only from that --data-dir",
+            std::path::absolute(&args.data_dir)?.display()
+        ),
+    };
+    println!("began the record of {} keys in {place}", new.len());
     if new.len() < keys.len() {
         println!("left out {} keys that have been activated", keys.len() - new.len());
     }
@@ -70,11 +76,14 @@ pub(super) fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
+    fn folder(&self) -> Option<PathBuf> {
+        self.keystores.clone().or(self.interop_keys.is_none().then(|| "keystores".into()))
+    }
+
     fn keys(&self) -> Result<Vec<PublicKeyBytes>> {
         let interop = self.interop_keys.iter().flat_map(|keys| keys.keys(None));
         let mut keys = Vec::from_iter(interop.map(|key| PublicKeyBytes::from(key.public())));
-        let default = self.interop_keys.is_none().then(|| "keystores".into());
-        if let Some(folder) = self.keystores.clone().or(default) {
+        if let Some(folder) = self.folder() {
             keys.extend(stated_keys(&folder)?);
         }
         ensure!(!keys.is_empty(), "found no keystore; give the signer's --keystores");

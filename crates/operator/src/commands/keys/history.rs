@@ -9,9 +9,10 @@ use chain::Network;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
 use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, deleted_in, keystores_in};
-use signer::{LastVote, RECORD_FILE, Record, record_dir};
+use signer::{LastVote, RECORD_FILE, Record, RecordKind, record_dir};
 use types::{PublicKeyBytes, Spec};
 
+use super::shared_record::SharedFlags;
 use super::unfinished::{self, Export, UnderWay};
 use crate::commands::files::draft;
 
@@ -27,6 +28,8 @@ pub(super) struct History {
     /// The data folder of the node or signer [default: data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
+    #[command(flatten)]
+    shared: SharedFlags,
 }
 
 pub(super) fn nothing_to_vouch_for(data_dir: &Path) -> String {
@@ -110,9 +113,16 @@ impl History {
         self.file.with_extension("seals.json")
     }
 
-    fn record(&self) -> Result<(Record, Spec)> {
+    /// The record that takes an import. A local one that is there goes into a shared one first.
+    fn record_to_import_into(&self, keystores: Option<&Path>) -> Result<(Record, Spec)> {
         let spec = Network::load(&self.network)?.spec;
-        Ok((Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?, spec))
+        if !(self.shared.is_given() && self.has_record()) {
+            return Ok((self.shared.open(self.data_dir(), keystores, &spec)?, spec));
+        }
+        let local = Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?.export();
+        let mut record = self.shared.open_either(self.data_dir(), &spec)?;
+        record.import(&local, None)?;
+        Ok((record, spec))
     }
 
     /// Which keys have left the data folder, whatever their keystores say. The record's lock covers it.
@@ -121,10 +131,13 @@ impl History {
     }
 
     pub(super) fn export(&self, keystores: &Path, is_vouched: bool, are_new: bool) -> Result<()> {
-        if !self.has_record() {
+        let kind = RecordKind::of(self.data_dir(), Some(keystores));
+        kind.check(self.shared.is_given())?;
+        if !self.has_record() && !self.shared.is_given() {
             bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir().display());
         }
-        let (mut record, spec) = self.record()?;
+        let spec = Network::load(&self.network)?.spec;
+        let mut record = self.shared.open_either(self.data_dir(), &spec)?;
         ensure!(
             keystores.exists(),
             "there is no folder {}, and a record that is old knows no key that came since; give the signer's \
@@ -167,6 +180,17 @@ impl History {
             "the record in {} lacks the last vote of these keystores; give their signer's --data-dir, or export without --vouch",
             self.data_dir().display()
         );
+        // A shared record may hold other signers' keys, which stay.
+        let mut leaving = Vec::from_iter(held.iter().copied().chain(deleted_in(keystores)));
+        if leaving.is_empty() || !record.is_shared() {
+            leaving = record.export().data.iter().map(|it| it.pubkey).collect();
+        }
+        if record.is_shared() {
+            ensure!(!self.file.exists(), "{} exists; give another name", self.file.display());
+            record.set_left(&leaving, true)?;
+        }
+        // Other signers have gone on until now.
+        let now = now.max(time_of_export(self.data_dir())?);
         let mut history = record.export_at(&spec, now, is_vouched);
         let lost = noted.iter().filter_map(|note| Some((note, note.lost_in(&record, &spec)?)));
         let mut ahead = Vec::from_iter(lost.filter(|(_, slots)| spec.slot_start(slots.start) > now));
@@ -176,9 +200,12 @@ impl History {
             let raised = history.data.iter_mut().zip(later).filter(|(it, _)| note.is_about(&it.pubkey));
             raised.for_each(|(entry, later)| *entry = later);
         }
+        let leaving = HashSet::<_>::from_iter(leaving);
+        history.data.retain(|it| leaving.contains(&it.pubkey));
         ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
         let (file, seals) = (self.file.display(), self.seals_file());
         let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));
+        sealed.retain(|key| leaving.contains(key));
         let floors = history.floors(None);
         sealed.note_stopped(&floors, |key| stored.contains(key) && !retired.contains(key));
         let ((drafted, publish), (_, publish_seals)) =
@@ -219,6 +246,9 @@ impl History {
         done.with_context(|| {
             // A file that is there may be in use by now.
             match !self.file.is_file() && before.into_iter().all(|it| it.put_back().is_ok()) {
+                true if record.is_shared() => {
+                    "nothing is exported, but the keys have stopped in every signer; export again"
+                }
                 true => "nothing is exported, and no key is retired",
                 false => {
                     "the keys are retired, but their export is not whole; export again under another name"
@@ -226,6 +256,12 @@ impl History {
             }
         })?;
         println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
+        if record.is_shared() {
+            eprintln!(
+                "These keys have stopped in every signer of the shared record. Stop those too, or delete the keys there."
+            );
+            kind.move_out()?;
+        }
         if !held.is_empty() {
             eprintln!(
                 "The keys in {} sign no more until this history, or a later one, is imported.",
@@ -268,7 +304,7 @@ impl History {
         let seals = self.seals_file().exists().then(read_seals).transpose()?;
         let usual = Some(Path::new("keystores")).filter(|dir| dir.is_dir());
         // A record that no signer reads protects nothing.
-        let is_new = !self.has_record();
+        let is_new = !self.has_record() && !self.shared.is_given();
         ensure!(
             !is_new || self.data_dir.is_some() || keystores.is_none() && usual.is_some(),
             "there is no signing record in ./data, and no ./keystores for a new one; give the signer's --data-dir"
@@ -276,7 +312,8 @@ impl History {
         if let Some(dir) = keystores {
             ensure!(dir.is_dir(), "there is no folder {}; give the signer's --keystores", dir.display());
         }
-        let ((mut record, spec), keystores) = (self.record()?, keystores.or(usual));
+        let keystores = keystores.or(usual);
+        let (mut record, spec) = self.record_to_import_into(keystores)?;
         let open = |dir| {
             let lock = KeystoresLock::take(dir, self.data_dir());
             let lock = lock.context("give the --keystores of the signer that this history is for")?;
@@ -288,6 +325,9 @@ impl History {
         record
             .import(&history, seals.as_ref())
             .with_context(|| format!("cannot import {}", self.file.display()))?;
+        if record.is_shared() {
+            RecordKind::of(self.data_dir(), keystores).move_in()?;
+        }
         let (floors, mut beside_record) = (history.floors(seals.as_ref()), self.beside_record()?);
         let mut data_folder = DataFolder::at(self.data_dir())?;
         data_folder.stamp()?;
@@ -331,12 +371,28 @@ impl History {
         let named = history.data.iter().map(|it| it.pubkey);
         without_keystores.retired.extend(named.filter(|key| staying.contains(key) && barred.contains(key)));
         beside_record.save()?;
-        println!(
-            "imported the history of {} keys, {} seals, into {} record in {}; {reach}",
-            history.data.len(),
-            if seals.is_some() { "with" } else { "without" },
+        let mut place = format!(
+            "{} record in {}",
             if is_new { "a new" } else { "the" },
             std::path::absolute(self.data_dir())?.display()
+        );
+        if record.is_shared() {
+            // Those that may sign here now may do so in every signer.
+            let retired = folder.iter().flat_map(|(kept, ..)| kept.retired(network, &data_folder));
+            let (retired, stored) = (&barred | &retired.collect(), HashSet::<_>::from_iter(stored));
+            let may_sign =
+                |key: &PublicKeyBytes| !retired.contains(key) && (stored.is_empty() || stored.contains(key));
+            record
+                .set_left(&Vec::from_iter(history.data.iter().map(|it| it.pubkey).filter(may_sign)), false)?;
+            place = "the shared record".into();
+            if folder.is_none() {
+                reach = "a restore of the store can lose it".into();
+            }
+        }
+        let with_seals = if seals.is_some() { "with" } else { "without" };
+        println!(
+            "imported the history of {} keys, {with_seals} seals, into {place}; {reach}",
+            history.data.len()
         );
         tell_of(if folder.is_some() { returns } else { without_keystores })
     }

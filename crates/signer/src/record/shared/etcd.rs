@@ -1,0 +1,177 @@
+//! The few calls that the record makes to one etcd member, in the JSON of its HTTP gateway.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use https::Line;
+use reqwest::StatusCode;
+use serde::{Deserialize, Deserializer};
+use serde_json::{Value, json};
+use serde_utils::quoted_u64;
+
+/// A request that went to a dead leader is never answered. The member gives it up after this, and the connection is free again.
+const TRY_FOR: Duration = Duration::from_millis(250);
+/// It gets a millisecond more for so many bytes.
+const BYTES_PER_MILLISECOND: usize = 1000;
+/// The same for a read of the whole record.
+const READ_ALL_FOR: Duration = Duration::from_secs(3);
+/// A member that has not even given up by then is gone. They are counted one by one, so that a pause of ours is not its fault.
+const SECONDS_OF_SILENCE: u32 = 15;
+/// Several times the record of a million keys.
+const MAX_REPLY_BYTES: usize = 1 << 30;
+
+/// The gateway leaves out every field that is zero, false or empty.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Reply {
+    pub header: Header,
+    pub succeeded: bool,
+    responses: Vec<Response>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Header {
+    #[serde(with = "quoted_u64")]
+    pub cluster_id: u64,
+    #[serde(with = "quoted_u64")]
+    pub revision: u64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Response {
+    response_range: Range,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Range {
+    kvs: Vec<Pair>,
+}
+
+/// A key, its value, and what etcd has counted of it.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Pair {
+    #[serde(deserialize_with = "from_base64")]
+    pub key: Vec<u8>,
+    #[serde(deserialize_with = "from_base64")]
+    pub value: Vec<u8>,
+    #[serde(with = "quoted_u64")]
+    pub create_revision: u64,
+    #[serde(with = "quoted_u64")]
+    pub mod_revision: u64,
+    /// The writes since it was created.
+    #[serde(with = "quoted_u64")]
+    pub version: u64,
+}
+
+fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
+
+fn base64(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
+impl Reply {
+    pub(super) fn pairs(self) -> impl Iterator<Item = Pair> {
+        self.responses.into_iter().flat_map(|it| it.response_range.kvs)
+    }
+}
+
+/// Holds if `key` was last written at this revision. With 0, if there is no such key.
+pub(super) fn was_written_at(key: &str, revision: u64) -> Value {
+    json!({"key": base64(key), "target": "MOD", "mod_revision": revision.to_string()})
+}
+
+pub(super) fn has_value(key: &str, value: &[u8]) -> Value {
+    json!({"key": base64(key), "target": "VALUE", "value": base64(value)})
+}
+
+pub(super) fn put(key: &str, value: &[u8]) -> Value {
+    json!({"request_put": {"key": base64(key), "value": base64(value)}})
+}
+
+pub(super) fn delete(from: &str, before: &str) -> Value {
+    json!({"request_delete_range": {"key": base64(from), "range_end": base64(before)}})
+}
+
+/// Reads the keys under `folder`, which ends in a slash, that were written after a revision. The read is linearizable.
+pub(super) fn read(folder: &str, after: u64) -> Value {
+    let end = format!("{}0", folder.trim_end_matches('/'));
+    let since = (after + 1).to_string();
+    json!({"request_range": {"key": base64(folder), "range_end": base64(end), "min_mod_revision": since}})
+}
+
+/// A request, ready for any member.
+#[derive(Clone)]
+pub(super) struct Request {
+    path: &'static str,
+    json: Bytes,
+    limit: Duration,
+}
+
+/// Why a member that is still connected did not do it.
+pub(super) struct Declined {
+    pub why: String,
+    /// Whether it would say the same again, as of a full store. Otherwise a write may yet take effect.
+    pub is_final: bool,
+}
+
+impl Request {
+    fn new(path: &'static str, body: &Value) -> Self {
+        let json = Bytes::from(body.to_string());
+        let limit = TRY_FOR + Duration::from_millis((json.len() / BYTES_PER_MILLISECOND) as u64);
+        Request { path, json, limit }
+    }
+
+    /// Does one of two lists as a whole: the first if all `conditions` hold.
+    pub(super) fn transaction(conditions: &[Value], then: &[Value], otherwise: &[Value]) -> Self {
+        Self::new("/v3/kv/txn", &json!({"compare": conditions, "success": then, "failure": otherwise}))
+    }
+
+    pub(super) fn read_all(folder: &str) -> Self {
+        Request { limit: READ_ALL_FOR, ..Self::transaction(&[], &[read(folder, 0)], &[]) }
+    }
+
+    /// Has etcd forget the values that were replaced before this revision. It keeps them all until it is told.
+    pub(super) fn compact(revision: u64) -> Self {
+        Self::new("/v3/kv/compaction", &json!({"revision": revision.to_string()}))
+    }
+
+    /// After the outer error, the line is of no use.
+    pub(super) async fn send(&self, line: &mut Line) -> Result<Result<Reply, Declined>> {
+        let limit = format!("{}m", self.limit.as_millis());
+        let mut posting =
+            pin!(line.post(self.path, ("grpc-timeout", &limit), self.json.clone(), MAX_REPLY_BYTES));
+        for _ in 0..SECONDS_OF_SILENCE {
+            if let Ok(answer) = tokio::time::timeout(Duration::from_secs(1), &mut posting).await {
+                let (status, body) = answer?;
+                return interpret(status, &body);
+            }
+        }
+        bail!("it has not answered for {SECONDS_OF_SILENCE} s")
+    }
+}
+
+fn interpret(status: StatusCode, body: &[u8]) -> Result<Result<Reply, Declined>> {
+    #[derive(Deserialize)]
+    struct Failure {
+        message: String,
+    }
+    let is_not_etcd = || anyhow!("it answers {status}, and not as etcd 3.4 or later does on its client port");
+    if status.is_success() {
+        let reply = serde_json::from_slice::<Reply>(body).ok().filter(|it| it.header.revision > 0);
+        return reply.map(Ok).with_context(is_not_etcd);
+    }
+    let Failure { message } = serde_json::from_slice(body).map_err(|_| is_not_etcd())?;
+    let is_late = [StatusCode::REQUEST_TIMEOUT, StatusCode::GATEWAY_TIMEOUT].contains(&status);
+    let why = if is_late { "it has no leader, or is too slow".into() } else { message };
+    Ok(Err(Declined { why, is_final: status.is_client_error() && !is_late }))
+}

@@ -1,0 +1,62 @@
+//! Whether a signer of a shared record could carry on alone. It may be signing what another decides, and hide that it cannot.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::gauge::ConstGauge;
+
+use super::link::Link;
+use crate::Refusal;
+
+/// A way to a shared record, for a signer and for whoever reports its health. As a collector, it gives the metrics.
+#[derive(Clone)]
+pub struct SharedStore {
+    pub(super) link: Link,
+    /// Why the signer could not have decided its last slot by itself, and until when that word is good.
+    standing: Arc<Mutex<(Option<Refusal>, Instant)>>,
+}
+
+impl SharedStore {
+    pub(super) fn new(link: Link) -> Self {
+        SharedStore { link, standing: Mutex::new((Some(Refusal::NotYet), Instant::now())).into() }
+    }
+
+    pub(crate) fn note_standing(&self, bar: Option<Refusal>, good_for: Duration) {
+        *self.standing.lock() = (bar, Instant::now() + good_for);
+    }
+
+    /// Why its signer would not vote if the others stopped now.
+    pub fn hindrance(&self) -> Option<Refusal> {
+        let (bar, good_until) = self.standing.lock().clone();
+        let is_stale = Instant::now() > good_until;
+        self.link.trouble().map(Refusal::from).or(if is_stale { Some(Refusal::NotYet) } else { bar })
+    }
+}
+
+impl fmt::Debug for SharedStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.link.members()).finish()
+    }
+}
+
+impl Collector for SharedStore {
+    fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let gauge = |is_so: bool| ConstGauge::new(i64::from(is_so));
+        let help =
+            "1 while this signer would go on voting if the other signers of its shared record stopped.";
+        let ready = encoder.encode_descriptor("shared_record_ready", help, None, MetricType::Gauge)?;
+        gauge(self.hindrance().is_none()).encode(ready)?;
+        let help = "1 while this member of the shared record's store can take a write.";
+        let mut members =
+            encoder.encode_descriptor("shared_record_member_up", help, None, MetricType::Gauge)?;
+        for (member, is_up) in self.link.members() {
+            gauge(is_up).encode(members.encode_family(&[("member", member)])?)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! What a signer does differently when others [share its record](crate::SharedRecord).
+
+use std::time::Duration;
+
+use ssz::Decode;
+use types::{AttestationData, Slot};
+
+use crate::horizon::Basis;
+use crate::record::{KeySet, TRIES};
+use crate::{Scheme, SharedStore, Signer};
+
+/// A signer that has had no head for so long cannot be counted on.
+const STANDING_FOR_SLOTS: u32 = 2;
+
+impl<S: Scheme> Signer<S> {
+    /// Has an [unread](Signer::unread) signer keep its record in this store, if there is one.
+    pub fn sharing(mut self, store: Option<SharedStore>) -> Self {
+        // Memberships then go with the votes, in one write.
+        if store.is_some() {
+            self.announce_up_to = 0;
+        }
+        self.record.share(store);
+        self
+    }
+
+    /// Takes in what the other signers have decided. Call it only between steps.
+    pub(crate) fn catch_up(&mut self) {
+        if self.record.is_shared() && self.load().is_ok() {
+            // A record that cannot be read takes no write, and the refusals say why.
+            let _ = self.record.catch_up();
+            let arrived = self.record.take_arrived();
+            if let Some(store) = self.record.shared_store().filter(|_| !arrived.is_empty()) {
+                store.note_standing(None, Duration::ZERO);
+            }
+            self.bar_anew(arrived);
+        }
+    }
+
+    /// Notes for its health whether it could have decided this vote by itself.
+    pub(crate) fn note_standing(&mut self, data: &AttestationData) {
+        let Some(store) = self.record.shared_store() else { return };
+        let (held, source) = (self.keyring.ids(), data.source.epoch);
+        let unvouched = &held - &self.vouched;
+        let lots = self.arrivals.lots().chain([(&held, &mut self.horizon)]);
+        let bars = lots.filter(|(lot, _)| !lot.is_disjoint(&held)).filter_map(|(lot, horizon)| {
+            let bar = horizon.bars_vote(data.slot, source, Basis::OwnFeed);
+            bar.or(horizon.bars_source(source).filter(|_| !data.is_own() && !lot.is_disjoint(&unvouched)))
+        });
+        let bar = bars.last().map(|why| why.as_reported(&self.spec, data.slot));
+        store.note_standing(bar, STANDING_FOR_SLOTS * self.spec.slot_duration());
+    }
+
+    /// Does a step, and again for as long as another signer writes first. It must not be called within one.
+    pub(crate) fn agreed<T>(&mut self, mut step: impl FnMut(&mut Self) -> T) -> T {
+        let mut tries = 1..TRIES;
+        loop {
+            self.catch_up();
+            let outcome = step(self);
+            if !self.record.is_overtaken() || tries.next().is_none() {
+                return outcome;
+            }
+        }
+    }
+
+    /// What each of these keys is to vote for: the value that another signer has decided on, or else `own`.
+    pub(crate) fn values_for(&self, own: &AttestationData, keys: &KeySet) -> Vec<(AttestationData, KeySet)> {
+        let (mut values, mut rest) = (Vec::new(), keys.clone());
+        for (value, voters) in self.record.votes(own.slot).filter(|_| self.record.is_shared()) {
+            if let Ok(data) = AttestationData::from_ssz_bytes(value)
+                && data != *own
+                && !voters.is_disjoint(keys)
+            {
+                rest -= voters;
+                values.push((data, voters & keys));
+            }
+        }
+        values.extend((values.is_empty() || !rest.is_empty()).then(|| (own.clone(), rest)));
+        values
+    }
+
+    /// Whether another signer has sealed batches of this slot that we lack, since we were barred or late.
+    pub(crate) fn lacks_others_seals(&self, slot: Slot) -> bool {
+        let mut groups = self.plans.get(&slot).into_iter().flat_map(|plan| &plan.groups);
+        self.record.is_shared()
+            && groups.any(|it| it.batch.is_none() && it.recorded_seals(&self.record, slot).next().is_some())
+    }
+}

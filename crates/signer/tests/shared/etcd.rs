@@ -1,0 +1,84 @@
+//! A real etcd of one member, which a test can stop, copy and put back.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+pub(crate) struct Etcd {
+    dir: TempDir,
+    pub url: String,
+    peer_url: String,
+    process: Option<Child>,
+}
+
+pub(crate) fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !is_so() {
+        assert!(began.elapsed() < Duration::from_secs(60), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+impl Etcd {
+    /// None if it is not installed, which CI must not find.
+    pub(crate) fn new() -> Option<Self> {
+        if Command::new("etcdctl").arg("version").output().is_err() {
+            assert!(std::env::var_os("CI").is_none(), "CI must install etcd-server and etcd-client");
+            let _ = writeln!(std::io::stderr(), "SKIPPED: install etcd and etcdctl");
+            return None;
+        }
+        // On an address of its own, nobody else is given its ports while it is stopped.
+        let [a, b, c]: [u8; 3] = rand::random();
+        let ports = [(); 2]
+            .map(|()| TcpListener::bind((std::net::Ipv4Addr::new(127, a | 1, b, c / 2 + 2), 0)).unwrap());
+        let [url, peer_url] = ports.map(|port| format!("http://{}", port.local_addr().unwrap()));
+        let mut etcd = Etcd { dir: TempDir::new().unwrap(), url, peer_url, process: None };
+        etcd.start();
+        Some(etcd)
+    }
+
+    pub(crate) fn start(&mut self) {
+        let Etcd { url, peer_url, .. } = self;
+        let line = format!(
+            "--data-dir data --heartbeat-interval 20 --election-timeout 100 --listen-client-urls {url} --advertise-client-urls {url} \
+             --listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url} --initial-cluster default={peer_url}"
+        );
+        let mut command = Command::new("etcd");
+        self.process =
+            Some(command.args(line.split(' ')).current_dir(&self.dir).stderr(Stdio::null()).spawn().unwrap());
+        wait_until("etcd answers", || self.control(&["get", "nothing"]).is_some());
+    }
+
+    pub(crate) fn stop(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            let _ = (process.kill(), process.wait());
+        }
+    }
+
+    /// Runs a shell's command beside its folder `data`.
+    pub(crate) fn on_disk(&self, line: &str) {
+        assert!(Command::new("sh").args(["-c", line]).current_dir(&self.dir).status().unwrap().success());
+    }
+
+    pub(crate) fn control(&self, words: &[&str]) -> Option<String> {
+        let output = Command::new("etcdctl").args(["--endpoints", &self.url]).args(words).output().unwrap();
+        output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().into())
+    }
+
+    pub(crate) fn keys(&self) -> Vec<String> {
+        self.control(&["get", "--prefix", "", "--keys-only"])
+            .unwrap()
+            .split_whitespace()
+            .map(Into::into)
+            .collect()
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

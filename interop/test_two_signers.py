@@ -1,0 +1,114 @@
+"""Two signers of 5,000 keys that share a record in three etcd members, and are shown different heads."""
+
+import json
+import shutil
+import subprocess
+import tomllib
+
+import pytest
+from network import SEALCAST
+from two_signers import MEMBERS, TOKEN, Stage, faults, http
+
+VERSION = "0x05000000"
+SHARED = f"--shared-record {','.join(MEMBERS.values())}"
+
+
+@pytest.fixture
+def stage(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with Stage(SEALCAST, tmp_path, 2, 1, split=True) as stage:
+        yield stage
+    for log in sorted(tmp_path.glob("signer*.log")):
+        print(f"--- {log.name}\n{log.read_text()}")
+
+
+def refusal(stage, line):
+    ended = subprocess.run(
+        [SEALCAST, *line.split()], check=False, cwd=stage.folder, capture_output=True, text=True, timeout=30
+    )
+    assert ended.returncode == 2, ended.stderr
+    return ended.stderr
+
+
+def test_no_vote_is_lost_with_one_signer_or_one_member_and_none_is_signed_without_the_store(stage):
+    assert [(fault, lost) for fault, lost in faults(stage, 1) if lost] == []
+
+    stage.stop("etcd1")
+    stage.stop("etcd2")
+    stage.sleep_until(stage.slot() + 1)
+    first = stage.slot()
+    stage.sleep_until(first + 1)
+    assert stage.lost_since(first) == {first: 5000, first + 1: 5000}
+    health = subprocess.check_output(["curl", "-s", "--noproxy", "*", "http://127.0.0.1:9100/health"], text=True)
+    assert '"reason":"shared_record"' in health and "Connection refused" in health
+
+    stage.start("etcd1")
+    stage.start("etcd2")
+    stage.wait_until_whole()
+    stage.sleep_until(stage.slot() + 1)
+    assert http("http://127.0.0.1:9100/health") == {"state": "ready"}
+    assert stage.lost_since(stage.slot()) == {}
+
+
+def test_keys_have_one_kind_of_record_at_a_time(stage):
+    (stage.folder / "password").write_text("a long passphrase")
+    stage.call("keys new --password-file password --kdf pbkdf2")
+    stage.wait("the store", lambda: http(f"{MEMBERS['etcd1']}/v3/kv/range", {"key": "AA=="}))
+    signer = "signer --keystores keystores --password-file password"
+    (stage.folder / "empty.json").write_text('{"metadata": {"interchange_format_version": "5"}, "data": []}')
+
+    stage.call("keys import-history empty.json")
+    assert "move it there" in refusal(stage, f"{signer} {SHARED}")
+    stage.call("keys export-history local.json")
+    stage.call(f"keys import-history local.json {SHARED}")
+    for line in [signer, "keys import-history local.json", "keys export-history other.json"]:
+        for folder in ["data", "fresh"]:
+            assert "these keys have a shared signing record" in refusal(stage, f"{line} --data-dir {folder}")
+
+    stage.call(f"keys export-history shared.json {SHARED}")
+    stage.call("keys import-history shared.json")
+    assert "secret" not in refusal(stage, "signer --print-config --shared-record https://me:secret@127.0.0.1")
+
+
+def test_a_key_that_is_deleted_at_one_signer_stops_in_the_other_until_it_is_posted_again(stage):
+    (stage.folder / "password").write_text("a long passphrase")
+    key = stage.call("keys new --password-file password --kdf pbkdf2")
+    keystore = (stage.folder / "keystores" / f"{key}.json").read_text()
+    shutil.copytree(stage.folder / "keystores", stage.folder / "copy")
+    stage.start(
+        "signer0",
+        "--keystores keystores --password-file password --keymanager-api 127.0.0.1:5009 --keymanager-token-file token",
+    )
+    stage.start("signer1", "--keystores copy --password-file password --signing-api 127.0.0.1:9200")
+    stage.wait_until_whole()
+    root = tomllib.loads((stage.folder / "network.toml").read_text())["chain"]["genesis_validators_root"]
+
+    def call(method, url, body):
+        headers = ["-H", f"Authorization: Bearer {TOKEN}", "-H", "Content-Type: application/json"]
+        line = ["curl", "-s", "--noproxy", "*", "-X", method, *headers, "-d", json.dumps(body), url]
+        return subprocess.check_output(line, text=True)
+
+    def propose():
+        stage.sleep_until(stage.slot() + 1.3)
+        header = {"slot": str(stage.slot()), "proposer_index": "0"} | dict.fromkeys(
+            ["parent_root", "state_root", "body_root"], root
+        )
+        fork = {"previous_version": VERSION, "current_version": VERSION, "epoch": "0"}
+        body = {"type": "BLOCK_V2", "fork_info": {"fork": fork, "genesis_validators_root": root}}
+        return call(
+            "POST",
+            f"http://127.0.0.1:9200/api/v1/eth2/sign/{key}",
+            body | {"beacon_block": {"version": "ELECTRA", "block_header": header}},
+        )
+
+    assert propose().startswith("0x")
+    proposed, keys = stage.slot(), "http://127.0.0.1:5009/eth/v1/keystores"
+    history = json.loads(call("DELETE", keys, {"pubkeys": [key]}))["slashing_protection"]
+    assert json.loads(history)["data"][0]["signed_blocks"] == [{"slot": str(proposed)}]
+    assert "left: " in propose()
+    posted = call(
+        "POST", keys, {"keystores": [keystore], "passwords": ["a long passphrase"], "slashing_protection": history}
+    )
+    assert '"imported"' in posted
+    stage.sleep_until(stage.slot() + 2)
+    assert propose().startswith("0x")

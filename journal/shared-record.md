@@ -1,0 +1,45 @@
+# A signing record that several signers share
+
+**Problem.** The signer was a single point of failure. A model that ran an operator with 5,000 keys found that a `kill -9` or an upgrade cost 4,375 to 5,000 votes, ten seconds down 15,000, and that no standby could take over (measured).
+
+**Decision.** The record may live in etcd. All signers run, each judges its claims by a copy in memory, and a write succeeds only if nobody has written since. [The guide](../docs/guides/two-signers.md) has the commands, and [`record/shared`](../crates/signer/src/record/shared/mod.rs) the code.
+
+## Why it is safe
+
+It assumes that etcd is linearizable for as long as its members keep their disks, that only one cluster is live, and what [the bar after a start](restart-horizon.md) already assumes.
+
+**1. While the store keeps its writes, no two decisions conflict.** Every write is one transaction that replaces the key `head`, on the condition that `head` is the one its writer had read. So the writes form one sequence, and each was judged against the result of all before it, by the same rules as a local record.
+A signature leaves only for a decision that a reply has shown to be committed. A loser drops its claims, takes in the winner's, and does the step again: it finds the votes decided, and signs those.
+No signer leads or holds a lease. A write that is delayed, repeated, or sent by a signer that was paused for an hour either still meets its condition, and is then as good as when it was judged, or does nothing. Every timeout only decides when to try again or to bar more.
+
+**2. A signer writes only to a store that has kept its writes since that signer's bar began.** This is the hard part. Signer B has seen state S. Signer A writes X and signs it. The store is restored to S. Now B may write Y, and nothing in the store can tell it not to: a counter, a chain of hashes, the cluster's id and the revision are all just as B remembers them.
+What a restore cannot keep is the members' processes, and so their TCP connections. A *contact* begins with a read of the whole record on one connection. Another connection is trusted once a trusted one has answered a request that was sent after the new one's first reply. Writes travel only on trusted connections, so B's Y is never sent. When the last one closes the contact is over, and the next begins with the bar of a start, for all keys.
+Changes to a running store show in `head`. Deleting it changes its `create_revision`. Putting an old one back makes etcd's count of its writes differ from its own. Changing a row breaks its digest. Whoever finds one of these writes a new random *era* before it begins a contact, so that the others notice too.
+
+**3. So a lost decision is covered by a bar.** Take two decisions, the earlier one committed at time t. If the later one's writer has a contact from before t, the store kept the earlier one, and (1) applies. Otherwise that writer's bar began after t. The earlier decision was within the ceiling at t, so the bar covers its slot, and the floor for sources covers surrounding it.
+
+**4. A barred signer may sign what is decided during its contact, but not what it found there.** By (3) no two *committed* decisions conflict, so I first thought that any could be signed. That is wrong. A leader that is cut off holds Y in its log, uncommitted. The others elect a leader and commit X, which is signed. Restore all three disks to a moment in between, let the old leader win, and Y is committed after all.
+Such an entry commits before the first linearizable read returns. So the slots' rows that a contact's first read finds are never signed by that signer. They lie within its bar anyway. The cost: a lone signer that crashes between its write and its sending does not repeat that slot's votes, as it would from a file.
+
+**5. Pruning** raises the watermark `first_slot`, folds old votes and blocks into marks, and deletes their rows, all in one write. Nothing is signed below the watermark. Every 64th write is followed by a compaction, since etcd keeps all old values until it is told.
+
+**6. Keys that leave** are marked in the store before their history is read, so the history is final for every signer. A running signer remembers the mark, and all the history that it has seen, across a restore.
+
+**What is not covered:** two live clusters of which each signer reaches one; an HTTP proxy, which hides the end of a connection; one member put on an old disk, which breaks Raft; and members restored with their memory while a signer sent nothing. Only a quorum of signers could cover the last, and two signers have none to spare.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| One key for each slot's decision, written if absent | Not enough. Surround votes, votes in two slots of an epoch, blocks, imports and the watermark all span slots. One condition on the whole record covers them with the rules that exist. |
+| A leader with a lease, as in Vouch | A paused leader signs after its lease, so a clock would decide safety. A failover also costs the lease's length. |
+| Bar when Raft's term changes | Every election would cost an epoch, and a restored snapshot begins again at term 2, which is a healthy cluster's usual term. |
+| Bar after a silence of some seconds | A clock would decide safety, and a restore takes under a second. |
+| `reqwest`, with its pool | It opens a new connection in silence, and would send Y to the restored store. `https::Line` is one connection of `hyper`. |
+| Memberships of small batches sent ahead | A third write in each slot. With a shared record they go with the votes. |
+| The note by which a quick restart keeps its epoch | It says that one life's votes are all in the record, and nothing of another signer's. It is not written. |
+| Numbering keys as the store does | Plans and batches hold those numbers, and an emptied store gives others. Rows are renumbered on their way in and out. |
+| etcd's users and passwords | Tokens expire, and the gateway cannot take a user from a certificate. Client certificates alone are one mechanism, with no secret in a request. |
+
+**PostgreSQL** (weighed, not built). Web3Signer's users run it already, it has a real client library, and `UPDATE ... WHERE version = $1` would carry the same design. It lost on failover. It needs Patroni or the like, which itself needs etcd and a lease, and by default takes tens of seconds.
+Worse, its default replication is asynchronous, so an ordinary failover loses confirmed writes. Even with `synchronous_commit`, a commit whose wait is cancelled is visible on the primary alone. A signer could not tell a sound failover from a lossy one, since both end all its connections, and would have to bar itself at each: an epoch's votes. In etcd a majority's connections outlive a member's death, and every read is of committed data.
