@@ -141,9 +141,21 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [witnessed, data]
+                required: [witnessed, committees, data]
                 properties:
                   witnessed: {type: boolean, description: The same as the header.}
+                  committees:
+                    description: All of the slot's, with votes or none. Null if the node lacks the slot's epoch, or a reorg may have changed them.
+                    type: [array, "null"]
+                    items:
+                      type: object
+                      required: [committee_index, size, stake]
+                      properties:
+                        committee_index: *uint
+                        size: *uint
+                        stake:
+                          description: That of all its members. Beside a beacon chain it is null until the slot's balances have been read for a quorum, a certificate or a validator set.
+                          oneOf: [*uint, {type: "null"}]
                   data: {type: array, items: {$ref: "#/components/schemas/CommitteeAggregate"}}
                   overlapping:
                     description: Only after a restart, and rarely then. Each overlaps in part the entry of `data` for its committee and value, which was served before and stays. SSZ has only `data`.
@@ -205,6 +217,11 @@ paths:
           in: query
           description: If true, each has a `proof`. Off loopback, proofs that list over 32,768 validators in all need the token, and are else a 403.
           schema: {type: boolean}
+        - &threshold
+          name: threshold
+          in: query
+          description: The share of the stake that makes a quorum, as N/D. It is over 0, and 1 at most.
+          schema: {type: string, pattern: "^[0-9]+/[0-9]+$", default: 2/3}
       responses:
         "200":
           description: That with the most stake first.
@@ -236,8 +253,15 @@ paths:
                 properties:
                   data:
                     type: object
-                    required: [slot, root, validators, total_stake]
-                    properties: {slot: *uint, root: *root, validators: *uint, total_stake: *uint}
+                    required: [slot, root, set_root, validators, total_stake]
+                    properties:
+                      slot: *uint
+                      root: *root
+                      set_root:
+                        description: The same for every slot with these validators and stakes, under one fork. Null where an epoch has several slots.
+                        oneOf: [*root, {type: "null"}]
+                      validators: *uint
+                      total_stake: *uint
         default: *error
   /sealcast/v1/events:
     get:
@@ -250,7 +274,7 @@ paths:
         would give a 503, so a slot that the node misses a part of may end on less than its peers hold.
         Both have `witnessed`, which is what `Sealcast-Witnessed` says at that moment. If a slot ends unwitnessed and is
         still served, each `aggregate` that said `true` is sent again with `false`.
-        `quorum` comes once in a slot, as soon as one value has two thirds of the stake that has a duty in it. Its `id` is the slot.
+        `quorum` comes once in a slot, as soon as one value has two thirds of the stake that has a duty in it, or the `threshold`. Its `id` is the slot.
         The stream ends with a comment at slots whose votes the node holds and can no longer weigh.
         `split` asks a signer to submit these votes from its batches again, as singles. `shared_keys` names
         validators of a batch sent here that are proven to be in another signer too. That risks slashing; until it
@@ -259,6 +283,7 @@ paths:
         - name: topics
           in: query
           schema: {type: array, default: [aggregate], items: {enum: [aggregate, quorum, progress, split, shared_keys, head]}}
+        - *threshold
         - name: Last-Event-ID
           in: header
           description: The last `id` that any node has sent you. `quorum` goes on from the slot after it, and without it from the running slot.
@@ -1101,13 +1126,13 @@ paths:
     post:
       tags: [Chain]
       summary: Say which slot is running, and give its values, the preferred one first
-      description: Read the nonce first, and the slot from your clock after that. A nonce from before the node's last start gets a 409.
+      description: A value is 32 bytes of the chain's own, or in Ethereum's form. Read the nonce first, and the slot from your clock after that. A nonce from before the node's last start gets a 409.
       security: *write
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [nonce, slot], properties: {nonce: {type: string}, slot: *uint, values: {type: array, items: *value}}}
+            schema: {type: object, required: [nonce, slot], properties: {nonce: {type: string}, slot: *uint, values: {type: array, items: {oneOf: [*root, *value]}}}}
       responses: *told
 
 components:
@@ -1153,6 +1178,14 @@ components:
       required: [epoch, root]
       properties: {epoch: *uint, root: *root}
     AttestationData:
+      description: A value, in either form.
+      oneOf: [{$ref: "#/components/schemas/OwnValue"}, {$ref: "#/components/schemas/EthereumValue"}]
+    OwnValue:
+      description: 32 bytes of a chain's own. `guides/chain-team.md` gives their SSZ, and what is signed.
+      type: object
+      required: [slot, value]
+      properties: {slot: *uint, value: *root}
+    EthereumValue:
       type: object
       required: [slot, index, beacon_block_root, source, target]
       properties:

@@ -16,7 +16,7 @@ for line in urlopen(f"{node}/sealcast/v1/events?topics=quorum"):
     if not line.startswith(b"data:"):
         continue
     quorum = json.loads(line.removeprefix(b"data:"))
-    slot, head = quorum["slot"], quorum["data"]["beacon_block_root"][:10]
+    slot, head = quorum["slot"], (quorum["data"].get("value") or quorum["data"]["beacon_block_root"])[:10]
     try:
         with urlopen(f"{node}/sealcast/v1/attestations/{slot}") as reply:
             attestations = json.load(reply)["data"]

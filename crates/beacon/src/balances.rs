@@ -68,7 +68,8 @@ impl Balances {
         held
     }
 
-    fn held(&self, feed: &BeaconFeed, slot: Slot) -> Option<(Stakes, Hash256)> {
+    /// The same, but it wants none.
+    pub fn held(&self, feed: &BeaconFeed, slot: Slot) -> Option<(Stakes, Hash256)> {
         let epoch = feed.spec().epoch_of(slot);
         let (of_committees, of_balances) = (feed.dependent_root(epoch)?, feed.dependent_root(epoch + 1));
         let epochs = self.epochs.lock();

@@ -28,7 +28,7 @@ pub struct Certificate {
 /// What ties a certificate to the root of its slot's validator set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Proof {
-    /// The domain that the slot's votes are signed under, which names the chain and the fork.
+    /// The attesters' domain in the slot, which names the chain and the fork. That of a chain's own values follows from it.
     pub domain: Hash256,
     /// The sum of the keys of all who have a duty.
     pub aggregate_pubkey: PublicKeyBytes,

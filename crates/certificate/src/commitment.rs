@@ -8,8 +8,6 @@ use crate::stake::Stake;
 
 /// Each field closes one way to fake a quorum.
 pub(crate) struct Commitment {
-    /// Those on duty in one slot cannot certify another.
-    pub(crate) slot: Slot,
     /// Votes from another chain or fork do not count.
     pub(crate) domain: Hash256,
     /// The whole cannot be understated.
@@ -23,16 +21,19 @@ pub(crate) struct Commitment {
 }
 
 impl Commitment {
-    pub(crate) fn root(&self) -> Hash256 {
-        let fields = [
-            self.slot.tree_hash_root(),
+    /// With a slot, those on duty in it cannot certify another. A root without one never opens as one that has one, nor
+    /// the other way round: each would need a hash that ends in 24 zero bytes.
+    pub(crate) fn root(&self, slot: Option<Slot>) -> Hash256 {
+        let of_set = [
             self.domain,
             Hash256::right_padding_from(&self.total_stake.0.to_le_bytes()),
             key_root(&self.aggregate_pubkey),
             self.on_duty_root,
             self.members_root,
         ];
-        merkle_root(fields.map(|root| root.0).as_flattened(), fields.len())
+        let fields =
+            Vec::from_iter(slot.map(|it| it.tree_hash_root()).into_iter().chain(of_set).map(|it| it.0));
+        merkle_root(fields.as_flattened(), fields.len())
     }
 }
 

@@ -13,6 +13,6 @@ mod validator_set;
 mod verify;
 
 pub use certificate::{Certificate, Member, Proof};
-pub use stake::{Stake, is_quorum};
+pub use stake::{BadThreshold, Stake, Threshold, is_quorum};
 pub use validator_set::ValidatorSet;
 pub use verify::Invalid;

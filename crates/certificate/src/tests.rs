@@ -33,6 +33,10 @@ fn certify(spec: &Spec, slot: Slot, stakes: &Stakes, signers: &[u32]) -> Certifi
         target: Checkpoint { epoch: slot.0, ..Default::default() },
         ..Default::default()
     };
+    certify_value(spec, data, stakes, signers)
+}
+
+fn certify_value(spec: &Spec, data: AttestationData, stakes: &Stakes, signers: &[u32]) -> Certificate {
     let message = Message::hash(spec.vote_root(&data));
     let votes = signers.iter().map(|signer| SecretKey::interop(*signer as _).sign(&message));
     let set = ValidatorSet::new(members(stakes), key);
@@ -154,5 +158,56 @@ fn a_quorum_of_another_set_slot_or_chain_is_none_of_this_one() {
     ] {
         assert!(other.is_quorum());
         assert_eq!(other.verify_quorum(&root), Err(Invalid::OtherSet));
+    }
+}
+
+#[test]
+fn a_threshold_is_exact_at_any_size_and_is_a_share_over_nothing() {
+    for (parts, of, total) in
+        (1..8).flat_map(|of| (1..=of).flat_map(move |parts| (0..20).map(move |total| (parts, of, total))))
+    {
+        let threshold: Threshold = format!("{parts}/{of}").parse().unwrap();
+        for stake in 0..=total {
+            assert_eq!(
+                threshold.is_met(Stake(stake), Stake(total)),
+                total > 0 && of * stake >= parts * total
+            );
+        }
+    }
+    let (all, most) = (Threshold::new(u32::MAX, u32::MAX).unwrap(), Stake(u128::MAX - 1));
+    assert!(all.is_met(most, most) && !all.is_met(Stake(most.0 - 1), most));
+    assert_eq!("4/6".parse(), Ok(Threshold::TWO_THIRDS));
+    for text in ["0/3", "4/3", "1/0", "0.5", "2", "-1/2", "1/2/3", "1/4294967296", ""] {
+        assert_eq!(text.parse::<Threshold>(), Err(BadThreshold), "{text}");
+    }
+}
+
+#[test]
+fn the_root_of_the_set_alone_checks_every_slot_of_that_set_and_chain() {
+    let (spec, set) = (Spec::larchmont(), ValidatorSet::new(members(&uneven()), key));
+    let root = set.set_root(&spec, SLOT).unwrap();
+    assert_eq!(set.set_root(&spec, SLOT + 1000), Some(root));
+    assert_eq!(certify(&spec, SLOT + 1000, &uneven(), &[20]).verify_quorum(&root), Ok(()));
+
+    let other_chain = Spec { genesis_validators_root: Hash256::repeat_byte(1), ..Spec::larchmont() };
+    let other_stakes = Stakes::from_iter(uneven().into_iter().chain([(0, 2)]));
+    for other in [certify(&other_chain, SLOT, &uneven(), &[20]), certify(&spec, SLOT, &other_stakes, &[20])] {
+        assert_eq!(other.verify(&root), Err(Invalid::OtherSet));
+    }
+    assert_eq!(set.set_root(&Spec::ethereum(1), SLOT), None);
+}
+
+#[test]
+fn a_certificate_of_a_chains_own_value_holds_for_no_other_slot_value_or_form() {
+    let (spec, bytes) = (Spec::larchmont(), Hash256::repeat_byte(7));
+    let own = certify_value(&spec, AttestationData::own(SLOT, bytes), &uneven(), &[20]);
+    let set_root = ValidatorSet::new(members(&uneven()), key).set_root(&spec, SLOT).unwrap();
+    assert_eq!([root_of(&uneven()), set_root].map(|root| own.verify_quorum(&root)), [Ok(()); 2]);
+    for data in [
+        AttestationData::own(SLOT + 1, bytes),
+        AttestationData::own(SLOT, Hash256::ZERO),
+        AttestationData { index: 0, ..own.data.clone() },
+    ] {
+        assert_eq!(Certificate { data, ..own.clone() }.verify(&set_root), Err(Invalid::BadSignature));
     }
 }

@@ -90,7 +90,13 @@ impl ValidatorSet {
 
     /// What a verifier must trust: that these are the validators of this slot on this chain.
     pub fn root(&self, spec: &Spec, slot: Slot) -> Hash256 {
-        self.commitment(spec, slot).root()
+        self.commitment(spec, slot).root(Some(slot))
+    }
+
+    /// A root that is the same for every slot with this set and this slot's fork. None where an epoch has several slots:
+    /// it would let the few who are on duty in one of them certify any.
+    pub fn set_root(&self, spec: &Spec, slot: Slot) -> Option<Hash256> {
+        (spec.slots_per_epoch == 1).then(|| self.commitment(spec, slot).root(None))
     }
 
     /// The proof for a certificate of a slot that has this set. `key` is as for [`Self::new`].
@@ -125,7 +131,6 @@ impl ValidatorSet {
     fn commitment(&self, spec: &Spec, slot: Slot) -> Commitment {
         let len = self.members.last().map_or(0, |last| last.index() + 1);
         Commitment {
-            slot,
             domain: spec.domain(Domain::BeaconAttester, spec.epoch_of(slot)),
             total_stake: self.total_stake(),
             aggregate_pubkey: PublicKey::sum_each([self.key_sums.values()])[0].map_or(NO_KEYS, Into::into),

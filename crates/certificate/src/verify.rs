@@ -1,7 +1,7 @@
 //! The verifier. It trusts the root, and nothing in the certificate. No input makes it panic.
 
 use bls::{KeySum, Message};
-use types::{Bitlist, Hash256, MAX_VALIDATORS};
+use types::{Bitlist, Domain, Hash256, MAX_VALIDATORS};
 
 use crate::certificate::{Certificate, Proof};
 use crate::commitment::{Commitment, NO_KEYS, leaf, on_duty_root};
@@ -27,7 +27,8 @@ pub enum Invalid {
 }
 
 impl Certificate {
-    /// Checks that two thirds of the stake of the validator set with this root voted for its value, in that set's slot.
+    /// Checks that two thirds of the stake of the validator set with this root voted for its value. The root is
+    /// that of [its slot](crate::ValidatorSet::root), or of [the set alone](crate::ValidatorSet::set_root).
     pub fn verify_quorum(&self, root: &Hash256) -> Result<(), Invalid> {
         self.verify(root).and(require(self.is_quorum(), Invalid::NoQuorum))
     }
@@ -36,7 +37,11 @@ impl Certificate {
     pub fn verify(&self, root: &Hash256) -> Result<(), Invalid> {
         let proof = self.proof.as_ref().ok_or(Invalid::NoProof)?;
         let lists_signers = self.lists_signers(proof)?;
-        require(self.root_by(proof) == Some(*root), Invalid::OtherSet)?;
+        let set = self.commitment_by(proof).ok_or(Invalid::OtherSet)?;
+        require(
+            [Some(self.data.slot), None].into_iter().any(|slot| set.root(slot) == *root),
+            Invalid::OtherSet,
+        )?;
 
         let listed: Stake = proof.members.iter().map(|member| member.stake).sum();
         let stake = if lists_signers { Some(listed.0) } else { self.total_stake.0.checked_sub(listed.0) };
@@ -60,17 +65,15 @@ impl Certificate {
         require(are_absent, Invalid::WrongMembers).map(|()| false)
     }
 
-    fn root_by(&self, proof: &Proof) -> Option<Hash256> {
+    fn commitment_by(&self, proof: &Proof) -> Option<Commitment> {
         let leaves = proof.members.iter().map(|it| (it.index as usize, leaf(&it.pubkey, it.stake)));
-        let commitment = Commitment {
-            slot: self.data.slot,
+        Some(Commitment {
             domain: proof.domain,
             total_stake: self.total_stake,
             aggregate_pubkey: proof.aggregate_pubkey,
             on_duty_root: proof.on_duty_root,
             members_root: root_from(leaves.collect(), &proof.hashes)?,
-        };
-        Some(commitment.root())
+        })
     }
 
     fn is_signed(&self, proof: &Proof, lists_signers: bool) -> Result<bool, bls::Error> {
@@ -80,7 +83,8 @@ impl Certificate {
             sum => KeySum::from(&sum.decode()?),
         };
         let listed = KeySum::of(&keys);
-        let message = Message::hash(hash_pair(&self.data.root(), &self.data.domain().beside(proof.domain)));
+        let message =
+            Message::hash(hash_pair(&self.data.root(), &Domain::of_vote(&self.data).beside(proof.domain)));
         Ok(self.signature.decode()?.verify(&message, if lists_signers { listed } else { all.minus(&listed) }))
     }
 }

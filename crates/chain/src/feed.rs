@@ -89,11 +89,14 @@ pub struct DevChain {
     pub seed: u64,
     /// How many rival heads each slot has.
     pub values: u32,
+    /// Whether votes are for the heads' roots alone, as a chain's own values.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub own_values: bool,
 }
 
 impl Default for DevChain {
     fn default() -> Self {
-        Self { seed: 1, values: 1 }
+        Self { seed: 1, values: 1, own_values: false }
     }
 }
 
@@ -108,6 +111,9 @@ impl DevChain {
     /// Each links the previous epoch to its own, so one vote an epoch is never slashable, whichever head it is for.
     pub fn value(&self, spec: &Spec, slot: Slot, head: u32) -> AttestationData {
         let block = |slot: Slot, head| self.derive(b"sealcast block", slot.0, head);
+        if self.own_values {
+            return AttestationData::own(slot, block(slot, head));
+        }
         let checkpoint = |epoch| {
             let boundary = spec.first_slot(epoch);
             Checkpoint { epoch, root: block(boundary, if boundary == slot { head } else { 0 }) }

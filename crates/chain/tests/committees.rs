@@ -125,7 +125,7 @@ fn validators_vote_from_their_activation_until_their_exit() {
 
 #[test]
 fn one_development_vote_an_epoch_is_never_slashable() {
-    let chain = DevChain { seed: 1, values: 3 };
+    let chain = DevChain { seed: 1, values: 3, own_values: false };
     for spec in [Spec::larchmont(), Spec::ethereum(64)] {
         let votes: Vec<_> = (0..100).flat_map(|slot| chain.known_values(&spec, Slot(slot))).collect();
         for (at, a) in votes.iter().enumerate() {

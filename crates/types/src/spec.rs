@@ -117,6 +117,11 @@ impl Domain {
     /// hash, so equal roots would break SHA-256. That holds only while no root is signed on a client's word.
     pub const BEACON_BUILDER: Self = Self::BatchSeal;
 
+    /// That of a vote for `data`.
+    pub fn of_vote(data: &AttestationData) -> Self {
+        if data.is_own() { Self::OwnValue } else { Self::BeaconAttester }
+    }
+
     /// This domain on the chain and fork that `other` is of.
     pub fn beside(self, mut other: Hash256) -> Hash256 {
         other[..4].copy_from_slice(&(self as u32).to_be_bytes());
@@ -255,7 +260,7 @@ impl Spec {
 
     /// What a vote for `data` signs.
     pub fn vote_root(&self, data: &AttestationData) -> Hash256 {
-        self.signing_root(data.root(), data.domain(), self.target_of(data))
+        self.signing_root(data.root(), Domain::of_vote(data), self.target_of(data))
     }
 
     /// The same, under the fork that its sender has `told`, under ours, and then under those of a beacon node that has missed
@@ -269,7 +274,7 @@ impl Spec {
         let later = self.forks.ever().into_iter().filter(|it| it.epoch > began).map(|it| it.version);
         let (begun, mut roots) = ([began, began.saturating_sub(1)].map(|it| self.version_at(it)), Vec::new());
         for version in told.into_iter().chain(begun).chain(later) {
-            let domain = compute_domain(data.domain(), version, &self.genesis_validators_root);
+            let domain = compute_domain(Domain::of_vote(data), version, &self.genesis_validators_root);
             let root = hash_pair(&data.root(), &domain);
             if !roots.contains(&root) {
                 roots.push(root);

@@ -1,7 +1,7 @@
 //! What a vote says: Ethereum's `AttestationData`, or 32 bytes of a chain's own.
 //!
 //! Both forms share one type and one SSZ encoding, so whatever carries or stores a vote takes either. They differ in
-//! their JSON, their [root](AttestationData::root) and their [signing domain](AttestationData::domain).
+//! their JSON, their [root](AttestationData::root) and their [signing domain](crate::Domain::of_vote).
 
 use serde::{Deserialize, Serialize};
 use serde_utils::quoted_u64::{self, MaybeQuoted};
@@ -10,7 +10,7 @@ use tree_hash::{Hash256, TreeHash};
 use tree_hash_derive::TreeHash;
 
 use crate::progressive::hash_pair;
-use crate::{Domain, Epoch, Slot};
+use crate::{Epoch, Slot};
 
 /// The `index` of a chain's own value. No fork of Ethereum allows it.
 const OWN_INDEX: u64 = u64::MAX;
@@ -65,11 +65,6 @@ impl AttestationData {
             Some(value) => hash_pair(&self.slot.tree_hash_root(), &value),
             None => self.tree_hash_root(),
         }
-    }
-
-    /// The domain in which a vote for it is signed.
-    pub fn domain(&self) -> Domain {
-        if self.is_own() { Domain::OwnValue } else { Domain::BeaconAttester }
     }
 }
 

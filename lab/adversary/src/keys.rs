@@ -25,9 +25,7 @@ impl Signable<'_> {
     /// What a signature of it signs.
     pub fn root(self, spec: &Spec) -> Hash256 {
         match self {
-            Signable::Vote(value) => {
-                spec.signing_root(value.root, value.data.domain(), spec.target_of(&value.data))
-            }
+            Signable::Vote(value) => spec.vote_root(&value.data),
             Signable::Seal { slot, committee, batcher } => spec.seal_root(slot, committee.into(), batcher),
             Signable::Membership { view, committee, seats } => {
                 let members = &view.committees[usize::from(committee)];

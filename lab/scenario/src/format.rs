@@ -94,6 +94,9 @@ pub struct Chain {
     /// `[share of validators, stake of each]`, in order of validator index. If it is empty, each has 1.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub stake: Vec<(f64, u64)>,
+    /// Whether votes are for 32 bytes of the chain's own, and not in Ethereum's form.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub own_values: bool,
 }
 
 impl Default for Chain {
@@ -105,6 +108,7 @@ impl Default for Chain {
             slots_per_epoch: 1,
             homes: Homes::Operator,
             stake: Vec::new(),
+            own_values: false,
         }
     }
 }

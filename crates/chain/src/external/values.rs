@@ -38,12 +38,12 @@ impl Values {
         let fits = |it: &AttestationData| {
             it.slot == slot
                 && spec.check_index(it).is_ok()
-                && it.target.epoch == epoch
+                && spec.target_of(it) == epoch
                 && it.source.epoch <= epoch
         };
         if let Some(at) = given.iter().position(|value| !fits(value)) {
             let problem = format!(
-                "it needs slot {slot}, index 0 (or 1 from Gloas on), target epoch {epoch} and no later source"
+                "it needs slot {slot}, index 0 (or 1 from Gloas on), target epoch {epoch} and no later source; or give just 32 bytes of the chain's own"
             );
             return Err(invalid(&format!("values[{at}]"), problem));
         }

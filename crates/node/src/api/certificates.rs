@@ -30,7 +30,8 @@ pub(super) async fn of_slot(
         data: Vec<Certificate>,
     }
     let (slot, is_ssz, heard) = (Slot(slot), wants_ssz(&headers), LastHeard::now(&api));
-    let with_proofs = query.only(&["proofs"])?.optional("proofs")?.unwrap_or(false);
+    let with_proofs = query.only(&["proofs", "threshold"])?.optional("proofs")?.unwrap_or(false);
+    let threshold = query.optional("threshold")?.unwrap_or_default();
     if !api.node.has_begun(slot) {
         held_for_chain(&api, slot, None).await?;
     }
@@ -40,7 +41,8 @@ pub(super) async fn of_slot(
     };
     api.slow_read(move |api| {
         let electorate = std::cell::LazyCell::new(|| source.electorate(&api.node));
-        let made = api.memos.certificates.get_or_make((source.basis, votes.clone()), || votes.certify(&electorate));
+        let asked = (source.basis, threshold, votes.clone());
+        let made = api.memos.certificates.get_or_make(asked, || votes.certify(&electorate, threshold));
         let mut certificates = made.ok_or_else(|| {
             ApiError::unavailable(format!(
                 "this node is catching up with slot {slot}, or has missed it, and holds no quorum; ask another node"
@@ -73,6 +75,7 @@ pub(super) async fn validator_set(State(api): State<Api>, Number(slot): Number) 
         Ok(data(json!({
             "slot": quoted(slot),
             "root": set.root(api.spec(), slot),
+            "set_root": set.set_root(api.spec(), slot),
             "validators": quoted(set.count() as u64),
             "total_stake": set.total_stake(),
         })))

@@ -12,6 +12,7 @@ use axum::extract::{Extension, State};
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
+use certificate::Threshold;
 use futures::stream::{self, BoxStream, StreamExt};
 use protocol::CommitteeIndex;
 use serde::Serialize;
@@ -90,7 +91,12 @@ pub(super) async fn sealcast(
     query: Query,
     headers: HeaderMap,
 ) -> ApiResult {
-    let mut topics: BTreeSet<String> = query.only(&["topics"])?.list("topics")?.into_iter().collect();
+    let mut topics: BTreeSet<String> =
+        query.only(&["topics", "threshold"])?.list("topics")?.into_iter().collect();
+    let threshold: Option<Threshold> = query.optional("threshold")?;
+    if threshold.is_some() && !topics.contains("quorum") {
+        return Err(ApiError::bad_request("`threshold` is for the quorum event; add `topics=quorum`"));
+    }
     if topics.is_empty() {
         topics.insert("aggregate".into());
     }
@@ -99,7 +105,9 @@ pub(super) async fn sealcast(
         "progress" => Ok(growth(api.clone(), Topic { describe: progress_events, is_for_builders: false })),
         "split" => api.may_name_own_validators().map(|()| splits(&api)),
         "shared_keys" => api.may_name_own_validators().map(|()| shared_keys(&api)),
-        "quorum" => Ok(quorums(api.node.clone(), first_untold(&api, &headers)?)),
+        "quorum" => {
+            Ok(quorums(api.node.clone(), first_untold(&api, &headers)?, threshold.unwrap_or_default()))
+        }
         "head" => Ok(heads(api.clone(), HeadForm::V1)),
         _ => Err(ApiError::bad_request(format!(
             "there is no topic `{topic}`; use aggregate, quorum, progress, split, shared_keys or head"
@@ -162,12 +170,12 @@ fn progress_events(api: &Api, slot: Slot, committees: &[CommitteeIndex], held: &
 
 /// One event for each slot from `from` on that has a quorum, in order. Its id is the slot, which any node can go on from.
 /// It ends at a gap, with a comment, since a reader may take any data for a quorum's.
-fn quorums(node: Handle, from: Slot) -> Events {
+fn quorums(node: Handle, from: Slot, threshold: Threshold) -> Events {
     let events = stream::unfold(Some((node, None)), move |state| async move {
         let (node, next) = state?;
         let found = match next.and_then(|next| node.gap_from(next)) {
             Some(gap) => Err(gap),
-            None => node.quorum_in_turn(next.unwrap_or(from)).await.ok()?,
+            None => node.quorum_in_turn(next.unwrap_or(from), threshold).await.ok()?,
         };
         Some(match found {
             Ok(Quorum { data, stake, total_stake }) => {

@@ -1,9 +1,9 @@
 //! Where a chain of one's own tells the node of its epochs and heads. It has a token of its own, since whoever
 //! holds that decides what the node's validators sign.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, io};
 
 use axum::Router;
 use axum::extract::State;
@@ -15,7 +15,9 @@ use chain::Manifest;
 use chain::external::{EpochUpdate, ExternalFeed, FeedError, Refused, SlotUpdate};
 use futures::FutureExt;
 use futures::future::Shared;
-use serde::Deserialize;
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{self, MapAccess, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::json;
 use tokio::sync::{Mutex, oneshot};
 use tokio::task::spawn_blocking;
@@ -49,7 +51,48 @@ struct SlotPost {
     #[serde(with = "serde_utils::quoted_u64")]
     slot: Slot,
     #[serde(default)]
-    values: Vec<AttestationData>,
+    values: Vec<Posted>,
+}
+
+/// A value, which may be just its 32 bytes if it is the chain's own.
+enum Posted {
+    Own(Hash256),
+    Whole(AttestationData),
+}
+
+impl Posted {
+    fn in_slot(self, slot: Slot) -> AttestationData {
+        match self {
+            Posted::Own(value) => AttestationData::own(slot, value),
+            Posted::Whole(data) => data,
+        }
+    }
+}
+
+/// Not `untagged`, which would not say what is wrong with a value.
+impl<'de> Deserialize<'de> for Posted {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_any(EitherForm)
+    }
+}
+
+struct EitherForm;
+
+impl<'de> Visitor<'de> for EitherForm {
+    type Value = Posted;
+
+    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("0x and 64 hex digits, or an AttestationData")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Posted, E> {
+        let value = text.parse().ok().filter(|_| text.starts_with("0x"));
+        value.map(Posted::Own).ok_or_else(|| E::invalid_value(Unexpected::Other("text"), &self))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<Posted, A::Error> {
+        AttestationData::deserialize(MapAccessDeserializer::new(fields)).map(Posted::Whole)
+    }
 }
 
 #[derive(Clone)]
@@ -145,6 +188,7 @@ async fn slot(State(inlet): State<Inlet>, body: Body) -> ApiResult {
     let foreign =
         || FeedError::Conflict(format!("nonce: this node has not given it since it started; {FIX}"));
     let nonce_age = inlet.nonces.age(&nonce).ok_or_else(foreign)?;
+    let values = values.into_iter().map(|it| it.in_slot(slot)).collect();
     inlet.feed.give_slot(SlotUpdate { slot, values }, nonce_age, inlet.node.clock().unix_time())?;
     inlet.node.feed_changed()?;
     inlet.save(SLOT_PATIENCE).await;

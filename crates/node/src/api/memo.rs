@@ -14,10 +14,13 @@ impl<K, V, const N: usize> Default for Memo<K, V, N> {
 }
 
 impl<K: PartialEq, V: Clone, const N: usize> Memo<K, V, N> {
+    pub(super) fn get(&self, key: &K) -> Option<V> {
+        self.0.lock().iter().find(|(it, _)| it == key).map(|(_, value)| value.clone())
+    }
+
     /// No lock is held while `make` runs, so that no line waits for another. Within a line, only the first makes it.
     pub(super) fn get_or_make(&self, key: K, make: impl FnOnce() -> V) -> V {
-        let kept = self.0.lock().iter().find(|(it, _)| *it == key).map(|(_, value)| value.clone());
-        let value = kept.unwrap_or_else(make);
+        let value = self.get(&key).unwrap_or_else(make);
         let mut all = self.0.lock();
         all.retain(|(it, _)| *it != key);
         all.push_front((key, value.clone()));

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use certificate::Threshold;
 use chain::{Committees, EpochInfo};
 use futures::future::OptionFuture;
 use tokio::sync::Mutex;
@@ -15,8 +16,8 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Body, Encoded};
 use super::memo::Memo;
 use crate::hooks::BeforeReading;
-use crate::stake::{Basis, Certificates, Votes};
-use crate::{Aggregates, Handle};
+use crate::stake::{Basis, Certificates, Sizes, SizesKey, Votes};
+use crate::{Aggregates, Handle, KEPT_SLOTS};
 
 /// Holds the singles of 20,000 validators as JSON.
 pub(super) const WRITE_LIMIT: usize = 16 << 20;
@@ -53,9 +54,10 @@ pub(super) struct Memos {
     /// A reply takes 3.5 MB for 400,000 validators.
     pub(super) committees: Memo<Vec<(Slot, Shuffle)>, Encoded, 3>,
     /// By whether they are SSZ.
-    pub(super) aggregates: Memo<(bool, Aggregates), Encoded, 4>,
+    pub(super) aggregates: Memo<(bool, Option<Sizes>, Aggregates), Encoded, 4>,
+    pub(super) sizes: Memo<SizesKey, Sizes, { KEPT_SLOTS + 2 }>,
     pub(super) attestations: Memo<(bool, Slot, Aggregates), Encoded, 4>,
-    pub(super) certificates: Memo<(Basis, Votes), Option<Certificates>, 4>,
+    pub(super) certificates: Memo<(Basis, Threshold, Votes), Option<Certificates>, 4>,
 }
 
 /// Stands for one drawing of an epoch's committees, and does not keep it in memory.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use bls::Signature;
-use certificate::{Certificate, Stake, ValidatorSet};
+use certificate::{Certificate, Stake, Threshold, ValidatorSet};
 use protocol::CommitteeIndex;
 use types::{Slot, ValidatorIndex};
 
@@ -33,14 +33,15 @@ pub(crate) struct Votes {
 }
 
 impl Votes {
-    pub(crate) fn certify(&self, electorate: &Electorate) -> Option<Certificates> {
+    pub(crate) fn certify(&self, electorate: &Electorate, threshold: Threshold) -> Option<Certificates> {
         let Aggregates { best, overlapping, witnessed } = &self.aggregates;
         let (weighed, total_stake) =
             (electorate.weigh(best.iter().chain(&**overlapping)), electorate.total_stake());
         let all = weighed
             .into_values()
             .filter_map(|it| add_up(electorate, it.into_values().collect(), total_stake));
-        let mut by_stake = Vec::from_iter(all.filter(|it| self.are_served || it.is_quorum()));
+        let mut by_stake =
+            Vec::from_iter(all.filter(|it| self.are_served || threshold.is_met(it.stake, it.total_stake)));
         by_stake.sort_by_key(|it| Reverse(it.stake));
         (self.are_served || !by_stake.is_empty()).then_some(Certificates { by_stake, witnessed: *witnessed })
     }
@@ -77,7 +78,7 @@ impl Handle {
     pub async fn certificates(&self, slot: Slot) -> Result<Option<Certificates>, Busy> {
         self.wait_for_stakes(slot).await?;
         let Some((source, votes)) = self.to_certify(slot).await? else { return Ok(None) };
-        self.on_thread(move |node| votes.certify(&source.electorate(node))).await
+        self.on_thread(move |node| votes.certify(&source.electorate(node), Threshold::TWO_THIRDS)).await
     }
 
     /// The same, each with the proof that [`Certificate::verify`] needs.
@@ -86,7 +87,8 @@ impl Handle {
         let Some((source, votes)) = self.to_certify(slot).await? else { return Ok(None) };
         self.on_thread(move |node| {
             let electorate = source.electorate(node);
-            let (mut certificates, set) = (votes.certify(&electorate)?, node.set_of(&electorate));
+            let (mut certificates, set) =
+                (votes.certify(&electorate, Threshold::TWO_THIRDS)?, node.set_of(&electorate));
             node.prove(&electorate, &set, &mut certificates);
             Some(certificates)
         })

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use certificate::Threshold;
 use tokio::time::{sleep, timeout};
 use types::Slot;
 
@@ -33,19 +34,23 @@ impl Handle {
     /// each once, go on from the slot after it. Fails only once the node has stopped.
     pub async fn next_quorum(&self, mut from: Slot) -> Result<Quorum, Busy> {
         loop {
-            match self.quorum_in_turn(from).await? {
+            match self.quorum_in_turn(from, Threshold::TWO_THIRDS).await? {
                 Ok(quorum) => return Ok(quorum),
                 Err(Gap(last)) => from = last + 1,
             }
         }
     }
 
-    /// The same, but it stops at a slot that can be weighed no more, or that was dropped while it was being waited for.
-    pub(crate) async fn quorum_in_turn(&self, from: Slot) -> Result<Result<Quorum, Gap>, Busy> {
+    /// The same at any threshold, but it stops at a slot that can be weighed no more, or that was dropped while it was being waited for.
+    pub(crate) async fn quorum_in_turn(
+        &self,
+        from: Slot,
+        threshold: Threshold,
+    ) -> Result<Result<Quorum, Gap>, Busy> {
         while !self.has_stopped() {
             let look = async move |node: Handle| {
                 node.follow_from(node.current_slot().unwrap_or_default());
-                node.look_or_wait(from).await
+                node.look_or_wait(from, threshold).await
             };
             match self.in_task(look).await? {
                 Ok(quorum) => return Ok(Ok(quorum)),
@@ -94,7 +99,10 @@ impl Handle {
                 node.withdraw_orphans().await;
                 let mut unsettled = now(&node).saturating_sub(2);
                 for slot in Slot::range(first.max(node.oldest_kept())..now(&node) + 1) {
-                    if matches!(node.look_at(slot).await, Ok(Finding::Undecided) | Err(Busy)) {
+                    if matches!(
+                        node.look_at(slot, Threshold::TWO_THIRDS).await,
+                        Ok(Finding::Undecided) | Err(Busy)
+                    ) {
                         unsettled = unsettled.min(slot);
                     }
                 }
@@ -104,13 +112,13 @@ impl Handle {
     }
 
     /// If it finds neither a quorum nor a gap, it returns once another look is worth it.
-    pub(super) async fn look_or_wait(&self, from: Slot) -> Result<Quorum, Halt> {
+    pub(super) async fn look_or_wait(&self, from: Slot, threshold: Threshold) -> Result<Quorum, Halt> {
         let (mut growth, now) = (self.growth(), self.current_slot().unwrap_or_default());
         // Clocks differ, so the next slot can have votes before it begins here.
         let mut slots = Slot::range(from.max(self.oldest_kept())..now + 2);
         let (mut undecided, mut gap) = (from.max(now), None);
         for slot in slots.by_ref() {
-            match self.look_at(slot).await {
+            match self.look_at(slot, threshold).await {
                 Ok(Finding::Quorum(quorum)) => return gap.map_or(Ok(quorum), Err),
                 Ok(Finding::Nothing) => {}
                 Ok(Finding::Unweighed) => gap = Some(Halt::Gap(Gap(slot))),
@@ -123,7 +131,7 @@ impl Handle {
         gap.map_or(Ok(()), Err)?;
         // The later slots' stakes are read meanwhile, and may be gone by the end of the wait.
         for slot in slots.filter(|slot| self.source(*slot).is_some() && *slot < now) {
-            _ = self.look_at(slot).await;
+            _ = self.look_at(slot, threshold).await;
         }
         sleep(REST).await;
         _ = timeout(LOOK_EVERY, async { while growth.recv().await.is_ok_and(|(slot, _)| slot < from) {} })

@@ -2,7 +2,7 @@
 //!
 //! Every vote that a node holds is verified, so a quorum is true even where the node is catching up or cut off.
 
-use certificate::Stake;
+use certificate::{Stake, Threshold};
 use protocol::CommitteeIndex;
 use tokio::sync::broadcast::error::TryRecvError;
 use types::{AttestationData, Slot};
@@ -33,11 +33,16 @@ pub(super) enum Finding {
 impl Handle {
     /// The slot's quorum, if this node holds one now. None does not say that there is none elsewhere.
     pub async fn quorum(&self, slot: Slot) -> Result<Option<Quorum>, Busy> {
-        let finding = self.in_task(async move |node| node.look_at(slot).await).await??;
+        self.quorum_at(slot, Threshold::TWO_THIRDS).await
+    }
+
+    /// The same at another share of the stake.
+    pub async fn quorum_at(&self, slot: Slot, threshold: Threshold) -> Result<Option<Quorum>, Busy> {
+        let finding = self.in_task(async move |node| node.look_at(slot, threshold).await).await??;
         Ok(if let Finding::Quorum(quorum) = finding { Some(quorum) } else { None })
     }
 
-    pub(super) async fn look_at(&self, slot: Slot) -> Result<Finding, Busy> {
+    pub(super) async fn look_at(&self, slot: Slot, threshold: Threshold) -> Result<Finding, Busy> {
         // Asked first, so that a vote which comes during the look is not missed.
         let (may_grow, source) = (self.may_grow(slot), self.source(slot));
         if source.is_some() {
@@ -46,10 +51,13 @@ impl Handle {
         let awaits_fork = self.awaits_fork(slot);
         let (quorum, is_weighed) = match &source {
             Some(source) => {
-                (self.count(slot, source.clone()).await?, self.is_current(source) && !awaits_fork)
+                (self.count(slot, source.clone(), threshold).await?, self.is_current(source) && !awaits_fork)
             }
             None if self.awaits_committees(slot) => (None, false),
-            None => (self.found_before(slot), !self.awaits_stakes(slot) && !awaits_fork),
+            None => (
+                self.found_before(slot).filter(|it| it.meets(threshold)),
+                !self.awaits_stakes(slot) && !awaits_fork,
+            ),
         };
         Ok(match quorum {
             Some(quorum) => {
@@ -57,6 +65,14 @@ impl Handle {
                 Finding::Quorum(quorum)
             }
             None if !is_weighed || may_grow => Finding::Undecided,
+            // What is remembered of a slot holds for two thirds alone.
+            None if threshold != Threshold::TWO_THIRDS => {
+                if source.is_none() && self.holds_votes(slot) {
+                    Finding::Unweighed
+                } else {
+                    Finding::Nothing
+                }
+            }
             None if self.is_unweighed(slot) => match source {
                 Some(source) => {
                     self.note_no_quorum(slot, source.basis);
@@ -112,7 +128,7 @@ impl Handle {
         })
     }
 
-    async fn count(&self, slot: Slot, source: Source) -> Result<Option<Quorum>, Busy> {
+    async fn count(&self, slot: Slot, source: Source, threshold: Threshold) -> Result<Option<Quorum>, Busy> {
         let mut tallies = self.0.weighing.tallies.lock().await;
         self.note_growth(&mut tallies);
         let mut tally = tallies
@@ -121,7 +137,8 @@ impl Handle {
             .filter(|it| it.basis == source.basis)
             .unwrap_or(Tally::new(source.basis));
         let all = 0..self.chain().spec().committees_per_slot as CommitteeIndex;
-        let grown = Vec::from_iter(all.filter(|it| tally.quorum.is_none() && !tally.weighed.contains(it)));
+        let is_open = tally.meeting(threshold).is_none();
+        let grown = Vec::from_iter(all.filter(|it| is_open && !tally.weighed.contains(it)));
         if !grown.is_empty() {
             // Nothing tells of the growth by what is read from the disk, or is no longer withheld.
             let is_lasting = !self.may_be_unread(slot) && !self.0.history.lock().is_withheld(slot);
@@ -138,7 +155,7 @@ impl Handle {
         }
         let kept = self.0.history.lock().room() as u64 + 1;
         tallies.slots.retain(|other, _| other.0.abs_diff(slot.0) <= kept);
-        Ok(tallies.slots.entry(slot).or_insert(tally).quorum.clone())
+        Ok(tallies.slots.entry(slot).or_insert(tally).meeting(threshold))
     }
 
     /// Keeps a slot's quorum, and forgets one that was weighed by committees or stakes which a reorg has replaced.

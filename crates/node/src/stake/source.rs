@@ -53,15 +53,19 @@ pub(super) fn committees_of(node: &Handle, slot: Slot, info: &EpochInfo) -> Arc<
 impl Handle {
     /// None unless the node is sure of the slot's committees and stakes, and its aggregates are of those committees.
     pub(crate) fn source(&self, slot: Slot) -> Option<Source> {
-        let epoch = self.chain().spec().epoch_of(slot);
         let Dated { info, replacements } = self.dated_epoch(slot).filter(|_| !self.is_replaced(slot))?;
         let (stakes, decider) = match self.beacon_chain() {
             None => (info.registry.validators().stakes().clone(), as_root(replacements)),
-            Some(chain) => chain.balances.of(&chain.feed, slot).filter(|_| {
-                !chain.may_be_reshuffled(slot) && chain.feed.dependent_root(epoch) == Some(info.seed)
-            })?,
+            Some(chain) => chain.balances.of(&chain.feed, slot).filter(|_| self.was_run_by(slot, &info))?,
         };
         Some(Source { slot, basis: (info.seed, decider), info, stakes })
+    }
+
+    /// Whether no reorg of a beacon chain can have given the slot other committees than these, or than it was run with.
+    pub(super) fn was_run_by(&self, slot: Slot, info: &EpochInfo) -> bool {
+        let epoch = self.chain().spec().epoch_of(slot);
+        self.beacon_chain()
+            .is_none_or(|it| !it.may_be_reshuffled(slot) && it.feed.dependent_root(epoch) == Some(info.seed))
     }
 
     /// Whether the chain may still tell the committees and stakes of a slot that has begun.

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bls::{Message, SecretKey, Signature};
-use certificate::Stake;
+use certificate::{Stake, Threshold};
 use protocol::{CommitteeIndex, Time, Value};
 use tempfile::TempDir;
 use types::{Bitlist, Slot, ValidatorIndex};
@@ -123,13 +123,13 @@ async fn a_reader_does_not_go_past_a_slot_that_a_slow_disk_may_still_hold() {
     let (_folder, node, slot) = node_that_reads_its_disk();
     hold(&node, slot, Standing::Missed, &[]);
     hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
-    assert_eq!(node.look_or_wait(slot).await.ok(), None);
+    assert_eq!(node.look_or_wait(slot, Threshold::TWO_THIRDS).await.ok(), None);
 
     let served =
         Ended { aggregates: votes(&node, slot, 0, 0..2).into(), committees: None, is_witnessed: false };
     node.0.history.lock().served_before.insert(slot, served);
     node.0.weighing.restore(Vec::new());
-    assert_eq!(node.look_or_wait(slot).await.unwrap().data.slot, slot);
+    assert_eq!(node.look_or_wait(slot, Threshold::TWO_THIRDS).await.unwrap().data.slot, slot);
 }
 
 #[tokio::test]
@@ -161,9 +161,11 @@ async fn a_reader_does_not_go_past_a_running_slot() {
     let (_folder, node, _) = node();
     let slot = node.current_slot().unwrap();
     hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
-    assert!(node.look_or_wait(slot).await.is_err() || node.current_slot() > Some(slot));
+    assert!(
+        node.look_or_wait(slot, Threshold::TWO_THIRDS).await.is_err() || node.current_slot() > Some(slot)
+    );
     hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..2)]);
-    assert_eq!(node.look_or_wait(slot).await.unwrap().data.slot, slot);
+    assert_eq!(node.look_or_wait(slot, Threshold::TWO_THIRDS).await.unwrap().data.slot, slot);
 }
 
 #[tokio::test]
@@ -173,7 +175,7 @@ async fn a_disk_that_hangs_at_a_start_keeps_new_quorums_from_a_reader_only_for_a
     let (_never_read, left) = tokio::sync::oneshot::channel();
     tokio::spawn(crate::restore::run(node.clone(), left));
     hold(&node, slot + 1, Standing::Final, &[votes(&node, slot + 1, 0, 0..2)]);
-    let told = async { while node.look_or_wait(slot).await.is_err() {} };
+    let told = async { while node.look_or_wait(slot, Threshold::TWO_THIRDS).await.is_err() {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), told).await.unwrap();
 }
 
@@ -190,10 +192,28 @@ async fn a_reader_with_no_runtime_can_wait_for_a_slot_that_has_just_ended() {
 async fn a_reader_that_is_parked_until_its_slot_is_gone_is_given_no_later_quorum() {
     let (_folder, node, _requests) = Handle::with_requests(|network| network.spec.slot_ms = 10);
     node.0.weighing.restore(Vec::new());
-    let mut reader = std::pin::pin!(node.quorum_in_turn(node.current_slot().unwrap()));
+    let mut reader = std::pin::pin!(node.quorum_in_turn(node.current_slot().unwrap(), Threshold::TWO_THIRDS));
     assert!(futures::FutureExt::now_or_never(&mut reader).is_none());
     tokio::task::yield_now().await;
     tokio::time::sleep(100 * node.chain().spec().slot_duration()).await;
     let told = tokio::time::timeout(std::time::Duration::from_secs(30), reader).await;
     assert_eq!(told.expect("it waits for a later one").unwrap().ok(), None);
+}
+
+#[tokio::test]
+async fn a_threshold_is_met_with_its_share_and_does_not_change_what_other_readers_are_told() {
+    let (_folder, node, slot) = node();
+    let at = async |threshold: &str| {
+        node.quorum_at(slot, threshold.parse().unwrap()).await.unwrap().map(|it| it.stake.0)
+    };
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 1..33), votes(&node, slot, 1, 0..1)]);
+    assert_eq!(
+        [at("1/3").await, at("1/2").await, at("94/186").await, at("2/3").await],
+        [Some(93), Some(93), None, None]
+    );
+
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..33)]);
+    assert_eq!([at("1/1").await, at("2/3").await], [None, Some(155)]);
+    hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..64)]);
+    assert_eq!([at("1/1").await, at("2/3").await], [Some(186), Some(155)]);
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use certificate::Certificate;
+use certificate::{Certificate, Threshold};
 use serde::Deserialize;
 use types::Hash256;
 
@@ -16,13 +16,16 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Exit with 0 if all certificates in a file are true and one has two thirds of the stake, and else with 1
+    /// Exit with 0 if all certificates in a file are true and one has a quorum, and else with 1
     Verify {
         /// The JSON reply of GET /sealcast/v1/certificates/SLOT?proofs=true
         file: PathBuf,
-        /// The root of that slot's validator set, from a source that you trust
+        /// The root of that slot's validator set, or its `set_root`, from a source that you trust
         #[arg(long, value_name = "0xHEX")]
         root: Hash256,
+        /// The share of the stake that makes a quorum
+        #[arg(long, value_name = "N/D", default_value = "2/3")]
+        threshold: Threshold,
     },
 }
 
@@ -31,7 +34,7 @@ struct Reply {
     data: Vec<Certificate>,
 }
 
-pub(crate) fn run(Args { action: Action::Verify { file, root } }: Args) -> Result<ExitCode> {
+pub(crate) fn run(Args { action: Action::Verify { file, root, threshold } }: Args) -> Result<ExitCode> {
     let json = text::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let Reply { data: certificates } = serde_json::from_str(&json).with_context(|| {
         format!(
@@ -39,13 +42,14 @@ pub(crate) fn run(Args { action: Action::Verify { file, root } }: Args) -> Resul
             file.display()
         )
     })?;
+    let is_quorum = |it: &Certificate| threshold.is_met(it.stake, it.total_stake);
     for (at, certificate) in certificates.iter().enumerate() {
         if let Err(problem) = certificate.verify(&root) {
             println!("certificate {at} is not valid: {problem}");
             return Ok(ExitCode::FAILURE);
         }
         let Certificate { data, stake, total_stake, .. } = certificate;
-        let verdict = if certificate.is_quorum() { "a quorum" } else { "no quorum" };
+        let verdict = if is_quorum(certificate) { "a quorum" } else { "no quorum" };
         println!(
             "slot {}: {stake} of {total_stake} stake for {}, {verdict}",
             data.slot, data.beacon_block_root
@@ -54,5 +58,5 @@ pub(crate) fn run(Args { action: Action::Verify { file, root } }: Args) -> Resul
     if certificates.is_empty() {
         println!("the file holds no certificate");
     }
-    Ok(if certificates.iter().any(Certificate::is_quorum) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if certificates.iter().any(is_quorum) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -18,7 +18,7 @@ use crate::testnet::{Shape, Testnet, free_address};
 
 pub(crate) const TOKEN: &str = "chain-secret";
 /// Nothing that a node could work out from its network file.
-pub(crate) const CHAIN: DevChain = DevChain { seed: 77, values: 1 };
+pub(crate) const CHAIN: DevChain = DevChain { seed: 77, values: 1, own_values: false };
 
 pub(crate) fn fed_from_outside(shape: Shape) -> Testnet {
     let mut net = Testnet::new(shape);

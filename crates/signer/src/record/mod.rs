@@ -22,6 +22,7 @@ mod rows;
 mod shared;
 mod store;
 mod uses;
+mod value_bytes;
 
 use std::collections::BTreeSet;
 use std::path::Path;

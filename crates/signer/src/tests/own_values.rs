@@ -68,6 +68,7 @@ fn after_a_start_on_any_disk_only_the_slots_that_had_begun_are_barred() {
         }
         let signer = &mut start_in(&rig, 9);
         assert!(refusal(signer.vote(&ALL[..1], &own(9, 2))).is_some());
+        assert_eq!(refusal(signer.vote(&ALL[..1], &own(9, 1))).is_some(), is_wiped);
         assert_eq!(refusal(signer.vote(&ALL[..1], &own(10, 2))), Some(Refusal::NotYet));
         assert_eq!(vote(&rig, signer, &own(10, 2)), None);
         assert_eq!(vote(&rig, signer, &linking(3, 11)), Some("surround_vote"));
@@ -100,6 +101,20 @@ fn an_imported_history_bars_own_values_up_to_its_target_whatever_its_source() {
     signer.record.import(&history, None).unwrap();
     assert_eq!(vote(&new, &mut signer, &own(9, 2)), Some("below_marks"));
     assert_eq!(vote(&new, &mut signer, &own(10, 2)), None);
+}
+
+#[test]
+fn keys_that_come_in_many_epochs_do_not_pile_up_waiting_for_a_source() {
+    let rig = Rig::on(FeedKind::External, 1);
+    let mut signer = rig.start();
+    for slot in 1..60 {
+        rig.set_clock(Slot(slot), 0);
+        rig.assign(&mut signer, Slot(slot));
+        signer.arrivals.add(signer.keyring.ids() & crate::record::KeySet::from([1]), signer.horizon.anew());
+        signer.follow(Progress { slot: Some(Slot(slot)), unsure_by: 0, source: Some(0) });
+        assert!(signer.vote(&ALL, &own(slot, 1)).iter().any(Result::is_ok));
+    }
+    assert!(signer.arrivals.lots().count() <= 16);
 }
 
 #[test]

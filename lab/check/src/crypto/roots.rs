@@ -7,10 +7,14 @@ use crate::record::{Bitlist, Bytes, Chain, Slot, VoteData};
 type Chunk = [u8; 32];
 
 const ATTESTER: [u8; 4] = [0x01, 0, 0, 0];
+const OWN_VALUE: [u8; 4] = [0x53, 0x56, 0, 0x01];
 const BATCH_SEAL: [u8; 4] = [0x0B, 0, 0, 0];
 const BATCHER: [u8; 4] = [0x0B, 0, 0, 0xFF];
 
 pub(super) fn vote(chain: &Chain, data: &VoteData) -> Chunk {
+    if data.is_own() {
+        return signed(chain, OWN_VALUE, vec![number(data.slot), data.beacon_block_root.0]);
+    }
     let source = pair(&number(data.source_epoch), &data.source_root.0);
     let target = pair(&number(data.target_epoch), &data.target_root.0);
     let fields = vec![number(data.slot), number(data.index), data.beacon_block_root.0, source, target];

@@ -305,14 +305,19 @@ fn signer_of(bench: &Bench<'_>, validators: &Runs) -> usize {
 }
 
 fn doubles(a: &VoteData, b: &VoteData) -> bool {
-    a.slot == b.slot || a.target_epoch == b.target_epoch
+    a.slot == b.slot || have_epochs(a, b) && a.target_epoch == b.target_epoch
 }
 
 fn nest(a: &VoteData, b: &VoteData) -> bool {
     let surrounds = |outer: &VoteData, inner: &VoteData| {
         outer.source_epoch < inner.source_epoch && inner.target_epoch < outer.target_epoch
     };
-    surrounds(a, b) || surrounds(b, a)
+    have_epochs(a, b) && (surrounds(a, b) || surrounds(b, a))
+}
+
+/// A chain's own value has no source or target.
+fn have_epochs(a: &VoteData, b: &VoteData) -> bool {
+    !a.is_own() && !b.is_own()
 }
 
 fn slot_of(what: &Signable) -> Slot {
@@ -325,6 +330,13 @@ fn slot_of(what: &Signable) -> Slot {
 
 fn describe(what: &Signable) -> String {
     match what {
+        Signable::Vote(vote) if vote.is_own() => {
+            format!(
+                "a vote for the chain's own 0x{} in slot {}",
+                hex::encode(&vote.beacon_block_root.0[..4]),
+                vote.slot
+            )
+        }
         Signable::Vote(vote) => format!(
             "a vote for 0x{} in slot {} (epochs {} to {})",
             hex::encode(&vote.beacon_block_root.0[..4]),

@@ -283,6 +283,14 @@ pub struct VoteData {
     pub target_root: Root,
 }
 
+impl VoteData {
+    /// Whether it stands for a chain's own value, which is then in `beacon_block_root`.
+    pub fn is_own(&self) -> bool {
+        let Self { slot, beacon_block_root, .. } = *self;
+        *self == Self { slot, index: u64::MAX, beacon_block_root, ..Self::default() }
+    }
+}
+
 /// A planned request that one signer vote.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ballot {

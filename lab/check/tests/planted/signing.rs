@@ -85,6 +85,24 @@ fn surrounding_and_surrounded_votes_are_caught() {
 }
 
 #[test]
+fn a_chains_own_value_conflicts_only_with_another_vote_in_its_slot() {
+    let own = |slot, byte| {
+        Signable::Vote(VoteData {
+            slot,
+            index: u64::MAX,
+            beacon_block_root: Bytes([byte; 32]),
+            ..VoteData::default()
+        })
+    };
+    after_signing(2_500, own(SLOT, 1), 4..5).breaks(&[OneValue]);
+    for (second, broken) in [(own(SLOT - 1, 2), &[][..]), (own(SLOT + 1, 2), &[OneValue])] {
+        let mut story = after_signing(3_100, own(SLOT + 1, 1), 4..5);
+        story.signs(1, 3_200, second, 4..5);
+        story.breaks(broken);
+    }
+}
+
+#[test]
 fn a_second_batcher_is_caught() {
     after_signing(500, seal_for(SLOT, 5), 5..7).breaks(&[OneBatcher]);
 }

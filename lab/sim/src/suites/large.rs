@@ -27,6 +27,7 @@ pub fn large(seed: u64) -> Scenario {
         slots: dice.0.random_range(4..=6),
         warmup_slots: 2,
         chain: Chain {
+            own_values: false,
             validators,
             committees: dice.one_of(&[8, 16, 32, 64, 64]),
             slot_ms: SLOT_MS as u64,

@@ -20,6 +20,7 @@ pub fn small(seed: u64) -> Scenario {
         if dice.chance(0.1) { dice.0.random_range(1..8) } else { dice.0.random_range(8..=6 * row_size) };
     let slots_per_epoch = dice.one_of(&[1, 1, 1, 1, 2, 4]);
     let chain = Chain {
+        own_values: false,
         validators: nodes * dice.0.random_range(1..=40) * slots_per_epoch,
         committees: dice.one_of(&[1, 2, 3, 4, 8]),
         slot_ms: dice.one_of(&[4000, 4000, 4000, 6000]),

@@ -57,6 +57,22 @@ fn the_grid_keeps_every_promise_under_every_fault() {
 
 #[test]
 #[ignore = "long"]
+fn a_chains_own_values_keep_every_promise_under_every_fault() {
+    let (_turn, folder) = (turn(), TempDir::new().unwrap());
+    let (file, usual) =
+        (folder.path().join("own.toml"), std::fs::read_to_string(scenario("small-faults")).unwrap());
+    std::fs::write(&file, usual.replace("[chain]", "[chain]\nown_values = true")).unwrap();
+    let mut devnet = Devnet::start(&[file.to_str().unwrap()]);
+    assert_held(&devnet.passes(), &["counting", "forwarding", "delivery", "lateness", "signing"]);
+    assert!(
+        std::fs::read_to_string(devnet.out.path().join("network.toml"))
+            .unwrap()
+            .contains("own_values = true")
+    );
+}
+
+#[test]
+#[ignore = "long"]
 fn the_grid_keeps_every_promise_under_every_attack() {
     assert_every_attack_struck(&grid_passes("small-attacks"));
 }
