@@ -163,7 +163,7 @@ pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
         let large = lanes.negated().scaled(1 << 13);
         assert_eq!(large.times(&large).equals(&lanes.squared().scaled(1 << 13).scaled(1 << 13)), u8::MAX);
         assert_eq!(lanes.equals(&lanes.plus(&Fp2x8::small(0, 1))), 0);
-        let (root, found) = lanes.square_root();
+        let (root, found) = lanes.square_root(&lanes.root_of_norm().0);
         let squares = root.to_blst().each_ref().map(square);
         assert_eq!(found, (0..8).map(|lane| u8::from(squares[lane] == *elements[lane]) << lane).sum());
     }

@@ -106,9 +106,20 @@ pub(super) trait Vector<const N: usize>: Copy {
 /// other lanes hold anything.
 #[inline(always)]
 pub(super) fn square_root<const N: usize, V: Vector<N>>(real: &V, imaginary: &V) -> [V; 2] {
+    let norm = real.squared(1).plus(&imaginary.squared(1));
+    square_root_given(real, imaginary, &norm.times(&norm.inverse_root()))
+}
+
+/// The same for half the work, given either square root of the element's norm.
+#[inline(always)]
+pub(super) fn square_root_given<const N: usize, V: Vector<N>>(
+    real: &V,
+    imaginary: &V,
+    of_norm: &V,
+) -> [V; 2] {
     // If (u + vi)² = a + bi and n² = a² + b², then (a + n) / 2 is u² or -v², and 2uv = b.
-    let (norm, half) = (real.squared(1).plus(&imaginary.squared(1)), const { power_of_two(V::BITS - 1) });
-    let mean = real.plus(&norm.times(&norm.inverse_root())).times_integer(&half);
+    let half = const { power_of_two(V::BITS - 1) };
+    let mean = real.plus(of_norm).times_integer(&half);
     let inverse_root = mean.inverse_root();
     let (first, second) = (mean.times(&inverse_root), imaginary.times_integer(&half).times(&inverse_root));
     let (squares, means) = (first.squared(1).store(), mean.store());
