@@ -53,7 +53,7 @@ All on the busy machine.
 
 | tried | result |
 | --- | --- |
-| [Karatsuba's method](../experiments/karatsuba/README.md) in the extension field | × 0.91 to 0.93 while the core was quiet, and 0.96 to 1.01 while it was crowded. Not kept |
+| Karatsuba's method in the extension field | × 0.91 to 0.93 while the core was quiet, and 0.96 to 1.01 while it was crowded. Not kept then; [a later form](calendar-and-checks.md) is |
 | loading a coordinate's six words with a mask | it waits for the cache line beyond the key, which was never fetched. That cost about a tenth, and hid the gain of prefetching |
 | 448 vectors of keys at once, to share inversions more widely | × 0.89, against 0.85 with 160 or 256 |
 | no core timer sooner than 4 ms | 208 → 205 wakeups of a node and slot |

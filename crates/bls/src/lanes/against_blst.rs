@@ -162,6 +162,10 @@ pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
         assert_eq!(four.times_xi().to_eight().to_blst(), twice(lanes.times(&Fp2x8::small(1, 1)).to_blst()));
         let large = lanes.negated().scaled(1 << 13);
         assert_eq!(large.times(&large).equals(&lanes.squared().scaled(1 << 13).scaled(1 << 13)), u8::MAX);
+        // As many terms as a product of pairings has, and as large as they may be.
+        let large = lanes.scaled(1 << 13).minus(&lanes.conjugate());
+        let expected = large.squared().scaled(6);
+        assert_eq!(Fp2x8::dot([(&large, &large); 6]).equals(&expected), u8::MAX);
         assert_eq!(lanes.equals(&lanes.plus(&Fp2x8::small(0, 1))), 0);
         let (root, found) = lanes.square_root(&lanes.root_of_norm().0);
         let squares = root.to_blst().each_ref().map(square);

@@ -67,7 +67,7 @@ impl<const DEGREE: usize> Coordinate for Packed<DEGREE> {
     #[inline(always)]
     fn dot<const N: usize>(pairs: [(&Self, &Self); N]) -> Self {
         let pairs = pairs.map(|(a, b)| (&a.0, &b.0));
-        unsafe { Self(if DEGREE == 1 { Fp8::dot(&pairs, &[]) } else { dot_of_fours(pairs) }) }
+        unsafe { Self(if DEGREE == 1 { Fp8::dot(&pairs) } else { dot_of_fours(pairs) }) }
     }
 
     #[inline(always)]
@@ -133,8 +133,8 @@ fn dot_of_fours<const N: usize>(pairs: [(&Fp8, &Fp8); N]) -> Fp8 {
     let [(a, c), (b, d)] = [pairs[0], pairs[N - 1]];
     let first = [(&a.shuffled(a, REAL_PARTS), c), (&a.shuffled(a, IMAGINARY_PARTS), &times_i(c))];
     if N == 1 {
-        return Fp8::dot(&first, &[]);
+        return Fp8::dot(&first);
     }
     let second = [(&b.shuffled(b, REAL_PARTS), d), (&b.shuffled(b, IMAGINARY_PARTS), &times_i(d))];
-    Fp8::dot([first, second].as_flattened(), &[])
+    Fp8::dot([first, second].as_flattened())
 }
