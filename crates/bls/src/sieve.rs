@@ -6,11 +6,10 @@
 //! two digits never give it the same multiple. Whatever the other weights are, at most one digit in each place hides
 //! it, and so at most one weight of 2^64. That is 18 tests for a job, in place of one for each signature.
 
-use std::ops::{Mul, Sub};
-
-use blst::{blst_fp2, blst_fp2_inverse, blst_fp2_mul, blst_fp2_sqr, blst_fp2_sub, blst_p2_affine};
+use blst::blst_p2_affine;
 
 use crate::Signature;
+use crate::affine::{self, Fp2};
 
 /// Below this many signatures, a test for each costs less.
 pub(crate) const FEWEST_SIGNATURES: usize = 25;
@@ -34,9 +33,7 @@ pub(crate) fn weighted_sum(terms: &[(&blst_p2_affine, u64)]) -> Option<Signature
             buckets[bucket].push((x, if digit < 0 { minus_y } else { y }));
         }
     }
-    while buckets.iter().any(|bucket| bucket.len() > 1) {
-        halve(&mut buckets)?;
-    }
+    affine::add_up(&mut buckets)?;
 
     let mut sum = Signature::identity();
     for place in buckets.chunks(LARGEST_DIGIT).rev() {
@@ -65,71 +62,6 @@ fn digits(weight: u64) -> [i8; PLACES] {
         rest = raised / base;
         (raised % base) as i8 - half
     })
-}
-
-/// Adds up each bucket's points in pairs, with one inversion for all. None if a pair has the same `x`.
-fn halve(buckets: &mut [Vec<(Fp2, Fp2)>]) -> Option<()> {
-    let pairs = buckets.iter().flat_map(|bucket| bucket.as_chunks().0);
-    let mut inverses = inverses(Vec::from_iter(pairs.map(|[a, b]| b.0 - a.0)))?.into_iter();
-    for bucket in buckets {
-        let (count, odd_one) = (bucket.len() / 2, bucket.as_chunks::<2>().1.first().copied());
-        for (at, inverse) in (0..count).zip(&mut inverses) {
-            let ((x1, y1), (x2, y2)) = (bucket[2 * at], bucket[2 * at + 1]);
-            let slope = (y2 - y1) * inverse;
-            let x = slope.squared() - x1 - x2;
-            bucket[at] = (x, slope * (x1 - x) - y1);
-        }
-        bucket.truncate(count);
-        bucket.extend(odd_one);
-    }
-    Some(())
-}
-
-/// Montgomery's trick: invert the product of all, then peel them off in reverse. None if one is zero.
-fn inverses(mut elements: Vec<Fp2>) -> Option<Vec<Fp2>> {
-    let mut products = elements.clone();
-    for at in 1..products.len() {
-        products[at] = products[at - 1] * elements[at];
-    }
-    let mut inverse = Fp2::default();
-    unsafe { blst_fp2_inverse(&mut inverse.0, &products.pop().filter(|all| *all != inverse)?.0) };
-    for (element, before) in elements[1..].iter_mut().zip(products).rev() {
-        (*element, inverse) = (inverse * before, inverse * *element);
-    }
-    elements[0] = inverse;
-    Some(elements)
-}
-
-/// A coordinate of a signature, in blst's arithmetic.
-#[derive(Clone, Copy, Default, PartialEq)]
-struct Fp2(blst_fp2);
-
-impl Fp2 {
-    fn squared(self) -> Self {
-        let mut square = Self::default();
-        unsafe { blst_fp2_sqr(&mut square.0, &self.0) };
-        square
-    }
-}
-
-impl Mul for Fp2 {
-    type Output = Self;
-
-    fn mul(self, other: Self) -> Self {
-        let mut product = Self::default();
-        unsafe { blst_fp2_mul(&mut product.0, &self.0, &other.0) };
-        product
-    }
-}
-
-impl Sub for Fp2 {
-    type Output = Self;
-
-    fn sub(self, other: Self) -> Self {
-        let mut difference = Self::default();
-        unsafe { blst_fp2_sub(&mut difference.0, &self.0, &other.0) };
-        difference
-    }
 }
 
 #[cfg(test)]
