@@ -28,11 +28,22 @@ class Block(TypedDict):
 
 class Certified(TypedDict):
     block: Block
-    certificate: Json
+    certificate: Json | None  # It needs none if it is the parent of a certified block of the same validator set.
 
 
 def digest(thing: object) -> str:
     return "0x" + hashlib.sha256(json.dumps(thing, sort_keys=True).encode()).hexdigest()
+
+
+def tips(blocks: list[Certified]) -> set[str]:
+    """The hashes of those that need their certificate. So a gap of any length takes few signature checks."""
+    parents = {(it["block"]["parent"], it["block"]["validator_set"]) for it in blocks}
+    return {root for it in blocks if (root := digest(it["block"]), it["block"]["validator_set"]) not in parents}
+
+
+def only_tips_certified(blocks: list[Certified]) -> list[Certified]:
+    kept = tips(blocks)
+    return [it if digest(it["block"]) in kept else Certified(block=it["block"], certificate=None) for it in blocks]
 
 
 class Chain:
@@ -66,8 +77,7 @@ class Chain:
         return Block(slot=slot, parent=self.best, validator_set=count, change=change)
 
     def may_vote_for(self, block: Block) -> bool:
-        is_of_our_set = block["validator_set"] == self.set_in(block["slot"])
-        return block["parent"] == self.best and is_of_our_set and self.fits(block)
+        return block["parent"] == self.best and self.fits(block)
 
     def fits(self, block: Block) -> bool:
         parent = self.blocks.get(block["parent"])
@@ -75,10 +85,14 @@ class Chain:
             return False
         return parent["slot"] < block["slot"] and parent["validator_set"] <= block["validator_set"]
 
-    def add(self, certified: Certified) -> None:
-        """Its certificate must have been verified."""
-        if digest(certified["block"]) not in self.blocks and self.fits(certified["block"]):
-            self._keep(dict(certified))
+    def after(self, slot: int) -> dict[str, Certified]:
+        """By hash, in order of slot."""
+        later = sorted((it for it in self.certified if it["block"]["slot"] > slot), key=lambda it: it["block"]["slot"])
+        return {digest(it["block"]): it for it in later}
+
+    def add(self, blocks: list[Certified]) -> None:
+        """The certificates of their tips must have been verified."""
+        self._keep({"blocks": only_tips_certified(blocks)})
 
     def add_set_root(self, validator_set: int, root: str) -> None:
         self._keep({"validator_set": validator_set, "root": root})
@@ -92,10 +106,15 @@ class Chain:
     def _apply(self, entry: Json) -> None:
         if "root" in entry:
             self.set_roots[entry["validator_set"]] = entry["root"]
+        for certified in entry.get("blocks", []):
+            self._extend(certified)
+
+    def _extend(self, certified: Certified) -> None:
+        block, root = certified["block"], digest(certified["block"])
+        if root in self.blocks or not self.fits(block):
             return
-        block, root = entry["block"], digest(entry["block"])
         self.blocks[root] = block
-        self.certified.append(Certified(block=block, certificate=entry["certificate"]))
+        self.certified.append(certified)
         self.changes_up_to[root] = self.changes_up_to[block["parent"]] + bool(block["change"])
         if block["slot"] > self.blocks[self.best]["slot"]:
             self.best = root

@@ -19,7 +19,7 @@ from contextlib import contextmanager
 from http.client import HTTPException
 from pathlib import Path
 
-from chain import GENESIS, Block, Certified, Chain, Json, digest
+from chain import GENESIS, Block, Certified, Chain, Json, digest, only_tips_certified, tips
 from sealcast import Node, are_quorums
 
 LOG = logging.getLogger("client")
@@ -119,24 +119,29 @@ class Client:
         if block["parent"] not in self.chain.blocks:
             self.pull_from(sender)
         with self.lock:
+            if block["validator_set"] != self.chain.set_in(block["slot"]):
+                return  # Our node would weigh its votes by other stakes.
             self.proposal = block
             is_good = self.has_caught_up and self.chain.may_vote_for(block)
         self.tell_slot(block["slot"], [digest(block)] if is_good else [NO_BLOCK, digest(block)])
 
     def follow_quorums(self) -> None:
-        """It does not ask for those that it has missed, since its peers have them, with their blocks."""
+        """Our own node has verified these. Those that we miss come from our peers, with their blocks."""
         while True:
             with outages():
                 for vote in self.node.quorums():
                     if (block := self.proposal) and digest(block) == vote["value"]:
                         found = [it for it in self.node.certificates(block["slot"]) if it["data"] == vote]
-                        self.take([Certified(block=block, certificate=it) for it in found])
+                        with self.lock:
+                            if found and self.set_root(block["validator_set"]):
+                                self.chain.add([Certified(block=block, certificate=found[0])])
             time.sleep(0.1)
 
     def follow_peers(self) -> None:
         """A disk may be old or empty, and the lock with it. So it votes only once it has asked all who answer."""
         stakes = [it["stake"] for it in self.operators]
         while not self.has_caught_up:
+            any(map(self.pull_from, self.others))  # One of them gives most of it.
             with ThreadPoolExecutor(len(self.others)) as pool:
                 heard = list(itertools.compress(self.others, pool.map(self.pull_from, self.others)))
             self.has_caught_up = 3 * sum(stakes[it] for it in [self.me, *heard]) >= 2 * sum(stakes)
@@ -146,31 +151,36 @@ class Client:
             self.pull_from(peer)
 
     def pull_from(self, peer: int) -> bool:
+        with self.lock:
+            final = self.chain.final_slot()
+            held = list(self.chain.after(final))
         with outages():
-            return self.take(self.send(peer, after=self.chain.final_slot())["certified"])
+            return self.take(self.send(peer, after=final, but=held)["certified"])
         return False
 
     def take(self, offered: list[Certified]) -> bool:
         """Adds blocks, which are in order of slot. Those of one validator set tell it of the next."""
-        with self.lock:
-            new = [it for it in offered if digest(it["block"]) not in self.chain.blocks]
-            for number, of_set in itertools.groupby(new, lambda it: it["block"]["validator_set"]):
-                group, root = list(of_set), self.set_root(number)
-                votes = [{"slot": str(it["block"]["slot"]), "value": digest(it["block"])} for it in group]
-                certificates = [it["certificate"] for it in group]
-                if not root or [it["data"] for it in certificates] != votes or not are_quorums(certificates, root):
-                    LOG.info("cannot verify the blocks from slot %s on", votes[0]["slot"])
-                    return False
-                for certified in group:
-                    self.chain.add(certified)
-            return True
+        new = [it for it in offered if digest(it["block"]) not in self.chain.blocks]
+        for number, of_set in itertools.groupby(new, lambda it: it["block"]["validator_set"]):
+            group, root = list(of_set), self.set_root(number)
+            needed = tips(group)
+            to_check = [it for it in group if digest(it["block"]) in needed]
+            votes = [{"slot": str(it["block"]["slot"]), "value": digest(it["block"])} for it in to_check]
+            certificates = [it["certificate"] or {} for it in to_check]
+            if not root or [it.get("data") for it in certificates] != votes or not are_quorums(certificates, root):
+                LOG.info("cannot verify the blocks from slot %s on", group[0]["block"]["slot"])
+                return False
+            with self.lock:
+                self.chain.add(group)
+        return True
 
     def set_root(self, number: int) -> str | None:
         """It has no slot in it. So our node gives that of an old set for the running slot, until we tell it more."""
-        slot = self.slot()
-        if number not in self.chain.set_roots and number == self.chain.set_in(slot):
-            self.node.tell_epochs(slot, self.chain.changes)
-            self.chain.add_set_root(number, self.node.set_root(slot))
+        with self.lock:
+            slot = self.slot()
+            if number not in self.chain.set_roots and number == self.chain.set_in(slot):
+                self.node.tell_epochs(slot, self.chain.changes)
+                self.chain.add_set_root(number, self.node.set_root(slot))
         return self.chain.set_roots.get(number)
 
     def serve(self) -> None:
@@ -186,8 +196,9 @@ class Client:
             if "change" in message:
                 self.wanted_changes[message["number"]] = message["change"]
             if "after" in message:
-                later = [it for it in self.chain.certified if it["block"]["slot"] > message["after"]]
-                reply["certified"] = sorted(later, key=lambda it: it["block"]["slot"])
+                with self.lock:
+                    later = self.chain.after(message["after"])
+                reply["certified"] = only_tips_certified([it for at, it in later.items() if at not in message["but"]])
             if "final" in message:
                 reply["final"] = [self.chain.blocks[root] for root in self.chain.final[1:]]
             link.sendall(json.dumps(reply).encode() + b"\n")

@@ -45,7 +45,8 @@ class Relay:
                 line = await request.readline()
                 if self.connects(json.loads(line)["from"], number):
                     await asyncio.sleep(DELAY_SECONDS)
-                    answers, asking = await asyncio.open_connection(HOST, operator["client_listens"], limit=LONGEST_LINE)
+                    port = operator["client_listens"]
+                    answers, asking = await asyncio.open_connection(HOST, port, limit=LONGEST_LINE)
                     with contextlib.closing(asking):
                         asking.write(line)
                         answer = await answers.readline()

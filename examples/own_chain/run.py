@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs a chain of six operators, each with a Sealcast node and a client, and a seventh that joins. Then it breaks things.
+"""Runs a chain of six operators, each with a Sealcast node and a client, and a seventh that joins, through faults.
 
 It exits with 1 if two operators differ on a final block, or if any is without a new one for 10 s after a fault ends.
 """
@@ -131,7 +131,8 @@ class Network:
             if time.time() > began + PATIENCE_SECONDS:
                 sys.exit(f"FAILED: {after}, nothing new is final everywhere in {PATIENCE_SECONDS} s; see the logs")
             time.sleep(0.1)
-        print(f"slot {self.slot()}: {after}, a new block is final everywhere in {time.time() - began:.1f} s", flush=True)
+        took = time.time() - began
+        print(f"slot {self.slot()}: {after}, a new block is final everywhere in {took:.1f} s", flush=True)
 
     def join(self) -> None:
         self.start([JOINER])
