@@ -174,6 +174,38 @@ def test_1140_a_404_counts_as_an_empty_slot_only_if_the_blocks_around_it_link(st
     assert (answer := story.vouch()).returncode == 0, answer.stderr
 
 
+def with_real_404s(chain, lacked=()):
+    """A fault by which it has no block for an empty slot, a slot after its head, or one that is `lacked`."""
+
+    def fault(path, *question):
+        match path.split("/")[4:]:
+            case ["blocks" | "headers", name, *_] if name.isdigit():
+                if chain.head(int(name)) != int(name) or int(name) in lacked:
+                    refuse(404)
+                return chain.reply(path.replace(f"/{name}", f"/{chain.block(int(name))}"), *question)
+
+    return fault
+
+
+@pytest.mark.parametrize("story", ["a"], indirect=True)
+def test_1150_a_head_before_a_missing_block_does_not_show_that_its_slot_was_empty(story):
+    chain, first = story.chain, story.last + EPOCH
+    chain.empty, chain.fault = set(range(first + 1, 99)), with_real_404s(chain)
+    story.restart(lambda: story.rig.until(first + 2 * EPOCH + 1.2))
+    assert "--allow-unchecked" in story.vouch().stderr
+
+
+@pytest.mark.parametrize("story", ["a"], indirect=True)
+def test_1150_a_spare_is_asked_for_the_blocks_that_the_first_lacks(story):
+    [spare], first = story.rig.beacon_nodes("main"), story.last + EPOCH
+    spare.value, spare.fault = story.chain.value, with_real_404s(spare)
+    story.chain.fault = with_real_404s(story.chain, lacked=[first + 1])
+    words = story.rig.started["a"].args = list(story.rig.started["a"].args)
+    words[words.index("--beacon-node") + 1] += f",{spare.url}"
+    story.restart(lambda: story.rig.until(first + 2 * EPOCH + 1.2))
+    assert (answer := story.vouch()).returncode == 0, answer.stderr
+
+
 def test_512_a_clients_aggregate_explains_a_beacon_nodes_word_after_a_restart_but_only_in_its_epoch(story):
     story.rig.until(slot := story.last + EPOCH)
     story.aggregate(slot)

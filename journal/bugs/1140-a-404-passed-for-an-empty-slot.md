@@ -18,4 +18,4 @@
 **Cost.** Three requests for each run of empty slots. A true vouch needs the flag if the next block is over 64 slots later, or the headers take over 3 s. No real beacon node was run with this.
 
 **Read by a second model, and left.** A head that is no later than a missing block counts as proof that its slot was empty. So a lone beacon node that is stuck, says that it is synced and still serves the committees lets a false vouch pass. Demanding a later block would end that.
-And a read that is incomplete is no error, so a first beacon node that lacks the blocks hides a spare that has them. Neither was played.
+And a read that is incomplete is no error, so a first beacon node that lacks the blocks hides a spare that has them. Both are now mended, as [bug 1150](1150-a-stuck-head-passed-for-empty-slots.md).

@@ -4,7 +4,7 @@
 //! they were asked for, and each only once for all who ask.
 //!
 //! It gives the same 404 for an empty slot and for a block that it has pruned or never had. So a slot counts as empty only if
-//! the next block's parent is earlier.
+//! the next block's parent is earlier. A head that is earlier shows nothing, since the node may be stuck.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,9 +41,15 @@ struct Read {
     is_whole: bool,
 }
 
+impl Read {
+    fn among(&self, asked: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
+        asked.iter().copied().filter(|it| self.has_voted.get(it.index()) == Some(&true)).collect()
+    }
+}
+
 impl OlderVotes {
-    /// Those of the `asked` of whom a block that could be read holds a vote, and whether all could. The epoch after this
-    /// one must have ended.
+    /// Those of the `asked` of whom a block that could be read holds a vote, and whether all could. It fails if no beacon node
+    /// shows such a vote or has all blocks. The epoch after this one must have ended.
     pub async fn among(
         &self,
         pool: &Pool,
@@ -53,13 +59,16 @@ impl OlderVotes {
     ) -> Result<(Vec<ValidatorIndex>, bool)> {
         let mut kept = self.0.lock().await;
         kept.retain(|_, it| it.is_whole && it.at.elapsed() < KEPT_FOR);
-        let Read { has_voted, is_whole, .. } = match kept.entry(epoch) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => {
-                new.insert(pool.ask_again_after(SLOW, |node| read(node, spec, epoch)).await?)
-            }
+        let read_enough = |node| async move {
+            let read = read(node, spec, epoch).await?;
+            ensure!(read.is_whole || !read.among(asked).is_empty(), "it may lack some of those blocks");
+            Ok(read)
         };
-        Ok((asked.iter().copied().filter(|it| has_voted.get(it.index()) == Some(&true)).collect(), *is_whole))
+        let read = match kept.entry(epoch) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(pool.ask_again_after(SLOW, read_enough).await?),
+        };
+        Ok((read.among(asked), read.is_whole))
     }
 }
 
@@ -102,12 +111,9 @@ async fn are_empty(node: &BeaconNode, mut slots: BTreeSet<Slot>) -> Result<bool>
     Ok(true)
 }
 
-/// By the parent of the next block, or else by the head.
+/// By the parent of the next block.
 async fn last_block_up_to(node: &BeaconNode, slot: Slot) -> Result<Header> {
     let head = node.header("head").await?;
-    if head.slot <= slot {
-        return Ok(head);
-    }
     for later in (slot + 1).through(head.slot.min(slot + LONGEST_GAP)) {
         match node.header(&later.to_string()).await {
             Err(error) if is_not_found(&error) => {}
