@@ -10,4 +10,4 @@
 
 **Test.** `a_note_is_found_when_a_link_leads_to_a_new_copy_...`
 
-**What is left.** Read-only or restored keystores under a path that is new in both senses have no note.
+**What was left.** Read-only or restored keystores under a path that is new in both senses had no note, until [bug 1151](1151-moved-keystores-lost-their-note.md).

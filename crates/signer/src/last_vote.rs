@@ -55,11 +55,12 @@ fn parse<T: DeserializeOwned>(file: &Path) -> Option<T> {
     serde_json::from_str(&text::read(file).ok()?).ok()
 }
 
+fn notes_at(place: &Path) -> Vec<LastVote> {
+    [LAST_VOTE_FILE, LAST_OTHER_FILE].iter().filter_map(|name| parse(&place.join(name))).collect()
+}
+
 fn noted_in(keystores: &Path) -> impl Iterator<Item = LastVote> {
-    let (places, mut own) = (NotePlaces::of(keystores), Vec::<LastVote>::new());
-    for name in [LAST_VOTE_FILE, LAST_OTHER_FILE] {
-        own.extend(places.all().filter_map(|place| parse(&place.join(name))));
-    }
+    let mut own = Vec::from_iter(NotePlaces::of(keystores).all().flat_map(notes_at));
     // A place that can no longer be written, or was restored, has an earlier one.
     own.sort_by_key(|it| (it.is_other, it.genesis, Reverse(it.slot)));
     own.dedup_by_key(|it| (it.is_other, it.genesis));
@@ -74,6 +75,19 @@ impl LastVote {
     /// Those for this folder that are whole and of this network: its own, and any that have [come along](Self::carry).
     pub fn read(keystores: &Path, spec: &Spec) -> Vec<Self> {
         noted_in(keystores).filter(|it| it.genesis == genesis_of(spec)).collect()
+    }
+
+    /// Those that this machine has for other paths of keystores, where any of these `keys` has signed. They count as having
+    /// [come along](Self::carry) with all of them, since keystores that cannot be written take no note to a new path.
+    pub fn left_behind(keystores: &Path, spec: &Spec, mut keys: Vec<PublicKeyBytes>) -> Vec<Self> {
+        keys.sort_by_key(|key| key.0);
+        let is_ours = |note: &Self| keys.binary_search_by_key(&note.key.0, |it| it.0).is_ok();
+        let places = NotePlaces::of(keystores);
+        let of_network = places.others().map(|place| {
+            Vec::from_iter(notes_at(&place).into_iter().filter(|it| it.genesis == genesis_of(spec)))
+        });
+        let found = of_network.filter(|notes| notes.iter().any(is_ours)).flatten();
+        found.map(|note| Self { came_with: Some(keys.clone()), ..note }).collect()
     }
 
     /// Durably gives a folder all that is noted of the `coming` keys in those that they come from.

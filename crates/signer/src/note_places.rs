@@ -2,6 +2,7 @@
 //!
 //! They are of use only where they outlive the record. Keystores may be read-only, or be restored from a backup, so the notes go
 //! both beside them and into a folder of their own. The keystores' path names that, so every command finds it without a flag.
+//! Keystores that have moved find it among the [others](NotePlaces::others), by the key that a note names.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -22,6 +23,7 @@ pub const NO_PLACE_FIX: &str =
 #[derive(Clone, Debug)]
 pub struct NotePlaces {
     keystores: PathBuf,
+    roots: Vec<PathBuf>,
     own: Vec<PathBuf>,
 }
 
@@ -40,14 +42,20 @@ impl NotePlaces {
         let keystores = resolved(keystores);
         let paths = BTreeSet::from_iter(given.iter().chain([&keystores]));
         let name = |path: &&PathBuf| format!("{:032x}", xxh3_128(path.as_os_str().as_encoded_bytes()));
-        let in_root = |root: PathBuf| Vec::from_iter(paths.iter().map(|it| resolved(&root).join(name(it))));
-        let own = roots.into_iter().flat_map(in_root).collect();
-        Self { keystores, own }
+        let roots = Vec::from_iter(roots.into_iter().map(|it| resolved(&it)));
+        let own = roots.iter().flat_map(|root| paths.iter().map(|it| root.join(name(it)))).collect();
+        Self { keystores, roots, own }
     }
 
     /// The keystores' folder first.
     pub fn all(&self) -> impl Iterator<Item = &Path> {
         [&self.keystores].into_iter().chain(&self.own).map(PathBuf::as_path)
+    }
+
+    /// The folders for all other paths of keystores.
+    pub(crate) fn others(&self) -> impl Iterator<Item = PathBuf> {
+        let entries = self.roots.iter().flat_map(std::fs::read_dir).flatten().flatten();
+        entries.map(|it| it.path()).filter(|it| !self.own.contains(it))
     }
 
     /// Whether this process could write a note that is not lost together with `data_dir`. It changes nothing.

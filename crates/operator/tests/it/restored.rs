@@ -368,6 +368,22 @@ fn keystores_that_cannot_keep_the_note_vote_once_after_a_fast_clock_and_a_lost_d
 }
 
 #[test]
+fn keystores_that_move_to_another_path_without_their_note_vote_once_after_a_fast_clock_and_a_lost_disk() {
+    let (net, votes, remote) = &mut alone_after_a_life(-3 * SLOTS_BEHIND);
+    for folder in net.configs[0].signer.keystores.iter_mut().chain(&mut remote.keystores) {
+        // Read-only ones would never have had them.
+        for note in [".sealcast-last-vote", ".sealcast-last-block-or-seal"] {
+            let _ = fs::remove_file(folder.join(note));
+        }
+        let moved = folder.with_extension("moved");
+        fs::rename(std::mem::replace(folder, moved.clone()), moved).unwrap();
+    }
+    confirm_the_time(net, 0);
+    Life { net, votes, remote, head: 1, slots_behind: 0 }.votes_in(1);
+    votes.assert_one_a_slot();
+}
+
+#[test]
 fn an_export_from_an_old_record_covers_what_the_keystores_signed_under_a_fast_clock() {
     let (net, votes, remote) = &alone_after_a_life(0);
     confirm_the_time(net, -1000);

@@ -100,7 +100,11 @@ impl KeyManager {
             histories.push(history);
         }
         let keystores = folder.is_some().then(|| dir.to_owned());
-        let last_votes = keystores.as_deref().map(|dir| LastVote::read(dir, spec)).unwrap_or_default();
+        let last_votes = folder.iter().flat_map(|folder| {
+            let stored = folder.opened().iter().map(|it| it.key.name()).collect();
+            [LastVote::read(dir, spec), LastVote::left_behind(dir, spec, stored)].concat()
+        });
+        let last_votes = last_votes.collect();
         let (keys, ready) = HeldKeys::new(
             (settings.interop_keys.keys(registry), &histories),
             folder,

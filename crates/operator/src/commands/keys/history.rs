@@ -170,7 +170,8 @@ impl History {
             self.data_dir().display()
         );
         ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let (now, noted) = (time_of_export(self.data_dir())?, LastVote::read(keystores, &spec));
+        let noted = [LastVote::read(keystores, &spec), LastVote::left_behind(keystores, &spec, held.clone())];
+        let (now, noted) = (time_of_export(self.data_dir())?, noted.concat());
         let (mut data_folder, mut beside_record) = (DataFolder::at(self.data_dir())?, self.beside_record()?);
         kept.reconcile(&mut beside_record, &held, &data_folder);
         let retired = HashSet::<PublicKeyBytes>::from_iter(kept.retired(network, &data_folder));
