@@ -23,4 +23,10 @@ At first any frame counted as being heard. A model that attacked the fix made on
 **Left, with no fix.** A node that is cut off sends what a dead one does, so any end to the wait is too soon for some cut, and with no end one dead node of a large roster stops every watch.
 A node that has witnessed no slot for as long, as one whose chain is down, compares none, and so may count as down as soon as it is cut off.
 Members and builders are not waited for at all. Anyone can make up any number of them and fall silent.
+
+**Why no rule of the asker can mend it.** Take two networks that differ only in a guest which was cut off before its first packet, and at which a key votes. Every other node gets the same bytes in both, so it gives the same answer.
+To be right in the first, it must say "cannot tell" in the second too, and so for every key of every network, for ever. No watch would then end. A long cut on the roster is the same, with a dead node in the second network.
+There the owner can tell the two apart, with `--stopped-node`, and up to 100 nodes must. With 2,500 nodes that are each down for an hour a month, some node is down for 97% of the time (calculated), and a hostile one could be for good.
+So "not live" means that no vote has reached the connected network, which is all that it means at a beacon node. Only the cut-off side could act, by signing nothing without a lease from the roster, and the promise of delivery forbids that.
+
 The tests are `known_issue_940_a_node_of_a_large_roster_that_has_long_been_cut_off_is_waited_for` and `known_issue_940_a_vote_at_a_guest_that_is_cut_off_is_not_denied`.

@@ -1,13 +1,15 @@
 //! Whether validators have voted in an epoch. A client asks before it starts, in case its keys run elsewhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use anyhow::Context;
 use axum::body::Bytes;
 use axum::extract::State;
 use chain::{Assignment, Committees, Registry};
 use serde::{Deserialize, Serialize};
 use signer::PeersTime;
+use tokio::time::timeout;
 use types::{Epoch, Slot, ValidatorIndex};
 
 use super::duties::draw;
@@ -228,14 +230,26 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
 
 /// A beacon node forgets who was live when it restarts, and its blocks do not.
 async fn correct_by_blocks(api: &Api, epoch: Epoch, answers: &mut [(Quoted, ApiResult<bool>)]) {
-    let is_recent = (api.epoch().saturating_sub(1)..=api.epoch()).contains(&epoch);
-    let (unseen, committees) = (unseen(answers), api.epoch_info(epoch).ok().and_then(|info| info.committees));
-    let sources = api.node.beacon_chain().zip(committees).filter(|_| is_recent && !unseen.is_empty());
-    let Some((chain, committees)) = sources else { return };
-    let found = in_blocks(chain, epoch, &committees, &unseen).await;
+    let unseen = unseen(answers);
+    let Some(chain) = api.node.beacon_chain().filter(|_| epoch <= api.epoch() && !unseen.is_empty()) else {
+        return;
+    };
+    let found = if epoch < api.epoch().saturating_sub(1) {
+        let reading = chain.older_votes.among(&chain.pool, api.spec(), epoch, &unseen);
+        let read = timeout(api.spec().slot_duration(), reading).await.context("they take too long");
+        let read = read.and_then(|it| it).with_context(|| format!("cannot read the blocks of epoch {epoch}"));
+        read.map(|(voters, is_whole)| (BTreeSet::from_iter(voters), is_whole))
+    } else {
+        let Some(committees) = api.epoch_info(epoch).ok().and_then(|info| info.committees) else { return };
+        in_blocks(chain, epoch, &committees, &unseen).await.map(|found| (found.voters, true))
+    };
     for (index, is_live) in answers.iter_mut().filter(|(_, is_live)| matches!(is_live, Ok(false))) {
         *is_live = match &found {
-            Ok(found) => Ok(ValidatorIndex::try_from(index.0).is_ok_and(|it| found.voters.contains(&it))),
+            Ok((voters, _)) if ValidatorIndex::try_from(index.0).is_ok_and(|it| voters.contains(&it)) => {
+                Ok(true)
+            }
+            Ok((_, true)) => Ok(false),
+            Ok(_) => Err(ApiError::unavailable(format!("some blocks of epoch {epoch} cannot be read"))),
             Err(error) => Err(ApiError::unavailable(format!("{error:#}"))),
         };
     }
