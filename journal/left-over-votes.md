@@ -44,6 +44,6 @@ All is measured on real processes beside a made-up chain, on three cores of a bu
 
 ## What is left
 
-- A client's single is lost if its node's disk is, and no aggregator has published it. Peers hold it only in sums.
+- A client's single is lost if its node's disk is, and no aggregator has published it. Peers hold it only in sums. One that no peer has is [handed over at once](bugs/1152-a-vote-was-confirmed-from-one-disk.md).
 - So is a batched vote whose signer does not come back within an epoch.
 - No real beacon node was run with this. How often a late single still reaches a real block was not measured.
