@@ -59,7 +59,7 @@ paths:
       summary: Submit single votes
       description: |
         Beside a beacon chain the list goes to the beacon nodes too, whatever this node makes of it; with `--no-hand-over`,
-        as a rule only once aggregates are due. If none takes it whole,
+        as a rule only once aggregates are due, or if no peer takes it. If none takes it whole,
         every item that this node has not refused fails with `not_handed_over`, although it is counted here. That is not so
         if a beacon node has found fault only with items that this node refuses too. If a beacon node took an item that this
         node refuses, such as a vote after its slot, the item's message says so.
@@ -794,7 +794,7 @@ paths:
     post:
       tags: [Signer]
       summary: Which of a signer's votes the beacon chain may lack
-      description: A remote signer asks in each slot, and posts those that are due as singles. The node reads the blocks after their slot if it must. A 404 says that the network does not follow a beacon chain.
+      description: A remote signer asks in each slot, and posts those that are due as singles. The node reads the blocks after their slot if it must. A 503 says that it cannot trace the value's branch yet, and a 404 that the network does not follow a beacon chain.
       security: *write
       requestBody:
         required: true

@@ -120,6 +120,39 @@ def test_1023_only_an_aggregators_first_aggregate_stands_in_for_its_votes(rig):
     assert handed == only.members(slot)[1:2] or not is_in_its_slot
 
 
+def beside_a_peer(rig):
+    [only] = rig.beacon_nodes("main")
+    rig.network(only, "ab")
+    node, _ = (rig.node(only, name=name, keys=None, more=["--no-hand-over"]) for name in "ab")
+    rig.until(4)
+    return only, node
+
+
+@story
+def test_1152_a_vote_that_no_peer_has_is_at_the_beacon_node_when_it_is_confirmed(rig):
+    only, node = beside_a_peer(rig)
+    kill(rig, "b")
+    for _ in ("as the peer has just gone", "a slot later"):
+        slot = confirmed_in_time(rig, node, only)
+        assert voters(only, slot) == only.members(slot)[:1]
+
+
+@story
+def test_1152_one_that_a_peer_has_is_not(rig):
+    only, node = beside_a_peer(rig)
+    assert voters(only, confirmed_in_time(rig, node, only)) == []
+
+
+@story
+def test_1152_one_that_neither_has_is_not_confirmed(rig):
+    only, node = beside_a_peer(rig)
+    kill(rig, "b")
+    only.fault = refusing(SINGLES)
+    rig.until(6.12)
+    reply = node.post(SINGLES, [signed_vote(only.members(6)[0], only.value(6))])
+    assert [it["reason"] for it in reply.json()["failures"]] == ["not_handed_over"]
+
+
 def assert_batches_go_as_singles_if_their_aggregates_fail(rig, is_remote):
     """Only those of slots 5 and 6 do. No block holds any vote."""
     [only] = rig.beacon_nodes("main")
@@ -187,7 +220,7 @@ def with_branches(beacon_node):
     return header
 
 
-def after_a_reorg(rig, parts_at, is_remote):
+def after_a_reorg(rig, parts_at, is_remote, later_fault=lambda path: None):
     """The votes of slots 8 and 9 die with their node, and the chain then leaves their branch."""
     [only] = rig.beacon_nodes("main")
     header, refused = with_branches(only), set()
@@ -196,7 +229,7 @@ def after_a_reorg(rig, parts_at, is_remote):
         if only.parts_at == 99 and rig.now() > 8 and path in (SINGLES, AGGREGATES):
             refused.update(it["data"]["slot"] for it in body if path == SINGLES)
             refuse(503)
-        return header(path)
+        return only.parts_at < 99 and later_fault(path) or header(path)
 
     only.fault, keys = fault, "0-3,8-11"
     rig.signer(rig.node(only, keys=None), keys=keys) if is_remote else rig.node(only, keys=keys)
@@ -261,6 +294,59 @@ def test_1141_votes_are_not_aggregated_under_the_new_seats_while_the_new_branch_
 @story
 def test_1141_nor_by_a_remote_signer(rig):
     assert_no_aggregate_is_seated_anew(rig, is_remote=True)
+
+
+@story
+def test_1154_a_node_that_has_just_started_gives_no_head_to_be_voted_for_by_the_old_duties(rig):
+    """While it is away, a reorg moves each duty of epoch 2 a slot on. It is then slow to read the committees."""
+    [only] = rig.beacon_nodes("main")
+    rig.signer(rig.node(only, keys=None))
+    rig.until(8.9)
+    kill(rig, "a")
+    only.shuffling = lambda epoch: int(epoch == 2)
+    only.fault = lambda path, *_: "committees" in path and rig.until(9.9)
+    start_again(rig, "a")
+    rig.until(11)
+    assert [voters(only, it) for it in (9, 10)] == [[], only.members(10)]
+
+
+@story
+def test_1154_a_vote_for_the_new_branch_is_not_aggregated_under_the_old_seats(rig):
+    """The reorg comes after our votes of slot 9, and a client's vote is counted before the new committees are read."""
+    [only] = rig.beacon_nodes("main")
+    header = with_branches(only)
+    only.fault = lambda path, *_: only.parts_at < 99 and "committees" in path and rig.until(10) or header(path)
+    node = rig.node(only, keys="0-3,8-11")
+    rig.until(9)
+    wait_for("the votes", lambda: voters(only, 9))
+    only.parts_at = 2
+    assert node.post(SINGLES, [signed_vote(12, only.value(9))]).ok
+    rig.until(11.5)
+    assert set(bits_taken(only, 9)) <= {"0x0f01"}
+
+
+def assert_no_vote_is_repeated_in_doubt(rig, is_remote):
+    """After the restart, the beacon node gives no header for over a slot. The votes of the running slot go all the same."""
+    only = after_a_reorg(rig, 2, is_remote, lambda path: "/headers/" in path and rig.now() < 11 and refuse(503))
+    rig.until(13.5)
+    assert only.votes(8) + bits_taken(only, 8) == []
+
+
+@story
+def test_1154_votes_are_not_sent_again_while_their_branch_cannot_be_traced(rig):
+    assert_no_vote_is_repeated_in_doubt(rig, is_remote=False)
+
+
+@story
+def test_1154_nor_by_a_remote_signer(rig):
+    assert_no_vote_is_repeated_in_doubt(rig, is_remote=True)
+
+
+@story
+def test_1154_but_they_are_before_the_last_block_that_could_hold_them(rig):
+    only = after_a_reorg(rig, 7, False, lambda path: "/headers/" in path and refuse(503))
+    wait_for("the votes", lambda: voters(only, 8) == [0, 1, 2, 3], seconds=7 * SECONDS)
+    assert max(it["at"] for it in only.votes(8)) < 15
 
 
 def test_1024_all_votes_of_a_large_signer_outlast_an_outage_and_a_crash(tmp_path):

@@ -1,6 +1,6 @@
 # 1141. Old votes still went out under a reorg's new seats
 
-**Partly fixed.** A model that [attacked the changes to signing](../attacking-the-signing-changes.md) saw invalid votes on a loaded machine, after [bug 926](926-bits-by-the-new-seats.md) was mended.
+**Partly fixed,** and the rest as [bug 1154](1154-a-head-with-no-deciding-block.md). A model that [attacked the changes to signing](../attacking-the-signing-changes.md) saw invalid votes on a loaded machine, after [bug 926](926-bits-by-the-new-seats.md) was mended.
 
 **How it showed.** With the made-up beacon nodes' answers up to 0.22 of a slot late, two of six runs of 90 slots had 36 refusals in all. Those were of only four values, since a refused post is offered again (measured). None is slashable.
 

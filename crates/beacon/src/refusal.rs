@@ -51,3 +51,11 @@ pub(crate) fn is_not_found(error: &anyhow::Error) -> bool {
 pub(crate) fn is_busy(status: StatusCode) -> bool {
     [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
 }
+
+/// Whether it is a refusal that asking again will not change. Some give a 400 unless they were started with a flag.
+pub(crate) fn is_unserved(error: &anyhow::Error) -> bool {
+    let is_final = |status: StatusCode| {
+        status == StatusCode::NOT_IMPLEMENTED || status.is_client_error() && !is_busy(status)
+    };
+    error.downcast_ref::<Refused>().is_some_and(|it| is_final(it.status))
+}

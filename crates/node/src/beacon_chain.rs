@@ -99,15 +99,17 @@ impl BeaconChain {
         self.pool.hand_over(self.feed.spec(), singles)
     }
 
-    /// Whether votes for this value were cast under the committees that the chain has now.
-    pub(crate) async fn fits(&self, value: &AttestationData) -> bool {
+    /// Whether votes for this value were cast under the committees that the chain has now. Fails if that is yet to show.
+    pub(crate) async fn fits(&self, value: &AttestationData) -> Result<bool> {
         beacon::fits_chain(&self.pool, &self.feed, value, None).await
     }
 
     /// The same for a vote that is due, and so goes in doubt.
     pub(crate) async fn fits_in_time(&self, value: &AttestationData) -> bool {
-        let patience = self.feed.spec().slot_duration() / FITS_DIVISOR;
-        tokio::time::timeout(patience, self.fits(value)).await.unwrap_or(true)
+        // In a life's first slot no header has been read, and signers send their votes again by new duties.
+        let divisor = if self.began_in == Some(value.slot) { TIMEOUT_DIVISOR } else { FITS_DIVISOR };
+        let patience = self.feed.spec().slot_duration() / divisor;
+        !matches!(tokio::time::timeout(patience, self.fits(value)).await, Ok(Ok(false)))
     }
 
     pub(crate) fn note_prepared(&self, slot: Slot, committees: Arc<Committees>) {

@@ -15,7 +15,7 @@ use super::{NONE_USABLE, Pool};
 use crate::BeaconFeed;
 use crate::client::PartlyListed;
 use crate::constants::check_same_chain;
-use crate::refusal::{Refused, is_busy};
+use crate::refusal::{Refused, is_unserved};
 
 /// What the beacon nodes say of some validators in an epoch.
 pub struct Live {
@@ -136,12 +136,4 @@ impl Pool {
             Err(_) => (answer, false),
         })
     }
-}
-
-/// Whether it is a refusal that asking again will not change. Some give a 400 unless they were started with a flag.
-fn is_unserved(error: &anyhow::Error) -> bool {
-    let is_final = |status: StatusCode| {
-        status == StatusCode::NOT_IMPLEMENTED || status.is_client_error() && !is_busy(status)
-    };
-    error.downcast_ref::<Refused>().is_some_and(|it| is_final(it.status))
 }

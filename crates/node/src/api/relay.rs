@@ -121,7 +121,8 @@ pub(super) async fn outstanding(State(api): State<Api>, body: format::Body) -> A
     let chain = api.node.beacon_chain().ok_or_else(no_beacon_chain)?;
     let votes: Votes = blocking(move || body.json(r#"{"data", "validators"}"#)).await?;
     let voters = signing::indices(&votes.validators)?;
-    Ok(data(hand_over::outstanding(&api.node, chain, &votes.data, voters, votes.dependent_root).await))
+    let found = hand_over::outstanding(&api.node, chain, &votes.data, voters, votes.dependent_root).await;
+    Ok(data(found.map_err(|error| ApiError::unavailable(format!("{error:#}")))?))
 }
 
 fn no_beacon_chain() -> ApiError {

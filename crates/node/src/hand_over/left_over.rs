@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::Result;
 use signer::{Outstanding, hand_over_due};
 use tokio::time::{sleep, timeout};
 use types::{AttestationData, Hash256, SingleAttestation, Slot, ValidatorIndex};
@@ -64,7 +65,7 @@ async fn hand_over(node: &Handle, chain: &BeaconChain, now: Slot) {
         rest.retain(|it| it.attester_index.try_into().is_ok_and(|voter| !chain.dues.has(slot, voter)));
         while let Some(value) = rest.first().map(|it| it.data.clone()) {
             let singles = Vec::from_iter(rest.extract_if(.., |it| it.data == value));
-            if chain.fits(&value).await {
+            if chain.fits(&value).await.is_ok_and(|fits| fits) {
                 let (node, sending) = (node.clone(), chain.hand_over(&singles));
                 tokio::spawn(async move { note_outcome(node, sending, &singles).await });
             }
@@ -95,9 +96,9 @@ pub(crate) async fn outstanding(
     value: &AttestationData,
     mut voters: Vec<ValidatorIndex>,
     seated_by: Option<Hash256>,
-) -> Outstanding {
+) -> Result<Outstanding> {
     let (slot, dues) = (value.slot, &chain.dues);
-    let fits = beacon::fits_chain(&chain.pool, &chain.feed, value, seated_by).await;
+    let fits = beacon::fits_chain(&chain.pool, &chain.feed, value, seated_by).await?;
     let now = node.current_slot().unwrap_or_default();
     let is_lacking = |voter: &ValidatorIndex| !dues.has(slot, *voter) && !dues.is_on_offer(slot, *voter);
     let spec = node.chain().spec();
@@ -106,5 +107,5 @@ pub(crate) async fn outstanding(
         is_open && voters.iter().any(is_lacking) && Some(slot) <= read_blocks(chain, slot, now).await;
     let is_settled = voters.iter().all(|voter| dues.has(slot, *voter));
     voters.retain(is_lacking);
-    Outstanding { fits, lacking: voters, is_due, is_settled }
+    Ok(Outstanding { fits, lacking: voters, is_due, is_settled })
 }

@@ -44,7 +44,7 @@ async fn voters(chain: &BeaconChain, attestation: &Attestation) -> Option<Vec<Va
     let (slot, feed) = (attestation.data.slot, &chain.feed);
     let epoch = feed.spec().epoch_of(slot);
     let info = feed.epoch(epoch)?;
-    let fits = chain.fits(&attestation.data).await;
+    let fits = chain.fits(&attestation.data).await.ok()?;
     let are_sure = !feed.awaits_committees(slot) && feed.dependent_root(epoch) == Some(info.seed);
     let committees = info.committees.filter(|_| are_sure)?;
     Some(attesters(attestation, &committees).filter(|_| fits).unwrap_or_default())

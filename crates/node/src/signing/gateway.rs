@@ -70,7 +70,7 @@ impl Gateway for NodeGateway {
         voters: &[ValidatorIndex],
         seated_by: Option<Hash256>,
     ) -> Result<Outstanding> {
-        Ok(hand_over::outstanding(&self.node, &self.chain, data, voters.to_vec(), seated_by).await)
+        hand_over::outstanding(&self.node, &self.chain, data, voters.to_vec(), seated_by).await
     }
 
     async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {

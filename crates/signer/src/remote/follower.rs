@@ -43,6 +43,8 @@ const LAST_CALL_DIVISOR: u32 = 32;
 const LAST_ANSWER_DIVISOR: u32 = 8;
 /// The part of a slot after which each node is asked the time again.
 const ASK_TIME_DIVISOR: u32 = 8;
+/// The part of a slot for which a vote waits to hear which block decides its duties: a beacon node's time for an answer.
+const DECIDER_DIVISOR: u32 = 4;
 const POSTS_AT_ONCE: usize = 8;
 /// Beyond that many, the pause between two. A late vote's reply waits for its wave, and the next votes must not miss it.
 const POST_EVERY: Duration = Duration::from_millis(100);
@@ -286,8 +288,14 @@ impl Follower {
 
     /// If a reorg has changed the duties that go with a node's head, those are fetched from it first.
     async fn has_duties_for(&self, way: &Way, head: &Head) -> bool {
-        let (slot, root) = (head.value.slot, head.dependent_root);
-        let held = self.knowledge.dependent_root(self.spec.epoch_of(slot));
+        let (slot, epoch) = (head.value.slot, self.spec.epoch_of(head.value.slot));
+        let mut root = head.dependent_root;
+        // A node that has just started has a head before it has any committees, and a reorg may have come while it was away.
+        if root.is_none() && self.knowledge.dependent_root(epoch).is_some() {
+            let asked = timeout(self.spec.slot_duration() / DECIDER_DIVISOR, way.node.dependent_root(epoch));
+            root = asked.await.ok().and_then(Result::ok).flatten();
+        }
+        let held = self.knowledge.dependent_root(epoch);
         let is_reshuffled = root.zip(held).is_some_and(|(root, held)| root != held);
         !is_reshuffled || self.knowledge.has_head(slot) || self.fetch_duties(way, slot, root).await
     }
