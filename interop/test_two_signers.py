@@ -65,6 +65,13 @@ def test_keys_have_one_kind_of_record_at_a_time(stage):
         for folder in ["data", "fresh"]:
             assert "these keys have a shared signing record" in refusal(stage, f"{line} --data-dir {folder}")
 
+    settings = stage.call(f"node --keystores keystores --password-file password {SHARED} --print-config")
+    (stage.folder / "node.toml").write_text(settings)
+    stage.stop("etcd3")
+    report = subprocess.run([SEALCAST, "doctor", "-c", "node.toml"], cwd=stage.folder, capture_output=True, check=False)
+    assert b"12379 of the shared record's store answers" in report.stdout
+    assert b"32379: Connection refused" in report.stdout
+
     stage.call(f"keys export-history shared.json {SHARED}")
     stage.call("keys import-history shared.json")
     assert "secret" not in refusal(stage, "signer --print-config --shared-record https://me:secret@127.0.0.1")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Two signers of 5,000 keys, three etcd members and three nodes, as real processes beside a chain that this script plays.
 
-    two_signers.py SEALCAST faults [ROUNDS]    strikes at random moments, and prints the votes that each fault costs
-    two_signers.py SEALCAST latency [SLOTS]    times a vote with a local record and with a shared one, in turn
+    two_signers.py SEALCAST faults [ROUNDS [SLOTS_PER_EPOCH]]    strikes at random moments, and prints the votes that each fault costs
+    two_signers.py SEALCAST latency [SLOTS]                      times a vote with a local record and with a shared one, in turn
 
 It uses fixed ports on loopback, so run it under `unshare --net`, with loopback up.
 """
@@ -243,9 +243,10 @@ def latency(stage: Stage, slots: int) -> None:
 if __name__ == "__main__":
     binary, is_timing = str(Path(sys.argv[1]).resolve()), sys.argv[2] == "latency"
     count = int(sys.argv[3]) if len(sys.argv) > 3 else 400 if is_timing else 3
+    epoch = int(sys.argv[4]) if len(sys.argv) > 4 else 1
     place = Path(tempfile.mkdtemp(prefix="two-signers-"))
     print(f"logs in {place}", flush=True)
-    with Stage(binary, place, 0.5 if is_timing else 2, 1, split=not is_timing) as played:
+    with Stage(binary, place, 0.5 if is_timing else 2, epoch, split=not is_timing) as played:
         if is_timing:
             latency(played, count)
         else:

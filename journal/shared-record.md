@@ -13,7 +13,7 @@ A signature leaves only for a decision that a reply has shown to be committed. A
 No signer leads or holds a lease. A write that is delayed, repeated, or sent by a signer that was paused for an hour either still meets its condition, and is then as good as when it was judged, or does nothing. Every timeout only decides when to try again or to bar more.
 
 **2. A signer writes only to a store that has kept its writes since that signer's bar began.** This is the hard part. Signer B has seen state S. Signer A writes X and signs it. The store is restored to S. Now B may write Y, and nothing in the store can tell it not to: a counter, a chain of hashes, the cluster's id and the revision are all just as B remembers them.
-What a restore cannot keep is the members' processes, and so their TCP connections. A *contact* begins with a read of the whole record on one connection. Another connection is trusted once a trusted one has answered a request that was sent after the new one's first reply. Writes travel only on trusted connections, so B's Y is never sent. When the last one closes the contact is over, and the next begins with the bar of a start, for all keys.
+What a restore cannot keep is the members' processes, and so their TCP connections. A *contact* begins with a read of the whole record on one connection. Another connection is trusted once a trusted one has answered a request that was sent after the new one's first reply. Writes travel only on trusted connections, so B's Y is never sent. When one closes and leaves under half of the members trusted, the contact is over, and the next begins with the bar of a start, for all keys.
 Changes to a running store show in `head`. Deleting it changes its `create_revision`. Putting an old one back makes etcd's count of its writes differ from its own. Changing a row breaks its digest. Whoever finds one of these writes a new random *era* before it begins a contact, so that the others notice too.
 
 **3. So a lost decision is covered by a bar.** Take two decisions, the earlier one committed at time t. If the later one's writer has a contact from before t, the store kept the earlier one, and (1) applies. Otherwise that writer's bar began after t. The earlier decision was within the ceiling at t, so the bar covers its slot, and the floor for sources covers surrounding it.
@@ -35,6 +35,7 @@ Such an entry commits before the first linearizable read returns. So the slots' 
 | A leader with a lease, as in Vouch | A paused leader signs after its lease, so a clock would decide safety. A failover also costs the lease's length. |
 | Bar when Raft's term changes | Every election would cost an epoch, and a restored snapshot begins again at term 2, which is a healthy cluster's usual term. |
 | Bar after a silence of some seconds | A clock would decide safety, and a restore takes under a second. |
+| Keep the contact while any one connection lives | The first version. Two restored members can outvote a third that was paused meanwhile. Now a signer that loses its majority is barred, when the store has stopped anyway. |
 | `reqwest`, with its pool | It opens a new connection in silence, and would send Y to the restored store. `https::Line` is one connection of `hyper`. |
 | Memberships of small batches sent ahead | A third write in each slot. With a shared record they go with the votes. |
 | The note by which a quick restart keeps its epoch | It says that one life's votes are all in the record, and nothing of another signer's. It is not written. |

@@ -583,7 +583,7 @@ impl Handle {
         if took > SLOW_SYNC {
             warn!(
                 sync_ms = took.as_millis() as u64,
-                "the disk is slow, and every vote waits for it; move data_dir to a faster one"
+                "the disk is slow, and every vote waits for it; move data_dir, or a shared record's members, to a faster one"
             );
         }
     }

@@ -432,7 +432,10 @@ impl Host for RemoteHost {
         self.metrics.disk_sync_time.observe(took.as_secs_f64());
         if took > self.slot_length / 30 {
             let sync_ms = took.as_millis() as u64;
-            warn!(sync_ms, "the disk is slow, and every vote waits for it; move data_dir to a faster one");
+            warn!(
+                sync_ms,
+                "the disk is slow, and every vote waits for it; move data_dir, or a shared record's members, to a faster one"
+            );
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A real etcd of one member, which a test can stop, copy and put back.
+//! A member of a real etcd, which a test can stop, copy and put back.
 
 use std::io::Write;
 use std::net::TcpListener;
@@ -10,7 +10,7 @@ use tempfile::TempDir;
 pub(crate) struct Etcd {
     dir: TempDir,
     pub url: String,
-    peer_url: String,
+    arguments: String,
     process: Option<Child>,
 }
 
@@ -23,8 +23,12 @@ pub(crate) fn wait_until(what: &str, mut is_so: impl FnMut() -> bool) {
 }
 
 impl Etcd {
-    /// None if it is not installed, which CI must not find.
     pub(crate) fn new() -> Option<Self> {
+        Self::cluster().map(|[only]| only)
+    }
+
+    /// None if it is not installed, which CI must not find.
+    pub(crate) fn cluster<const N: usize>() -> Option<[Self; N]> {
         if Command::new("etcdctl").arg("version").output().is_err() {
             assert!(std::env::var_os("CI").is_none(), "CI must install etcd-server and etcd-client");
             let _ = writeln!(std::io::stderr(), "SKIPPED: install etcd and etcdctl");
@@ -32,23 +36,36 @@ impl Etcd {
         }
         // On an address of its own, nobody else is given its ports while it is stopped.
         let [a, b, c]: [u8; 3] = rand::random();
-        let ports = [(); 2]
-            .map(|()| TcpListener::bind((std::net::Ipv4Addr::new(127, a | 1, b, c / 2 + 2), 0)).unwrap());
-        let [url, peer_url] = ports.map(|port| format!("http://{}", port.local_addr().unwrap()));
-        let mut etcd = Etcd { dir: TempDir::new().unwrap(), url, peer_url, process: None };
-        etcd.start();
-        Some(etcd)
+        let host = std::net::Ipv4Addr::new(127, a | 1, b, c / 2 + 2);
+        let ports = [(); N].map(|()| [(); 2].map(|()| TcpListener::bind((host, 0)).unwrap()));
+        let urls = ports.map(|both| both.map(|port| format!("http://{}", port.local_addr().unwrap())));
+        let all =
+            Vec::from_iter(urls.iter().zip(0..).map(|([_, peer], name)| format!("{name}={peer}"))).join(",");
+        let mut members = std::array::from_fn(|name| {
+            let [url, peer] = urls[name].clone();
+            let arguments = format!(
+                "--name {name} --data-dir data --heartbeat-interval 50 --election-timeout 250 --listen-client-urls {url} \
+                 --advertise-client-urls {url} --listen-peer-urls {peer} --initial-advertise-peer-urls {peer} --initial-cluster {all}"
+            );
+            Etcd { dir: TempDir::new().unwrap(), url, arguments, process: None }
+        });
+        members.iter_mut().for_each(Etcd::spawn);
+        members.iter().for_each(Etcd::wait);
+        Some(members)
     }
 
     pub(crate) fn start(&mut self) {
-        let Etcd { url, peer_url, .. } = self;
-        let line = format!(
-            "--data-dir data --heartbeat-interval 20 --election-timeout 100 --listen-client-urls {url} --advertise-client-urls {url} \
-             --listen-peer-urls {peer_url} --initial-advertise-peer-urls {peer_url} --initial-cluster default={peer_url}"
-        );
+        self.spawn();
+        self.wait();
+    }
+
+    fn spawn(&mut self) {
         let mut command = Command::new("etcd");
-        self.process =
-            Some(command.args(line.split(' ')).current_dir(&self.dir).stderr(Stdio::null()).spawn().unwrap());
+        command.args(self.arguments.split(' ')).current_dir(&self.dir).stderr(Stdio::null());
+        self.process = Some(command.spawn().unwrap());
+    }
+
+    fn wait(&self) {
         wait_until("etcd answers", || self.control(&["get", "nothing"]).is_some());
     }
 

@@ -205,6 +205,23 @@ fn a_running_store_that_is_given_its_old_rows_back_bars_it() {
 }
 
 #[test]
+fn members_may_restart_one_at_a_time_but_two_at_once_bar_the_signer() {
+    let (rig, Some(mut members)) = (Rig::on(FeedKind::Development), Etcd::cluster::<3>()) else { return };
+    let mut signer = rig.start_on(&members, 0..KEYS);
+    rig.enter(&mut signer, Slot(1));
+    for (slot, stopped, refused) in
+        [(3, 0..1, None), (4, 1..2, None), (5, 2..3, None), (6, 0..2, Some("barred"))]
+    {
+        wait_until("all are back", || signer.store.survey().iter().all(|(_, failure)| failure.is_none()));
+        rig.enter(&mut signer, Slot(slot));
+        members[stopped.clone()].iter_mut().for_each(Etcd::stop);
+        members[stopped].iter_mut().for_each(Etcd::start);
+        settle(&mut signer);
+        assert_eq!(cast(&mut signer, &rig.value(Slot(slot), 0)).1.pop(), refused);
+    }
+}
+
+#[test]
 fn without_the_store_nothing_is_signed_and_the_health_says_why() {
     let Some(mut pair) = Pair::new() else { return };
     let value = pair.value(3, 0);

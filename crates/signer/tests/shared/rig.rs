@@ -60,19 +60,26 @@ impl Rig {
         Rig { spec, dir: TempDir::new().unwrap(), now_ms }
     }
 
-    fn place(&self, etcd: &Etcd) -> (PathBuf, SharedStore) {
-        let settings = SharedRecord { urls: vec![etcd.url.clone()], ..SharedRecord::default() };
+    fn place(&self, members: &[Etcd]) -> (PathBuf, SharedStore) {
+        let settings = SharedRecord {
+            urls: members.iter().map(|it| it.url.clone()).collect(),
+            ..SharedRecord::default()
+        };
         let store = settings.connect(self.spec.genesis_validators_root).unwrap().unwrap();
         (self.dir.path().join(rand::random::<u64>().to_string()), store)
     }
 
     pub(crate) fn record(&self, etcd: &Etcd) -> Record {
-        let (folder, store) = self.place(etcd);
+        let (folder, store) = self.place(std::slice::from_ref(etcd));
         Record::open_in(&folder, self.spec.genesis_validators_root, Some(store)).unwrap()
     }
 
     pub(crate) fn start(&self, etcd: &Etcd, order: impl Iterator<Item = u32>) -> Sharer {
-        let (now, (folder, store)) = (self.now_ms.clone(), self.place(etcd));
+        self.start_on(std::slice::from_ref(etcd), order)
+    }
+
+    pub(crate) fn start_on(&self, members: &[Etcd], order: impl Iterator<Item = u32>) -> Sharer {
+        let (now, (folder, store)) = (self.now_ms.clone(), self.place(members));
         let clock: Clock = Arc::new(move || Duration::from_millis(now.load(Relaxed)));
         let options = Options {
             clock: clock.clone(),

@@ -11,6 +11,7 @@ mod files;
 mod finding;
 mod reachability;
 mod record;
+mod shared_record;
 mod strain;
 mod tokens;
 
@@ -86,6 +87,9 @@ async fn examine(
     let (on_disk, own) = (disk::check(&config.data_dir, files.chain()), own.survey().await);
     let on_disk = if own.is_ok() { disk::beside_a_running_node(config, on_disk) } else { on_disk };
     let mut checks = vec![("files", on_files), ("disk", on_disk)];
+    if let Some(chain) = files.chain().filter(|_| is_from_file && config.signer.has_keys()) {
+        checks.push(("record", shared_record::check(config, chain)));
+    }
     let own = match own {
         Ok(own) => own,
         Err(error) => {

@@ -4,7 +4,8 @@
 //! that. But a restore ends the members' processes, and so their connections. So a *contact* begins with a read of the whole
 //! record, and trusts that one connection. Another is trusted once a trusted one has answered a later request, since it then
 //! led to a live member while the old store still had a quorum. Only trusted connections carry writes, and only their replies
-//! are believed. The contact ends with the last of them, or with any reply that does not continue the record.
+//! are believed. The contact ends with any reply that does not continue the record, and when a trusted
+//! connection closes and leaves under half of the members trusted: the others could be restored, and outvote those.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ pub(super) struct Moment(u64);
 /// See the [module](self). Connections go by their member's place in the list.
 #[derive(Default)]
 pub(super) struct Contact {
+    members: usize,
     number: u64,
     now: Moment,
     /// None between two contacts.
@@ -32,6 +34,10 @@ pub(super) struct Contact {
 }
 
 impl Contact {
+    pub(super) fn among(members: usize) -> Self {
+        Contact { members, ..Contact::default() }
+    }
+
     /// That of the present contact, or of the one that is sought.
     pub(super) fn number(&self) -> u64 {
         self.number
@@ -43,6 +49,11 @@ impl Contact {
 
     pub(super) fn trusts(&self, member: usize) -> bool {
         self.trusted.contains(&member)
+    }
+
+    /// Whether a request on a trusted connection would make another trusted.
+    pub(super) fn awaits_backing(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     pub(super) fn now(&mut self) -> Moment {
@@ -80,13 +91,13 @@ impl Contact {
     /// This member's connection has closed.
     pub(super) fn lose(&mut self, member: usize) {
         self.waiting.remove(&member);
-        if self.trusted.remove(&member) && self.trusted.is_empty() {
+        if self.trusted.remove(&member) && 2 * self.trusted.len() < self.members {
             self.end();
         }
     }
 
     fn end(&mut self) {
-        *self = Contact { number: self.number + 1, now: self.now, ..Contact::default() };
+        *self = Contact { number: self.number + 1, now: self.now, ..Contact::among(self.members) };
     }
 }
 
@@ -94,9 +105,9 @@ impl Contact {
 mod tests {
     use super::*;
 
-    /// One that member 0 has begun.
+    /// One that member 0 of three has begun.
     fn begun() -> (Contact, Arc<Snapshot>) {
-        let mut contact = Contact::default();
+        let mut contact = Contact::among(3);
         contact.begin(0, Snapshot::blank());
         let base = contact.newest().unwrap().clone();
         (contact, base)
@@ -108,15 +119,17 @@ mod tests {
     }
 
     #[test]
-    fn members_that_restart_one_at_a_time_keep_the_contact() {
+    fn members_that_restart_one_at_a_time_keep_the_contact_and_two_at_once_end_it() {
         let (mut contact, base) = begun();
-        for (new, old) in [(1, 0), (0, 1)] {
-            answer(&mut contact, new, &base);
-            answer(&mut contact, old, &base);
-            contact.lose(old);
-            assert!(contact.trusts(new) && contact.newest().is_some());
+        [1, 2, 0].into_iter().for_each(|member| answer(&mut contact, member, &base));
+        for member in 0..3 {
+            contact.lose(member);
+            answer(&mut contact, member, &base);
+            answer(&mut contact, (member + 1) % 3, &base);
+            assert!(contact.trusts(member));
         }
         contact.lose(0);
+        contact.lose(1);
         assert!(contact.newest().is_none());
     }
 

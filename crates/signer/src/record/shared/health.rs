@@ -30,6 +30,12 @@ impl SharedStore {
         *self.standing.lock() = (bar, Instant::now() + good_for);
     }
 
+    /// Each member's address, and why it can take no write. It waits up to a few seconds for all to answer.
+    pub fn survey(&self) -> Vec<(String, Option<String>)> {
+        self.link.await_members();
+        self.link.members()
+    }
+
     /// Why its signer would not vote if the others stopped now.
     pub fn hindrance(&self) -> Option<Refusal> {
         let (bar, good_until) = self.standing.lock().clone();
@@ -54,8 +60,8 @@ impl Collector for SharedStore {
         let help = "1 while this member of the shared record's store can take a write.";
         let mut members =
             encoder.encode_descriptor("shared_record_member_up", help, None, MetricType::Gauge)?;
-        for (member, is_up) in self.link.members() {
-            gauge(is_up).encode(members.encode_family(&[("member", member)])?)?;
+        for (member, failure) in self.link.members() {
+            gauge(failure.is_none()).encode(members.encode_family(&[("member", member)])?)?;
         }
         Ok(())
     }

@@ -35,6 +35,7 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// And for this long in any case, since the silence may have been a pause of our own.
 const LEAST_WAIT: Duration = Duration::from_millis(50);
 const COMPACT_EVERY_WRITES: u64 = 64;
+const SILENT: &str = "it has not answered in time";
 
 struct Pending {
     base: Arc<Snapshot>,
@@ -74,7 +75,7 @@ impl Link {
     /// It waits for nothing. The record's keys begin with `folder`.
     pub(super) fn start(urls: Vec<Url>, tls: Option<TlsConnector>, folder: &str) -> std::io::Result<Self> {
         let state = Mutex::new(State {
-            contact: Contact::default(),
+            contact: Contact::among(urls.len()),
             pending: None,
             answered_at: Instant::now(),
             failures: vec![None; urls.len()],
@@ -112,11 +113,15 @@ impl Link {
         (is_silent || state.refusal.is_some()).then(|| self.members.failure(&state))
     }
 
-    /// Whether each member's connection is trusted, and answers.
-    pub(super) fn members(&self) -> Vec<(String, bool)> {
-        let state = self.members.state.lock();
-        let is_up = |member: usize| state.contact.trusts(member) && state.failures[member].is_none();
-        self.members.urls.iter().enumerate().map(|(member, url)| (name(url), is_up(member))).collect()
+    /// Each member's address, and why it can take no write.
+    pub(super) fn members(&self) -> Vec<(String, Option<String>)> {
+        self.members.list(&self.members.state.lock()).collect()
+    }
+
+    /// Waits a moment for them all.
+    pub(super) fn await_members(&self) {
+        let is_any_down = |state: &mut State| self.members.list(state).any(|(_, failure)| failure.is_some());
+        self.members.has_changed.wait_while_for(&mut self.members.state.lock(), is_any_down, PATIENCE);
     }
 
     /// Returns the record after the first write that follows `base`, ours or another's, and how long the last try took.
@@ -172,7 +177,7 @@ impl State {
             wake_at = wake_at.min(due);
         }
         match self.contact.newest() {
-            _ if now < look_at => Task::WaitUntil(wake_at),
+            _ if now < look_at && !(is_able && self.contact.awaits_backing()) => Task::WaitUntil(wake_at),
             Some(newest) => Task::Ask(newest.clone(), None),
             None => Task::ReadAll { contact: self.contact.number() },
         }
@@ -180,10 +185,16 @@ impl State {
 }
 
 impl Members {
+    fn list(&self, state: &State) -> impl Iterator<Item = (String, Option<String>)> {
+        self.urls.iter().zip(&state.failures).enumerate().map(|(member, (url, failure))| {
+            (name(url), failure.clone().or_else(|| (!state.contact.trusts(member)).then(|| SILENT.into())))
+        })
+    }
+
     fn failure(&self, state: &State) -> RecordError {
-        let of_each = self.urls.iter().zip(&state.failures).map(|(url, failure)| {
-            format!("{}: {}", name(url), failure.as_deref().unwrap_or("it has not answered in time"))
-        });
+        let of_each = self
+            .list(state)
+            .map(|(name, failure)| format!("{name}: {}", failure.as_deref().unwrap_or(SILENT)));
         RecordError::Store(state.refusal.clone().unwrap_or_else(|| Vec::from_iter(of_each).join("; ")))
     }
 
@@ -281,6 +292,8 @@ impl Members {
             state.contact.hear(member, sent, &base, seen);
             if state.contact.trusts(member) {
                 state.answered_at = Instant::now();
+            } else {
+                self.has_work.notify_waiters();
             }
         }
         if is_due {
