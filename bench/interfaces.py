@@ -28,7 +28,9 @@ JSON, SSZ = "application/json", "application/octet-stream"
 GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 # Of AES-128-CTR, under the key and counter that all keystores here have.
 KEYSTREAM = 0xF327F44827D4F2B1DEE8CB4A7BE642A36AC5D1A9C72E45E57E0FA4E2DFD7E1D1
+KEYS = (5000, 50_000)
 Json = dict[str, Any]
+Process = subprocess.Popen[bytes]
 
 
 def request(path: str, body: object = None, port: int = PORT) -> urllib.request.Request:
@@ -42,6 +44,10 @@ def ask(path: str, body: object = None, port: int = PORT) -> Json:
     return reply
 
 
+def show(name: str, seconds: float) -> None:
+    print(f"{1000 * seconds:6.0f} ms  {name}", flush=True)
+
+
 def timed(name: str, *requests: urllib.request.Request) -> None:
     """Sends them all at once, and prints when the last reply was complete."""
 
@@ -53,31 +59,45 @@ def timed(name: str, *requests: urllib.request.Request) -> None:
     scratch, began = bytearray(1 << 20), time.monotonic()
     with ThreadPoolExecutor(len(requests)) as pool:
         list(pool.map(read, requests))
-    print(f"{1000 * (time.monotonic() - began):6.0f} ms  {name}", flush=True)
+    show(name, time.monotonic() - began)
 
 
 @contextlib.contextmanager
-def node(binary: str, number: int, chain: str, flags: str) -> Iterator[subprocess.Popen[bytes]]:
+def running(command: list[str], folder: str) -> Iterator[Process]:
+    with subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def network(
+    binary: str, number: int, chain: str, flags: str, validators: int = VALIDATORS
+) -> Iterator[Callable[..., contextlib.AbstractContextManager[Process]]]:
+    """Gives what starts its only node, or another command beside it."""
     with tempfile.TemporaryDirectory() as folder:
 
         def run(line: str) -> str:
             return subprocess.check_output([binary, *line.split()], cwd=folder, text=True).strip()
 
         Path(folder, "secret").write_text(SECRET)
-        run(f"network new network.toml --interop {VALIDATORS} {chain}")
+        run(f"network new network.toml --interop {validators} {chain}")
         entry = f"--peer-id {run('identity new key')} --address /ip4/127.0.0.1/udp/{9000 + number}"
-        run(f"network add-node network.toml --before-start {entry} --validators 0-{VALIDATORS - 1}")
-        command = [binary, "node", "--identity", "key", "--api", f"127.0.0.1:{PORT + number}", *flags.split()]
-        with subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL) as process:
-            try:
-                while process.poll() is None:
-                    with contextlib.suppress(OSError):
-                        ask("/eth/v1/beacon/genesis", port=PORT + number)
-                        break
-                    time.sleep(0.05)
-                yield process
-            finally:
-                process.kill()
+        run(f"network add-node network.toml --before-start {entry} --validators 0-{validators - 1}")
+        own = f"node --identity key --api 127.0.0.1:{PORT + number} {flags}"
+        yield lambda command=own: running([binary, *command.split()], folder)
+
+
+@contextlib.contextmanager
+def node(binary: str, number: int, chain: str, flags: str) -> Iterator[Process]:
+    with network(binary, number, chain, flags) as start, start() as process:
+        while process.poll() is None:
+            with contextlib.suppress(OSError):
+                ask("/eth/v1/beacon/genesis", port=PORT + number)
+                break
+            time.sleep(0.05)
+        yield process
 
 
 def next_slot(genesis: int, seconds: int) -> int:
@@ -97,7 +117,7 @@ def as_ssz(single: Json) -> bytes:
 
 def singles(binary: str) -> None:
     """Another node of the same chain signs them. It stands still during the posts, since it has work of its own."""
-    genesis, seconds, counts = int(time.time()) + 10, 14, (1, 1000, 20_000)
+    genesis, seconds, counts = int(time.time()) + 10, 14, (1, 1000, 5000, 20_000)
     chain, voters = f"--genesis-time {genesis} --slot-ms {seconds}000", [str(it) for it in range(sum(counts))]
     flags = f"--signer-endpoints --interop-keys 0-{voters[-1]}"
     with node(binary, 0, chain, ""), node(binary, 1, chain, flags) as signer:
@@ -183,8 +203,62 @@ def imports(binary: str) -> None:
         timed(f"removal of {len(held)} keys", removal)
 
 
+def has_its_keys() -> bool:
+    with contextlib.suppress(OSError):
+        return b"sealcast_signer_keystores_digest" in OPENER.open(request("/metrics")).read()
+    return False
+
+
+def starts(binary: str) -> None:
+    """The first start writes the key cache, and the others open it. A signer can vote as soon as its keys are open."""
+    with node(binary, 0, "", ""):
+        pages = ([str(it) for it in range(first, first + 10_000)] for first in range(0, max(KEYS), 10_000))
+        found = [it for ids in pages for it in ask("/eth/v1/beacon/states/head/validators", {"ids": ids})["data"]]
+    for count in KEYS:
+        with tempfile.TemporaryDirectory() as keys:
+            for index, it in enumerate(found[:count]):
+                Path(keys, f"{index}.json").write_text(keystore(index, it["validator"]["pubkey"]))
+            with network(binary, 0, "", f"--keystores {keys} --password-file secret", count) as start:
+                for name in ("first start", "restart", "restart", "restart"):
+                    began = time.monotonic()
+                    with start() as process:
+                        while process.poll() is None and not has_its_keys():
+                            time.sleep(0.02)
+                        show(f"{name} with {count} keystores", time.monotonic() - began)
+
+
+def streams(binary: str) -> None:
+    """A remote signer votes, and readers wait for the quorum, of whom a node takes 64. Times are from the slot's start."""
+    for count in KEYS:
+        genesis, seconds = int(time.time()) + 4, 4
+        with (
+            network(binary, 0, f"--genesis-time {genesis}", "", count) as start,
+            start(),
+            start(f"signer --interop-keys 0-{count - 1} --data-dir signer"),
+        ):
+            while next_slot(genesis, seconds) < 4:
+                pass
+            for readers in (1, 60, 1, 60):
+                slot = next_slot(genesis, seconds) + 1
+                time.sleep(seconds - 1)
+                with ThreadPoolExecutor(readers) as pool:
+                    heard = max(pool.map(quorum_heard, [slot] * readers))
+                show(f"quorum of {count} remote keys, at {readers} streams", heard - genesis - slot * seconds)
+
+
+def quorum_heard(slot: int) -> float:
+    """When a stream of all events has told of the quorum in this slot, or a later one."""
+    topic = b""
+    with OPENER.open(request("/sealcast/v1/events?topics=aggregate,quorum"), timeout=60) as events:
+        for line in events:
+            if line.startswith(b"data:") and b"quorum" in topic and int(json.loads(line[5:])["slot"]) >= slot:
+                break
+            topic = line if line.startswith(b"event:") else topic
+    return time.time()
+
+
 def main() -> None:
-    parts: dict[str, Callable[[str], None]] = {"singles": singles, "readers": readers, "imports": imports}
+    parts = {part.__name__: part for part in (singles, readers, imports, starts, streams)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--only", choices=list(parts))
