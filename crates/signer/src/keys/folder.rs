@@ -70,7 +70,14 @@ impl Folder {
     ) -> Result<Self, KeyError> {
         let password_file = passwords.to_owned();
         let (began, passwords) = (Instant::now(), Passwords::at(passwords)?);
-        let (Found { keystores, passed_over }, history) = (find_own(dir)?, KeptHistory::read(dir)?);
+        let read_cache = || keeps_cache.then(|| cache::read(&cache_file, &passwords)).flatten();
+        let (found, cached) = std::thread::scope(|scope| {
+            let reading = std::thread::Builder::new().spawn_scoped(scope, read_cache);
+            let found = find_own(dir);
+            (found, reading.map_or_else(|_| read_cache(), |it| it.join().expect("reading does not panic")))
+        });
+        let cache::Cached { keys: cached, was_slow } = cached.unwrap_or_default();
+        let (Found { keystores, passed_over }, history) = (found?, KeptHistory::read(dir)?);
         // An earlier release wrote none. The folder may be read-only.
         let _ = (history.guard(), deletion::mark_all(dir, keystores.iter().map(|(_, it)| it)));
         for (path, why) in passed_over {
@@ -85,7 +92,6 @@ impl Folder {
             .filter(|key| passwords.file_of(key).is_some())
             .filter_map(|key| Some((key, passwords.of(&key).ok()?)))
             .collect();
-        let cached = keeps_cache.then(|| cache::read(&cache_file, &passwords)).flatten().unwrap_or_default();
         let cached_key = |keystore: &Keystore| {
             cached
                 .get(&keystore.fingerprint())
@@ -122,7 +128,7 @@ impl Folder {
             is_password_synced: false,
             from_cache,
         };
-        if !is_current {
+        if !is_current || was_slow {
             folder.refresh_cache();
         }
         let took_ms = began.elapsed().as_millis() as u64;

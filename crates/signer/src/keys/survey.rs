@@ -72,7 +72,7 @@ pub fn survey(dir: &Path, settings: &Settings, data_dir: &Path) -> Result<Survey
     }
     let cached = settings.key_cache.then(|| cache::read(&record_dir(data_dir).join(CACHE_FILE), &passwords));
     let cached = cached.flatten().unwrap_or_default();
-    keystores.retain(|(_, keystore)| !cached.contains_key(&keystore.fingerprint()));
+    keystores.retain(|(_, keystore)| !cached.keys.contains_key(&keystore.fingerprint()));
     let untried = keystores.split_off(keystores.len().min(TRIED));
     let opened = unlock_with(&keystores, &passwords)?;
     for public in untried.iter().filter_map(|(_, keystore)| keystore.public_key()) {

@@ -10,7 +10,7 @@ use types::PublicKeyBytes;
 
 use super::passwords::Passwords;
 use super::*;
-use crate::keystore::{Keystore, Password, Stretch};
+use crate::keystore::{Crypto, Keystore, Password, Stretch};
 
 struct Dispatcher {
     dir: TempDir,
@@ -129,6 +129,31 @@ fn a_damaged_cache_gives_no_wrong_key() {
     fs::write(dispatcher.path(CACHE_FILE), damaged.to_string()).unwrap();
     let folder = dispatcher.open(true).unwrap();
     assert_eq!((held(&folder), folder.from_cache), (vec![0, 1, 2, 3, 4, 5], 0));
+}
+
+#[test]
+fn a_cache_with_no_public_keys_or_spoilt_ones_still_opens_and_is_written_anew() {
+    let (dispatcher, password) = (Dispatcher::new(false), Password::new("ours"));
+    dispatcher.open(true).unwrap();
+    let (path, passwords) = (dispatcher.path(CACHE_FILE), Passwords::Shared(password.clone()));
+    let is_slow = || cache::read(&path, &passwords).unwrap().was_slow;
+    let crypto: Crypto = serde_json::from_value(dispatcher.cache()["crypto"].take()).unwrap();
+    let contents = crypto.open(&password).unwrap();
+    let flipped = |at: usize| Vec::from_iter((0..).zip(&*contents).map(|(nth, it)| it ^ u8::from(nth == at)));
+    // As an earlier release wrote it; with a public key spoilt; and with a secret spoilt.
+    for (contents, from_cache) in
+        [(contents[..6 * 32].into(), 6), (flipped(6 * 32 + 50), 6), (flipped(31), 0)]
+    {
+        let mut file = dispatcher.cache();
+        file["crypto"] = json!(Crypto::lock(&contents, &password, Stretch::Pbkdf2));
+        fs::write(&path, file.to_string()).unwrap();
+        let folder = dispatcher.open(true).unwrap();
+        assert_eq!(
+            (held(&folder), folder.from_cache, is_slow()),
+            (vec![0, 1, 2, 3, 4, 5], from_cache, false)
+        );
+        assert!(folder.opened().iter().all(|it| it.key.secret().public_key() == *it.key.public()));
+    }
 }
 
 #[test]
