@@ -2,6 +2,7 @@
 //!
 //! It times a slot's votes from the call to the last ballot, with a file and with three members on this machine, in turn.
 //! Both use the temporary folder's disk. It fails if the store adds over 10 ms to the 99th percentile.
+//! Of two signers the quicker counts, since the network takes its votes. The other, shown another head, signs twice.
 #![allow(clippy::unwrap_used, reason = "a benchmark that cannot be set up should stop")]
 
 #[allow(dead_code, reason = "the tests use more of it")]
@@ -13,7 +14,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use chain::{DevChain, Monotonic};
 use rand::seq::SliceRandom;
@@ -32,7 +33,8 @@ struct Subject {
     name: &'static str,
     spec: Spec,
     signers: Vec<Signer>,
-    ms: Vec<f64>,
+    /// In each slot, the time of each, the quickest first.
+    ms: Vec<Vec<f64>>,
 }
 
 impl Subject {
@@ -63,7 +65,7 @@ impl Subject {
         Subject { name, signers: (0..count).map(start).collect(), spec, ms: Vec::new() }
     }
 
-    /// All vote at once, each for a head of its own, and then seal the next slot. The slowest counts.
+    /// All vote at once, each for a head of its own, and then seal the next slot.
     fn run(&mut self, slot: Slot, next_duties: &[Duty]) {
         let spec = &self.spec;
         let vote = |signer: &mut Signer, head| {
@@ -80,25 +82,31 @@ impl Subject {
             signer.announce(slot, &[], drop).unwrap();
             signer.draft(slot);
         }
-        let took = std::thread::scope(|scope| {
+        let mut took = std::thread::scope(|scope| {
             let voting = Vec::from_iter(
                 self.signers.iter_mut().zip(0..).map(|(it, head)| scope.spawn(move || vote(it, head))),
             );
-            voting.into_iter().map(|it| it.join().unwrap()).max().unwrap_or(Duration::ZERO)
+            Vec::from_iter(voting.into_iter().map(|it| it.join().unwrap().as_secs_f64() * 1e3))
         });
-        self.ms.extend((slot >= FIRST_TIMED).then_some(took.as_secs_f64() * 1e3));
+        took.sort_by(f64::total_cmp);
+        self.ms.extend((slot >= FIRST_TIMED).then_some(took));
         for signer in &mut self.signers {
             signer.assign(slot + 1, next_duties.into());
             signer.preseal(slot + 1).unwrap();
         }
     }
 
-    /// Returns the 99th percentile.
-    fn report(&mut self) -> f64 {
-        self.ms.sort_by(f64::total_cmp);
-        let [p50, p90, p99, max] = [50, 90, 99, 100].map(|share| self.ms[(self.ms.len() - 1) * share / 100]);
-        println!("{:24} p50 {p50:5.1}   p90 {p90:5.1}   p99 {p99:5.1}   max {max:5.1} ms", self.name);
-        p99
+    /// Returns the quickest one's 99th percentile.
+    fn report(&self) -> f64 {
+        let of_place = |place: usize| {
+            let mut ms = Vec::from_iter(self.ms.iter().map(|it| it[place]));
+            ms.sort_by(f64::total_cmp);
+            let [p50, p90, p99, max] = [50, 90, 99, 100].map(|share| ms[(ms.len() - 1) * share / 100]);
+            let name = if place == 0 { self.name } else { "  the slower" };
+            println!("{name:24} p50 {p50:5.1}   p90 {p90:5.1}   p99 {p99:5.1}   max {max:5.1} ms");
+            p99
+        };
+        Vec::from_iter((0..self.signers.len()).map(of_place))[0]
     }
 }
 
@@ -110,7 +118,7 @@ fn main() -> ExitCode {
     let mut subjects = [
         ("a file", 1, &SharedRecord::default()),
         ("shared, one signer", 1, &shared),
-        ("shared, slower of two", 2, &shared),
+        ("shared, two signers", 2, &shared),
     ]
     .map(|(name, count, place)| Subject::new(name, count, place, dir.path(), &clock));
     let mut places = Vec::from_iter(0..64 * COMMITTEE_SIZE);
@@ -128,7 +136,7 @@ fn main() -> ExitCode {
         let duties = Vec::from_iter(drawn.map(duty));
         subjects.iter_mut().for_each(|subject| subject.run(slot, &duties));
     }
-    let [file, one, two] = subjects.each_mut().map(Subject::report);
+    let [file, one, two] = subjects.each_ref().map(Subject::report);
     let added = one.max(two) - file;
     println!("the store adds {added:.1} ms to the p99; the limit is {LIMIT_MS}");
     if added <= LIMIT_MS { ExitCode::SUCCESS } else { ExitCode::FAILURE }
