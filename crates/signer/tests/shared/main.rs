@@ -78,21 +78,26 @@ impl Pair {
         serde_json::from_str::<serde_json::Value>(&self.head()).unwrap()["writes"].as_u64().unwrap()
     }
 
-    /// `a` votes in slot 5, unknown to `b`, and the store then loses that.
+    /// `a` votes in slot 5, and the store then loses that.
     fn assert_bars(mut self, lose: impl FnOnce(&mut Self)) {
         settle(&mut self.b);
         self.enter(5);
         self.etcd.on_disk("cp -r data copy");
         let [first, second, next] = [self.value(5, 0), self.value(5, 1), self.value(7, 1)];
-        assert_eq!(cast(&mut self.a, &first).0.len(), KEYS as usize);
+        let decided = cast(&mut self.a, &first).0;
+        assert_eq!(decided.len(), KEYS as usize);
         lose(&mut self);
-        wait_until("it notices", || {
-            let (sent, refused) = cast(&mut self.b, &second);
-            assert!(sent.is_empty() || sent == cast(&mut self.a, &first).0);
-            settle(&mut self.b);
-            self.rig.enter(&mut self.b, Slot(5));
-            refused == ["barred"]
-        });
+        let unaware = cast(&mut self.b, &second).0;
+        assert!(unaware.is_empty() || unaware == decided);
+        settle(&mut self.b);
+        self.rig.enter(&mut self.b, Slot(5));
+        // If it has happened to see that vote, it remembers. Of blocks it knows nothing.
+        let (sent, refused) = cast(&mut self.b, &second);
+        assert!(sent.is_empty() && matches!(refused[..], ["barred" | "below_marks"]), "{refused:?}");
+        assert_eq!(
+            self.b.sign_block(&key(0), Slot(5), Hash256::ZERO),
+            Err(Refusal::Barred { first: Slot(6) })
+        );
         self.rig.enter(&mut self.b, Slot(7));
         assert_eq!(cast(&mut self.b, &next).0.len(), KEYS as usize);
     }
