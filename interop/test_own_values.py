@@ -163,6 +163,11 @@ def test_a_key_votes_once_in_a_slot_and_in_ethereums_form_in_another(story):
     assert (between["data"], between["stake"]) == (to_json(linking(0, 5)), "36")
 
 
+def test_votes_for_own_values_show_that_a_key_is_live(story):
+    found = story.b.post("/eth/v1/validator/liveness/2", ["0", "4", "8", "9"]).json()["data"]
+    assert [it["is_live"] for it in found] == [True, True, True, False]
+
+
 def test_the_quorum_event_goes_by_its_threshold(story):
     for node in story.a, story.b:
         assert story.quorum_slots(node, 4) == [3, 4, 6, 7]

@@ -46,6 +46,13 @@ fn a_key_votes_once_in_a_slot_in_whichever_form() {
 }
 
 #[test]
+fn a_reorg_gives_a_key_no_second_vote_in_an_epoch() {
+    let rig = Rig::on(FeedKind::External, 4);
+    let signer = &mut rig.start();
+    assert_eq!([4, 7, 8].map(|slot| vote(&rig, signer, &own(slot, 1))), [None, Some("double_vote"), None]);
+}
+
+#[test]
 fn own_values_neither_meet_nor_lift_the_surround_rule() {
     // The longer run prunes the first vote into a mark.
     for (last, why) in [(8, "surround_vote"), (60, "below_marks")] {
