@@ -32,7 +32,7 @@ paths:
               schema: {type: object, required: [signature], properties: {signature: &signature {$ref: "#/components/schemas/Signature"}}}
             text/plain: {schema: *signature}
         "400":
-          description: The message is malformed or of an unknown type, or `fork_info` or the signing root is not the signer's. A client may be one fork ahead of the beacon nodes, if the signer has had that fork before, or for a proposal in the fork's first epoch.
+          description: The message is malformed, of an unknown type or a chain's own value, or `fork_info` or the signing root is not the signer's. A client may be one fork ahead of the beacon nodes, if the signer has had that fork before, or for a proposal in the fork's first epoch.
           content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         "403": {description: "It comes from a web page, or is an exit and the signer lacks `--sign-exits`.", content: *error}
         "404": {description: "The signer does not hold the key, or is still watching for it elsewhere.", content: *error}

@@ -115,6 +115,7 @@ class Story:
         self.submit(linking(2, 3), 11, spec.DOMAIN_BEACON_ATTESTER)
         self.until(3.5)
         self.asked = [self.ask_signer(it) for it in (own(3), own(3, 2), linking(2, 3))]
+        self.liveness = self.b.post("/eth/v1/validator/liveness/2", ["0", "4", "8", "9"])
         self.begin(4, own(4))
         assert all(self.submit(own(4), it).ok for it in range(8, 12))
         self.begin(5, linking(0, 5))
@@ -164,8 +165,8 @@ def test_a_key_votes_once_in_a_slot_and_in_ethereums_form_in_another(story):
 
 
 def test_votes_for_own_values_show_that_a_key_is_live(story):
-    found = story.b.post("/eth/v1/validator/liveness/2", ["0", "4", "8", "9"]).json()["data"]
-    assert [it["is_live"] for it in found] == [True, True, True, False]
+    assert story.liveness.ok, story.liveness.text
+    assert [it["is_live"] for it in story.liveness.json()["data"]] == [True, True, True, False]
 
 
 def test_the_quorum_event_goes_by_its_threshold(story):
