@@ -6,8 +6,9 @@ import subprocess
 import tomllib
 
 import pytest
-from network import SEALCAST
-from two_signers import MEMBERS, TOKEN, Stage, faults, http
+from faulty_beacon_nodes import EPOCH, Rig
+from network import SEALCAST, free_ports
+from two_signers import MEMBERS, TOKEN, Stage, faults, http, member_command
 
 VERSION = "0x05000000"
 SHARED = f"--shared-record {','.join(MEMBERS.values())}"
@@ -119,3 +120,19 @@ def test_a_key_that_is_deleted_at_one_signer_stops_in_the_other_until_it_is_post
     assert '"imported"' in posted
     stage.sleep_until(stage.slot() + 2)
     assert propose().startswith("0x")
+
+
+def test_two_nodes_beside_different_forks_of_a_beacon_chain_vote_alike_and_one_may_die(tmp_path):
+    with Rig(tmp_path, free_ports(4)) as rig:
+        for name in MEMBERS:
+            rig.start(name, *member_command(name).split())
+        main, fork = rig.beacon_nodes("main", "fork")
+        rig.network(main, "ab")
+        rig.node(main, name="a", more=SHARED.split())
+        rig.node(fork, name="b", more=SHARED.split())
+        rig.until(EPOCH + 1.9)
+        rig.started["a"].kill()
+        rig.until(2 * EPOCH)
+        for slot in range(EPOCH, 2 * EPOCH):
+            votes = {(int(it["attester_index"]), it["signature"]) for it in main.votes(slot) + fork.votes(slot)}
+            assert sorted(validator for validator, _ in votes) == main.members(slot)

@@ -40,6 +40,16 @@ def api(node: int, path: str) -> str:
     return f"http://127.0.0.1:{5000 + node}/sealcast/v1/{path}"
 
 
+def member_command(name: str) -> str:
+    peers = {member: url.replace("2379", "2380") for member, url in MEMBERS.items()}
+    return (
+        f"etcd --name {name} --data-dir {name} --heartbeat-interval 50 --election-timeout 250 --pre-vote "
+        f"--listen-client-urls {MEMBERS[name]} --advertise-client-urls {MEMBERS[name]} "
+        f"--listen-peer-urls {peers[name]} --initial-advertise-peer-urls {peers[name]} "
+        f"--initial-cluster {','.join(f'{member}={url}' for member, url in peers.items())}"
+    )
+
+
 class Stage:
     """Node 0 and node 1 each serve a signer first, and are shown different heads. Node 2 counts the votes."""
 
@@ -84,13 +94,7 @@ class Stage:
     def start(self, name: str, more: str = "") -> None:
         kind, n = name[:-1], int(name[-1])
         if kind == "etcd":
-            peers = {member: url.replace("2379", "2380") for member, url in MEMBERS.items()}
-            line = (
-                f"etcd --name {name} --data-dir {name} --heartbeat-interval 50 --election-timeout 250 --pre-vote "
-                f"--listen-client-urls {MEMBERS[name]} --advertise-client-urls {MEMBERS[name]} "
-                f"--listen-peer-urls {peers[name]} --initial-advertise-peer-urls {peers[name]} "
-                f"--initial-cluster {','.join(f'{member}={url}' for member, url in peers.items())}"
-            )
+            line = member_command(name)
         elif kind == "node":
             line = f"{self.sealcast} node --identity {n}.id --data-dir {name} --api 127.0.0.1:{5000 + n} --chain-token-file token"
         else:

@@ -54,10 +54,10 @@ impl Collector for SharedStore {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let gauge = |is_so: bool| ConstGauge::new(i64::from(is_so));
         let help =
-            "1 while this signer would go on voting if the other signers of its shared record stopped.";
+            "Whether this signer would go on voting if the other signers of its shared record stopped.";
         let ready = encoder.encode_descriptor("shared_record_ready", help, None, MetricType::Gauge)?;
         gauge(self.hindrance().is_none()).encode(ready)?;
-        let help = "1 while this member of the shared record's store can take a write.";
+        let help = "Whether this member of the shared record's store can take a write.";
         let mut members =
             encoder.encode_descriptor("shared_record_member_up", help, None, MetricType::Gauge)?;
         for (member, failure) in self.link.members() {
