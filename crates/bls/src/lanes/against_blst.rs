@@ -42,7 +42,14 @@ pub(super) fn key_sums_agree(groups: &[Vec<&PublicKey>]) -> bool {
 
 pub(super) fn hashes_agree(texts: &[Vec<u8>], tag: &[u8]) {
     let expected: Vec<_> = texts.iter().map(|text| Message::hash_with_tag(text, tag).0).collect();
-    assert_eq!(hash(texts, tag), each_when_on(&expected));
+    let texts = Vec::from_iter(texts.iter().map(Vec::as_slice));
+    let when_full =
+        |some: &[_]| Vec::from_iter(some.iter().map(|it| (*HAS_AVX2 && some.len() == 4).then_some(*it)));
+    let (by_eights, by_fours) =
+        (each_when_on(&expected), Vec::from_iter(expected.chunks(4).flat_map(when_full)));
+    assert_eq!(hash_by_eights(&texts, tag), by_eights);
+    assert_eq!(hash_by_fours(&texts, tag), by_fours);
+    assert_eq!(hash(&texts, tag), if *IS_ON { by_eights } else { by_fours });
 }
 
 pub(super) fn decompressions_agree(encodings: &[[u8; 96]]) {
@@ -159,14 +166,14 @@ pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
         let twice = |eight: [_; 8]| -> [_; 8] { from_fn(|lane| eight[lane % 4]) };
         assert_eq!(four.squared().to_eight().to_blst(), twice(elements.map(square)));
         assert_eq!(four.times(&other_four).to_eight().to_blst(), twice(from_fn(product)));
-        assert_eq!(four.times_xi().to_eight().to_blst(), twice(lanes.times(&Fp2x8::small(1, 1)).to_blst()));
+        assert_eq!(four.times_xi().to_eight().to_blst(), twice(lanes.times(&lanes.small(1, 1)).to_blst()));
         let large = lanes.negated().scaled(1 << 13);
         assert_eq!(large.times(&large).equals(&lanes.squared().scaled(1 << 13).scaled(1 << 13)), u8::MAX);
         // As many terms as a product of pairings has, and as large as they may be.
         let large = lanes.scaled(1 << 13).minus(&lanes.conjugate());
         let expected = large.squared().scaled(6);
         assert_eq!(Fp2x8::dot([(&large, &large); 6]).equals(&expected), u8::MAX);
-        assert_eq!(lanes.equals(&lanes.plus(&Fp2x8::small(0, 1))), 0);
+        assert_eq!(lanes.equals(&lanes.plus(&lanes.small(0, 1))), 0);
         let (root, found) = lanes.square_root(&lanes.root_of_norm().0);
         let squares = root.to_blst().each_ref().map(square);
         assert_eq!(found, (0..8).map(|lane| u8::from(squares[lane] == *elements[lane]) << lane).sum());

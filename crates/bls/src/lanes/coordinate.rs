@@ -5,10 +5,16 @@
 use super::field::Fp8;
 use super::vector::Vector;
 
-/// An element in each of eight lanes. A value exists only on a processor with IFMA, which the `unsafe` here rests on.
+/// An element in each lane. A value exists only on a processor that has its instructions, which the `unsafe` here rests on.
 pub(super) trait Coordinate: Copy {
     /// Of its field: 1 or 2.
     const DEGREE: usize;
+
+    /// As many elements of the base field.
+    type Real;
+
+    /// See [`Vector::apart`].
+    fn apart<R>(&self, work: impl FnOnce() -> R) -> R;
 
     /// The sum of the products.
     fn dot<const N: usize>(pairs: [(&Self, &Self); N]) -> Self;
@@ -20,7 +26,7 @@ pub(super) trait Coordinate: Copy {
 
     fn squared(&self) -> Self;
 
-    fn times_real(&self, real: &Fp8) -> Self;
+    fn times_real(&self, real: &Self::Real) -> Self;
 
     /// The product with `ξ = 1 + i`, or with 1 in the base field. Each curve is `y² = x³ + 4ξ`.
     fn times_xi(&self) -> Self;
@@ -63,6 +69,13 @@ fn times_i(elements: &Fp8) -> Fp8 {
 
 impl<const DEGREE: usize> Coordinate for Packed<DEGREE> {
     const DEGREE: usize = DEGREE;
+
+    type Real = Fp8;
+
+    #[inline(always)]
+    fn apart<R>(&self, work: impl FnOnce() -> R) -> R {
+        self.0.apart(work)
+    }
 
     #[inline(always)]
     fn dot<const N: usize>(pairs: [(&Self, &Self); N]) -> Self {

@@ -1,4 +1,4 @@
-//! Eight points of either curve, and their multiples.
+//! Points of either curve, and their multiples.
 //!
 //! Points are projective, and are added by the complete formulas of Renes, Costello and Batina (2016). Both curves
 //! have an odd number of points, so those hold for any two of them: equal, opposite, the identity, or outside the
@@ -16,7 +16,7 @@ use crate::Signature;
 use crate::sparse::{DIGITS, PLACES, ROOTS, Sparse};
 
 /// The curve's parameter `z` is minus this.
-pub(super) const MINUS_Z: u64 = 0xd201_0000_0001_0000;
+const MINUS_Z: u64 = 0xd201_0000_0001_0000;
 
 /// The bits of `-z` below its highest, from the top: the steps of doubling and adding.
 pub(super) fn bits_of_z() -> impl Iterator<Item = bool> {
@@ -40,6 +40,14 @@ impl Points<Fp1x8> {
         // SAFETY: this function has the instructions.
         let [x, y] = unsafe { [Fp8::from_blst(keys.map(|it| &it.x)), Fp8::from_blst(keys.map(|it| &it.y))] };
         Self { x: Packed(x), y: Packed(y), z: Packed(Fp8::one()) }
+    }
+
+    /// Each times its weight. None is the identity.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn times_sparse(&self, weights: [&Sparse; 8]) -> Self {
+        let mut weighing = Weighing::new(self, weights);
+        Jacobian::of(self).each_power(|place, power| weighing.see(place, power));
+        weighing.products()
     }
 
     /// From blst's Jacobian form. None is the identity.
@@ -99,35 +107,40 @@ impl<F: Extension> Points<F> {
 
 impl<F: Coordinate> Points<F> {
     /// The `x`, `y` and `z` that blst has.
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     fn jacobian(&self) -> [F; 3] {
         let Self { x, y, z } = self;
         [x.times(z), y.times(&z.squared()), *z]
     }
 
-    #[target_feature(enable = "avx512ifma")]
     pub(super) fn negated(&self) -> Self {
-        Self { y: self.y.negated(), ..*self }
+        self.x.apart(
+            #[inline(always)]
+            || Self { y: self.y.negated(), ..*self },
+        )
     }
 
-    #[target_feature(enable = "avx512ifma")]
     pub(super) fn plus(&self, other: &Self) -> Self {
-        let (a, b) = (self, other);
-        let (xx3, yy) = (a.x.times(&b.x).scaled(3), a.y.times(&b.y));
-        let zz3b = a.z.times(&b.z).times_xi().scaled(12);
-        let xy = F::dot([(&a.x, &b.y), (&a.y, &b.x)]);
-        let yz = F::dot([(&a.y, &b.z), (&a.z, &b.y)]);
-        let xz3b = F::dot([(&a.x, &b.z), (&a.z, &b.x)]).times_xi().scaled(12);
-        let (less, more) = (yy.minus(&zz3b), yy.plus(&zz3b));
-        Self {
-            x: F::dot([(&xy, &less), (&yz.negated(), &xz3b)]),
-            y: F::dot([(&more, &less), (&xx3, &xz3b)]),
-            z: F::dot([(&yz, &more), (&xx3, &xy)]),
-        }
+        self.x.apart(
+            #[inline(always)]
+            || {
+                let (a, b) = (self, other);
+                let (xx3, yy) = (a.x.times(&b.x).scaled(3), a.y.times(&b.y));
+                let zz3b = a.z.times(&b.z).times_xi().scaled(12);
+                let xy = F::dot([(&a.x, &b.y), (&a.y, &b.x)]);
+                let yz = F::dot([(&a.y, &b.z), (&a.z, &b.y)]);
+                let xz3b = F::dot([(&a.x, &b.z), (&a.z, &b.x)]).times_xi().scaled(12);
+                let (less, more) = (yy.minus(&zz3b), yy.plus(&zz3b));
+                Self {
+                    x: F::dot([(&xy, &less), (&yz.negated(), &xz3b)]),
+                    y: F::dot([(&more, &less), (&xx3, &xz3b)]),
+                    z: F::dot([(&yz, &more), (&xx3, &xy)]),
+                }
+            },
+        )
     }
 
     /// Adds these to a sum, which may have no term yet.
-    #[target_feature(enable = "avx512ifma")]
     pub(super) fn add_to(&self, sum: &mut Option<Self>) {
         match sum {
             Some(sum) => *sum = sum.plus(self),
@@ -135,37 +148,43 @@ impl<F: Coordinate> Points<F> {
         }
     }
 
-    #[target_feature(enable = "avx512ifma")]
+    #[inline(always)]
     pub(super) fn doubled(&self) -> Self {
         self.doubled_by(&self.doubling())
     }
 
-    #[target_feature(enable = "avx512ifma")]
     pub(super) fn doubling(&self) -> Doubling<F> {
-        [self.y.squared(), self.z.squared().times_xi().scaled(12), self.y.times(&self.z)]
+        self.x.apart(
+            #[inline(always)]
+            || [self.y.squared(), self.z.squared().times_xi().scaled(12), self.y.times(&self.z)],
+        )
     }
 
-    #[target_feature(enable = "avx512ifma")]
     pub(super) fn doubled_by(&self, [yy, zz3b, yz]: &Doubling<F>) -> Self {
-        let (less, yy8) = (yy.minus(&zz3b.scaled(3)), yy.scaled(8));
-        Self {
-            x: self.x.plus(&self.x).times(&self.y).times(&less),
-            y: F::dot([(&less, &yy.plus(zz3b)), (&yy8, zz3b)]),
-            z: yy8.times(yz),
-        }
+        self.x.apart(
+            #[inline(always)]
+            || {
+                let (less, yy8) = (yy.minus(&zz3b.scaled(3)), yy.scaled(8));
+                Self {
+                    x: self.x.plus(&self.x).times(&self.y).times(&less),
+                    y: F::dot([(&less, &yy.plus(zz3b)), (&yy8, zz3b)]),
+                    z: yy8.times(yz),
+                }
+            },
+        )
     }
 
-    /// The multiples by the curve's parameter.
-    #[target_feature(enable = "avx512ifma")]
-    pub(super) fn times_z(&self) -> Self {
-        let mut sum = *self;
-        for bit in bits_of_z() {
-            sum = sum.doubled();
-            if bit {
-                sum = sum.plus(self);
+    /// The multiples by the curve's parameter. On the way, `see` is shown the points times each power of two.
+    /// The identity gives three zeros, which stand for no point.
+    pub(super) fn times_z(&self, mut see: impl FnMut(usize, &Jacobian<F>)) -> Self {
+        let mut sum = None;
+        Jacobian::of(self).each_power(|place, power| {
+            see(place, power);
+            if MINUS_Z >> place & 1 == 1 {
+                power.to_points().add_to(&mut sum);
             }
-        }
-        sum.negated()
+        });
+        sum.expect("it has bits").negated()
     }
 
     /// Takes the other's points in the lanes whose bit is set.
@@ -175,32 +194,101 @@ impl<F: Coordinate> Points<F> {
         self.y.take_lanes(lanes, &other.y);
         self.z.take_lanes(lanes, &other.z);
     }
+}
 
-    /// Each point of the subgroup times its weight. On the way, `see` is shown the points times each power of two.
+/// Points that are only doubled, which takes a fifth fewer products in this form. They are `(x / z², y / 2z³)`, and
+/// none is the identity. No point has order two, so the formula has no special case.
+#[derive(Clone, Copy)]
+pub(super) struct Jacobian<F>(Points<F>);
+
+impl<F: Coordinate> Jacobian<F> {
+    pub(super) fn of(points: &Points<F>) -> Self {
+        points.x.apart(
+            #[inline(always)]
+            || {
+                let [x, y, z] = points.jacobian();
+                Self(Points { x, y: y.plus(&y), z })
+            },
+        )
+    }
+
+    pub(super) fn to_points(&self) -> Points<F> {
+        self.0.x.apart(
+            #[inline(always)]
+            || {
+                let Points { x, y, z } = &self.0;
+                let twice = z.plus(z);
+                Points { x: x.times(&twice), y: *y, z: z.squared().times(&twice) }
+            },
+        )
+    }
+
+    /// Shows `see` the points times 1, 2, 4 and so on, for each place of a 64-bit number.
+    pub(super) fn each_power(mut self, mut see: impl FnMut(usize, &Self)) {
+        see(0, &self);
+        let any = self.0.x;
+        for place in 1..PLACES {
+            any.apart(
+                #[inline(always)]
+                || {
+                    let Points { x, y, z } = &mut self.0;
+                    let (xx, yy) = (x.squared(), y.squared());
+                    let (slope, yyyy) = (xx.scaled(3), yy.squared());
+                    let xyy2 = x.plus(&yy).squared().minus(&xx.plus(&yyyy));
+                    *z = y.times(z);
+                    *x = slope.squared().minus(&xyy2);
+                    *y = slope.times(&xyy2.minus(&x.plus(x))).minus(&yyyy);
+                },
+            );
+            see(place, &self);
+        }
+    }
+
     #[target_feature(enable = "avx512ifma")]
-    pub(super) fn times_sparse(&self, weights: [&Sparse; 8], mut see: impl FnMut(usize, &Self)) -> Self {
-        // For each place, the lanes whose first digit is there, those whose second is, and so on.
+    pub(super) fn take_lanes(&mut self, lanes: u8, other: &Self) {
+        self.0.take_lanes(lanes, &other.0);
+    }
+}
+
+/// Points of the subgroup times their sparse weights, gathered from their multiples by the powers of two.
+pub(super) struct Weighing<'a, F> {
+    weights: [&'a Sparse; 8],
+    /// For each place, the lanes whose first digit is there, those whose second is, and so on.
+    lanes: [[u8; DIGITS]; PLACES],
+    terms: [Jacobian<F>; DIGITS],
+}
+
+impl<'a, F: Coordinate<Real = Fp8>> Weighing<'a, F> {
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn new(points: &Points<F>, weights: [&'a Sparse; 8]) -> Self {
         let mut lanes = [[0_u8; DIGITS]; PLACES];
         for (lane, weight) in weights.iter().enumerate() {
             (0..DIGITS).for_each(|nth| lanes[usize::from(weight.0[nth].place)][nth] |= 1 << lane);
         }
-        let (mut terms, mut power) = ([*self; DIGITS], *self);
-        for (place, lanes) in lanes.into_iter().enumerate() {
-            if place > 0 {
-                power = power.doubled();
-            }
-            see(place, &power);
-            for (term, lanes) in terms.iter_mut().zip(lanes).filter(|(_, lanes)| *lanes != 0) {
-                term.take_lanes(lanes, &power);
-            }
+        // Every lane of every term will be written over.
+        Self { weights, lanes, terms: [Jacobian(*points); DIGITS] }
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn see(&mut self, place: usize, power: &Jacobian<F>) {
+        for (term, lanes) in self.terms.iter_mut().zip(self.lanes[place]).filter(|(_, lanes)| *lanes != 0) {
+            term.take_lanes(lanes, power);
         }
+    }
+
+    /// The products, once it has seen every power.
+    #[target_feature(enable = "avx512ifma")]
+    pub(super) fn products(&self) -> Points<F> {
         // SAFETY: this function has the instructions.
         let roots = unsafe { Fp8::from_blst(from_fn(|lane| &ROOTS[F::DEGREE * lane % 3])) };
-        for (nth, term) in terms.iter_mut().enumerate() {
+        let (weights, mut sum) = (self.weights, None);
+        for (nth, term) in self.terms.iter().enumerate() {
             let negative = (0..8).map(|lane| u8::from(weights[lane].0[nth].is_negative) << lane).sum();
+            let mut term = term.to_points();
             term.x = term.x.times_real(&roots.shuffled(&roots, weights.map(|it| it.0[nth].power.into())));
             term.y.take_lanes(negative, &term.y.negated());
+            term.add_to(&mut sum);
         }
-        terms[1..].iter().fold(terms[0], |sum, term| sum.plus(term))
+        sum.expect("there are digits")
     }
 }

@@ -14,7 +14,9 @@ use std::hint::black_box;
 
 use blst::{blst_fp, blst_fp_add};
 
-use super::vector::{MINUS_INVERSE_OF_P, MODULUS, Vector, cut};
+use super::coordinate::Coordinate;
+use super::extension::Fp2;
+use super::vector::{MINUS_INVERSE_OF_P, MODULUS, Vector, cut, power_of_two};
 
 /// A loop over the limbs, written out so that they stay in registers.
 macro_rules! each_limb {
@@ -142,6 +144,42 @@ impl Vector<4> for Fp4 {
     }
 
     #[inline(always)]
+    fn scaled(&self, by: u16) -> Self {
+        let mut limbs = self.limbs;
+        each_limb!(|at| limbs[at] = unsafe { _mm256_mul_epu32(limbs[at], splat(by.into())) });
+        unsafe { carried(limbs, self.bound * u64::from(by.max(1))) }
+    }
+
+    #[inline(always)]
+    fn negated(&self) -> Self {
+        Self { limbs: [splat(0); LIMBS], bound: 0 }.minus(self)
+    }
+
+    #[inline(always)]
+    fn apart<R>(&self, work: impl FnOnce() -> R) -> R {
+        #[inline(never)]
+        #[target_feature(enable = "avx2")]
+        fn apart<R>(work: impl FnOnce() -> R) -> R {
+            work()
+        }
+        unsafe { apart(work) }
+    }
+
+    #[inline(always)]
+    fn complex_dot<const K: usize>(pairs: [(&Fp2<4, Self>, &Fp2<4, Self>); K]) -> Fp2<4, Self> {
+        let mut sum = unsafe { complex_product(pairs[0].0, pairs[0].1) };
+        for (a, b) in &pairs[1..] {
+            sum = sum.plus(&unsafe { complex_product(a, b) });
+        }
+        sum
+    }
+
+    #[inline(always)]
+    fn sum_of_squares(&self, other: &Self) -> Self {
+        self.squared(1).plus(&other.squared(1)).times_integer(&const { power_of_two(Self::BITS) })
+    }
+
+    #[inline(always)]
     fn times_difference(&self, a: &Self, b: &Self) -> Self {
         unsafe { product(&difference(a, b), self) }
     }
@@ -162,6 +200,15 @@ fn product(a: &Fp4, b: &Fp4) -> Fp4 {
     let mut columns = [_mm256_setzero_si256(); LIMBS];
     add_rows!(columns, a.limbs, 0, b.limbs[..]);
     carried(columns, 2)
+}
+
+/// By Karatsuba's method.
+#[inline(never)]
+#[target_feature(enable = "avx2")]
+fn complex_product(a: &Fp2<4, Fp4>, b: &Fp2<4, Fp4>) -> Fp2<4, Fp4> {
+    let (reals, imaginaries) = (product(&a.real, &b.real), product(&a.imaginary, &b.imaginary));
+    let of_sums = product(&a.real.plus(&a.imaginary), &b.real.plus(&b.imaginary));
+    Fp2 { real: reals.minus(&imaginaries), imaginary: of_sums.minus(&reals.plus(&imaginaries)) }
 }
 
 /// Cuts the limbs into three parts, and multiplies each by itself and by twice the parts above it.

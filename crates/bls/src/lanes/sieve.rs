@@ -8,7 +8,7 @@
 use std::array::from_fn;
 
 use super::coordinate::{Coordinate, Fp1x8, Fp2x4};
-use super::curve::{MINUS_Z, Points};
+use super::curve::{Jacobian, Points};
 use super::dense::{Dense, Digit, PLACES};
 use super::extension::{Extension, Fp2x8};
 use super::field::Fp8;
@@ -66,7 +66,7 @@ fn omega<F: Coordinate>() -> Fp8 {
     unsafe { Fp8::from_blst([&ROOTS[F::DEGREE]; 8]) }
 }
 
-impl<F: Coordinate> Multiples<F> {
+impl<F: Coordinate<Real = Fp8>> Multiples<F> {
     /// Takes the `x` and `y` of the points, and of the same times `1 - ω`.
     #[target_feature(enable = "avx512ifma")]
     fn of([x, y]: [&F; 2], [long_x, long_y]: [&F; 2], omega: &Fp8) -> Self {
@@ -168,19 +168,15 @@ fn tested_sum(sums: &[Affine]) -> Option<Signature> {
 #[target_feature(enable = "avx512ifma")]
 fn tested<F: Extension>(sums: &Affine, first: usize) -> Option<Points<Fp2x8>> {
     let points = Points { x: sums.x, y: sums.y, z: Fp2x8::one() };
-    let mut power = Points::<F>::from_eight(&points);
-    let (mut placed, mut times_minus_z) = (power, None);
-    for doublings in 1..64 {
-        power = power.doubled();
+    let start = Points::<F>::from_eight(&points);
+    let mut placed = Jacobian::of(&start);
+    let times_z = start.times_z(|doublings, power| {
         if doublings % 2 == 0 && (first..first + 8).contains(&(doublings / 2)) {
-            placed.take_lanes(1 << (doublings / 2 - first), &power);
+            placed.take_lanes(1 << (doublings / 2 - first), power);
         }
-        if MINUS_Z >> doublings & 1 == 1 {
-            power.add_to(&mut times_minus_z);
-        }
-    }
-    let passed = psi(&points).equals(&times_minus_z?.to_eight().negated());
-    (passed == u8::MAX).then(|| placed.to_eight())
+    });
+    let passed = psi(&points).equals(&times_z.to_eight());
+    (passed == u8::MAX).then(|| placed.to_points().to_eight())
 }
 
 /// Keys may be equal or opposite, so they are added by the complete formulas.

@@ -1,10 +1,13 @@
 //! What the two kinds of vector have in common, and the arithmetic that needs no more than that.
 //!
-//! Generic functions here and in their users are always inlined, into a caller that enables the instructions.
+//! Generic functions here and in their users are always inlined, into a caller that enables the instructions or into
+//! [`Vector::apart`].
 
 use std::array::from_fn;
 
 use blst::{blst_fp, blst_fp_inverse, blst_fp_mul};
+
+use super::extension::Fp2;
 
 /// The field's modulus, `P`, lowest word first.
 pub(super) const MODULUS: [u64; 6] = [
@@ -45,6 +48,33 @@ pub(super) trait Vector<const N: usize>: Copy {
 
     /// This in the lanes whose bit is set, and `otherwise` in the rest.
     fn only_in(&self, lanes: u8, otherwise: &Self) -> Self;
+
+    /// Takes the other's elements in the lanes whose bit is set.
+    #[inline(always)]
+    fn take_lanes(&mut self, lanes: u8, other: &Self) {
+        *self = other.only_in(lanes, self);
+    }
+
+    /// The product with a small integer.
+    fn scaled(&self, by: u16) -> Self;
+
+    fn negated(&self) -> Self;
+
+    /// Does `work` in a function of its own that has the instructions. `work` must be marked to be always inlined.
+    fn apart<R>(&self, work: impl FnOnce() -> R) -> R;
+
+    /// The sum of products in the extension field.
+    fn complex_dot<const K: usize>(pairs: [(&Fp2<N, Self>, &Fp2<N, Self>); K]) -> Fp2<N, Self>;
+
+    /// The sum of both squares, as small as a product.
+    fn sum_of_squares(&self, other: &Self) -> Self;
+
+    /// The lanes in which both are the same element.
+    #[inline(always)]
+    fn equals(&self, other: &Self) -> u8 {
+        let differences = self.minus(other).to_blst();
+        (0..N).map(|lane| u8::from(differences[lane] == blst_fp::default()) << lane).sum()
+    }
 
     /// `self * (a - b)`.
     #[inline(always)]

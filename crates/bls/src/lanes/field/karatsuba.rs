@@ -19,7 +19,7 @@ use crate::lanes::vector::Vector;
 /// The sum of the products, with one reduction for each part.
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-pub(in crate::lanes) fn dot<const N: usize>(pairs: [(&Fp2x8, &Fp2x8); N]) -> Fp2x8 {
+pub(super) fn dot<const N: usize>(pairs: [(&Fp2x8, &Fp2x8); N]) -> Fp2x8 {
     let bound = |it: &Fp2x8| it.real.bound + it.imaginary.bound;
     let size: u64 = pairs.iter().map(|(a, b)| bound(a) * bound(b)).sum();
     assert!(N <= MOST_PRODUCTS && size <= 1 << SPARE_BITS);
