@@ -8,8 +8,8 @@
 
 use blst::blst_p2_affine;
 
-use crate::Signature;
 use crate::affine::{self, Fp2};
+use crate::{Signature, bulk, signature};
 
 /// Below this many signatures, a test for each costs less.
 pub(crate) const FEWEST_SIGNATURES: usize = 25;
@@ -35,8 +35,7 @@ pub(crate) fn weighted_sum(terms: &[(&blst_p2_affine, u64)]) -> Option<Signature
     }
     affine::add_up(&mut buckets)?;
 
-    let mut sum = Signature::identity();
-    for place in buckets.chunks(LARGEST_DIGIT).rev() {
+    let of_places = Vec::from_iter(buckets.chunks(LARGEST_DIGIT).map(|place| {
         // Summing the running sums from the largest digit down counts each bucket as often as its digit says.
         let (mut running, mut of_place) = (Signature::identity(), Signature::identity());
         for bucket in place.iter().rev() {
@@ -45,13 +44,15 @@ pub(crate) fn weighted_sum(terms: &[(&blst_p2_affine, u64)]) -> Option<Signature
             }
             of_place = of_place.plus(&running);
         }
-        if !of_place.is_in_subgroup() {
-            return None;
-        }
+        of_place
+    }));
+    let points = signature::to_affine(of_places.iter().filter(|sum| !sum.is_identity()));
+    let step = |sum: Signature, of_place: &Signature| {
         let three_times = sum.doubled().plus(&sum);
-        sum = three_times.doubled().doubled().plus(&sum).plus(&of_place);
-    }
-    Some(sum)
+        three_times.doubled().doubled().plus(&sum).plus(of_place)
+    };
+    let are_sound = bulk::are_in_subgroup(&points).into_iter().all(|is_in| is_in);
+    are_sound.then(|| of_places.iter().rfold(Signature::identity(), step))
 }
 
 /// The lowest first.
@@ -70,8 +71,8 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::pairing;
     use crate::strays::{messages, strays};
-    use crate::{pairing, signature};
 
     fn weighted<'a>(points: &'a [blst_p2_affine], weights: &[u64]) -> Vec<(&'a blst_p2_affine, u64)> {
         points.iter().zip(weights.iter().copied()).collect()

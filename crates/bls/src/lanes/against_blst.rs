@@ -30,6 +30,12 @@ fn each_when_on<T: Copy>(expected: &[T]) -> Vec<Option<T>> {
     expected.chunks(8).flat_map(|some| some.iter().map(|item| when_on(some.len(), *item))).collect()
 }
 
+/// And for a list of which only full vectors of four are done.
+fn by_full_fours<T: Copy>(expected: &[T]) -> Vec<Option<T>> {
+    let is_done = |at: usize| *HAS_AVX2 && at < expected.len() / 4 * 4;
+    expected.iter().enumerate().map(|(at, item)| is_done(at).then_some(*item)).collect()
+}
+
 /// Says whether the vector code did the sums, since it leaves equal and opposite keys to blst.
 pub(super) fn key_sums_agree(groups: &[Vec<&PublicKey>]) -> bool {
     let groups = &Vec::from_iter(groups.iter().map(Vec::as_slice));
@@ -43,10 +49,7 @@ pub(super) fn key_sums_agree(groups: &[Vec<&PublicKey>]) -> bool {
 pub(super) fn hashes_agree(texts: &[Vec<u8>], tag: &[u8]) {
     let expected: Vec<_> = texts.iter().map(|text| Message::hash_with_tag(text, tag).0).collect();
     let texts = Vec::from_iter(texts.iter().map(Vec::as_slice));
-    let when_full =
-        |some: &[_]| Vec::from_iter(some.iter().map(|it| (*HAS_AVX2 && some.len() == 4).then_some(*it)));
-    let (by_eights, by_fours) =
-        (each_when_on(&expected), Vec::from_iter(expected.chunks(4).flat_map(when_full)));
+    let (by_eights, by_fours) = (each_when_on(&expected), by_full_fours(&expected));
     assert_eq!(hash_by_eights(&texts, tag), by_eights);
     assert_eq!(hash_by_fours(&texts, tag), by_fours);
     assert_eq!(hash(&texts, tag), if *IS_ON { by_eights } else { by_fours });
@@ -72,7 +75,11 @@ pub(super) fn decompressions_agree(encodings: &[[u8; 96]]) {
 
 pub(super) fn subgroup_tests_agree(points: &[Signature]) {
     let expected: Vec<_> = points.iter().map(Signature::is_in_subgroup).collect();
-    assert_eq!(are_in_subgroup(&signature::to_affine(points.iter())), each_when_on(&expected));
+    let (points, by_eights, by_fours) =
+        (signature::to_affine(points.iter()), each_when_on(&expected), by_full_fours(&expected));
+    assert_eq!(test_by_eights(&points), by_eights);
+    assert_eq!(test_by_fours(&points), by_fours);
+    assert_eq!(are_in_subgroup(&points), if *IS_ON { by_eights } else { by_fours });
 }
 
 pub(super) fn tested_sums_agree(terms: &[(blst_p2_affine, Sparse)]) {

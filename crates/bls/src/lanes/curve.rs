@@ -9,7 +9,7 @@ use std::array::from_fn;
 use blst::{blst_fp, blst_fp2, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
 use super::coordinate::{Coordinate, Fp1x8, Packed};
-use super::extension::{Extension, Fp2x8};
+use super::extension::{Extension, Fp2, Fp2x8};
 use super::field::Fp8;
 use super::vector::Vector;
 use crate::Signature;
@@ -74,8 +74,8 @@ impl Points<Fp2x8> {
 
     #[target_feature(enable = "avx512ifma")]
     pub(super) fn of_g2(points: [&blst_p2_affine; 8]) -> Self {
-        let (x, y) = (points.map(|point| &point.x.fp), points.map(|point| &point.y.fp));
-        Self { x: Fp2x8::from_blst(x), y: Fp2x8::from_blst(y), z: Fp2x8::one() }
+        // SAFETY: this function has the instructions.
+        unsafe { Self::load(points) }
     }
 
     /// The sum of all eight.
@@ -84,12 +84,25 @@ impl Points<Fp2x8> {
         let [x, y, z] = self.jacobian().map(|coordinate| coordinate.to_blst().map(|fp| blst_fp2 { fp }));
         from_fn::<_, 8, _>(|lane| Signature(blst_p2 { x: x[lane], y: y[lane], z: z[lane] })).iter().sum()
     }
+}
+
+impl<const N: usize, V: Vector<N>> Points<Fp2<N, V>> {
+    /// # Safety
+    /// The processor has `V`'s instructions.
+    #[inline(always)]
+    pub(super) unsafe fn load(points: [&blst_p2_affine; N]) -> Self {
+        let (x, y) = (points.map(|point| &point.x.fp), points.map(|point| &point.y.fp));
+        let (x, y) = unsafe { (Fp2::load(x), Fp2::load(y)) };
+        Self { x, y, z: x.small(1, 0) }
+    }
 
     /// The lanes in which both are the same point.
-    #[target_feature(enable = "avx512ifma")]
     pub(super) fn equals(&self, other: &Self) -> u8 {
         let (a, b) = (self, other);
-        a.x.times(&b.z).equals(&b.x.times(&a.z)) & a.y.times(&b.z).equals(&b.y.times(&a.z))
+        a.x.apart(
+            #[inline(always)]
+            || a.x.times(&b.z).equals(&b.x.times(&a.z)) & a.y.times(&b.z).equals(&b.y.times(&a.z)),
+        )
     }
 }
 
@@ -181,7 +194,7 @@ impl<F: Coordinate> Points<F> {
         Jacobian::of(self).each_power(|place, power| {
             see(place, power);
             if MINUS_Z >> place & 1 == 1 {
-                power.to_points().add_to(&mut sum);
+                power.projective().add_to(&mut sum);
             }
         });
         sum.expect("it has bits").negated()
@@ -212,7 +225,7 @@ impl<F: Coordinate> Jacobian<F> {
         )
     }
 
-    pub(super) fn to_points(&self) -> Points<F> {
+    pub(super) fn projective(&self) -> Points<F> {
         self.0.x.apart(
             #[inline(always)]
             || {
@@ -284,7 +297,7 @@ impl<'a, F: Coordinate<Real = Fp8>> Weighing<'a, F> {
         let (weights, mut sum) = (self.weights, None);
         for (nth, term) in self.terms.iter().enumerate() {
             let negative = (0..8).map(|lane| u8::from(weights[lane].0[nth].is_negative) << lane).sum();
-            let mut term = term.to_points();
+            let mut term = term.projective();
             term.x = term.x.times_real(&roots.shuffled(&roots, weights.map(|it| it.0[nth].power.into())));
             term.y.take_lanes(negative, &term.y.negated());
             term.add_to(&mut sum);

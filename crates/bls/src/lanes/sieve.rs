@@ -176,7 +176,7 @@ fn tested<F: Extension>(sums: &Affine, first: usize) -> Option<Points<Fp2x8>> {
         }
     });
     let passed = psi(&points).equals(&times_z.to_eight());
-    (passed == u8::MAX).then(|| placed.to_points().to_eight())
+    (passed == u8::MAX).then(|| placed.projective().to_eight())
 }
 
 /// Keys may be equal or opposite, so they are added by the complete formulas.
