@@ -2,7 +2,7 @@
 
 use blst::{blst_fp12, blst_p1_affine, blst_p2_affine};
 
-use crate::joint::Sifted;
+use crate::sifted::Sifted;
 use crate::sparse::Sparse;
 use crate::{KeySum, PublicKey, Signature};
 

@@ -9,9 +9,9 @@ use std::array::from_fn;
 use blst::{blst_fp, blst_fp2, blst_p1, blst_p1_affine, blst_p2, blst_p2_affine};
 
 use super::coordinate::{Coordinate, Fp1x8, Packed};
-use super::extension::{Extension, Fp2, Fp2x8};
+use super::extension::{Extension, Fp2x8};
 use super::field::Fp8;
-use super::vector::Vector;
+use super::vector::{Fp2, Vector};
 use crate::Signature;
 use crate::sparse::{DIGITS, PLACES, ROOTS, Sparse};
 

@@ -14,9 +14,7 @@ use std::hint::black_box;
 
 use blst::{blst_fp, blst_fp_add};
 
-use super::coordinate::Coordinate;
-use super::extension::Fp2;
-use super::vector::{MINUS_INVERSE_OF_P, MODULUS, Vector, cut, power_of_two};
+use super::vector::{Fp2, MINUS_INVERSE_OF_P, MODULUS, Vector, cut, power_of_two};
 
 /// A loop over the limbs, written out so that they stay in registers.
 macro_rules! each_limb {
@@ -169,7 +167,8 @@ impl Vector<4> for Fp4 {
     fn complex_dot<const K: usize>(pairs: [(&Fp2<4, Self>, &Fp2<4, Self>); K]) -> Fp2<4, Self> {
         let mut sum = unsafe { complex_product(pairs[0].0, pairs[0].1) };
         for (a, b) in &pairs[1..] {
-            sum = sum.plus(&unsafe { complex_product(a, b) });
+            let Fp2 { real, imaginary } = unsafe { complex_product(a, b) };
+            sum = Fp2 { real: sum.real.plus(&real), imaginary: sum.imaginary.plus(&imaginary) };
         }
         sum
     }

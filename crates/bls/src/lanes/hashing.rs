@@ -9,9 +9,9 @@ use blst::{blst_expand_message_xmd, blst_fp, blst_fp_sqrt, blst_fp2, blst_p2_aff
 use super::coordinate::{Coordinate, Fp2x4, SWAPPED_HALVES};
 use super::curve::Points;
 use super::decompress::element;
-use super::extension::{Fp2, Fp2x8, small};
+use super::extension::{Fp2x8, small};
 use super::g2::psi;
-use super::vector::{Vector, padded};
+use super::vector::{Fp2, Vector, padded};
 
 static ROOT_OF_MINUS_5: LazyLock<blst_fp> = LazyLock::new(|| {
     let mut root = blst_fp::default();

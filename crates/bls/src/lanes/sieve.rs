@@ -14,7 +14,7 @@ use super::extension::{Extension, Fp2x8};
 use super::field::Fp8;
 use super::g2::psi;
 use super::vector::{Vector, padded};
-use crate::joint::Sifted;
+use crate::sifted::Sifted;
 use crate::sparse::ROOTS;
 use crate::{KeySum, Signature};
 

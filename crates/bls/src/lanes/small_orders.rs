@@ -5,7 +5,7 @@
 
 use super::dense::{DIGITS, Digit, PLACES};
 use super::{IS_ON, sifted_under};
-use crate::joint::Sifted;
+use crate::sifted::Sifted;
 use crate::strays::strays;
 use crate::{Message, SecretKey, Signature, Statement, Verdict, check_jointly, signature};
 

@@ -7,8 +7,6 @@ use std::array::from_fn;
 
 use blst::{blst_fp, blst_fp_inverse, blst_fp_mul};
 
-use super::extension::Fp2;
-
 /// The field's modulus, `P`, lowest word first.
 pub(super) const MODULUS: [u64; 6] = [
     0xb9feffffffffaaab,
@@ -22,6 +20,13 @@ pub(super) const MODULUS: [u64; 6] = [
 pub(super) const MINUS_INVERSE_OF_P: u64 = 0x89f3fffcfffcfffd;
 /// blst's integers stand for their value divided by 2 to this power (Montgomery form).
 pub(super) const BLST_BITS: u32 = 384;
+
+/// `N` elements of the extension by `i² = -1`, whose arithmetic is in `extension`.
+#[derive(Clone, Copy)]
+pub(super) struct Fp2<const N: usize, V> {
+    pub(super) real: V,
+    pub(super) imaginary: V,
+}
 
 /// `N` elements of the base field side by side. A value exists only on a processor that has its instructions.
 pub(super) trait Vector<const N: usize>: Copy {
