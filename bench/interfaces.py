@@ -90,8 +90,8 @@ def network(
 
 
 @contextlib.contextmanager
-def node(binary: str, number: int, chain: str, flags: str) -> Iterator[Process]:
-    with network(binary, number, chain, flags) as start, start() as process:
+def node(binary: str, number: int, chain: str, flags: str, validators: int = VALIDATORS) -> Iterator[Process]:
+    with network(binary, number, chain, flags, validators) as start, start() as process:
         while process.poll() is None:
             with contextlib.suppress(OSError):
                 ask("/eth/v1/beacon/genesis", port=PORT + number)

@@ -10,8 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-import interfaces
-from interfaces import OPENER, PORT, ask, next_slot, node, request, timed
+from interfaces import OPENER, PORT, ask, next_slot, node, request, show, timed
 
 API, SLOT_SECONDS = "/sealcast/v1", 8
 MOST_SINGLES = 20_000
@@ -42,7 +41,7 @@ def read(slot: int, threshold: str) -> None:
     began = time.monotonic()
     with OPENER.open(request(f"{API}/events?topics=quorum&threshold={threshold}"), timeout=SLOT_SECONDS) as lines:
         next(line for line in lines if line.startswith(b"id:"))
-    print(f"{1000 * (time.monotonic() - began):6.0f} ms  a new subscriber's event at {threshold}")
+    show(f"a new subscriber's event at {threshold}", time.monotonic() - began)
     for name, path in (
         ("aggregates", f"aggregates/{slot}"),
         ("aggregates again", f"aggregates/{slot}"),
@@ -57,13 +56,13 @@ def read(slot: int, threshold: str) -> None:
 def measure(binary: str, validators: int) -> None:
     """The first node counts singles, which a second node of the same chain signs."""
     print(f"{validators} validators")
-    interfaces.VALIDATORS, genesis = validators, int(time.time())
+    genesis = int(time.time())
     voters = [str(it) for it in range(min(validators, MOST_SINGLES + 1))]
     chain = f"--external-feed --genesis-time {genesis} --slot-ms {SLOT_SECONDS}000"
     flags = "--chain-token-file secret"
     with (
-        node(binary, 0, chain, flags),
-        node(binary, 1, chain, f"{flags} --signer-endpoints --interop-keys 0-{voters[-1]}") as signer,
+        node(binary, 0, chain, flags, validators),
+        node(binary, 1, chain, f"{flags} --signer-endpoints --interop-keys 0-{voters[-1]}", validators) as signer,
     ):
         for turn in range(SLOTS):
             slot = next_slot(genesis, SLOT_SECONDS)
