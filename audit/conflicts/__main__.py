@@ -14,7 +14,7 @@ from .faults import Faults
 from .judge import Verdict
 from .processes import Processes
 from .stage import SIGNERS, Stage
-from .store import Store
+from .store import MEMBERS, Store
 
 # For a store that has just been swapped to elect, and for the bars to end.
 SECONDS_TO_RECOVER = 20
@@ -28,7 +28,8 @@ async def play(options: argparse.Namespace) -> tuple[Stage, list[str]]:
         stage, store = Stage(processes, http, options), Store(processes)
         try:
             if stage.shared:
-                store.start()
+                await processes.mark_connections()
+                store.start(MEMBERS)
             await stage.start()
             await Faults(stage, store).play(options.faults)
             calm = len(stage.record)

@@ -15,10 +15,6 @@ Fault = Callable[..., Awaitable[None]]
 EVERY = 2.0
 
 
-def listed(ports: list[int]) -> str:
-    return "{ " + ", ".join(map(str, ports)) + " }"
-
-
 class Faults:
     def __init__(self, stage: Stage, store: Store) -> None:
         self.stage, self.store, self.processes = stage, store, stage.processes
@@ -36,7 +32,7 @@ class Faults:
             all_ += [(self.cut_from_store, [signer])] * 2
             all_ += [(it, [member]) for it in (self.kill, self.pause, self.isolate)]
             all_ += [(it, MEMBERS) for it in (self.kill, self.pause, self.restore, self.empty, self.replace)]
-            all_ += [(self.delete_rows, MEMBERS), (self.split, [signer, member])]
+            all_ += [(self.delete_rows, MEMBERS), (self.restore_most, MEMBERS), (self.split, [signer, member])]
             all_ += [(self.restore_unseen, [signer, *MEMBERS])] * 2
         return self.draw.choice(all_)
 
@@ -133,12 +129,12 @@ class Faults:
             self.stage.note("refusal", name, message=done.stderr)
         await self.start_again(name)
 
-    def from_members(self, signer: str, members: list[str]) -> str:
-        return f"meta skgid {self.processes.group(signer)} tcp dport {listed([CLIENT_PORTS[it] for it in members])}"
+    def from_members(self, signer: str, members: list[str]) -> list[str]:
+        return self.processes.between(signer, [CLIENT_PORTS[it] for it in members])
 
     def from_other_members(self, member: str) -> list[str]:
-        port, all_ = PEER_PORTS[member], listed(list(PEER_PORTS.values()))
-        return [f"tcp dport {port}", f"tcp sport {port}", f"meta skgid {self.processes.group(member)} tcp dport {all_}"]
+        port = PEER_PORTS[member]
+        return [f"tcp dport {port}", f"tcp sport {port}", *self.processes.between(member, list(PEER_PORTS.values()))]
 
     async def cut(self, name: str, rules: list[str]) -> None:
         await self.processes.cut(name, rules)
@@ -147,7 +143,7 @@ class Faults:
 
     async def cut_from_store(self, signer: str) -> None:
         """What it has sent meanwhile arrives afterwards, as TCP sends that again."""
-        await self.cut(signer, [self.from_members(signer, self.draw.sample(MEMBERS, self.draw.choice([1, 2, 3, 3])))])
+        await self.cut(signer, self.from_members(signer, self.draw.sample(MEMBERS, self.draw.choice([1, 2, 3, 3]))))
 
     async def isolate(self, member: str) -> None:
         await self.cut(member, self.from_other_members(member))
@@ -155,20 +151,31 @@ class Faults:
     async def split(self, signer: str, member: str) -> None:
         """Those two are on one side."""
         others = [it for it in MEMBERS if it != member]
-        rules = [self.from_members(it, others if it == signer else [member]) for it in SIGNERS]
+        rules = [rule for it in SIGNERS for rule in self.from_members(it, others if it == signer else [member])]
         await self.cut(member, rules + self.from_other_members(member))
 
     async def restore(self, *_: str) -> None:
-        await self.store.prepare_restore()
-        await self.store.swap_disks()
+        await self.store.prepare_restore(MEMBERS)
+        await self.store.swap_disks(MEMBERS)
+
+    async def restore_most(self, *_: str) -> None:
+        """Two are restored while the third is paused. It wakes, which can break etcd itself, so all then get empty disks."""
+        paused, *others = self.draw.sample(MEMBERS, len(MEMBERS))
+        await self.store.prepare_restore(others)
+        self.processes.send(paused, signal.SIGSTOP)
+        await self.store.swap_disks(others)
+        await self.stage.wait(self.draw.uniform(1, 8))
+        self.processes.send(paused, signal.SIGCONT)
+        await self.stage.wait(self.draw.uniform(1, 4))
+        await self.empty()
 
     async def empty(self, *_: str) -> None:
         """It keeps its cluster's id."""
-        await self.store.swap_disks()
+        await self.store.swap_disks(MEMBERS)
 
     async def replace(self, *_: str) -> None:
         self.store.token = f"{self.draw.random()}"
-        await self.store.swap_disks()
+        await self.store.swap_disks(MEMBERS)
 
     async def delete_rows(self, *_: str) -> None:
         """All, or the last few, with the members running."""
@@ -182,7 +189,7 @@ class Faults:
         if is_paused:
             self.processes.send(signer, signal.SIGSTOP)
         else:
-            await self.processes.cut(signer, [self.from_members(signer, MEMBERS)])
+            await self.processes.cut(signer, self.from_members(signer, MEMBERS))
         await self.store.snapshot()
         await self.stage.wait(self.draw.uniform(0, 2 * self.stage.epoch))
         await self.restore()

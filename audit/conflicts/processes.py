@@ -6,6 +6,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+GROUPS = range(2000, 2010)
+
 
 class Processes:
     def __init__(self, folder: Path) -> None:
@@ -15,7 +17,7 @@ class Processes:
         self.env = os.environ | {"XDG_STATE_HOME": str(folder / "state"), "ETCDCTL_API": "3", "GOMAXPROCS": "2"}
 
     def group(self, name: str) -> int:
-        return 2000 + list(self.lines).index(name)
+        return GROUPS[list(self.lines).index(name)]
 
     def start(self, name: str, *words: object) -> None:
         """With no words, as it was last started."""
@@ -43,10 +45,22 @@ class Processes:
         assert done.returncode == 0 or not check, (line, done.stderr)
         return done
 
+    async def add_table(self, table: str, rules: list[str]) -> None:
+        chain = f"add table inet {table}; add chain inet {table} out {{ type filter hook output priority 0; }}"
+        await self.run("nft", "; ".join([chain, *(f"add rule inet {table} out {rule}" for rule in rules)]))
+
+    async def mark_connections(self) -> None:
+        """With the group that opens them, so that a cut hides their ending too."""
+        await self.add_table("marks", [f"meta skgid {it} tcp flags syn / syn,ack ct mark set {it}" for it in GROUPS])
+
+    def between(self, name: str, ports: list[int]) -> list[str]:
+        """The rules that match both directions of its connections to these ports."""
+        listed = ", ".join(map(str, ports))
+        return [f"ct mark {self.group(name)} tcp {end} {{ {listed} }}" for end in ("dport", "sport")]
+
     async def cut(self, table: str, rules: list[str]) -> None:
         """Drops the packets that match any of these rules, until `heal`."""
-        chain = f"add table inet {table}; add chain inet {table} out {{ type filter hook output priority 0; }}"
-        await self.run("nft", "; ".join([chain, *(f"add rule inet {table} out {rule} drop" for rule in rules)]))
+        await self.add_table(table, [f"{rule} drop" for rule in rules])
 
     async def heal(self, table: str) -> None:
         await self.run("nft", f"delete table inet {table}")

@@ -19,8 +19,8 @@ class Store:
         peers = ["--initial-advertise-peer-urls", f"http://127.0.0.1:{PEER_PORTS[name]}"]
         return ["--name", name, "--initial-cluster", CLUSTER, "--initial-cluster-token", self.token, *peers]
 
-    def start(self) -> None:
-        for name in MEMBERS:
+    def start(self, members: list[str]) -> None:
+        for name in members:
             client, peer = (f"http://127.0.0.1:{ports[name]}" for ports in (CLIENT_PORTS, PEER_PORTS))
             urls = ["--listen-client-urls", client, "--advertise-client-urls", client, "--listen-peer-urls", peer]
             timing = ["--heartbeat-interval", "50", "--election-timeout", "250", "--pre-vote"]
@@ -34,16 +34,16 @@ class Store:
         """Replaces the one that is kept."""
         return await self.ask("snapshot", "save", "snapshot.db", urls=URLS.split(",")[0]) is not None
 
-    async def prepare_restore(self) -> None:
+    async def prepare_restore(self, members: list[str]) -> None:
         """Ahead of the stop, so that the store is away for as short a time as can be."""
         restore = ["etcdctl", "snapshot", "restore", "snapshot.db", "--data-dir"]
-        await asyncio.gather(*(self.processes.run(*restore, f"{it}.new", *self.identity(it)) for it in MEMBERS))
+        await asyncio.gather(*(self.processes.run(*restore, f"{it}.new", *self.identity(it)) for it in members))
 
-    async def swap_disks(self) -> None:
+    async def swap_disks(self, members: list[str]) -> None:
         """For the prepared ones, or else empty ones."""
-        await self.processes.stop(*MEMBERS)
-        for name in MEMBERS:
+        await self.processes.stop(*members)
+        for name in members:
             shutil.rmtree(self.processes.folder / name, ignore_errors=True)
             if (new := self.processes.folder / f"{name}.new").exists():
                 new.rename(self.processes.folder / name)
-        self.start()
+        self.start(members)

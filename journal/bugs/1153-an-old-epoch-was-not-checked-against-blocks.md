@@ -6,6 +6,6 @@
 
 **Fix.** Older epochs are read as for [a vouch](1140-a-404-passed-for-an-empty-slot.md). Unless all their blocks are read within a slot, the answer is a 503.
 
-**Test.** `test_1153_` in `interop/test_liveness.py`, which fails at `aec1ac97`.
+**Test.** `test_1153_` in `interop/test_liveness.py`, which fails at `aec1ac97`. Of four of those runs again, none denied a vote of an older epoch, and one showed the case below.
 
 **What is left.** A vote that is in no block yet, and that all beacon nodes have forgotten in a restart, is denied, as they would deny it themselves. The node's own watch waits for three blocks, and is not misled.

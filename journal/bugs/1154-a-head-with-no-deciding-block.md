@@ -15,7 +15,7 @@ Sixteen such runs of 90 slots had nine invalid lots, all of the remote signer (m
 
 **Tests.** The `test_1154_` stories in `interop/test_left_over.py`. Four fail without their fix, and the fifth guards the last block. No test shows the last two rows by themselves.
 
-**Result** (measured, the same sixteen seeds). With all but the third row, the remote signer had no invalid lot, and the embedded one had two, which led to that row.
+**Result** (measured, the same sixteen seeds). With all but the third row, the remote signer had no invalid lot, and the embedded one had two, which led to that row. With all, neither had any.
 
 These runs are far harsher than a chain, and their judge has other complaints, before the fixes and after. We read a dozen. Most were of votes that died with a disk, or that were cast under a dead branch's seats and then called `no_duty` or not live. The rest were not traced.
 
