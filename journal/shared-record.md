@@ -44,3 +44,37 @@ Such an entry commits before the first linearizable read returns. So the slots' 
 
 **PostgreSQL** (weighed, not built). Web3Signer's users run it already, it has a real client library, and `UPDATE ... WHERE version = $1` would carry the same design. It lost on failover. It needs Patroni or the like, which itself needs etcd and a lease, and by default takes tens of seconds.
 Worse, its default replication is asynchronous, so an ordinary failover loses confirmed writes. Even with `synchronous_commit`, a commit whose wait is cancelled is visible on the primary alone. A signer could not tell a sound failover from a lossy one, since both end all its connections, and would have to bar itself at each: an epoch's votes. In etcd a majority's connections outlive a member's death, and every read is of committed data.
+
+## What it costs and gains
+
+All figures are measured, with 5,000 keys, Debian's etcd 3.4.23 and the profile `edit`, on four cores of a machine that was compiling throughout (load 40 to 100 on 32 cores).
+
+**Faults.** `interop/two_signers.py` ran two signers that were shown different heads, three members and three nodes, in 2 s slots. Half of the faults came within 30 ms of the head.
+
+| fault | one slot an epoch | eight |
+| --- | --- | --- |
+| a signer is killed, paused, wiped or upgraded | no vote lost in 60 | none in 16 |
+| a member that is not the leader is killed or paused | none in 30 | none in 8 |
+| the leader is killed, with an election timeout of 250 ms | none in 15 | none in 4 |
+
+Two nodes with keys inside lost none in four kills either. After 400 slots a member's database had 2.8 MB.
+
+**A vote's time,** from the call to the last ballot, by `cargo bench -p sealcast-signer --bench shared`. Each row has 1,000 slots, the last 700, and the kinds take turns in each. The figures are p50 / p99 in ms.
+
+| run | a file | one signer | the quicker of two | the slower |
+| --- | --- | --- | --- | --- |
+| the first version | 10.8 / 15.5 | 11.3 / 18.6 | not timed | 39.0 / 58.7 |
+| drafts are kept | 11.1 / 17.4 | 11.4 / 25.1 | 12.2 / 28.9 | 23.6 / 44.6 |
+| the same again | 10.1 / 15.4 | 10.8 / 17.0 | 11.2 / 26.7 | 22.2 / 36.2 |
+| each signer held to two cores, by a change that is not kept | 10.9 / 14.9 | 11.3 / 18.4 | 11.9 / 22.4 | 23.3 / 36.5 |
+
+- The write runs while the votes are signed, so it adds about 1 ms to the median. With one signer it adds 1.6 to 7.7 ms to the p99. The goal is 10.
+- **With two signers on those four cores it adds 11.2 and 11.5 ms, which misses the goal,** and 7.5 with cores of their own. In the slow slots the quicker signer used its usual 10 ms of CPU, and spent the rest in the run queue.
+- The slower signer was shown another head, and signs twice. At first it also signed every membership again, since its first try had used up the drafts. Keeping them gained 15 ms. With equal heads, the loser finds that the store is as it would have made it, and does not try again.
+- The benchmark first judged the slower signer. It now judges the quicker, whose votes are the ones that the network counts, and prints both.
+- From a posted head to a node's quorum (`two_signers.py latency`), the medians of 100 slots were 54 ms with a file, 43 with one signer and 57 with two. The machine's noise was larger than any difference.
+
+**Wrong guesses.** Tests that start etcd were first among the signer's unit tests, and failed others: a child process holds its parent's folder locks until it has started.
+A test of a lost write waited for the refusal `barred`. A signer that has seen the write refuses by what it remembers instead, in 31 of 80 runs under load. The test now shows the bar with a block.
+
+Ten rules were each taken out in turn, and eight failed a test of their own in `crates/signer/tests/shared`. For the renumbering of keys and the condition on `head`'s revision, only the faulty test above failed, so those two are not shown.
