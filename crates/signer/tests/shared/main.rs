@@ -51,7 +51,11 @@ impl Pair {
 
     fn on(feed: FeedKind) -> Option<Self> {
         let (rig, etcd) = (Rig::on(feed), Etcd::new()?);
-        let (a, b) = (rig.start(&etcd, 0..KEYS), rig.start(&etcd, (0..KEYS).rev()));
+        let mut a = rig.start(&etcd, 0..KEYS);
+        // Or `b` would take the store's numbers, which are those of `a`.
+        etcd.control(&["del", "--prefix", "sealcast/"]).unwrap();
+        let b = rig.start(&etcd, (0..KEYS).rev());
+        settle(&mut a);
         let mut pair = Pair { rig, etcd, a, b };
         (1..=3).for_each(|slot| pair.enter(slot));
         Some(pair)
@@ -207,6 +211,15 @@ fn a_running_store_that_is_given_its_old_rows_back_bars_it() {
         pair.etcd.control(&["del", "--prefix", &pair.row("slots/")]).unwrap();
         pair.etcd.control(&["put", &head, &old]).unwrap();
     });
+}
+
+/// So it looks to a signer that was paused while another wrote, and the old rows were put back.
+#[test]
+fn a_head_that_is_put_back_just_as_a_signer_last_saw_it_bars_it() {
+    let Some(mut pair) = Pair::new() else { return };
+    settle(&mut pair.b);
+    pair.etcd.control(&["put", &pair.row("head"), &pair.head()]).unwrap();
+    assert_eq!(cast(&mut pair.b, &pair.rig.value(Slot(3), 0)), (vec![], vec!["barred"]));
 }
 
 #[test]
