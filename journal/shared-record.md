@@ -77,4 +77,6 @@ Two nodes with keys inside lost none in four kills either. After 400 slots a mem
 **Wrong guesses.** Tests that start etcd were first among the signer's unit tests, and failed others: a child process holds its parent's folder locks until it has started.
 A test of a lost write waited for the refusal `barred`. A signer that has seen the write refuses by what it remembers instead, in 31 of 80 runs under load. The test now shows the bar with a block.
 
-Ten rules were each taken out in turn, and eight failed a test of their own in `crates/signer/tests/shared`. For the renumbering of keys and the condition on `head`'s revision, only the faulty test above failed, so those two are not shown.
+Ten rules were each taken out in turn, and each fails a test in `crates/signer/tests/shared`. Two did not at first. The tests' second signer took the store's numbers for its keys, so nothing was renumbered; and no test put back a `head` that a signer had seen last.
+
+[A separate check](checking-the-shared-record.md) has random faults, restores and partitions.
