@@ -8,8 +8,8 @@ const QUIET: &str = include_str!("../costs/quiet.toml");
 const BUSY_BOX: &str = include_str!("../costs/busy-box.toml");
 
 /// The sets of prices that are built in, by name. Each file replaces some prices of those before it.
-/// `journal/simulator.md` and `journal/true-prices.md` say how they were made.
-const SETS: [(&str, &[&str]); 7] = [
+/// `journal/simulator.md`, `journal/true-prices.md` and `journal/calendar-and-checks.md` say how they were made.
+const SETS: [(&str, &[&str]); 8] = [
     ("quiet", &[QUIET]),
     ("crowded", &[include_str!("../costs/crowded.toml")]),
     ("fitted", &[include_str!("../costs/fitted.toml")]),
@@ -17,6 +17,7 @@ const SETS: [(&str, &[&str]); 7] = [
     ("quiet-now", &[QUIET, include_str!("../costs/quiet-now.toml")]),
     ("busy-box", &[QUIET, BUSY_BOX]),
     ("busy-cluster", &[QUIET, BUSY_BOX, include_str!("../costs/busy-cluster.toml")]),
+    ("day-box", &[include_str!("../costs/day-box.toml")]),
 ];
 
 /// Microseconds of one core for each piece of work, and what else the real node is known to take.

@@ -60,8 +60,8 @@ pub(crate) struct Args {
     // (simulated). Turn it on to repeat that figure. See `journal/naive-merging.md`.
     #[arg(long)]
     naive: bool,
-    /// The prices of work: quiet (the default), quiet-now, busy-box, busy-cluster, crowded, fitted, or a TOML file that
-    /// replaces some, such as `send = 80` for microseconds a frame. Given again, each is applied to those before
+    /// The prices of work: quiet (the default), quiet-now, busy-box, busy-cluster, day-box, crowded, fitted, or a TOML
+    /// file that replaces some, such as `send = 80` for microseconds a frame. Given again, each is applied to those before
     #[arg(long, value_name = "SET|FILE")]
     costs: Vec<String>,
     /// Multiply the price of all work on the CPU by this
