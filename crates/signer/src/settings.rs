@@ -56,6 +56,9 @@ pub struct Settings {
     // `journal/beside-a-chain.md`.
     pub batches: Option<bool>,
     /// The fewest votes that are sent as a batch.
+    // At 5, nodes with a few keys in each committee take a fifth to two fifths less CPU (simulated). It is 2 because
+    // singles are signed and checked when time is shortest: on a fifth of a core, a burst at one-third slot missed four
+    // times as often. Raise it where nodes have a third of a core or more. See `journal/smallest-batch.md`.
     pub min_batch: usize,
     /// The largest batch whose membership is sent at the slot's start, so that mergers can check it before the
     /// votes come. If one member of such a batch does not vote, the others go as singles. With 0, none is sent.

@@ -147,7 +147,7 @@ impl Detours {
                 || are_some_deaf(ways, scene, io));
         let lost = if has_lost_a_side && may_seek { lost } else { Vec::new() };
         let mut guests = match scene.place.me {
-            Some(_) => io.memory.guests().to_vec(),
+            Some(_) => io.guests(),
             None => Vec::from_iter(io.linked_guests.iter().copied().take(GUEST_CLIENTS)),
         };
         guests.retain(|guest| !ways.offers.contains_key(guest));

@@ -343,7 +343,7 @@ impl Bridge {
         fresh.sort_by_key(|node| peers.is_live(*node) == self.told.is_empty());
         fresh.truncate(count);
         self.told.extend(&fresh);
-        let mut guests = if scene.may_go_between(true) { io.memory.guests().to_vec() } else { Vec::new() };
+        let mut guests = if scene.may_go_between(true) { io.guests() } else { Vec::new() };
         guests.retain(|guest| spend(self.guests_told.entry(*guest).or_default(), COMPLAINTS_PER_PEER));
         for peer in fresh.into_iter().map(Peer::Node).chain(guests) {
             let of = lost.choose_multiple(&mut io.rng, scene.effort.named).copied().collect();

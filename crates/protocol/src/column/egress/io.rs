@@ -26,6 +26,8 @@ pub(crate) struct Io<P> {
     pub(crate) slot_length: Duration,
     /// The share of the votes that had come by the last deadline, and so is expected again.
     pub(crate) turnout: f64,
+    /// How many had sent us originals of our row to merge, counted once for each committee.
+    pub(crate) sources: usize,
     /// Whether so many were late that sources seem to vote on a timer, and some of those just in time.
     pub(crate) has_timed_sources: bool,
     pub(crate) memory: Memory,
@@ -55,6 +57,7 @@ impl<P> Io<P> {
             outputs: VecDeque::new(),
             slot_length: Duration::ZERO,
             turnout: 1.0,
+            sources: 0,
             has_timed_sources: false,
             memory: Memory::default(),
             linked_guests: BTreeSet::new(),

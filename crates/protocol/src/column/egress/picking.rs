@@ -4,7 +4,7 @@ use types::NodeId;
 
 use super::io::Io;
 use super::outbox::Turn;
-use crate::column::policy::Scene;
+use crate::column::policy::{GUESTS, Scene};
 use crate::{CommitteeIndex, Peer, Source};
 
 /// So many of the near peers that are probed at once should answer.
@@ -14,6 +14,14 @@ impl<P> Io<P> {
     /// Whether a message is from a roster node that we can no longer reach.
     pub(crate) fn has_lost(&self, from: Source) -> bool {
         matches!(from, Source::Peer(Peer::Node(node)) if self.peers.is_lost(node))
+    }
+
+    /// The guests that may reach what we cannot: those that we have heard, and if we are cut off, any that has called us.
+    pub(crate) fn guests(&self) -> Vec<Peer> {
+        let heard = self.memory.guests();
+        let linked =
+            self.linked_guests.iter().take_while(|_| self.peers.is_cut_off() && !self.peers.is_guest);
+        linked.filter(|it| !heard.contains(it)).take(GUESTS - heard.len()).chain(heard).copied().collect()
     }
 
     /// The first `count` of a ranking that are not silent. In trouble it counts only on those that are live. It probes a

@@ -77,8 +77,10 @@ impl<P: Point> Repair<'_, P> {
     ) {
         let (place, members) = (&scene.place, scene.committee(self.duty.committee));
         let mut sources: BTreeMap<NodeId, Seats> = BTreeMap::new();
+        // Late cells wait for their check.
+        let sent = self.duty.shown.seats().union(self.duty.pool.seen());
         for row in rows {
-            for seat in Seats::from(members.subtree(row)).difference(self.duty.pool.seen()).iter() {
+            for seat in Seats::from(members.subtree(row)).difference(&sent).iter() {
                 if let Some(source) = members.operator(seat) {
                     sources.entry(source).or_default().add(&Seats::one(seat));
                 }

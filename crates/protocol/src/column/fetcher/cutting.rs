@@ -51,7 +51,7 @@ impl<P: Point> Repair<'_, P> {
                     self.following.prefer(node);
                 }
                 // Until our supplier knows what we hold, each of its sums may cut across what another merger gave us.
-                if self.following.crossed(from, times, io.now) {
+                if self.following.crossed(from, waiting.is_late, times, io.now) {
                     self.requests.plan_rest(WantKind::Follow, peer);
                 }
                 return;

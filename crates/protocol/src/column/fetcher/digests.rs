@@ -10,7 +10,7 @@ use types::NodeId;
 
 use crate::column::egress::{Io, Turn};
 use crate::column::policy::{DIGESTS_PER_SLOT, Scene, spend};
-use crate::column::tally::{History, REPLY, WITH_LATE, mark_of_all};
+use crate::column::tally::{History, REPLY, WITH_LATE, covers_late, mark_of_all};
 use crate::wire::{Item, Mark};
 use crate::{Peer, Refusal};
 
@@ -42,6 +42,8 @@ pub(crate) struct Digests {
     polled: Vec<(Peer, u16)>,
     /// How many have agreed since the last round.
     agreed: usize,
+    /// The salt and mark of the last digests, and how many of their replies have yet to agree.
+    last: Option<(u16, Mark, usize)>,
     replies: Vec<Reply>,
     answered: FxHashMap<Peer, usize>,
 }
@@ -68,6 +70,7 @@ impl Digests {
             let others = scene.place.anyone(io.rng.random::<u32>() as usize).filter(|it| !nodes.contains(it));
             nodes.extend(Vec::from_iter(others.take(POLLED.saturating_sub(nodes.len()))));
         }
+        self.last = is_heeded.then_some((salt, mark, nodes.len()));
         for node in nodes {
             io.probe(node, scene.slot(), Turn::Request);
             if is_heeded {
@@ -77,14 +80,14 @@ impl Digests {
         }
     }
 
-    /// Rule 10: asks a node in each of the nearest other rows what it holds. Those replies put nothing in doubt.
+    /// Rule 10: asks a node in each of the nearest other rows what it holds, late votes too. Those replies put nothing in doubt.
     pub(crate) fn poll_near<'a, P>(
         &mut self,
         held: impl Iterator<Item = &'a History>,
         scene: &Scene,
         io: &mut Io<P>,
     ) {
-        let (place, salt) = (&scene.place, io.rng.random::<u16>() & !(REPLY | WITH_LATE));
+        let (place, salt) = (&scene.place, io.rng.random::<u16>() & !REPLY | WITH_LATE);
         let digest = Item::Digest(salt, vec![mark_of_all(held, salt)]);
         // The nodes of one row have the same suppliers, so each row has one say.
         for row in scene.rows.iter().filter(|row| **row != place.row).take(ROWS_POLLED) {
@@ -117,6 +120,9 @@ impl Digests {
                 return Ok(Likeness::Unknown);
             }
             self.agreed += 1;
+            if let Some((_, _, open)) = self.last.as_mut().filter(|it| it.0 == salt) {
+                *open = open.saturating_sub(1);
+            }
             // Its word does not cover what we have gained since.
             return Ok(if asked == mark_of_all(held, salt) { Likeness::Agreed } else { Likeness::Unknown });
         }
@@ -124,6 +130,8 @@ impl Digests {
             return Err(Refusal::OverQuota);
         }
         let is_same = theirs == [mark_of_all(held.clone(), salt)];
+        // Its sender may hold what we lack, so our next round compares too.
+        self.last = self.last.filter(|_| is_same);
         let ours = match is_same && may_agree() {
             true => Vec::new(),
             false => held.map(|history| history.mark(salt)).collect(),
@@ -135,6 +143,13 @@ impl Digests {
     /// Whether a digest with this salt is the reply to one of ours.
     pub(crate) fn awaits(&self, from: Peer, salt: u16) -> bool {
         salt & REPLY != 0 && self.place_of(from, salt).is_some()
+    }
+
+    /// Whether all who got our last digest have agreed with it, and it still covers what is `held`.
+    pub(crate) fn were_agreed<'a>(&self, held: impl Iterator<Item = &'a History>, with_late: bool) -> bool {
+        self.last.is_some_and(|(salt, mark, open)| {
+            open == 0 && covers_late(salt) == with_late && mark == mark_of_all(held, salt)
+        })
     }
 
     pub(crate) fn have_all_replied(&self) -> bool {

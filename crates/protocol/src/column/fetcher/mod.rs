@@ -15,6 +15,7 @@ mod cuts;
 mod cutting;
 mod digests;
 mod doubt;
+mod neighbours;
 mod readiness;
 mod referrals;
 mod repair;

@@ -37,14 +37,20 @@ impl Fetcher {
         // Only one committee's lack is its column's fault. If all lack votes, the votes or the network are slow.
         let size = |duty: &Duty<P>| scene.committee(duty.committee).size() as f64;
         // Our own votes that wait for a late wave are no sign that any column has had votes to bring.
-        let brought = |duty: &Duty<P>| duty.held().saturating_sub(duty.own.held_back.len());
+        let waiting = |duty: &Duty<P>| {
+            duty.own.unshown.difference(duty.holding.owed()).union(&duty.own.held_back).len()
+        };
+        let brought = |duty: &Duty<P>| duty.held().saturating_sub(waiting(duty));
         let shares = duties.iter().map(|duty| brought(duty) as f64 / size(duty));
         let mut shares = Vec::from_iter(shares.take_while(|_| is_time).filter(|it| it.is_finite()));
         shares.sort_by(f64::total_cmp);
         // A lone committee has none to be compared with. It must have votes, and no sum at all, for two rounds longer
         // than a column that is merely slow is given to send one.
         let has_proof = |(duty, it): (&Duty<P>, &Following)| {
-            !duty.i_merge && !it.has_any_sum() && !duty.own.unshown.is_empty()
+            let unshown = &duty.own.unshown;
+            let is_due =
+                !unshown.is_disjoint(duty.holding.owed()) || io.now >= scene.times.late_totals(1).end;
+            !duty.i_merge && !it.has_any_sum() && !unshown.is_empty() && is_due
         };
         let is_overdue = io.now >= scene.times.first_round + scene.times.round() * 3 / 2;
         let usual = match shares[..] {

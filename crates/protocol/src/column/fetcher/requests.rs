@@ -83,6 +83,15 @@ impl Requests {
 
     /// Returns whether the request has left.
     pub(crate) fn send<P>(&mut self, to: Peer, want: Want, scene: &Scene, io: &mut Io<P>) -> bool {
+        let is_made = self.make(to, &want, scene, io);
+        if is_made {
+            io.outbox.put(to, scene.slot(), &Item::Want(want), Turn::Request);
+        }
+        is_made
+    }
+
+    /// Has answers to a request taken from now on, if the quota allows it.
+    pub(crate) fn make<P>(&mut self, to: Peer, want: &Want, scene: &Scene, io: &mut Io<P>) -> bool {
         let (asked, is_for_pieces) = (self.asked.entry(to).or_default(), want.kind == WantKind::Only);
         if io.peers.is_banned(to) || !spend(&mut asked.count, scene.for_all_rounds(WANTS_PER_DUTY)) {
             return false;
@@ -91,7 +100,6 @@ impl Requests {
         let (slot, committee) = (scene.slot(), want.committee);
         asked.credit += answers_for(want.wanted.len(), scene.place.i_merge_first(committee));
         io.trace(Event::Asked { to, slot, committee, value: None, want: want.wanted.clone() });
-        io.outbox.put(to, slot, &Item::Want(want), Turn::Request);
         true
     }
 

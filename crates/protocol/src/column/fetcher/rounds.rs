@@ -102,9 +102,22 @@ impl Fetcher {
         // In a wave they only show who can be reached.
         let is_heeded = scene.is_alarmed || !was_short || io.now >= times.first_round + times.round() / 2;
         let is_poll = is_heeded && readiness.take_poll(io.now);
+        // Neighbours' counts show what is merely lost. So while all is well, a digest needs news or the end of a wave.
+        // A guest has no neighbours, and nodes that are cut off later will need to have heard of it.
+        let since = self.timers.compared_at;
+        let ends = [times.last_call, times.late_totals(1).end, times.late_totals(2).end];
+        let is_settled = self.timers.calm_rounds > 0
+            && self.digests.were_agreed(held(scene.minds_late), scene.minds_late)
+            && readiness.is_ready()
+            && scene.place.me.is_some()
+            && !(times.is_mending || scene.is_alarmed || ends.iter().any(|it| (since..io.now).contains(it)));
+        if is_settled {
+            return;
+        }
+        self.timers.compared_at = io.now;
         self.digests.send(held(scene.minds_late), (is_heeded, is_poll), scene, io);
         if self.is_suspicious() {
-            self.digests.poll_near(held(false), scene, io);
+            self.digests.poll_near(held(true), scene, io);
         }
     }
 

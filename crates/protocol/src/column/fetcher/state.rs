@@ -5,6 +5,7 @@ use types::Seats;
 use super::allowance::Allowance;
 use super::audit::Audit;
 use super::digests::Digests;
+use super::neighbours::Neighbours;
 use super::referrals::Referrals;
 use super::repair::{Lacking, Repair};
 use super::requests::{Ask, Requests};
@@ -14,7 +15,7 @@ use crate::column::handover::Standing;
 use crate::column::policy::{NEVER, TICK, Times};
 use crate::column::spread::Following;
 use crate::column::tally::Duty;
-use crate::{Peer, Time};
+use crate::{Peer, Point, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Timers {
@@ -23,6 +24,8 @@ pub(super) struct Timers {
     /// When the last round of repair was, how many have found nothing amiss since one did, and when a pool last grew.
     pub(super) last_round: Option<Time>,
     pub(super) calm_rounds: u32,
+    /// When a round last sent digests.
+    pub(super) compared_at: Time,
     /// Until when a reply that differed, even by less, shows that repair may still be under way elsewhere.
     pub(super) unsettled_until: Time,
     /// When the next is due at the latest, because a reply has shown that much is amiss.
@@ -42,6 +45,7 @@ pub(crate) struct Fetcher {
     pub(super) richest: Richest,
     pub(super) timers: Timers,
     pub(crate) audit: Audit,
+    pub(crate) neighbours: Neighbours,
     pub(crate) referrals: Referrals,
 }
 
@@ -55,7 +59,7 @@ impl Fetcher {
 
     /// The slot begins again.
     pub(crate) fn rewind(&mut self) {
-        (self.digests, self.timers, self.audit) = Default::default();
+        (self.digests, self.timers, self.audit, self.neighbours) = Default::default();
         self.duties.iter_mut().for_each(Lacking::begin_again);
     }
 
@@ -111,9 +115,10 @@ impl Fetcher {
         self.digests.awaits(from, salt)
     }
 
-    /// Whether the last round found something amiss, or there has been none.
-    pub(crate) fn is_busy(&self) -> bool {
-        self.timers.calm_rounds == 0
+    /// Whether owed votes are being repaired: the last round found something amiss, or a neighbour is ahead.
+    pub(crate) fn is_busy<P: Point>(&self, duties: &[Duty<P>]) -> bool {
+        (self.timers.calm_rounds == 0 && self.timers.last_round.is_some())
+            || self.neighbours.are_ahead(duties)
     }
 
     /// A pool has grown.

@@ -11,7 +11,7 @@ use super::repair::Repair;
 use super::requests::Ask;
 use crate::column::egress::{Io, Turn};
 use crate::column::policy::{ENOUGH_MERGERS, MUCH, SLACK, Scene, TICK, WITNESSES};
-use crate::wire::WantKind;
+use crate::wire::{Want, WantKind};
 use crate::{Peer, Point, Row, Source, Time};
 
 /// How many steps are spent on what may not exist: a row or a committee of which we have nothing may not have voted.
@@ -357,6 +357,44 @@ impl<P: Point> Repair<'_, P> {
                 &Seats::new(),
                 now + SLACK + TICK,
             );
+        }
+    }
+
+    /// Rule 1: follows a supplier with which our request stands. It served us to the last slot's end.
+    pub(crate) fn rely_on(&mut self, node: NodeId, scene: &Scene, io: &mut Io<P>) {
+        let committee = self.duty.committee;
+        let (wanted, loose) = (scene.committee(committee).all(), Seats::new());
+        self.following.ask(node, WantKind::Follow, scene, io);
+        self.walk.visited.push(node);
+        self.requests.make(
+            Peer::Node(node),
+            &Want { committee, kind: WantKind::Follow, wanted, loose },
+            scene,
+            io,
+        );
+        io.peers.presume_live(node, io.now);
+    }
+
+    /// Rule 6: a neighbour has been sent more votes than we have, and we have asked so many `times` for them.
+    pub(crate) fn catch_up_with(&mut self, neighbour: NodeId, times: usize, scene: &Scene, io: &mut Io<P>) {
+        let (place, committee) = (&scene.place, self.duty.committee);
+        // Another's sum might cut across our supplier's, so only a node with no total turns to the twin. A merger gets pieces.
+        let supplier = self.following.supplier();
+        let near = place.suppliers(&scene.rows, committee).take_while(|it| place.merges(*it, committee));
+        let others = near.filter(|it| Some(*it) != supplier && !io.memory.shuns(*it));
+        let first = if self.duty.i_merge {
+            Some(neighbour).filter(|it| place.merges(*it, committee))
+        } else {
+            supplier
+        };
+        let count = 1 + usize::from(self.lacks_total() || (self.duty.i_merge && times > 0));
+        let nodes = first.into_iter().chain(others.filter(|it| Some(*it) != first));
+        let nodes = Vec::from_iter(nodes.filter(|it| !io.peers.is_silent(*it)).take(count));
+        for node in nodes {
+            // Whoever sends the first total becomes our supplier.
+            let is_followed = self.lacks_total() && place.merges(node, committee);
+            self.requests
+                .plan_rest(if is_followed { WantKind::Follow } else { WantKind::Rest }, Peer::Node(node));
         }
     }
 

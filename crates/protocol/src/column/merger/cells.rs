@@ -79,6 +79,10 @@ impl Cells {
         &self.arrived
     }
 
+    pub(crate) fn sources(&self) -> usize {
+        self.arrived_from.len()
+    }
+
     pub(crate) fn gather(&mut self, message: &Arc<Message>, gained: Seats) {
         self.fresh.push((message.clone(), gained));
     }
@@ -148,16 +152,26 @@ impl Cells {
         if wave.is_for_twin {
             return self.fresh.extend(ours);
         }
-        let is_due = |gained: &Seats| io.now >= scene.times.third || gained.is_subset(&subtree);
-        let pieces: Vec<_> = self.fresh.extract_if(.., |(_, gained)| is_due(gained)).collect();
+        let is_early = io.now < scene.times.third;
+        let is_due = |(message, gained): &mut (Arc<Message>, Seats)| {
+            let is_orphan = || {
+                message.form != Form::Merge
+                    && members
+                        .common_home(gained)
+                        .is_some_and(|it| scene.is_orphaned(it, wave.committee, &io.peers))
+            };
+            !is_early || gained.is_subset(&subtree) || is_orphan()
+        };
+        let pieces: Vec<_> = self.fresh.extract_if(.., is_due).collect();
         let pieces = self.push_fostered(pieces, wave, forwards, scene, io);
-        let pieces = self.push_bulk(pieces, wave, forwards, scene, io);
+        let pieces = if is_early { pieces } else { self.push_bulk(pieces, wave, forwards, scene, io) };
         for (message, gained) in pieces {
             let Some(tally) = wave.pool.tally(&message.value) else { continue };
             let piece = match members.common_home(&gained) {
                 _ if message.form == Form::Single || (is_tiny && message.form != Form::Merge) => {
                     Some(message.clone())
                 }
+                Some(home) if is_early && home != scene.place.row => Some(message.clone()),
                 Some(_) => tally.merge(tally.sum_inside(&gained)),
                 None => None,
             };

@@ -9,9 +9,8 @@ use super::cells::{Cells, Wave};
 use super::waves::{Arrivals, Progress, cells_due};
 use crate::column::egress::{Forwards, Io, Turn};
 use crate::column::handover::{Lane, Wait};
-use crate::column::policy::{NEVER, SKEW, SLACK, Scene, Times, Waves};
+use crate::column::policy::{NEVER, RowTide, SKEW, SLACK, Scene, Times, Waves};
 use crate::column::tally::Duty;
-use crate::column::watch::alert;
 use crate::{Form, Message, Peer, Point, Row, Source, Time};
 
 /// Lost frames and slow mergers explain fewer than one in this many of the missing cells.
@@ -45,6 +44,13 @@ fn merged<P>(duties: &[Duty<P>]) -> impl Iterator<Item = &Duty<P>> + Clone {
     duties.iter().filter(|duty| duty.i_merge)
 }
 
+/// Whether a twin that may be in reach ranks before us in all the committees that we merge.
+fn is_second<P>(duties: &[Duty<P>], scene: &Scene, io: &Io<P>) -> bool {
+    let place = &scene.place;
+    let mut firsts = merged(duties).map(|duty| place.mergers(place.row, duty.committee).next());
+    firsts.all(|first| first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first)))
+}
+
 /// Rule 9: in trouble, a merger whose cell is overdue is taken to be out of reach until it answers. In a long column
 /// that halves each wave, at once and for no probe.
 fn seems_cut_off<P: Point>(node: NodeId, duty: &Duty<P>, scene: &Scene, io: &Io<P>) -> bool {
@@ -75,6 +81,31 @@ impl Merger {
         let subtrees = merged(duties).map(|duty| scene.committee(duty.committee).subtree(scene.place.row));
         self.late_votes as f64
             / subtrees.map(|it| it.end.index() - it.start.index()).sum::<usize>().max(1) as f64
+    }
+
+    fn progress<P>(&self, duties: &[Duty<P>], scene: &Scene, io: &Io<P>) -> Progress {
+        let has_most_sources = io.sources > 0 && 5 * self.sources() >= 4 * io.sources;
+        let (turnout, has_timed_sources) = (io.turnout, io.has_timed_sources);
+        let mut progress = Progress { turnout, has_timed_sources, has_most_sources, ..Progress::default() };
+        for duty in merged(duties) {
+            let subtree = Seats::from(scene.committee(duty.committee).subtree(scene.place.row));
+            progress.add(&subtree, self.duties[usize::from(duty.committee)].arrived());
+        }
+        progress
+    }
+
+    /// How our row stands, for the next late wave.
+    pub(crate) fn row<P>(&self, duties: &[Duty<P>], scene: &Scene, io: &Io<P>) -> RowTide {
+        let progress = self.progress(duties, scene, io);
+        let share = |votes: usize| votes as f64 / (io.turnout * progress.seats as f64).max(1.0);
+        let timely = share(progress.present.saturating_sub(self.late_votes));
+        let (is_mostly_in, is_second) = (progress.is_mostly_in(), is_second(duties, scene, io));
+        RowTide { late: share(self.late_votes), timely, is_mostly_in, is_second }
+    }
+
+    /// How many have sent us votes of our row, counted once for each committee.
+    pub(crate) fn sources(&self) -> usize {
+        self.duties.iter().map(Cells::sources).sum()
     }
 
     /// How our row's originals have come.
@@ -114,7 +145,9 @@ impl Merger {
             if message.form != Form::Merge {
                 self.arrivals.note(now);
             }
-            self.waves.grew(is_late, now);
+            if !is_late {
+                self.waves.grew(false, now);
+            }
         }
     }
 
@@ -187,21 +220,12 @@ impl Merger {
             return Err(NEVER);
         }
         let place = &scene.place;
-        let mut progress =
-            Progress { turnout: io.turnout, has_timed_sources: io.has_timed_sources, ..Progress::default() };
-        for duty in merged(duties) {
-            let subtree = Seats::from(scene.committee(duty.committee).subtree(place.row));
-            progress.add(&subtree, self.duties[usize::from(duty.committee)].arrived());
-        }
-        let due =
-            self.since.unwrap_or_else(|| cells_due(&self.waves, &progress, &self.arrivals, &scene.times));
+        let progress = self.progress(duties, scene, io);
+        let due = (self.since)
+            .unwrap_or_else(|| cells_due(&self.waves, &progress, &self.arrivals, &scene.times, &scene.tide));
         // A node that stops holds nothing back.
         let due = if io.is_leaving && self.waves.has_news() { io.now } else { due };
-        let is_second = |duty: &Duty<P>| {
-            let first = place.mergers(place.row, duty.committee).next();
-            first.is_some_and(|first| !place.is_me(first) && !io.peers.is_silent(first))
-        };
-        let quiet_until = if merged(duties).all(is_second) && !io.is_leaving {
+        let quiet_until = if is_second(duties, scene, io) && !io.is_leaving {
             self.arrivals.streaming_until(&scene.times)
         } else {
             Time(0)
@@ -282,14 +306,9 @@ impl Merger {
             .unwrap_or(times.first_total)
     }
 
-    /// Rule 9: if many near mergers have not spoken, a fault has likely begun, and a roll call finds it soonest.
-    pub(crate) fn miss_near_mergers<P: Point>(
-        was_all_well: bool,
-        duties: &[Duty<P>],
-        scene: &Scene,
-        io: &mut Io<P>,
-    ) {
-        let (place, Some(duty)) = (&scene.place, merged(duties).next()) else { return };
+    /// Rule 9: whether many near mergers have not spoken, so that a fault has likely begun.
+    pub(crate) fn misses_near_mergers<P: Point>(duties: &[Duty<P>], scene: &Scene) -> bool {
+        let (place, Some(duty)) = (&scene.place, merged(duties).next()) else { return false };
         let is_expected = |node: &_| {
             place.region_of(*node) == place.region(place.row) && duty.expects_cell_of(*node, scene)
         };
@@ -298,10 +317,6 @@ impl Merger {
         // Under load more cells are late.
         let enough =
             if scene.times.is_lagging() { 2 + near.len() / 5 } else { near.len().div_ceil(MANY_MISSING) };
-        // A row that waits for its sources is late too. Under load the one pulse was long ago.
-        let is_explained = was_all_well && !scene.times.is_lagging();
-        if missed >= enough.max(2) && !is_explained {
-            alert(scene, io);
-        }
+        missed >= enough.max(2)
     }
 }

@@ -5,7 +5,7 @@ use types::Seats;
 use super::merging::Merger;
 use crate::column::egress::{Io, Turn};
 use crate::column::handover::{Lane, Route, Urgency, Waiting};
-use crate::column::policy::{SLACK, Scene, TICK, WITNESSES};
+use crate::column::policy::{NEVER, SLACK, Scene, TICK, WITNESSES};
 use crate::column::tally::{Duty, Tally};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, Time};
 
@@ -99,9 +99,15 @@ pub(crate) fn urgency_of_sum<P>(
         Route::Column if now + 4 * SLACK < times.third && is_thin() => {
             (Lane::Column, times.first_total - 2 * TICK)
         }
+        // Near cells wait for company while the far ones are on their way.
+        Route::Column if !totals_left && !times.is_mending => {
+            (Lane::Column, now.max(times.third + TICK).max(times.first_total - 5 * TICK - times.lag) + TICK)
+        }
         Route::Column if !totals_left => (Lane::Column, now.max(times.third + TICK) + TICK / 2),
         // The sum that a merger leans on spares it the pieces that wait.
         Route::Answer if duty.i_merge && has_supplier && home.is_none() => (Lane::Totals, now),
+        // Its followers have yet to be sent it.
+        _ if duty.i_merge && times.linger(now).is_zero() => (Lane::Column, now),
         _ if duty.i_merge => (Lane::Column, now + times.linger(now).max(TICK)),
         _ => return None,
     })
@@ -166,6 +172,16 @@ impl Merger {
         }
 
         let is_home = duty.i_merge && home == place.row;
+        let checks_at = scene.tide.checks_at(&scene.times);
+        if waiting.is_late
+            && duty.i_merge
+            && matches!(waiting.route, Route::Carried(_))
+            && io.now < checks_at
+            && !io.is_leaving
+        {
+            // The shell lets it go, since a call may bring that time forward.
+            return NEVER;
+        }
         // Rule 12: a guest can have had an owed vote for this long only if it had to look for a node that knows its value.
         let has_found_us =
             |it: &Tally<P>| it.touching(&it.total().seats).any(|piece| piece.from == waiting.from);
@@ -185,10 +201,18 @@ impl Merger {
                 };
             }
             Route::Column if place.row_of(peer) != Some(home) && message.form != Form::Single => {
-                scene.view.third()
+                if message.form != Form::Merge && scene.is_orphaned(home, duty.committee, &io.peers) {
+                    Time(0)
+                } else {
+                    scene.view.third()
+                }
             }
             // Counted together, the cells of a late wave give all mergers the same totals.
-            Route::Column if waiting.is_late && !is_home => return scene.times.late_total(io.now) - 2 * TICK,
+            Route::Column if waiting.is_late && !is_home => {
+                // The near ones are checked while the far ones are on their way.
+                let (totals_at, ahead) = (scene.tide.totals_at(), 6 * TICK + scene.times.lag / 2);
+                return if io.now <= totals_at - ahead { totals_at - ahead } else { totals_at - 2 * TICK };
+            }
             Route::Column if message.form == Form::Merge && !duty.has_heard_from(home) => Time(0),
             Route::Carried(came_at)
                 if !is_home
@@ -218,7 +242,10 @@ impl Merger {
         }
         if has_spoken || io.peers.is_troubled() || mergers().all(|node| io.peers.is_silent(node)) {
             // Its row may yet say more. No foreign piece is pushed before one-third slot, so a few can wait for free.
-            let is_free = duty.i_merge && matches!(waiting.route, Route::Carried(_)) && expected.are_few_held;
+            let is_free = duty.i_merge
+                && matches!(waiting.route, Route::Carried(_))
+                && expected.are_few_held
+                && !scene.is_orphaned(home, duty.committee, &io.peers);
             return earliest.max(if is_free { scene.times.third - 2 * SLACK } else { Time(0) });
         }
         if place.row_of(peer) != Some(home) || waiting.route != Route::Column {
@@ -229,6 +256,9 @@ impl Merger {
             }
         }
         let cell_due = scene.times.close + io.peers.distance(place.region(home)) / 2;
+        // That cell leaves only once it is checked. Counted first, a stray copy would be pushed to the column in vain.
+        let is_cell = place.row_of(peer) == Some(home) && waiting.route == Route::Column;
+        let cell_due = if is_cell { cell_due } else { cell_due + 3 * TICK };
         earliest.max(if duty.i_merge { cell_due } else { scene.times.last_call })
     }
 }

@@ -6,22 +6,31 @@ use std::time::Duration;
 use types::Seats;
 
 use crate::Time;
-use crate::column::policy::{NEVER, SLACK, TICK, Times, Waves};
+use crate::column::policy::{NEVER, SLACK, TICK, Tide, Times, Waves};
 
 /// When the cells are due. Sources that are missing at one-third slot, if many, are taken to be signing.
-pub(crate) fn cells_due(waves: &Waves, row: &Progress, arrivals: &Arrivals, times: &Times) -> Time {
+pub(crate) fn cells_due(
+    waves: &Waves,
+    row: &Progress,
+    arrivals: &Arrivals,
+    times: &Times,
+    tide: &Tide,
+) -> Time {
     let is_first = waves.sent_at.is_none_or(|at| at < times.third);
     let latest = if is_first && !row.is_short(arrivals) { times.third } else { times.close };
     let urgent = |at: Time| match () {
         () if at >= latest => at + TICK,
         () if row.gaps == 0 => at,
+        // Orphans have come the long way.
+        () if times.is_mending && waves.has_sent() => at + TICK,
         // A cell that leaves too soon costs a second wave, which is not worth a short wait.
         () if row.is_mostly_in() && arrivals.quiet_at(row.gaps) + 3 * SLACK < times.third => {
             arrivals.quiet_at(row.gaps).min(latest)
         }
         () => latest,
     };
-    let due = waves.due(urgent, |at| times.late_cell(at), times).min(waves.held_until.unwrap_or(NEVER));
+    let due =
+        waves.due(urgent, |at| tide.cells_after(at, times), times).min(waves.held_until.unwrap_or(NEVER));
     if is_first && waves.urgent_at.is_some_and(|at| at < latest) { due.min(latest) } else { due }
 }
 
@@ -35,6 +44,8 @@ pub(crate) struct Progress {
     /// The share that came in the last slot.
     pub(crate) turnout: f64,
     pub(crate) has_timed_sources: bool,
+    /// Whether most of the last slot's sources have sent something. One that has many seats may still be missing.
+    pub(crate) has_most_sources: bool,
 }
 
 impl Progress {
@@ -46,7 +57,7 @@ impl Progress {
     }
 
     pub(crate) fn is_mostly_in(&self) -> bool {
-        3.0 * self.present as f64 >= 2.0 * self.turnout * self.seats as f64
+        self.has_most_sources || 3.0 * self.present as f64 >= 2.0 * self.turnout * self.seats as f64
     }
 
     pub(crate) fn is_short(&self, arrivals: &Arrivals) -> bool {
@@ -82,6 +93,12 @@ impl Arrivals {
         self.first.get_or_insert(now);
         self.has_streamed |= self.are_streaming(now);
         (self.originals, self.last) = (self.originals + 1, now);
+    }
+
+    /// Whether more than stragglers have come after this time, if any have come at all.
+    pub(crate) fn are_many_after(&self, time: Time) -> Option<bool> {
+        let after = self.latest.iter().filter(|at| **at > time).count();
+        (self.originals > 0).then_some(20 * after > self.latest.len())
     }
 
     /// Whether a subtree has too many originals to fetch and check them all.

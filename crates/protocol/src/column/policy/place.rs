@@ -184,6 +184,13 @@ impl Place {
         rows.iter().flat_map(in_turn).chain(self.spares(committee)).filter(|node| !self.is_me(*node))
     }
 
+    /// Whether a node of our row tries the same of its mergers first as we do.
+    pub(crate) fn has_our_turn(&self, node: NodeId) -> bool {
+        let count = self.topology.mergers_per_row();
+        let position = self.topology.members(self.row).iter().position(|it| *it == node);
+        position.is_some_and(|it| it % count == self.turn % count)
+    }
+
     /// Whether a column has too few mergers to outnumber the hostile, so that spares must help.
     pub(crate) fn has_short_columns(&self) -> bool {
         self.regions.len() * self.topology.mergers_per_row() < WITNESSES

@@ -77,6 +77,9 @@ pub(crate) const COMPLAINTS_PER_SLOT: usize = 48;
 /// Digests from one peer that get a reply: one in each round.
 pub(crate) const DIGESTS_PER_SLOT: usize = 32;
 
+/// How often a node tells its neighbours its counts in one slot: a few times for each wave.
+pub(crate) const COUNTS_PER_SLOT: usize = 20;
+
 /// Rival memberships that a peer is sent for each of its batches, and that are checked for one sender: for each of ours,
 /// or for a duty in which we have none. A signer makes two batches at most, but clients make any number.
 pub(crate) const RIVALS_PER_BATCH: usize = 4;

@@ -8,11 +8,12 @@ use types::{NodeId, Slot};
 
 use super::effort::Effort;
 use super::place::Place;
+use super::tide::Tide;
 use super::times::{LONGEST_TRIP, SLACK, Times, Trips};
 use super::turnout::Turnout;
 use crate::column::egress::Io;
 use crate::column::watch::Peers;
-use crate::{Committee, CommitteeIndex, Peer, Row, SlotView};
+use crate::{Committee, CommitteeIndex, Peer, Row, SlotView, Time};
 
 const USUAL_SLOT: Duration = Duration::from_secs(4);
 
@@ -22,6 +23,7 @@ pub(crate) struct Scene {
     pub(crate) times: Times,
     pub(crate) effort: Effort,
     pub(crate) turnout: Turnout,
+    pub(crate) tide: Tide,
     /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
     pub(crate) rows: Vec<Row>,
     /// Whether we were told of the slot only after it had begun, as after a restart.
@@ -35,6 +37,8 @@ pub(crate) struct Scene {
 
     /// Whether late votes are repaired too: the owed ones leave time for that, and no large wave is under way.
     pub(crate) minds_late: bool,
+    /// Whether the last totals were of owed votes alone, since the late ones have a wave to wait for.
+    pub(crate) keeps_late: bool,
 }
 
 impl Scene {
@@ -49,12 +53,14 @@ impl Scene {
             place,
             times,
             turnout: Turnout::after(io.turnout),
+            tide: Tide::default(),
             rows,
             is_joined_late,
             is_after_gap: is_joined_late,
             is_alarmed: false,
             is_forearmed: false,
             minds_late: false,
+            keeps_late: false,
         };
         scene.measure(io);
         scene.sort_rows(&io.peers);
@@ -71,7 +77,7 @@ impl Scene {
         let lag = if has_fault { Duration::ZERO } else { io.peers.lag.agreed() };
         self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead(), lag);
         if io.has_timed_sources {
-            self.times.wait_for_timed_sources();
+            self.times.wait_for_timed_sources(!has_fault && !self.is_alarmed);
         }
         // In trouble a guest uses its wait to ask more suppliers, since little time is left once they may answer.
         if self.place.me.is_none() && !io.peers.has_been_troubled() {
@@ -100,6 +106,21 @@ impl Scene {
     /// Rule 9: whether the network lags and we are busy too. Repair would then only delay what is on its way.
     pub(crate) fn is_congested<P>(&self, io: &Io<P>) -> bool {
         self.times.is_lagging() && io.peers.lag.is_busy(io.now)
+    }
+
+    /// Rule 5: whether late votes go to all who ask. After a fault and under attack, they wait until they are repaired.
+    pub(crate) fn serves_late(&self, committee: CommitteeIndex, now: Time) -> bool {
+        let has_ebbed = (Time(1)..=now).contains(&self.tide.totals_at()) && !self.keeps_late;
+        self.minds_late
+            || (has_ebbed && self.place.i_merge(committee) && !self.times.is_mending && !self.is_alarmed)
+    }
+
+    /// Rule 4: whether a fault has taken all of a row's mergers, so that others push its originals before one-third slot.
+    /// A long column could not check them all apart.
+    pub(crate) fn is_orphaned(&self, row: Row, committee: CommitteeIndex, peers: &Peers) -> bool {
+        peers.is_troubled()
+            && !self.sums_orphans()
+            && self.place.mergers(row, committee).all(|it| !peers.is_live(it) && !self.place.is_me(it))
     }
 
     /// Rule 4: whether a stand-in pushes a lost row's votes as one sum. A long column could not check them all apart.

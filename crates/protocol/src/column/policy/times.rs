@@ -15,6 +15,8 @@ pub(crate) const LONGEST_TRIP: Duration = Duration::from_millis(400);
 pub(crate) const SKEW: Duration = Duration::from_millis(250);
 /// With more time from one deadline to the other, waves and rounds are no further apart than with this.
 const USUAL_WINDOW: Duration = Duration::from_millis(1333);
+/// The most of that time, in per cent, for which an owed wave waits for votes that are cast later.
+const RIDE_PERCENT: u32 = 15;
 
 pub(crate) const NEVER: Time = Time(u64::MAX);
 
@@ -51,10 +53,11 @@ pub(crate) struct Times {
     pub(crate) due_until: Time,
     /// Until then a guest is sent no total, unless the slot is so short that it would get none in time.
     pub(crate) guests: Time,
-    /// When late votes leave their sources. The first wave is in time for any that may be owed after all.
+    /// Late votes that are cast by these times go in one wave. The first is in time for any that may be owed after all.
     late_waves: [Time; 4],
-    /// A vote that is asked for by then is sent as an owed one.
+    /// A vote that is asked for by then is sent as an owed one. So is one that is signed in time to ride with those.
     timely_until: Time,
+    rides_until: Time,
     /// From then on, votes that were cast after three-quarters slot go only to their column and to builders.
     pub(crate) stragglers: Time,
     /// From a source's sending to its merger's cell, and from that to the totals.
@@ -62,6 +65,8 @@ pub(crate) struct Times {
     to_total: Duration,
     pub(crate) trips: Trips,
     window: Duration,
+    /// Whether the first late wave and its repair fit before the deadline too.
+    has_time_for_two: bool,
     between_totals: Duration,
     /// How long the steps of repair wait for others like them, to share frames and checks.
     pub(crate) company: Duration,
@@ -80,7 +85,10 @@ impl Times {
         }
         // Two rounds of repair must still fit. They end four lags later.
         let spare = prompt.deadline.since(prompt.first_round + 2 * prompt.round() + TICK);
-        Times::stretched(view, trips, lead, lag.min(spare / 4))
+        Times {
+            has_time_for_two: prompt.has_time_for_two,
+            ..Times::stretched(view, trips, lead, lag.min(spare / 4))
+        }
     }
 
     fn stretched(view: &SlotView, trips: Trips, lead: i64, lag: Duration) -> Self {
@@ -92,8 +100,13 @@ impl Times {
         let close = third + to_cell + SLACK / 2 + lag;
         let late = |share| agreed(view.at(share)).min(view.at(share + 0.03));
         let (latest_third, owed_for) = (third.max(view.third()), SKEW + TICK);
-        // The owed waves take as long in a short slot, and must not share the cores with a late one.
-        let first_late = (third + USUAL_WINDOW * 2 / 5 + lag).min(late(0.667));
+        // A late wave must not share the cores with the owed one.
+        let first_round = close + to_total + trips.near / 2 + SLACK + lag;
+        let first_late = (first_round - to_cell).max(third + owed_for + SLACK / 2);
+        let first_late = first_late.min(third + USUAL_WINDOW * 2 / 5 + lag).min(late(0.667));
+        // If that wave and its repair fit too, a vote that only our own clock calls timely can go with it.
+        let has_time_for_two =
+            first_late + 2 * first_round.since(third) <= third + view.two_thirds().since(view.third());
         let guests_wait = window.saturating_sub(LONGEST_TRIP / 2 + SLACK).clamp(TICK, owed_for);
         Times {
             recheck: third - (2 * (to_source + SLACK) + SLACK).min(window / 2),
@@ -101,7 +114,7 @@ impl Times {
             close,
             near_cells: close + trips.near / 2 + SLACK / 2,
             first_total: close + to_total,
-            first_round: close + to_total + trips.near / 2 + SLACK + lag,
+            first_round,
             last_call: third + view.two_thirds().since(view.third()) / 2 + lag,
             deadline: agreed(view.two_thirds()).max(view.two_thirds()),
             end: view.end(),
@@ -109,12 +122,14 @@ impl Times {
             due_until: agreed(view.at(0.76)).max(view.at(0.76)),
             guests: latest_third + guests_wait,
             late_waves: [first_late, late(0.667), late(0.76), late(0.9)],
-            timely_until: latest_third + TICK,
+            timely_until: if has_time_for_two { third } else { latest_third } + TICK,
+            rides_until: third,
             stragglers: NEVER,
             to_cell,
             to_total,
             trips,
             window,
+            has_time_for_two,
             lag,
 
             is_mending: false,
@@ -123,12 +138,28 @@ impl Times {
         }
     }
 
-    /// Sources that are asked just in time need a while to sign for all committees. A lag gives them that anyway.
-    pub(crate) fn wait_for_timed_sources(&mut self) {
-        let wait = (self.window / 32).saturating_sub(self.lag);
+    /// Many sources vote on a timer, and need a while to sign. If a second wave would be too late for the deadline, or in
+    /// the way of repair, the first waits for more of them, and those go as owed.
+    pub(crate) fn wait_for_timed_sources(&mut self, may_ride: bool) {
+        let (path, window) = (self.first_round.since(self.third), self.deadline.since(self.third));
+        let spare = window.saturating_sub(path + 2 * SLACK).min(window * RIDE_PERCENT / 100);
+        let ride = if self.has_time_for_two || !may_ride { TICK } else { spare.max(TICK) };
+        self.rides_until = self.third + ride;
+        let wait = (self.rides_until + self.to_cell).since(self.close).max(TICK.saturating_sub(self.lag));
         for time in [&mut self.close, &mut self.near_cells, &mut self.first_total, &mut self.first_round] {
             *time = *time + wait;
         }
+        self.late_waves[0] = (self.late_waves[0] + wait).min(self.late_waves[1]);
+        if !self.has_time_for_two {
+            // Its totals come after the deadline, unless that is too late for the slot's end.
+            self.late_waves[0] =
+                self.late_waves[0].max(self.deadline - self.to_cell - self.to_total).min(self.late_waves[1]);
+        }
+    }
+
+    /// Whether votes that are cast after one-third slot ride with the owed wave.
+    pub(crate) fn is_riding(&self) -> bool {
+        self.rides_until > self.third + TICK
     }
 
     /// A guest is sent no total until nothing can be owed any more.
@@ -149,7 +180,12 @@ impl Times {
 
     /// Whether the late votes that are due should all have come, and too few rounds are left to walk a column.
     pub(crate) fn is_ending(&self, now: Time) -> bool {
-        now >= (self.end - 8 * SLACK).max(self.late_totals(2).end).max(self.deadline)
+        now >= self.last_asked(self.end).max(self.late_totals(2).end).max(self.deadline)
+    }
+
+    /// When a vote that is `due` at this time must be asked for. After a fault, a late one may have to cross a column again.
+    fn last_asked(&self, due: Time) -> Time {
+        due - 8 * SLACK - if self.is_mending && due == self.end { self.trips.far } else { Duration::ZERO }
     }
 
     /// By when what comes now must be counted: the deadline, and after that the slot's end.
@@ -176,7 +212,7 @@ impl Times {
     /// While a large network mends a fault, totals are fewer, and the first late wave waits for the deadline.
     /// A small one has little to share, and its votes may have many hops to go.
     pub(crate) fn mend(&mut self, is_large: bool) {
-        self.is_mending = true;
+        (self.is_mending, self.timely_until) = (true, self.timely_until.max(self.owed_until - SKEW));
         if is_large {
             (self.between_totals, self.late_waves[0]) = (4 * SLACK, self.deadline);
         } else {
@@ -196,24 +232,27 @@ impl Times {
         if now < owed.end { owed } else { late + TICK..late + self.first_round.since(self.third) }
     }
 
-    pub(crate) fn first_late_wave(&self) -> Time {
-        self.late_waves[0]
+    /// Rule 2: whether a vote that was asked for at this time, and comes `now`, is late.
+    pub(crate) fn is_late(&self, asked_at: Time, now: Time) -> bool {
+        asked_at > self.timely_until && now > self.rides_until
     }
 
-    /// Rule 2: the wave that a vote which was asked for at this time waits for. An owed one waits for none.
-    pub(crate) fn late_wave(&self, asked_at: Time) -> Option<Time> {
-        let wave = self.late_waves.iter().find(|at| asked_at <= self.owed_until.max(**at));
-        (asked_at > self.timely_until).then(|| wave.copied().unwrap_or(asked_at))
+    /// When it leaves its source. One that is not due by the slot's end waits, so that it is in the way of none that is.
+    pub(crate) fn leaves_at(&self, asked_at: Time) -> Time {
+        if asked_at > self.due_until { self.late_waves[3] } else { Time(0) }
     }
 
-    /// When the rest of a late wave will have reached a merger, if its first original came at this time.
+    /// When the timetable's cells leave that hold a late original which came at this time. Nothing waits for long that has
+    /// just missed a wave, or has missed the last that is due.
     pub(crate) fn late_cell(&self, came_at: Time) -> Time {
-        self.end_of_wave(came_at, self.to_cell)
+        let cells = self.late_waves[..3].iter().map(|at| *at + self.to_cell);
+        cells.into_iter().find(|at| came_at < *at + SLACK).unwrap_or(came_at).max(came_at + TICK)
     }
 
-    /// The same for its cells.
-    pub(crate) fn late_total(&self, came_at: Time) -> Time {
-        self.end_of_wave(came_at, self.to_cell + self.to_total)
+    /// When the totals leave, after cells that left at this time. What has missed the last wave that is due waits for none.
+    pub(crate) fn late_total(&self, left_at: Time) -> Time {
+        let is_in_wave = left_at < self.late_waves[2] + self.to_cell + SLACK;
+        if is_in_wave { left_at + self.to_total + TICK } else { left_at }
     }
 
     /// While the totals of a late wave are on their way, so that digests may differ for no other reason.
@@ -222,18 +261,15 @@ impl Times {
         leave_at - self.trips.near - TICK..leave_at + self.trips.near / 2 + 2 * SLACK
     }
 
-    /// Nothing waits for the end of the last wave. What came too late for the one before must still be spread.
-    fn end_of_wave(&self, came_at: Time, length: Duration) -> Time {
-        let wave = self.late_waves[..3].iter().find(|at| (**at - SKEW..**at + length).contains(&came_at));
-        wave.map_or(came_at + TICK, |at| *at + length)
-    }
-
     /// The least time from one wave to the next. It grows, so that a trickle of votes costs few waves.
     pub(crate) fn rest(&self, sent_at: Time) -> Duration {
         let least = self.lag * 5 / 4;
         // An orphan has several hops to go, and cannot wait a round at each.
         if self.is_mending && sent_at < self.deadline {
             return self.hastened((SLACK * 2 / 3 + TICK).max(least), sent_at);
+        }
+        if sent_at < self.first_round {
+            return (SLACK * 2 / 3).max(least);
         }
         self.hastened(
             (sent_at.since(self.third) / 3).min(self.round()).max(SLACK * 2 / 3).max(least),
@@ -263,7 +299,7 @@ impl Times {
     /// trickle of votes puts that off for long.
     pub(crate) fn dry_at(&self, grew_at: Time) -> Time {
         let pressed = (grew_at + self.round()).max(self.last_call + 2 * SLACK);
-        (grew_at + 2 * self.round()).min(pressed).min(self.due_after(grew_at) - 8 * SLACK)
+        (grew_at + 2 * self.round()).min(pressed).min(self.last_asked(self.due_after(grew_at)))
     }
 
     /// When a pulse follows one that leaves now. A network that lags has only one.

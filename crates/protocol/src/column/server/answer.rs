@@ -19,6 +19,25 @@ pub(crate) struct Answer {
     pub(crate) messages: Vec<Arc<Message>>,
     /// Wanted votes that are in a piece which the asker partly holds.
     pub(crate) stuck: Seats,
+    /// Those of the messages that are whole totals, and stand for late votes.
+    pub(crate) wholes: Vec<Arc<Message>>,
+}
+
+impl Answer {
+    /// A late wave fills most holes of a total. The whole is then shorter than its news, and has fewer keys to add.
+    pub(crate) fn shorten<P: Point>(&mut self, pool: &Pool<P>, owed: &Seats, held_back: &Seats) {
+        let is_long = |it: &&mut Arc<Message>| it.seats.run_count() > MANY && it.seats.is_disjoint(owed);
+        for news in self.messages.iter_mut().take_while(|_| self.stuck.is_empty()).filter(is_long) {
+            let Some(tally) = pool.tally(&news.value) else { continue };
+            let all = tally.total().seats.difference(held_back);
+            if all.run_count() < news.seats.run_count()
+                && let Some(whole) = tally.merge(tally.sum_inside(&all))
+            {
+                *news = whole.clone();
+                self.wholes.push(whole);
+            }
+        }
+    }
 }
 
 /// For each value, one sum of the pieces that the asker wholly lacks. If it partly holds a piece, and we hold nearly

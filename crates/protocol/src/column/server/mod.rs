@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use types::Seats;
+use types::{NodeId, Seats};
 
 pub(crate) use self::answer::rest;
 use self::answer::{Answer, pieces};
@@ -59,6 +59,8 @@ struct Requests {
     stuck: Seats,
     /// All that the request was for when it was made.
     whole: Seats,
+    /// The last answer's whole totals, whose news is all late.
+    wholes: Vec<Arc<Message>>,
     /// The pool's serial when that was last answered.
     stuck_at: u32,
     /// Only a request to follow waits for a cut beyond this. The others' askers have turned elsewhere.
@@ -170,6 +172,22 @@ impl Server {
         }
         self.due.insert(from);
         Ok(())
+    }
+
+    /// Takes a request to follow that stands from an earlier slot, unless the node has made a new one. Returns its seats.
+    pub(crate) fn take_standing(
+        &mut self,
+        node: NodeId,
+        committee: CommitteeIndex,
+        scene: &Scene,
+        now: Time,
+    ) -> Option<Seats> {
+        let (peer, all) = (Peer::Node(node), scene.committee(committee).all());
+        if self.askers.get(&peer).is_some_and(|it| it.duties.contains_key(&committee)) {
+            return None;
+        }
+        let want = Want { committee, kind: WantKind::Follow, wanted: all.clone(), loose: Seats::new() };
+        self.take(peer, want, scene, now).ok().map(|()| all)
     }
 
     pub(crate) fn has_askers(&self, committee: CommitteeIndex) -> bool {
@@ -472,7 +490,8 @@ impl<'a, P: Point> Stock<'a, P> {
         if self.were_any_late && !may_cover && self.pool.has_equivocator_beside(&answer.stuck) {
             return whole();
         }
-        if want.kind == WantKind::Follow || scene.minds_late {
+        let is_followed = want.kind == WantKind::Follow;
+        if (is_followed && !scene.keeps_late) || (!is_followed && scene.serves_late(want.committee, now)) {
             answer
                 .messages
                 .extend(rest(want, self.pool, &self.owed.union(self.held_back), size, may_cover).messages);
@@ -564,7 +583,8 @@ impl Requests {
             scene.place.i_merge(committee) && scene.place.merger_for(peer, committee).is_some();
         if is_in_column && want.kind != WantKind::Follow {
             let wanted = want.wanted.difference(stock.held_back);
-            let wanted = if scene.minds_late { wanted } else { wanted.intersection(stock.owed) };
+            let wanted =
+                if scene.serves_late(committee, now) { wanted } else { wanted.intersection(stock.owed) };
             // Its own pieces are as a rule finer than ours, so nothing is stuck unless it says so.
             let coarse = stock
                 .pool
@@ -588,12 +608,15 @@ impl Requests {
         }
         // A total that was sent in place of a cut, and did not do, is not tried again.
         let may_cover = self.wants <= 2 && now + 2 * SLACK < scene.times.last_call;
-        let Answer { messages, stuck } = match last_answers.get(&committee) {
+        let Answer { messages, stuck, wholes } = match last_answers.get(&committee) {
             Some((question, might_cover, answer)) if (question, *might_cover) == (want, may_cover) => {
                 answer.clone()
             }
             _ => {
-                let answer = stock.answer(want, may_cover, scene, now);
+                let mut answer = stock.answer(want, may_cover, scene, now);
+                if want.kind == WantKind::Follow && !scene.times.is_mending && !scene.is_alarmed {
+                    answer.shorten(stock.pool, stock.owed, stock.held_back);
+                }
                 last_answers.insert(committee, (want.clone(), may_cover, answer.clone()));
                 answer
             }
@@ -605,7 +628,7 @@ impl Requests {
             want.wanted = stuck.clone();
         }
         self.rest.take_if(|want| want.kind != WantKind::Follow && stuck.is_empty());
-        (self.stuck, self.stuck_at) = (stuck, stock.pool.next_serial());
+        (self.stuck, self.stuck_at, self.wholes) = (stuck, stock.pool.next_serial(), wholes);
         messages
     }
 
@@ -627,8 +650,9 @@ impl Requests {
             || spend(self.by_value.entry(message.value.name()).or_default(), STRANGERS_ANSWERS))
             && spend(&mut self.answers, quota);
         if is_allowed {
-            let delivery =
-                if message.seats.is_disjoint(owed) { Delivery::LateAnswer } else { Delivery::Answer };
+            let is_late =
+                message.seats.is_disjoint(owed) || self.wholes.iter().any(|it| Arc::ptr_eq(it, message));
+            let delivery = if is_late { Delivery::LateAnswer } else { Delivery::Answer };
             io.outbox.put(to, scene.slot(), &votes(message, delivery), Turn::Repair);
             if let Peer::Node(node) = to
                 && io.peers.is_silent(node)

@@ -97,6 +97,9 @@ impl<P: Point> SlotState<P> {
         }
         if !duty.i_merge && matches!(lane, Lane::Totals | Lane::Late) {
             let gained = duty.holding.expect(&message.seats, duty.pool.seen(), &duty.own);
+            if gained > 0 {
+                self.fetcher.neighbours.grew(lane == Lane::Late, io.now);
+            }
             if following.is_supplier(from) && (lane == Lane::Totals || self.scene.minds_late) {
                 following.poured(gained, duty, &self.scene, io.now);
             }
@@ -107,7 +110,8 @@ impl<P: Point> SlotState<P> {
     /// Until when a message is kept out of the queue: for the sake of a total, or else of a cell.
     fn turn_of(&self, at: usize, waiting: &Waiting, io: &mut Io<P>) -> Time {
         let (scene, duty, following) = (&self.scene, &self.duties[at], &self.spread.duties[at]);
-        following.turn_of(waiting, self.fetcher.is_busy(), duty, scene, io.now).unwrap_or_else(|| {
+        let is_busy = waiting.is_late && self.fetcher.is_busy(&self.duties);
+        following.turn_of(waiting, is_busy, duty, scene, io.now).unwrap_or_else(|| {
             let expected = Expected {
                 has_total: following.has_total(),
                 is_asked_of: &|peer| self.fetcher.requests(at).covers_rest(peer, &waiting.message.seats),
@@ -318,7 +322,8 @@ impl<P: Point> SlotState<P> {
             self.spread.duties[at].poured(counted.gained.len(), duty, scene, now);
         }
         if !matches!(route, Route::Own(_)) && (duty.i_merge || self.server.has_askers(duty.committee)) {
-            self.spread.grew(is_late, is_straggler && now >= scene.times.stragglers, now);
+            let late_due = is_late.then(|| scene.tide.totals_after(matches!(route, Route::Carried(_)), now));
+            self.spread.grew(late_due, is_straggler && now >= scene.times.stragglers, now);
             // No total will show it to its source, so this is its receipt.
             if let (true, Route::Carried(_), Source::Peer(source)) = (is_straggler, route, from) {
                 let subject = Subject {

@@ -9,13 +9,13 @@ use super::state::{Lasting, SlotState};
 use crate::column::egress::{Io, Turn};
 use crate::column::fetcher::Learnt;
 use crate::column::handover::{Lane, Route, Waiting};
-use crate::column::policy::{NOTES_PER_DUTY, SLACK};
+use crate::column::policy::{NOTES_PER_DUTY, SLACK, TICK};
 use crate::column::spread::Admitted;
 use crate::column::verify::{Entry, Parked, has_begun, route_of, screen};
 use crate::wire::{Delivery, Item, Subject, Want, WantKind};
 use crate::{
-    Event, Form, Membership, Message, Origin, Output, Peer, Point, Refusal, Source, Ticket, Time, Value,
-    Verdict,
+    CommitteeIndex, Event, Form, Membership, Message, Origin, Output, Peer, Point, Refusal, Source, Ticket,
+    Time, Value, Verdict,
 };
 
 impl<P: Point> SlotState<P> {
@@ -57,7 +57,23 @@ impl<P: Point> SlotState<P> {
                     io,
                 )
             }
-            Item::Want(want) => self.take_want(peer, want, io),
+            Item::Want(want) => {
+                let (committee, kind) = (want.committee, want.kind);
+                self.take_want(peer, want, io)?;
+                if let (Peer::Node(node), WantKind::Follow) = (peer, kind) {
+                    lasting.follows.grant(node, committee, &self.scene, io);
+                }
+                Ok(())
+            }
+            Item::Stands(committee, slots) => self.take_stands(peer, committee, slots, lasting, io),
+            Item::Counts(counts) => self.fetcher.neighbours.take(
+                peer,
+                &counts,
+                &self.duties,
+                &self.spread.duties,
+                &self.scene,
+                io,
+            ),
             Item::Offer(ref subject @ Subject { committee, value, ref seats }) => {
                 screen(committee, seats, &Form::Merge, &self.scene)?;
                 let at = usize::from(committee);
@@ -142,10 +158,10 @@ impl<P: Point> SlotState<P> {
         if route == Route::Column && message.form == Form::Merge {
             duty.spend_merge(peer)?;
         }
-        let (is_late, were_stragglers) = duty.note_delivery(peer, seats, delivery, &scene.times, io.now);
+        let (is_late, were_kept) = duty.note_delivery(peer, seats, delivery, &scene.times, io.now);
         // Our followers get those that we have kept from them.
-        if were_stragglers && duty.i_merge && io.now >= scene.times.stragglers {
-            self.spread.grew(true, false, io.now);
+        if were_kept && duty.i_merge {
+            self.spread.grew((io.now >= scene.times.deadline).then(|| io.now + TICK), false, io.now);
         }
         let carried = seats.first().filter(|_| matches!(route, Route::Carried(_)));
         if carried.is_none() {
@@ -153,6 +169,9 @@ impl<P: Point> SlotState<P> {
         }
         let waiting = Waiting { from, message: message.clone(), route, is_late, ticket: None };
         self.note_arrival(at, peer, &waiting, io.now);
+        if is_late && self.duties[at].i_merge && !message.seats.is_subset(self.duties[at].pool.seen()) {
+            self.note_late(peer, route, io);
+        }
         let is_sum = self.takes_turns(at, peer, &waiting);
         // A thin sum that comes early may have been made for us alone, so it shows nothing.
         if carried.is_none() && !(is_sum && io.now < self.scene.times.third) {
@@ -272,6 +291,7 @@ impl<P: Point> SlotState<P> {
         self.server.take(peer, want.clone(), scene, io.now)?;
         let at = usize::from(committee);
         self.duties[at].asked_of_us.add(&want.wanted);
+        self.duties[at].was_asked |= !want.wanted.is_empty();
         if want.kind.is_link() {
             self.bridge.take_link(peer, &want, scene, io);
         } else if want.kind == WantKind::Cells {
@@ -283,6 +303,31 @@ impl<P: Point> SlotState<P> {
             repair.asked_by(peer, &want.wanted, scene, io);
         }
         io.trace(Event::AskedBy { from: peer, slot, committee, value: None, want: want.wanted });
+        Ok(())
+    }
+
+    fn take_stands(
+        &mut self,
+        peer: Peer,
+        committee: CommitteeIndex,
+        slots: u8,
+        lasting: &mut Lasting,
+        io: &mut Io<P>,
+    ) -> Result<(), Refusal> {
+        let Peer::Node(node) = peer else { return Err(Refusal::OutOfTurn) };
+        let follows = |state: &Self, committee| {
+            state.spread.duties.get(usize::from(committee)).is_some_and(|it| it.supplier() == Some(node))
+        };
+        if slots > 0 && follows(self, committee) {
+            lasting.follows.granted(node, committee, slots, self.scene.slot());
+        }
+        // It has been restarted.
+        for committee in lasting.follows.keep_ours(|_, supplier| slots > 0 || supplier != node) {
+            if follows(self, committee) {
+                let (mut repair, scene) = self.repair(committee.into());
+                repair.visit(node, WantKind::Follow, scene, io);
+            }
+        }
         Ok(())
     }
 
@@ -372,7 +417,7 @@ impl<P: Point> SlotState<P> {
         let (route, times) = (Route::Own(asked_at), &self.scene.times);
         // What our signer releases again after a restart may have been owed in an earlier life.
         let is_late =
-            times.late_wave(asked_at).is_some() && (!self.scene.is_after_gap || io.now >= times.deadline);
+            times.is_late(asked_at, io.now) && (!self.scene.is_after_gap || io.now >= times.deadline);
         let waiting = Waiting { from, message: message.clone(), route, is_late, ticket: Some(ticket) };
         let mut attempt = || {
             has_begun(&self.scene, io.now)?;

@@ -5,6 +5,7 @@
 
 mod checks;
 mod intake;
+mod late;
 mod repairing;
 mod schedule;
 mod state;
@@ -21,7 +22,7 @@ use types::Slot;
 pub(crate) use self::state::SlotState;
 use self::state::{Lasting, Phase};
 use self::unheard::Unheard;
-use crate::column::egress::Io;
+use crate::column::egress::{Io, Turn};
 use crate::column::handover::Waiting;
 use crate::column::policy::{EARLY, EARLY_PER_NODE, NEVER, Place, SKEW, SLACK, Scene, TICK};
 use crate::column::verify::Entry;
@@ -174,6 +175,14 @@ impl<P: Point> Column<P> {
         match peer {
             Peer::Node(node) => {
                 io.peers.heard(node);
+                // On the small side of a split, a few tries in each round would take long to find it again.
+                if self.slots.contains_key(&slot)
+                    && io.peers.is_scarce()
+                    && io.peers.is_lost(node)
+                    && !io.peers.is_probed(node)
+                {
+                    io.probe(node, slot, Turn::Request);
+                }
                 self.lasting.ways.heard(node, io.peers.is_lost(node));
             }
             Peer::Guest(_) => io.memory.hear_guest(peer),

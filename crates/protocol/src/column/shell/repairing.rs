@@ -7,7 +7,7 @@ use types::Seats;
 use super::state::{Lasting, SlotState};
 use crate::column::egress::Io;
 use crate::column::fetcher::{Lack, Likeness, Repair, Reply, Sought};
-use crate::column::handover::{Route, Wait, Waiting};
+use crate::column::handover::{Lane, Route, Wait, Waiting};
 use crate::column::merger::Cells;
 use crate::column::policy::{NEVER, TICK};
 use crate::{CommitteeIndex, Point, Refusal, Source, Time};
@@ -30,6 +30,19 @@ impl<P: Point> SlotState<P> {
             }
         }
         NEVER
+    }
+
+    /// Rule 6: asks for what neighbours have been sent, and tells them what we have.
+    pub(super) fn keep_up(&mut self, io: &mut Io<P>) -> Time {
+        let is_checking = [Lane::Column, Lane::Late].iter().any(|it| !self.queue.has_checked(*it, io.now))
+            || io.now < self.scene.tide.totals_at();
+        for (at, by, times) in
+            self.fetcher.neighbours.take_due(is_checking, &self.duties, &self.scene, io.now)
+        {
+            let (mut repair, scene) = self.repair(at);
+            repair.catch_up_with(by, times, scene, io);
+        }
+        self.fetcher.neighbours.tend(|it| self.server.followers(it.committee), &self.duties, &self.scene, io)
     }
 
     fn round_due(&self) -> Time {

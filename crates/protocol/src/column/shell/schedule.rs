@@ -10,13 +10,13 @@ use crate::column::egress::Io;
 use crate::column::fetcher::Ask;
 use crate::column::handover::Route;
 use crate::column::merger::{Merger, Sent};
-use crate::column::policy::{NEVER, TICK};
+use crate::column::policy::{NEVER, SLACK, TICK};
 use crate::column::server::{Served, Stock, push_in_place_of};
 use crate::column::source::{Carrying, Pace};
 use crate::column::tally::Duty;
 use crate::column::watch::{PULSE, Shown, measure, remember_censors, sample};
 use crate::wire::WantKind;
-use crate::{Output, Point, Source, Time};
+use crate::{Event, Output, Peer, Point, Source, Time};
 
 /// To fetch all pieces of a larger committee costs more time than an alarm can save.
 const FEW_SEATS: usize = 1024;
@@ -35,11 +35,13 @@ impl<P: Point> SlotState<P> {
             self.advance_phase(lasting, io),
             self.mind_peers(peers_changed, io),
             self.carry(lasting, io),
+            self.tend_tide(io),
             self.send_cells(io),
             self.send_totals(io),
             self.fetcher.referrals.tend(|it| self.server.followers(it).collect(), &self.scene, io),
             self.source.search(&self.duties, &mut self.forwards, &self.scene, io),
             self.audit(io),
+            self.keep_up(io),
             self.round(lasting, io),
             self.fetcher.catch_up(&mut lasting.readiness, &self.duties, &self.spread.duties, &self.scene, io),
             self.tend_bridge(io),
@@ -48,6 +50,7 @@ impl<P: Point> SlotState<P> {
             self.seek_cuts(io),
             // The steps before may have given these more to do.
             self.carry(lasting, io),
+            self.tend_tide(io),
             self.serve(io),
             self.ask(io),
             self.source.give_to_fellows(&mut self.forwards, &self.scene, io),
@@ -92,7 +95,7 @@ impl<P: Point> SlotState<P> {
                     self.scene.is_forearmed =
                         self.scene.is_alarmed && self.seats <= FEW_SEATS * self.duties.len();
                 }
-                Phase::Following => self.follow_all(io),
+                Phase::Following => self.follow_all(lasting, io),
                 Phase::Rechecked => {
                     io.clock.begin_anew();
                     self.source.recheck(&self.duties, io);
@@ -101,7 +104,9 @@ impl<P: Point> SlotState<P> {
                 Phase::Owing => self.server.wake_all(),
                 Phase::Gathered => {
                     self.server.wake_all();
-                    Merger::miss_near_mergers(self.roll_call.was_all_well(), &self.duties, &self.scene, io)
+                    if Merger::misses_near_mergers(&self.duties, &self.scene) {
+                        self.roll_call.miss_cells(&self.scene, io);
+                    }
                 }
                 // A heavy load leaves votes out too.
                 Phase::Judged if self.merger.arrivals().have_streamed() => {}
@@ -114,10 +119,26 @@ impl<P: Point> SlotState<P> {
     }
 
     /// Rule 1: asks a supplier for each committee, which also shows who is there.
-    fn follow_all(&mut self, io: &mut Io<P>) {
+    fn follow_all(&mut self, lasting: &mut Lasting, io: &mut Io<P>) {
         self.scene.sort_rows(&io.peers);
         self.meet_mates(io);
-        (0..self.duties.len()).for_each(|at| self.follow(at, io));
+        for (node, committee) in lasting.follows.followers(&self.scene, io) {
+            if let Some(want) = self.server.take_standing(node, committee, &self.scene, io.now) {
+                self.duties[usize::from(committee)].asked_of_us.add(&want);
+                let (from, slot) = (Peer::Node(node), self.scene.slot());
+                io.trace(Event::AskedBy { from, slot, committee, value: None, want });
+            }
+        }
+        for at in 0..self.duties.len() {
+            let standing = lasting.follows.supplier(self.duties[at].committee, &self.scene, io);
+            let Some(node) = standing.filter(|_| !self.scene.is_joined_late) else {
+                self.follow(at, io);
+                continue;
+            };
+            let (mut repair, scene) = self.repair(at);
+            repair.rely_on(node, scene, io);
+            self.duties[at].shown = Shown::by(Some(node));
+        }
         self.source.announce(&self.scene, io);
         if self.scene.is_forearmed {
             (0..self.duties.len()).for_each(|at| self.fetcher.wake(at, io.now));
@@ -170,7 +191,6 @@ impl<P: Point> SlotState<P> {
                 self.server.wake_all();
             }
         }
-        self.roll_call.set_supplied(self.spread.supplied_at().is_some());
         let is_supplier = |node| self.spread.duties.iter().any(|it| it.supplier() == Some(node));
         self.roll_call.tend(is_supplier, &self.scene, io).min(self.peers_due.unwrap_or(NEVER))
     }
@@ -178,24 +198,36 @@ impl<P: Point> SlotState<P> {
     /// The first hop. What we are to gather ourselves goes straight to the second.
     pub(super) fn carry(&mut self, lasting: &mut Lasting, io: &mut Io<P>) -> Time {
         let (scene, have_streamed, mut pace) = (&self.scene, self.merger.arrivals().have_streamed(), None);
+        let own_late = self.own_late.len();
         for (at, carrying) in self.source.duties.iter_mut().enumerate() {
             if carrying.due() > io.now {
                 continue;
             }
             let pace = *pace.get_or_insert_with(|| Pace::of(&self.duties, have_streamed, scene, io));
             let (duty, forwards) = (&mut self.duties[at], &mut self.forwards[at]);
-            let held_back = duty.own.held_back.len();
+            let held_back = duty.own.held_back.clone();
             carrying.postpone(pace, self.spread.duties[at].lacks_total(duty), duty, scene, io);
             let ours = carrying.send(duty.i_merge, &mut duty.own, forwards, &mut lasting.repeats, scene, io);
             for (original, is_late) in ours {
                 self.merger.note_arrival(Source::Signer, &original, is_late, duty, scene, io.now);
-                self.merger.gather(&original, original.seats.clone(), is_late, duty, io.now);
+                if is_late && duty.i_merge {
+                    duty.own.held_back.add(&original.seats);
+                    self.own_late.push(original);
+                } else {
+                    self.merger.gather(&original, original.seats.clone(), is_late, duty, io.now);
+                }
             }
-            if duty.own.held_back.len() < held_back
-                && (duty.i_merge || self.server.has_askers(duty.committee))
-            {
-                self.spread.grew(io.now > scene.times.close, io.now >= scene.times.stragglers, io.now);
+            let left = held_back.difference(&duty.own.held_back);
+            if !left.is_empty() && (duty.i_merge || self.server.has_askers(duty.committee)) {
+                // As a rule they come back in their own row's cell, and go with the totals of that.
+                let (times, is_late) = (&scene.times, left.is_disjoint(duty.holding.owed()));
+                let cell_at = if is_late { times.late_cell(io.now) } else { io.now };
+                let late_due = (is_late || io.now > times.close).then(|| times.late_total(cell_at) + SLACK);
+                self.spread.grew(late_due, io.now >= times.stragglers, io.now);
             }
+        }
+        if self.own_late.len() > own_late {
+            self.note_late_original(io);
         }
         self.source.duties.iter().map(Carrying::due).min().unwrap_or(NEVER)
     }
@@ -227,11 +259,14 @@ impl<P: Point> SlotState<P> {
         if self.merger.has_unsent_cell(times, io.now) {
             return times.third;
         }
+        let is_owed = self.spread.has_owed_news();
         let first_due = || self.merger.first_totals_due(&self.duties, &self.scene, io);
-        match self.spread.send_totals(first_due, |it| self.queue.wait_for(it, io.now), times, io) {
+        match self.spread.send_totals(first_due, |it| self.queue.wait_for(it, io.now), &self.scene, io) {
             Ok(is_for_all) => {
                 self.duties.iter_mut().filter(|duty| duty.i_merge && is_for_all).for_each(Duty::note_holding);
+                self.scene.keeps_late = self.spread.keeps_late();
                 self.server.wave(is_for_all, io.now);
+                self.fetcher.neighbours.grew(!is_owed, io.now);
                 NEVER
             }
             Err(later) => later,

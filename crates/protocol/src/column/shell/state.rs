@@ -1,5 +1,8 @@
 //! One slot's parts, from its start to its end.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use types::Seats;
 
 use super::unheard::{Suspended, Unheard};
@@ -7,14 +10,14 @@ use crate::column::bridge::{Bridging, Ways};
 use crate::column::egress::{Forwards, Io};
 use crate::column::fetcher::{Fetcher, Readiness, Repair};
 use crate::column::merger::Merger;
-use crate::column::policy::{NEVER, Scene};
+use crate::column::policy::{NEVER, Scene, TICK};
 use crate::column::server::Server;
 use crate::column::source::{Carriers, Repeats};
-use crate::column::spread::Spread;
+use crate::column::spread::{Spread, StandingFollows};
 use crate::column::tally::{Duty, Witness};
 use crate::column::verify::{Memberships, Queue, Values};
 use crate::column::watch::RollCall;
-use crate::{Aggregate, Ceiling, CommitteeIndex, Output, Point, Refusal, Time, Verdict};
+use crate::{Aggregate, Ceiling, CommitteeIndex, Message, Output, Point, Refusal, Row, Time, Verdict};
 
 /// Stragglers are fewer than one vote in so many.
 const MANY_LATE: usize = 10;
@@ -45,6 +48,7 @@ pub(super) struct Lasting {
     pub(super) repeats: Repeats,
     pub(super) readiness: Readiness,
     pub(super) ways: Ways,
+    pub(super) follows: StandingFollows,
     /// How many votes of the last slot were our own.
     own_votes: usize,
 }
@@ -66,6 +70,10 @@ pub(crate) struct SlotState<P> {
     pub(super) fetcher: Fetcher,
     pub(super) bridge: Bridging,
     pub(super) roll_call: RollCall,
+    /// Our own late originals that wait for our own cells. Until then they are held back.
+    pub(super) own_late: Vec<Arc<Message>>,
+    /// The rows that have spoken in the latest late wave.
+    pub(super) late_rows: BTreeSet<Row>,
     /// The seats in all committees, and how many votes of our signer and clients have been counted.
     pub(super) seats: usize,
     pub(super) own_votes: usize,
@@ -99,6 +107,8 @@ impl<P: Point> SlotState<P> {
             roll_call: RollCall::default(),
             seats: scene.view.committees.iter().map(|committee| committee.size()).sum(),
             own_votes: 0,
+            own_late: Vec::new(),
+            late_rows: BTreeSet::new(),
             weighed_at: Time(0),
             has_time_for_late: false,
             peers_due: None,
@@ -132,6 +142,7 @@ impl<P: Point> SlotState<P> {
         self.phase = Phase::Measured;
         (self.scene.is_joined_late, self.weighed_at, self.has_time_for_late) = Default::default();
         (self.scene.is_after_gap, self.peers_due, self.peers_rested, self.roll_call) = Default::default();
+        (self.scene.tide, self.own_late) = Default::default();
         self.source.rewind();
         self.merger.rewind(self.scene.view.start);
         self.spread.rewind();
@@ -171,11 +182,22 @@ impl<P: Point> SlotState<P> {
     pub(super) fn close(mut self, unheard: &mut Unheard<P>, lasting: &mut Lasting, io: &mut Io<P>) {
         self.give_up(Refusal::SlotOver, io);
         lasting.own_votes = self.own_votes;
+        let is_calm = !io.peers.has_been_troubled() && !io.memory.is_alarmed(self.scene.slot() + 1);
+        lasting.follows.keep_ours(|committee, node| {
+            let following = self.spread.duties.get(usize::from(committee));
+            is_calm && !io.peers.is_silent(node) && following.is_some_and(|it| it.supplier() == Some(node))
+        });
+        // Whoever we have lost has turned to another supplier, and after a heal our totals would cut across that one's.
+        lasting.follows.keep_theirs(|node| !io.peers.has_been_troubled() || io.peers.is_live(node));
         let present: usize = self.duties.iter().map(|duty| duty.pool.seen()).map(Seats::len).sum();
         if present > 0 {
-            io.turnout = present as f64 / self.seats as f64;
+            (io.turnout, io.sources) = (present as f64 / self.seats as f64, self.merger.sources());
             let late = self.duties.iter().map(|duty| duty.pool.seen().difference(duty.holding.owed()).len());
-            io.has_timed_sources = MANY_LATE * late.sum::<usize>() > present;
+            // Those that ride with the owed wave show only to their mergers.
+            let (times, arrivals) = (&self.scene.times, self.merger.arrivals());
+            let have_ridden =
+                times.is_riding() && arrivals.are_many_after(times.third + TICK).unwrap_or(true);
+            io.has_timed_sources = MANY_LATE * late.sum::<usize>() > present || have_ridden;
         }
         if self.fetcher.may_lack_votes(&self.duties, &self.scene) {
             io.emit(Output::Behind(self.scene.slot()));

@@ -32,7 +32,7 @@ impl<P: Point> Suspended<P> {
     /// Whether all its votes are our own, and no peer has asked for one or said that it has one.
     fn is_unheard(&self) -> bool {
         !self.carrying.has_receipt(&self.duty.own)
-            && self.duty.asked_of_us.is_empty()
+            && !self.duty.was_asked
             && self.duty.pool.since(0).all(|(_, piece)| !matches!(piece.from, Source::Peer(_)))
     }
 }

@@ -72,8 +72,6 @@ struct Parcel {
     message: Arc<Message>,
     home: Row,
     is_late: bool,
-    /// Whether a late one leaves only with a wave.
-    is_for_wave: bool,
     /// Whether it was cast so late that no total will show it.
     is_straggler: bool,
 
@@ -133,7 +131,6 @@ impl Carrier {
             message,
             home,
             is_late: wave.is_some(),
-            is_for_wave: true,
             is_straggler: false,
             waits_until: wave.unwrap_or_default(),
             has_waited: false,
@@ -148,12 +145,10 @@ impl Carrier {
         });
     }
 
-    /// The last that was given is our own. Unless it `is_held`, it leaves at once, even if it is late.
-    pub(crate) fn mark_last(&mut self, is_clients: bool, is_straggler: bool, is_held: bool) {
+    /// The last that was given is our own.
+    pub(crate) fn mark_last(&mut self, is_clients: bool, is_straggler: bool) {
         if let Some(parcel) = self.parcels.last_mut() {
-            (parcel.is_clients, parcel.is_straggler, parcel.is_for_wave) =
-                (is_clients, is_straggler, is_held);
-            parcel.waits_until = if is_held { parcel.waits_until } else { Time(0) };
+            (parcel.is_clients, parcel.is_straggler) = (is_clients, is_straggler);
         }
     }
 
@@ -167,7 +162,7 @@ impl Carrier {
             .take_while(|_| !seats.is_empty())
             .filter(|it| !it.message.seats.is_disjoint(&seats))
         {
-            (parcel.waits_until, parcel.is_for_wave) = (Time(0), false);
+            parcel.waits_until = Time(0);
             parcel.is_late &= is_late;
         }
         !seats.is_empty()
@@ -350,10 +345,6 @@ impl Carrier {
                     continue;
                 }
             }
-            if is_new && parcel.is_late && parcel.is_for_wave && now < scene.times.first_late_wave() {
-                parcel.waits_until = scene.times.first_late_wave();
-                continue;
-            }
             if is_new {
                 own.held_back.remove(seats);
                 [&mut own.loose, &mut own.unshown, &mut own.unconfirmed]
@@ -429,6 +420,7 @@ impl Parcel {
         // To a merger, across the column and back, with a wave to wait for on the way.
         let path = times.first_round.since(times.third);
         self.overdue_at = Some(match self.overdue_at {
+            None if self.is_late => times.late_cell(sent) + path + SLACK,
             None if sent <= times.third => times.first_round,
             None => sent + path + times.rest(sent) + SLACK,
             Some(_) if is_shown || (self.copies >= most && self.times_overdue > last_repeat) => NEVER,
@@ -471,10 +463,11 @@ impl Parcel {
             return;
         }
         // A late one has no time for a second try.
-        if self.is_own && io.now >= scene.times.deadline {
+        let leaves_at = if self.is_late { scene.times.late_cell(io.now) } else { io.now };
+        if self.is_own && leaves_at >= scene.times.deadline {
             if place.mergers(self.home, committee).all(|node| io.peers.is_silent(node)) {
                 self.copies = self.copies.max(WITNESSES);
-            } else if self.is_late && !scene.turnout.has_many_to_come() {
+            } else if self.is_late && !is_shown && !scene.turnout.has_many_to_come() {
                 self.copies = self.copies.max(scene.effort.late_copies);
             }
         }

@@ -115,16 +115,13 @@ impl Carrying {
         let (message, is_clients) = (waiting.message.clone(), waiting.from == Source::Api);
         match waiting.route {
             Route::Own(asked_at) => {
-                // A client waits until a peer has its vote. Only a large network's owed votes are worth that wait.
-                let is_held = !is_clients || (!scene.effort.has_few_rows && now < times.deadline);
-                self.carrier.carry(message, home, times.late_wave(asked_at).filter(|_| is_late), true, own);
-                self.carrier.mark_last(is_clients, is_straggler, is_held);
+                // A client waits until a peer has its vote.
+                let leaves_at = if is_clients { Time(0) } else { times.leaves_at(asked_at) };
+                self.carrier.carry(message, home, is_late.then_some(leaves_at), true, own);
+                self.carrier.mark_last(is_clients, is_straggler);
             }
             // Rule 2: what is sent unmarked is owed, however late it comes.
-            Route::Carried(came_at) => {
-                let wave = times.late_wave(came_at - SLACK).filter(|_| came_at < times.deadline && is_late);
-                self.carrier.carry(message, home, wave.or(is_late.then_some(now)), false, own);
-            }
+            Route::Carried(_) => self.carrier.carry(message, home, is_late.then_some(now), false, own),
             _ => return,
         }
         self.due = now;

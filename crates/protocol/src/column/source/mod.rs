@@ -27,8 +27,8 @@ use crate::column::tally::Duty;
 use crate::wire::Item;
 use crate::{CommitteeIndex, Membership, Message, Output, Peer, Point, Receipt, ReceiptKind, Refusal, Time};
 
-/// The gatherers of so many duties are a sample that shows a large fault, and all those of a small network.
-const RECHECKED: usize = 8;
+/// The gatherers of so many duties are tried again. With the peers that are sampled then, they show a large fault.
+const RECHECKED: usize = 2;
 
 /// One slot's first hop.
 #[derive(Debug, Default)]

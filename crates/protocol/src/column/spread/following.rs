@@ -31,8 +31,9 @@ pub(crate) struct Following {
     has_total: bool,
     /// The supplier that has sent a thin total before any was due. It is stopping, or hostile.
     hasty: Option<Source>,
-    /// How many answers have cut across what we hold.
+    /// How many answers have cut across what we hold, and whether any of owed votes has.
     crossings: usize,
+    was_crossed: bool,
     /// Whether the supplier no longer knows what we hold, and when it may next be told.
     is_out_of_step: bool,
     told_until: Time,
@@ -49,7 +50,7 @@ impl Following {
     }
 
     pub(crate) fn was_crossed(&self) -> bool {
-        self.crossings > 0
+        self.was_crossed
     }
 
     pub(crate) fn is_out_of_step(&self) -> bool {
@@ -173,8 +174,10 @@ impl Following {
     }
 
     /// An answer cut across what we hold. Returns whether it is the supplier's, and that is to be told now what we hold.
-    pub(crate) fn crossed(&mut self, from: Source, times: &Times, now: Time) -> bool {
+    pub(crate) fn crossed(&mut self, from: Source, is_late: bool, times: &Times, now: Time) -> bool {
         self.crossings += 1;
+        // Two suppliers' sums of a stream of late votes cross without malice.
+        self.was_crossed |= !is_late;
         if !self.is_supplier(from) {
             return false;
         }

@@ -5,8 +5,10 @@
 //! and asks for nothing itself: it names the nodes to ask.
 
 mod following;
+mod standing;
 
 pub(crate) use self::following::Following;
+pub(crate) use self::standing::StandingFollows;
 use crate::Time;
 use crate::column::egress::Io;
 use crate::column::handover::{Lane, Urgency, Wait, Waiting};
@@ -23,6 +25,8 @@ pub(crate) struct Spread {
     /// Whether the next totals are for builders alone, since only stragglers have come since the last.
     has_only_stragglers: bool,
     supplied_at: Option<Time>,
+    /// When the late votes are due that no totals have taken.
+    late_due: Option<Time>,
 }
 
 /// What follows from a sum that has come.
@@ -39,12 +43,8 @@ pub(crate) fn urgency_of_total(waiting: &Waiting, times: &Times, now: Time) -> U
 }
 
 /// When the totals are due, once the first have left.
-pub(crate) fn totals_due(waves: &Waves, times: &Times) -> Time {
-    let due = waves.due(
-        |at| if times.linger(at).is_zero() { at } else { at + TICK },
-        |at| times.late_total(at),
-        times,
-    );
+pub(crate) fn totals_due(waves: &Waves, times: &Times, late: Time) -> Time {
+    let due = waves.due(|at| if times.linger(at).is_zero() { at } else { at + TICK }, |_| late, times);
     due.max(waves.sent_at.map_or(Time(0), |at| times.next_totals(at)))
 }
 
@@ -62,14 +62,30 @@ impl Spread {
         self.totals.has_sent()
     }
 
+    /// Whether late votes wait for later totals than the last.
+    pub(crate) fn keeps_late(&self) -> bool {
+        self.late_due.is_some()
+    }
+
+    /// Whether the next totals are the first, or hold more owed votes.
+    pub(crate) fn has_owed_news(&self) -> bool {
+        !self.has_sent() || self.totals.is_urgent()
+    }
+
     /// When most of our suppliers had sent a total.
     pub(crate) fn supplied_at(&self) -> Option<Time> {
         self.supplied_at
     }
 
-    /// There are more votes to give our followers.
-    pub(crate) fn grew(&mut self, is_late: bool, are_stragglers: bool, now: Time) {
-        self.totals.grew(is_late, now);
+    /// Any late votes that wait leave by this time.
+    pub(crate) fn hurry_late(&mut self, by: Time) {
+        self.late_due = self.late_due.map(|at| at.min(by));
+    }
+
+    /// There are more votes to give our followers. Late ones have a time at which they are due.
+    pub(crate) fn grew(&mut self, late_due: Option<Time>, are_stragglers: bool, now: Time) {
+        self.totals.grew(late_due.is_some(), now);
+        self.late_due = self.late_due.into_iter().chain(late_due).min();
         self.has_only_stragglers &= are_stragglers;
     }
 
@@ -83,18 +99,21 @@ impl Spread {
         &mut self,
         first_due: impl FnOnce() -> Time,
         wait_for: impl FnOnce(Wait<'_>) -> Option<Time>,
-        times: &Times,
+        scene: &Scene,
         io: &Io<P>,
     ) -> Result<bool, Time> {
         let (is_first, totals) = (!self.has_sent(), &mut self.totals);
-        let due =
-            self.since.unwrap_or_else(|| if is_first { first_due() } else { totals_due(totals, times) });
+        let later_due = || totals_due(totals, &scene.times, self.late_due.unwrap_or(NEVER));
+        let due = self.since.unwrap_or_else(|| if is_first { first_due() } else { later_due() });
         let due = if io.is_leaving && (totals.has_grown() || is_first) { io.now } else { due };
         let lane = if totals.is_urgent() || is_first { Lane::Column } else { Lane::Late };
         if let Some(later) = wait_for(Wait { lane, due, since: &mut self.since, patience: SLACK }) {
             return Err(later);
         }
         totals.sent(io.now);
+        if self.late_due.take_if(|at| *at <= io.now || io.is_leaving).is_none() && self.late_due.is_some() {
+            totals.grew(true, io.now);
+        }
         Ok(!std::mem::replace(&mut self.has_only_stragglers, true))
     }
 

@@ -49,6 +49,8 @@ pub(crate) struct Duty<P> {
     pub(crate) shown: Shown,
     /// The seats that any peer has asked for. Only those may be checked in order to serve them.
     pub(crate) asked_of_us: Seats,
+    /// Whether any has asked in this slot, and not only in an earlier one.
+    pub(crate) was_asked: bool,
     /// Rule 6: the seats that peers have sent or offered for a value that we do not know. Nothing of them is passed on. A
     /// peer's digest may count them, which then shows no lack of ours.
     pub(crate) unchecked: Option<Seats>,
@@ -75,6 +77,7 @@ impl<P: Point> Duty<P> {
             rivals,
             shown,
             asked_of_us,
+            was_asked: false,
             unchecked,
             grew_at,
             heard,
@@ -130,7 +133,7 @@ impl<P: Point> Duty<P> {
     }
 
     /// Takes a peer's word for how late these votes are. Returns whether they are late, and whether any of them that are
-    /// counted had been taken for stragglers, and are none.
+    /// counted are more urgent than they had been taken for.
     pub(crate) fn note_delivery(
         &mut self,
         peer: Peer,
@@ -144,10 +147,9 @@ impl<P: Point> Duty<P> {
         let is_last = delivery.is_last() && now > times.due_until;
         let is_due_by_end = !is_last && (is_late || now >= times.stragglers) && times.spares_last_wave();
         let were_stragglers = is_due_by_end && !self.holding.owe_by_end(seats).is_disjoint(self.pool.seen());
-        if !is_late && matches!(peer, Peer::Node(_)) {
-            self.holding.owe_ahead(seats, &self.pool);
-        }
-        (is_late, were_stragglers)
+        let were_late =
+            !is_late && matches!(peer, Peer::Node(_)) && self.holding.owe_ahead(seats, &self.pool);
+        (is_late, (were_stragglers && now >= times.stragglers) || (were_late && now < times.deadline))
     }
 
     /// The pool has gained these seats by this message. Settles how late they are.

@@ -52,10 +52,12 @@ impl Holding {
         }
     }
 
-    /// The same for a message that has yet to be counted.
-    pub(crate) fn owe_ahead<P: Point>(&mut self, seats: &Seats, pool: &Pool<P>) {
-        self.were_any_late = self.were_any_late || !seats.difference(&self.owed).is_disjoint(pool.seen());
+    /// The same for a message that has yet to be counted. Returns whether any of its votes had been counted as late.
+    pub(crate) fn owe_ahead<P: Point>(&mut self, seats: &Seats, pool: &Pool<P>) -> bool {
+        let were_late = !seats.difference(&self.owed).is_disjoint(pool.seen());
+        self.were_any_late |= were_late;
         self.owe(seats, pool);
+        were_late
     }
 
     /// These late votes may have been cast by three-quarters slot. Returns those that have been taken for stragglers.

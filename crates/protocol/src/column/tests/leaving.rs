@@ -81,10 +81,11 @@ fn the_receipt_for_an_offer_gets_no_receipt() {
 
 #[test]
 fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
-    for (size, millis) in [Small, Large].into_iter().flat_map(|size| [1400, 1700, 2500].map(|it| (size, it)))
+    for (size, millis) in [Small, Large].into_iter().flat_map(|size| [1400, 1800, 2500].map(|it| (size, it)))
     {
         for are_waiting in [false, true] {
-            let mut source = Node::without(size, FOLLOWER, []);
+            // A late vote waits at its merger, and so does the merger's own.
+            let mut source = Node::without(size, MERGER, []);
             if are_waiting {
                 source.tell(Input::AggregatorsWait);
             }
@@ -93,8 +94,8 @@ fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
             let origin =
                 Origin::Signer { asked_at: at(millis), point: Sum::from_bytes(&vote.signature).unwrap() };
             source.tell(Input::Submit(0, vote, origin));
-            source.run_for(20);
-            assert_eq!(source.given(200).is_empty(), !are_waiting, "{size:?} at {millis}");
+            source.run_for(50);
+            assert_eq!(source.given(200).contains(&0), are_waiting, "{size:?} at {millis}");
         }
     }
 }

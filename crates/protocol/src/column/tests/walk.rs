@@ -139,11 +139,11 @@ fn lasting_doubt_walks_through_the_whole_column() {
 #[test]
 fn a_supplier_whose_sum_crosses_ours_is_told_what_we_hold() {
     let mut follower = Follower::with_total();
-    follower.duty.following.crossed(Source::Peer(peer(7)), &follower.scene.times, at(1400));
+    follower.duty.following.crossed(Source::Peer(peer(7)), false, &follower.scene.times, at(1400));
     assert!(!follower.duty.repair().is_in_doubt());
     let supplier = Source::Peer(peer(follower.supplier));
     let at_once =
-        [(); 2].map(|()| follower.duty.following.crossed(supplier, &follower.scene.times, at(1400)));
+        [(); 2].map(|()| follower.duty.following.crossed(supplier, false, &follower.scene.times, at(1400)));
     assert_eq!(at_once, [true, false], "the second time it waits for the next round");
     assert_eq!(follower.round(), [follower.supplier]);
 }

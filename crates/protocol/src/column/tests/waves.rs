@@ -1,6 +1,6 @@
 use super::*;
 use crate::column::merger::{Arrivals, Progress, cells_due};
-use crate::column::policy::{NEVER, Waves};
+use crate::column::policy::{NEVER, Tide, Waves};
 use crate::column::spread::totals_due;
 
 /// When the cells are due, if so many of 20 sources have voted, 10 ms apart from `start` on.
@@ -14,8 +14,15 @@ fn first_cells_of(start: u64, voted: usize, has_timed_sources: bool) -> Time {
         arrivals.note(now);
         waves.grew(false, now);
     }
-    let row = Progress { seats: 200, present: 10 * voted, gaps: 20 - voted, turnout: 1.0, has_timed_sources };
-    cells_due(&waves, &row, &arrivals, &scene(3).0.times)
+    let row = Progress {
+        seats: 200,
+        present: 10 * voted,
+        gaps: 20 - voted,
+        turnout: 1.0,
+        has_timed_sources,
+        has_most_sources: false,
+    };
+    cells_due(&waves, &row, &arrivals, &scene(3).0.times, &Tide::default())
 }
 
 #[test]
@@ -42,19 +49,19 @@ fn many_missing_sources_are_waited_for_until_their_votes_could_have_come() {
 fn a_wave_is_due_only_if_something_has_grown_and_the_last_has_rested() {
     let (times, mut waves) = (scene(3).0.times, Waves::default());
     waves.sent(times.first_total);
-    assert_eq!(totals_due(&waves, &times), NEVER);
+    assert_eq!(totals_due(&waves, &times, NEVER), NEVER);
     waves.grew(false, times.first_total);
-    assert_eq!(totals_due(&waves, &times), times.first_total + times.rest(times.first_total));
+    assert_eq!(totals_due(&waves, &times, NEVER), times.first_total + times.rest(times.first_total));
 }
 
 #[test]
 fn late_votes_wait_for_the_rest_of_their_wave_but_hold_up_no_owed_one() {
     let (times, mut waves) = (scene(3).0.times, Waves::default());
-    let now = times.late_wave(at(2500)).unwrap();
+    let now = times.late_cell(at(2500));
     waves.grew(true, now);
-    let late = totals_due(&waves, &times);
+    let late = totals_due(&waves, &times, times.late_total(now));
     waves.grew(false, now);
-    assert!(totals_due(&waves, &times) < late);
+    assert!(totals_due(&waves, &times, times.late_total(now)) < late);
 }
 
 #[test]

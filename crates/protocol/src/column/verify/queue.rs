@@ -200,6 +200,11 @@ impl Queue {
         self.held.extract_if(.., |it| it.0 <= now).map(|it| it.1).collect()
     }
 
+    /// Takes out those that are held until just this time.
+    pub(crate) fn take_held_until(&mut self, time: Time) -> Vec<Waiting> {
+        self.held.extract_if(.., |it| it.0 == time).map(|it| it.1).collect()
+    }
+
     pub(crate) fn take_held_if(&mut self, is_due: impl Fn(&Waiting) -> bool) -> Vec<Waiting> {
         self.held.extract_if(.., |it| is_due(&it.1)).map(|it| it.1).collect()
     }

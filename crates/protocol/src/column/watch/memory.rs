@@ -34,6 +34,11 @@ impl Shown {
         }
     }
 
+    /// All that any has sent, checked or not.
+    pub(crate) fn seats(&self) -> Seats {
+        self.0.values().fold(Seats::new(), |all, it| all.union(it))
+    }
+
     /// Those that have sent nothing.
     pub(crate) fn mute(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.0.iter().filter(|(_, shown)| shown.is_empty()).map(|(node, _)| *node)

@@ -16,4 +16,6 @@ pub(crate) use self::clock::{Clock, stamp};
 pub(crate) use self::lag::Lag;
 pub(crate) use self::memory::{Memory, Shown};
 pub(crate) use self::peers::Peers;
-pub(crate) use self::roll_call::{PULSE, RollCall, alert, measure, sample};
+#[cfg(test)]
+pub(crate) use self::roll_call::alert;
+pub(crate) use self::roll_call::{PULSE, RollCall, measure, sample};

@@ -153,6 +153,16 @@ impl Peers {
         }
     }
 
+    /// A node that has answered in an earlier slot counts as live without a probe, until one goes unanswered.
+    pub(crate) fn presume_live(&mut self, node: NodeId, now: Time) {
+        let is_news = !self.is_live(node) && !self.is_silent(node);
+        if let Some(contact) = self.contacts.get_mut(&node).filter(|_| is_news) {
+            contact.heard_at = Some(now.max(self.changed_at));
+            self.live += 1;
+            self.most_live = self.most_live.max(self.live);
+        }
+    }
+
     pub(crate) fn set_detour(&mut self, node: NodeId, has_detour: bool) {
         self.contacts.entry(node).or_default().has_detour = has_detour;
     }

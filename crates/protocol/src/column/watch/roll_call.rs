@@ -35,8 +35,6 @@ pub(crate) struct RollCall {
     /// From when to when those of the last pulse should answer, and who they are.
     pulse: Option<(Range<Time>, Vec<NodeId>)>,
     alerted_by: FxHashSet<NodeId>,
-    /// Whether most totals have come, which shows as much as a pulse would.
-    is_supplied: bool,
     /// Whether all but one at most answered the last pulse in time.
     was_all_well: bool,
     was_uneasy: bool,
@@ -50,12 +48,13 @@ pub(crate) struct RollCall {
 }
 
 impl RollCall {
-    pub(crate) fn was_all_well(&self) -> bool {
-        self.was_all_well
-    }
-
-    pub(crate) fn set_supplied(&mut self, is_supplied: bool) {
-        self.is_supplied = is_supplied;
+    /// Many near cells are overdue. A row that waits for its sources is late too, so after a good pulse another decides.
+    pub(crate) fn miss_cells<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
+        if std::mem::take(&mut self.was_all_well) && !scene.times.is_lagging() {
+            self.pulse_at = io.now;
+        } else {
+            alert(scene, io);
+        }
     }
 
     /// A node says that it is alert.
@@ -84,7 +83,8 @@ impl RollCall {
         // A node that deals with few peers would else not notice that many are gone.
         if io.peers.is_uneasy() && !std::mem::replace(&mut self.was_uneasy, true) {
             call_row(if io.peers.is_alert { 0 } else { 2 * SAMPLE }, scene, io);
-            call(SAMPLE / 4, scene, io);
+            // After a stall, few of our row are known to be live.
+            call(if self.is_rearmed { SAMPLE } else { SAMPLE / 4 }, scene, io);
         }
         if !io.peers.is_troubled() {
             return if io.peers.has_been_troubled() { NEVER } else { self.beat(is_supplier, scene, io) };
@@ -125,13 +125,14 @@ impl RollCall {
             }
         }
         let (times, far) = (&scene.times, scene.effort.far_probes);
-        if self.is_supplied && self.was_all_well {
-            self.pulse_at = self.pulse_at.max(times.first_round);
-        }
         let pulses = times.pulses(io.now);
+        // From then on the waves show as much as a pulse would.
+        if self.was_all_well && self.pulse_at > pulses.start {
+            self.pulse_at = self.pulse_at.max(pulses.end);
+        }
         if self.pulse_at <= io.now && pulses.contains(&io.now) {
-            self.pulse_at = times.next_pulse(io.now).min(pulses.end);
             let due = io.now + io.peers.least_patience(scene.place.region(scene.place.row));
+            (self.pulse_at, self.was_all_well) = (times.next_pulse(io.now).max(due).min(pulses.end), false);
             self.pulse.get_or_insert((io.now..due, call_row(PULSE - far, scene, io)));
             sample(far, scene, io);
             if io.now >= times.deadline {
@@ -206,7 +207,9 @@ fn call<P>(count: usize, scene: &Scene, io: &mut Io<P>) -> usize {
 pub(crate) fn measure<P>(scene: &Scene, io: &mut Io<P>) {
     let place = &scene.place;
     for region in place.regions() {
-        let count = if io.peers.measured(region).is_some() { 1 } else { 5 };
+        // Digests and samples measure it too.
+        let is_due = io.rng.random_ratio(1, 4);
+        let count = if io.peers.measured(region).is_some() { usize::from(is_due) } else { 5 };
         let members = place.topology.members(region).choose_multiple(&mut io.rng, count);
         for node in members.copied().filter(|node| !place.is_me(*node)).collect::<Vec<_>>() {
             io.probe(node, scene.slot(), Turn::Repair);

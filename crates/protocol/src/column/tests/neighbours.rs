@@ -1,0 +1,56 @@
+//! Rule 6: neighbours' counts, and digests that need a reason.
+
+use super::scripted::Size::{Large, Small};
+use super::scripted::{FOLLOWER, Node, sum};
+use super::*;
+use crate::wire::Delivery::Answer;
+
+/// The next two of the follower's row.
+const NEIGHBOURS: [u32; 2] = [39, 51];
+
+#[test]
+fn a_total_is_followed_by_counts_to_two_of_the_row() {
+    let node = Node::without(Large, FOLLOWER, []).with_total();
+    let counts = Item::Counts(vec![[Large.seats() - 64, 0]]);
+    assert_eq!(node.who_got(|item| *item == counts), NEIGHBOURS);
+}
+
+#[test]
+fn only_a_neighbour_that_has_more_sets_off_a_request() {
+    let all = Large.seats();
+    for (from, count, is_asked) in [(51, all, true), (51, all - 64, false), (52, all, false)] {
+        let mut node = Node::without(Large, FOLLOWER, []).with_total();
+        node.hear(from, [Item::Counts(vec![[count, 0]])]);
+        node.run_for(30);
+        assert_eq!(node.asked(WantKind::Rest).contains(&node.supplier()), is_asked, "{count} from {from}");
+    }
+}
+
+#[test]
+fn a_neighbour_that_keeps_lying_costs_few_requests() {
+    let mut node = Node::without(Large, FOLLOWER, []);
+    node.run_until(1400);
+    node.hear(node.supplier(), [sum(0..Large.seats() - 1, Answer)]);
+    node.run_for(1);
+    let supplier = node.supplier();
+    let lie = |_| {
+        node.hear(NEIGHBOURS[1], [Item::Counts(vec![[u16::MAX, u16::MAX]])]);
+        node.run_for(20);
+        node.who_got(|item| matches!(item, Item::Want(_))).iter().filter(|it| **it == supplier).count()
+    };
+    // A peer takes only 24 for one duty, and a true lack may need some.
+    assert!((1..=6).contains(&(0..100).map(lie).sum::<usize>()));
+}
+
+#[test]
+fn a_node_whose_peers_agree_compares_seldom_until_one_does_not() {
+    let mut node = Node::without(Small, FOLLOWER, []);
+    node.run_until(1400);
+    node.hear(node.supplier(), [sum(0..Small.seats(), Answer)]);
+    node.run_until(2300);
+    node.run_until(2600);
+    assert_eq!(node.rounds(), []);
+    node.hear(8, [Item::Digest(0, vec![Default::default()])]);
+    node.run_for(250);
+    assert!(!node.rounds().is_empty());
+}
