@@ -3,7 +3,7 @@
 //! That shows a lost total or cell, and a slow or dead supplier, with no timeout and no round trip. A count is only its
 //! sender's word, so a lie costs a few requests, and what it hides is left to the digests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use types::NodeId;
@@ -22,8 +22,9 @@ const ASKED_PER_SLOT: usize = 96;
 /// How long a lack is borne that the other twin's followers show, and one of late votes alone. Either may only be slower.
 const OTHER_TWINS_GRACE: Duration = Duration::from_millis(65);
 const LATE_GRACE: Duration = Duration::from_millis(130);
-/// With more lacks than this, a wave is under way.
+/// With more lacks than this, a wave is under way. It takes no longer than this.
 const FEW_LACKS: usize = 12;
+const WAVE: Duration = Duration::from_millis(300);
 /// The mergers of so many committees tell their builders too, which have no neighbours.
 const FOR_BUILDERS: usize = 3;
 
@@ -32,6 +33,7 @@ const FOR_BUILDERS: usize = 3;
 struct Lead {
     by: NodeId,
     counts: [u16; 2],
+    shown_at: Time,
     due: Time,
     tries: usize,
 }
@@ -46,6 +48,8 @@ pub(crate) struct Neighbours {
     asked: usize,
     asked_in: BTreeMap<usize, usize>,
     leads: BTreeMap<usize, Lead>,
+    /// Those who have shown a wave that never came.
+    ignored: BTreeSet<NodeId>,
 }
 
 fn counts<P>(duty: &Duty<P>) -> [u16; 2] {
@@ -85,7 +89,10 @@ impl Neighbours {
         let (place, times) = (&scene.place, &scene.times);
         let (Peer::Node(by), Some(row)) = (from, place.row_of(from)) else { return Err(Refusal::OutOfTurn) };
         let has_our_suppliers = place.has_our_turn(by);
-        for (at, (duty, theirs)) in duties.iter().zip(counts).enumerate().filter(|_| are_of_use(scene)) {
+        if !are_of_use(scene) || self.ignored.contains(&by) {
+            return Ok(());
+        }
+        for (at, (duty, theirs)) in duties.iter().zip(counts).enumerate() {
             let is_heeded = row == place.row || (duty.i_merge && place.merges(by, duty.committee));
             let (lacks_owed, lacks_any) = lacks(duty, *theirs);
             if !is_heeded || !(lacks_owed || lacks_any) {
@@ -102,7 +109,7 @@ impl Neighbours {
             // A guest is sent no total before its own time.
             let due =
                 if place.me.is_none() { due.max(times.guests + times.trips.near + 2 * TICK) } else { due };
-            let new = Lead { by, counts: *theirs, due, tries: 0 };
+            let new = Lead { by, counts: *theirs, shown_at: io.now, due, tries: 0 };
             let old = self.leads.entry(at).or_insert(new);
             if lacks(duty, old.counts) == (false, false)
                 || old.due == NEVER
@@ -133,6 +140,10 @@ impl Neighbours {
         }
         self.leads.retain(|at, it| are_of_use(scene) && lacks(&duties[*at], it.counts) != (false, false));
         let is_wave = self.leads.values().filter(|it| it.due != NEVER).count() > FEW_LACKS;
+        let is_overdue =
+            |it: &&Lead| is_wave && it.due != NEVER && now > it.shown_at + WAVE + 2 * scene.times.lag;
+        self.ignored.extend(self.leads.values().filter(is_overdue).map(|it| it.by));
+        self.leads.retain(|_, it| !self.ignored.contains(&it.by));
         for (at, lead) in self.leads.iter_mut().filter(|(_, it)| it.due <= now) {
             if is_wave || (duties[*at].i_merge && is_checking) {
                 lead.due = now + 2 * TICK;

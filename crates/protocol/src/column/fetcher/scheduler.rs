@@ -9,6 +9,7 @@ use super::repair::Repair;
 use super::requests::Ask;
 use crate::column::egress::{Io, Turn};
 use crate::column::policy::{SLACK, Scene};
+use crate::column::spread::StandingFollows;
 use crate::wire::{Want, WantKind};
 use crate::{Peer, Point, Time};
 
@@ -85,6 +86,9 @@ impl<P: Point> Repair<'_, P> {
             }
             if !peer.is_stranger() {
                 self.allowance.spend(peer, io.now);
+            }
+            if let (Peer::Node(node), WantKind::Follow) = (peer, kind) {
+                StandingFollows::ask(node, self.duty.committee, scene, io);
             }
             // Nobody can stand in for a source, so it matters little whether that can be reached.
             if let Peer::Node(node) = peer

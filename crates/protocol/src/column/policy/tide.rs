@@ -104,7 +104,7 @@ impl Tide {
     pub(crate) fn leave(&mut self, times: &Times, now: Time) {
         // The rest doubles, so that a trickle costs few waves.
         let is_called = self.many_since.take().is_some() && self.row.timely < MANY;
-        self.trail = if is_called { Some(REST + times.lag) } else { self.trail.map(|it| 2 * it) };
+        self.trail = self.trail.map(|it| 2 * it).or(is_called.then_some(REST + times.lag));
         (self.waiting, self.mostly_in_since, self.taken, self.left_at) = (None, None, self.row.late, now);
     }
 

@@ -237,16 +237,23 @@ impl Times {
         asked_at > self.timely_until && now > self.rides_until
     }
 
+    /// What comes by then is taken as owed, since its source's clock may be ahead. A late wave would be too late for it,
+    /// unless there is time for two.
+    pub(crate) fn all_owed_until(&self) -> Time {
+        if self.has_time_for_two { self.third + TICK } else { self.close }
+    }
+
     /// When it leaves its source. One that is not due by the slot's end waits, so that it is in the way of none that is.
     pub(crate) fn leaves_at(&self, asked_at: Time) -> Time {
         if asked_at > self.due_until { self.late_waves[3] } else { Time(0) }
     }
 
     /// When the timetable's cells leave that hold a late original which came at this time. Nothing waits for long that has
-    /// just missed a wave, or has missed the last that is due.
+    /// just missed a wave, or has missed the last that is due, or the first while it may be owed.
     pub(crate) fn late_cell(&self, came_at: Time) -> Time {
-        let cells = self.late_waves[..3].iter().map(|at| *at + self.to_cell);
-        cells.into_iter().find(|at| came_at < *at + SLACK).unwrap_or(came_at).max(came_at + TICK)
+        let waves = if came_at <= self.owed_until + self.to_cell { 1 } else { 3 };
+        let mut cells = self.late_waves[..waves].iter().map(|at| *at + self.to_cell);
+        cells.find(|at| came_at < *at + SLACK).unwrap_or(came_at).max(came_at + TICK)
     }
 
     /// When the totals leave, after cells that left at this time. What has missed the last wave that is due waits for none.

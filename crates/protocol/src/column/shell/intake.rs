@@ -57,14 +57,7 @@ impl<P: Point> SlotState<P> {
                     io,
                 )
             }
-            Item::Want(want) => {
-                let (committee, kind) = (want.committee, want.kind);
-                self.take_want(peer, want, io)?;
-                if let (Peer::Node(node), WantKind::Follow) = (peer, kind) {
-                    lasting.follows.grant(node, committee, &self.scene, io);
-                }
-                Ok(())
-            }
+            Item::Want(want) => self.take_want(peer, want, io),
             Item::Stands(committee, slots) => self.take_stands(peer, committee, slots, lasting, io),
             Item::Counts(counts) => self.fetcher.neighbours.take(
                 peer,
@@ -315,10 +308,14 @@ impl<P: Point> SlotState<P> {
         io: &mut Io<P>,
     ) -> Result<(), Refusal> {
         let Peer::Node(node) = peer else { return Err(Refusal::OutOfTurn) };
+        let duty = self.duties.get_mut(usize::from(committee)).ok_or(Refusal::Malformed)?;
+        duty.spend_note(peer, NOTES_PER_DUTY)?;
         let follows = |state: &Self, committee| {
             state.spread.duties.get(usize::from(committee)).is_some_and(|it| it.supplier() == Some(node))
         };
-        if slots > 0 && follows(self, committee) {
+        if slots > 0 && self.server.followers(committee).any(|it| it == peer) {
+            lasting.follows.grant(node, (committee, slots), &self.scene, io);
+        } else if slots > 0 && follows(self, committee) && io.now < self.scene.times.deadline {
             lasting.follows.granted(node, committee, slots, self.scene.slot());
         }
         // It has been restarted.

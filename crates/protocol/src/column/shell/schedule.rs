@@ -25,6 +25,8 @@ impl<P: Point> SlotState<P> {
     pub(super) fn tend(&mut self, peers_changed: bool, lasting: &mut Lasting, io: &mut Io<P>) {
         if self.phase >= Phase::Begun && io.now < self.scene.view.start {
             self.rewind();
+            let held = self.queue.take_held_until(NEVER);
+            self.enqueue_fullest_first(held, io);
         }
         self.scene.measure(io);
         self.weigh(io);

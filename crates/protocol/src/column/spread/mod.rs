@@ -114,7 +114,9 @@ impl Spread {
         if self.late_due.take_if(|at| *at <= io.now || io.is_leaving).is_none() && self.late_due.is_some() {
             totals.grew(true, io.now);
         }
-        Ok(!std::mem::replace(&mut self.has_only_stragglers, true))
+        let is_for_all = !self.has_only_stragglers;
+        self.has_only_stragglers |= self.late_due.is_none();
+        Ok(is_for_all)
     }
 
     /// Takes an answer to a request for the rest.

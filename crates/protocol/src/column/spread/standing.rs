@@ -32,13 +32,35 @@ pub(crate) struct StandingFollows {
 }
 
 impl StandingFollows {
-    /// A node has asked to follow. If it is of our row, that stands until their turn to renew it, and it is told so.
-    pub(crate) fn grant<P>(&mut self, to: NodeId, committee: CommitteeIndex, scene: &Scene, io: &mut Io<P>) {
+    /// Goes with a request to follow a merger of our row, and asks that it may stand.
+    pub(crate) fn ask<P>(supplier: NodeId, committee: CommitteeIndex, scene: &Scene, io: &mut Io<P>) {
+        let (place, slots) = (&scene.place, period(scene) - 1);
+        let is_ours =
+            place.me.is_some() && place.merger_for(Peer::Node(supplier), committee) == Some(place.row);
+        if slots > 0 && is_ours && io.now < scene.times.third {
+            io.outbox.put(
+                Peer::Node(supplier),
+                scene.slot(),
+                &Item::Stands(committee, slots as u8),
+                Turn::Request,
+            );
+        }
+    }
+
+    /// A follower has asked that its request stand for so many slots at `most`. If it is of our row, that stands until
+    /// their turn to renew it, and it is told so.
+    pub(crate) fn grant<P>(
+        &mut self,
+        to: NodeId,
+        (committee, most): (CommitteeIndex, u8),
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
         let (place, slot) = (&scene.place, scene.slot());
         let Some(me) = place.me.filter(|_| place.i_merge_first(committee)) else { return };
         let position = place.topology.members(place.row).iter().position(|it| *it == me).unwrap_or(0);
         let turn = slot.0 + u64::from(to.0) + (position / place.topology.mergers_per_row()) as u64;
-        let slots = period(scene) - 1 - turn % period(scene);
+        let slots = (period(scene) - 1 - turn % period(scene)).min(most.into());
         if slots > 0 && place.topology.row_of(to) == Some(place.row) && io.now < scene.times.third {
             self.theirs.insert((to, committee), slot + slots);
             io.outbox.put(Peer::Node(to), slot, &Item::Stands(committee, slots as u8), Turn::Reply);

@@ -15,7 +15,7 @@ use super::shelf::Shelf;
 use crate::column::egress::Io;
 use crate::column::handover::{Counted, Route, Waiting};
 use crate::column::policy::{
-    COMMITTEES_OF_SEATS, MERGES_PER_DUTY, OVERLAPS_PER_DUTY, Scene, TICK, Times, quota, spend,
+    COMMITTEES_OF_SEATS, MERGES_PER_DUTY, OVERLAPS_PER_DUTY, Scene, Times, quota, spend,
 };
 use crate::column::watch::Shown;
 use crate::wire::Delivery;
@@ -143,7 +143,7 @@ impl<P: Point> Duty<P> {
         now: Time,
     ) -> (bool, bool) {
         // Whatever its sender says, what comes by one-third slot is owed, and by three quarters is due by the end.
-        let is_late = delivery.is_late() && now > times.third + TICK;
+        let is_late = delivery.is_late() && now > times.all_owed_until();
         let is_last = delivery.is_last() && now > times.due_until;
         let is_due_by_end = !is_last && (is_late || now >= times.stragglers) && times.spares_last_wave();
         let were_stragglers = is_due_by_end && !self.holding.owe_by_end(seats).is_disjoint(self.pool.seen());

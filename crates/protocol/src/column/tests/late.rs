@@ -167,7 +167,9 @@ fn the_singles_of_a_timely_batch_that_overlapped_are_owed_however_late_they_come
         node.run_until(2000);
         node.submit(5);
         node.run_for(50);
-        let as_owed = node.who_got(|it| matches!(it, Item::Votes(.., delivery) if !delivery.is_late()));
+        let as_owed = node.who_got(
+            |it| matches!(it, Item::Votes(of, .., how) if of.seats == seats(5..6) && !how.is_late()),
+        );
         assert_eq!((node.given(5).is_empty(), as_owed.is_empty()), (false, !is_refused));
     }
 }

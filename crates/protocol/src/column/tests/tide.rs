@@ -5,6 +5,7 @@ use super::scripted::{FOLLOWER, MERGER, Node, sum};
 use super::*;
 use crate::SlotView;
 use crate::column::policy::{Times, Trips};
+use crate::column::spread::Spread;
 use crate::wire::Delivery::{Late, Urgent};
 
 /// A merger of the first row.
@@ -41,6 +42,23 @@ fn a_trickle_waits_unchecked_for_the_timetables_wave() {
 }
 
 #[test]
+fn a_trickle_of_late_votes_leaves_in_a_few_waves() {
+    let (mut node, mut waves) = (Node::without(Large, MERGER, []), Vec::new());
+    node.run_until(1400);
+    for seat in 192..256 {
+        let asked_at = at(1400 + 31 * u64::from(seat - 192));
+        node.hear(FOLLOWER, singles(seat..seat + 1, Late));
+        // The next comes when its source lets it go.
+        let next = asked_at + Duration::from_millis(31);
+        node.run_until(next.max(node.times().leaves_at(next)).0 / 1000 + u64::from(seat == 255) * 300);
+        let is_cell = |it: &&(Time, u32, Item)| it.1 == IN_COLUMN && matches!(it.2, Item::Votes(..));
+        waves.extend(node.sent.iter().filter(is_cell).map(|it| it.0));
+    }
+    waves.dedup();
+    assert!((2..10).contains(&waves.len()), "{waves:?}");
+}
+
+#[test]
 fn a_burst_calls_a_wave_and_its_stragglers_get_another() {
     for size in [Small, Large] {
         let mut node = Node::without(size, MERGER, []);
@@ -61,16 +79,41 @@ fn no_wave_is_called_while_many_owed_votes_are_under_way() {
     assert!(!pushes(&mut node, 224, 1600) && pushes(&mut node, 224, 1750));
 }
 
+/// The timetable of a slot of this length, in a wide network whose sources vote on timers.
+fn with_timers(millis: u64) -> Times {
+    let (homes, members) = (scene(0).0.view.homes.clone(), Vec::from_iter(ValidatorIndex::all(8)));
+    let view = SlotView::new(Slot(0), Time(0), Duration::from_millis(millis), homes, [&members]);
+    let trips = Trips { near: Duration::from_millis(25), far: Duration::from_millis(290) };
+    let mut times = Times::new(&view, trips, 0, Duration::ZERO);
+    times.wait_for_timed_sources(true);
+    times
+}
+
+#[test]
+fn a_vote_of_one_third_slot_that_a_fast_clock_calls_late_has_its_totals_by_the_deadline() {
+    for times in [1500, 2000, 4000].map(with_timers) {
+        let came_at = times.third + times.trips.near / 2 + Duration::from_millis(30);
+        let is_in_time = times.late_total(times.late_cell(came_at)) + times.trips.near < times.deadline;
+        assert!(came_at <= times.all_owed_until() || is_in_time, "{times:?}");
+    }
+}
+
+#[test]
+fn late_votes_that_the_owed_totals_left_out_go_to_every_follower() {
+    let ((scene, mut io), mut spread) = (scene(3), Spread::new(1));
+    let mut send = |spread: &mut Spread, millis| {
+        io.advance(at(millis));
+        spread.send_totals(|| Time(0), |_| None, &scene, &io)
+    };
+    spread.grew(None, false, at(1400));
+    spread.grew(Some(at(1900)), false, at(1450));
+    assert_eq!([1500, 1900].map(|millis| send(&mut spread, millis)), [Ok(true); 2]);
+}
+
 #[test]
 fn only_in_a_short_slot_do_later_votes_ride_with_the_owed_wave() {
     let rides = |millis| {
-        let view = scene(0).0.view;
-        let members = Vec::from_iter(ValidatorIndex::all(8));
-        let view =
-            SlotView::new(Slot(0), Time(0), Duration::from_millis(millis), view.homes.clone(), [&members]);
-        let trips = Trips { near: Duration::from_millis(25), far: Duration::from_millis(290) };
-        let mut times = Times::new(&view, trips, 0, Duration::ZERO);
-        times.wait_for_timed_sources(true);
+        let times = with_timers(millis);
         let asked = times.third + Duration::from_millis(80);
         assert!(times.is_late(asked, times.close), "one that would miss the cells is late");
         !times.is_late(asked, asked)

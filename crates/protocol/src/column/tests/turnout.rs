@@ -75,10 +75,6 @@ fn late_votes_are_repaired_before_the_deadline_only_if_most_were_on_time() {
         let mut node = Node::without(Small, FOLLOWER, []);
         node.run_until(1400);
         node.hear(node.supplier(), [sum(0..voted, Answer)]);
-        node.run_until(2300);
-        // A node whose peers have agreed with it compares again once one does not.
-        node.hear(MERGER, [Item::Digest(0, vec![Default::default()])]);
-        node.run_for(1);
-        assert_eq!(digests_for(&mut node, 350), [covered], "{voted} votes");
+        assert_eq!(digests_for(&mut node, 1250).contains(&true), covered, "{voted} votes");
     }
 }

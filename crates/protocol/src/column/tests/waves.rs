@@ -58,10 +58,12 @@ fn a_wave_is_due_only_if_something_has_grown_and_the_last_has_rested() {
 fn late_votes_wait_for_the_rest_of_their_wave_but_hold_up_no_owed_one() {
     let (times, mut waves) = (scene(3).0.times, Waves::default());
     let now = times.late_cell(at(2500));
+    let mut tide = Tide::default();
+    tide.note_cell(now, &times, now);
     waves.grew(true, now);
-    let late = totals_due(&waves, &times, times.late_total(now));
+    let late = totals_due(&waves, &times, tide.totals_after(false, now));
     waves.grew(false, now);
-    assert!(totals_due(&waves, &times, times.late_total(now)) < late);
+    assert!(totals_due(&waves, &times, tide.totals_after(false, now)) < late);
 }
 
 #[test]
