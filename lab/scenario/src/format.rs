@@ -121,6 +121,8 @@ pub enum Homes {
     Operator,
     /// Its index: the chain does not record who runs it.
     Index,
+    /// Its index, unless its operator has stated a home.
+    Stated,
 }
 
 /// The `[operators]` table.
@@ -138,6 +140,9 @@ pub struct Operators {
     /// The share, smallest first, that are behind a NAT which picks ports at random.
     #[serde(default)]
     pub unreachable: f64,
+    /// The share, drawn at random, that have stated a home if `homes = "stated"`. All have, unless it is set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stating: Option<f64>,
     /// How validators are shared out.
     #[serde(default)]
     pub sizes: Sizes,

@@ -149,3 +149,24 @@ fn nodes_are_named_in_exactly_one_way() {
         assert!(message.contains("line 9") && message.contains("together with `first`"), "{message}");
     }
 }
+
+#[test]
+fn the_operators_that_state_a_home_have_one_and_the_others_go_by_index() {
+    let text = |chain: &str| SMALL.replace("[operators]", &format!("{chain}\n[operators]\nunlisted = 0.5"));
+    let plan = |text: String| Plan::new(Scenario::parse(&text).unwrap());
+    let rows = "[protocol]\nrow_size = 4\n";
+    let stated = plan(text("homes = 'stated'") + "stating = 0.7\n" + rows);
+    let [homes, by_index] =
+        [&stated, &plan(text("homes = 'index'") + rows)].map(|it| it.homes(check::record::Strategy::Grid));
+    assert_eq!(stated.stating().len(), 35);
+    for (operator, node) in stated.operators.iter().zip(0..) {
+        let is_stating = stated.stating().contains(&node);
+        let named = Some(NodeId(node)).filter(|_| is_stating && stated.is_listed(node));
+        for validator in operator.validators() {
+            assert_eq!((homes.operator(validator), homes.group(validator) != 0), (named, is_stating));
+            assert!(is_stating || homes.home(validator) == by_index.home(validator));
+        }
+    }
+    assert_eq!(plan(text("homes = 'stated'")).stating().len(), 50);
+    assert!(error("stating = 0.7").contains(r#"needs chain.homes = "stated""#));
+}

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Fault, FaultKind, Late, NodeSet, Scenario, Settings, Signers, Sizes};
+use super::{Fault, FaultKind, Homes, Late, NodeSet, Scenario, Settings, Signers, Sizes};
 
 const MAX_COMMITTEE: u64 = 1 << 15;
 const MAX_MS: f64 = 3_600_000.0;
@@ -106,6 +106,10 @@ fn operators(Scenario { operators, chain, .. }: &Scenario) -> Verdict {
     within("operators.builders", operators.builders.into(), 0.0..=100_000.0)?;
     share("operators.unlisted", operators.unlisted)?;
     share("operators.unreachable", operators.unreachable)?;
+    if let Some(stating) = operators.stating {
+        share("operators.stating", stating)?;
+        require(chain.homes == Homes::Stated, "operators.stating", r#"needs chain.homes = "stated""#)?;
+    }
     within("operators.cores", operators.cores, 0.001..=1024.0)?;
     within("operators.cores_per_1000_validators", operators.cores_per_1000_validators, 0.0..=1024.0)?;
     match &operators.sizes {

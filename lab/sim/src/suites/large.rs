@@ -37,6 +37,7 @@ pub fn large(seed: u64) -> Scenario {
         },
         operators: Operators {
             unlisted: 0.0,
+            stating: None,
             unreachable: 0.0,
             nodes,
             builders: dice.0.random_range(1..=4),

@@ -36,6 +36,7 @@ pub fn small(seed: u64) -> Scenario {
         warmup_slots: 1,
         operators: Operators {
             unlisted: 0.0,
+            stating: None,
             unreachable: 0.0,
             nodes,
             builders: dice.0.random_range(0..=2),

@@ -1,0 +1,119 @@
+//! Which rows take the validators whose operators have stated a home.
+//!
+//! It reads only the grid and the statements, in their order, so all nodes find the same rows. No statement takes a row
+//! past [`MOST_SHARES`] times its share of the validators, and a later one never moves an earlier one's.
+
+use types::{NodeId, ValidatorIndex};
+
+use crate::view::mix;
+use crate::{Row, Topology};
+
+/// A row's mergers check what comes from its validators, so this bounds the work that statements can heap on them.
+const MOST_SHARES: usize = 2;
+
+/// Validators that one operator has stated a home for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stated<'a> {
+    /// The operator's node, if it is on the roster. Its row is then the home.
+    pub node: Option<NodeId>,
+    /// Otherwise the home is a row of this region.
+    pub region: Option<&'a str>,
+    /// In ascending order. None is in another statement.
+    pub validators: Vec<ValidatorIndex>,
+}
+
+impl Stated<'_> {
+    /// Every row, the wanted one first and then the others of its region.
+    fn choices(&self, topology: &Topology) -> Vec<Row> {
+        let mut rows = Vec::from_iter(0..topology.rows().len() as Row);
+        let own = self.node.and_then(|node| topology.row_of(node));
+        let region = own.map_or(self.region, |row| topology.region(row));
+        let first = self.validators.first().map_or(0, |it| it.0.into());
+        // Regions that have too few nodes for a row share those that are of no region.
+        rows.sort_by_cached_key(|row| {
+            let its = topology.region(*row);
+            (Some(*row) != own, its != region, its.is_some(), mix(mix(1, first), (*row).into()))
+        });
+        rows
+    }
+}
+
+/// Moves the validators of each statement in `rows`, which has every validator's home by index.
+pub(crate) fn place(topology: &Topology, rows: &mut [Row], statements: &[Stated]) {
+    let nodes: usize = topology.rows().iter().map(Vec::len).sum();
+    if statements.is_empty() || nodes == 0 {
+        return;
+    }
+    let most = |members: &Vec<NodeId>| (MOST_SHARES * (rows.len() * members.len()).div_ceil(nodes)) as isize;
+    let mut room = Vec::from_iter(topology.rows().iter().map(most));
+    rows.iter().for_each(|row| room[usize::from(*row)] -= 1);
+    for validator in statements.iter().flat_map(|it| &it.validators) {
+        room[usize::from(rows[validator.index()])] += 1;
+    }
+    for statement in statements {
+        let mut left = statement.validators.iter();
+        for row in statement.choices(topology) {
+            let room = &mut room[usize::from(row)];
+            for validator in left.by_ref().take((*room).max(0) as usize) {
+                rows[validator.index()] = row;
+                *room -= 1;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Homes, Shape};
+
+    /// Rows 0 and 1 are in Asia, and 2 to 5 in Europe. Each has a share of 100 validators.
+    fn homes(operators: Vec<Option<NodeId>>, statements: &[Stated]) -> Homes {
+        let nodes = NodeId::all(24).map(|node| (node, Some(if node.0 < 8 { "asia" } else { "eu" })));
+        let topology = Topology::new(nodes, Shape { row_size: 4, mergers: 2 });
+        Homes::with_stated(Arc::new(topology), operators, statements.to_vec())
+    }
+
+    fn stated(node: Option<u32>, region: &str, validators: Range<u32>) -> Stated<'_> {
+        let validators = validators.map(ValidatorIndex).collect();
+        Stated { node: node.map(NodeId), region: Some(region), validators }
+    }
+
+    fn counts(homes: &Homes, validators: Range<u32>) -> [usize; 6] {
+        let mut counts = [0; 6];
+        validators.for_each(|it| counts[usize::from(homes.home(ValidatorIndex(it)).unwrap())] += 1);
+        counts
+    }
+
+    #[test]
+    fn a_listed_operator_gets_its_row_a_guest_one_of_its_region_and_the_rest_go_by_index() {
+        let homes =
+            homes(vec![None; 600], &[stated(Some(1), "eu", 580..600), stated(None, "asia", 290..310)]);
+        assert_eq!(counts(&homes, 580..600), [0, 20, 0, 0, 0, 0]);
+        assert!([[20, 0, 0, 0, 0, 0], [0, 20, 0, 0, 0, 0]].contains(&counts(&homes, 290..310)));
+        assert_eq!(counts(&homes, 0..290), [100, 100, 90, 0, 0, 0]);
+        assert_eq!([0, 300, 590].map(|it| homes.operator(ValidatorIndex(it))), [None, None, Some(NodeId(1))]);
+    }
+
+    #[test]
+    fn no_row_gets_over_twice_its_share_and_those_that_came_first_stay() {
+        let mut statements = vec![stated(Some(0), "asia", 590..600)];
+        statements.extend((200..590).map(|it| stated(Some(2), "asia", it..it + 1)));
+        let homes = homes(vec![None; 600], &statements);
+        assert_eq!(counts(&homes, 590..600), [10, 0, 0, 0, 0, 0]);
+        assert_eq!(counts(&homes, 200..390), [90, 100, 0, 0, 0, 0]);
+        assert_eq!(counts(&homes, 0..600).into_iter().max(), Some(200));
+    }
+
+    #[test]
+    fn what_the_chain_records_or_lacks_cannot_be_stated() {
+        let mut operators = vec![None; 600];
+        operators[7] = Some(NodeId(8));
+        let homes = homes(operators, &[stated(Some(1), "asia", 7..9), stated(None, "asia", 600..700)]);
+        assert_eq!(counts(&homes, 7..9), [0, 1, 1, 0, 0, 0]);
+        assert_eq!([7, 8].map(|it| homes.operator(ValidatorIndex(it))), [8, 1].map(|it| Some(NodeId(it))));
+    }
+}
