@@ -16,6 +16,8 @@
 
 **Test.** `keystores_that_move_to_another_path_...` in `restored.rs`. It fails if no other place can be written.
 
+**What it broke at first.** A second copy of the keys on the same machine now finds the note, so on a roster of one it waits for `keys confirm-time`. Its watch reported no vote while it waited, and the example in the guide to keys hung. The watch now reports votes without that word, and needs it only to pass a key.
+
 **Cost.** Two small reads for each path that the machine has had. Two networks with the same keys and the same second of genesis now see each other's notes, so CI gives each test a state folder.
 
 **What is left.** A note names one key. Keystores that move without the keys of both notes, or to another machine or user, have none unless `keys import` moves them.

@@ -342,6 +342,11 @@ impl Horizon {
         self.begun_by_feed.is_some() && !self.awaits_the_time()
     }
 
+    /// Whether they have, though it may still take the operator's word to catch up.
+    pub(crate) fn has_asked_all(&self) -> bool {
+        self.begun_by_feed.is_some() && !self.awaits_peers
+    }
+
     /// Why the peers' word, or the lack of it, keeps a slot shut.
     pub(crate) fn held_up_by_peers(&self, slot: Slot) -> Option<Refusal> {
         if self.begun_by_feed.is_some() && self.awaits_the_time() {

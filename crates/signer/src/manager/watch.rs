@@ -103,8 +103,11 @@ impl Watch {
             return Ok(Vec::new());
         }
         // In this order, a pause in between can only make the keys seem younger.
-        let (now, time, first_slot) =
-            signer.ask(|signer| (Instant::now(), signer.horizon.time(), signer.horizon.first_slot())).await?;
+        let (now, time, first_slot, has_asked_all) = signer
+            .ask(|it| {
+                (Instant::now(), it.horizon.time(), it.horizon.first_slot(), it.horizon.has_asked_all())
+            })
+            .await?;
         let spec = self.spec.clone();
         let first_epoch = move |came: Instant| {
             let came_in = spec.slot_at(time.latest.saturating_sub(now.duration_since(came)));
@@ -123,12 +126,14 @@ impl Watch {
                 move |it| if it.record.is_shared() { it.unexplained(Sign::Live, epoch, &seen) } else { seen },
             )
             .await?;
-        let earliest = time.earliest.context("the chain or the node's peers have not told the time yet")?;
+        ensure!(has_asked_all, "the chain or the node's peers have not told the time yet");
         let (mut keys, signer, enough) = (keys.clone().lock_owned().await, signer.clone(), self.epochs);
         if !seen.is_empty() {
             keys.note_seen(epoch, &seen, Vec::new());
             return Ok(Vec::new());
         }
+        // Only now, since the operator should learn of a second signer before confirming anything.
+        let earliest = time.earliest.context("check the clock, and run `sealcast keys confirm-time`")?;
         let has_ended = self.spec.slot_at(earliest) >= Some(self.spec.first_slot(epoch + 1));
         ensure!(has_ended, "it has not ended by the time that the chain and the node's peers tell");
         Ok(spawn_blocking(move || keys.note_quiet(&signer, epoch, enough, first_epoch)).await??)
