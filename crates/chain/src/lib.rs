@@ -24,6 +24,7 @@ mod schedule;
 mod shuffle;
 mod signed_record;
 mod stakes;
+pub mod stated;
 mod time;
 mod told;
 mod toml_file;

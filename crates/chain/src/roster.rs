@@ -2,12 +2,15 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 
 use libp2p_identity::PeerId;
 use multiaddr::{Multiaddr, Protocol};
 use serde::{Deserialize, Serialize};
 use serde_utils::quoted_u64;
 use types::NodeId;
+
+use crate::stated::Statement;
 
 /// One node of the roster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,12 +130,13 @@ impl From<NumberedNode> for RosterNode {
     }
 }
 
-/// Nodes by [`NodeId`], each with an identity of its own.
+/// Nodes by [`NodeId`], each with an identity of its own, and the homes that operators have stated. Only the nodes are serialised.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<NumberedNode>", into = "Vec<NumberedNode>")]
 pub struct Roster {
     nodes: Vec<RosterNode>,
     ids: HashMap<PeerId, NodeId>,
+    statements: Arc<Vec<Statement>>,
 }
 
 impl Roster {
@@ -158,6 +162,18 @@ impl Roster {
             None => self.nodes.push(node),
         }
         id
+    }
+
+    /// Adds stated homes. A node passes over those that are falsely signed or out of date.
+    pub fn add_statements(&mut self, statements: &[Statement]) {
+        if !statements.is_empty() {
+            Arc::make_mut(&mut self.statements).extend_from_slice(statements);
+        }
+    }
+
+    /// All that have been added, in that order.
+    pub fn statements(&self) -> &[Statement] {
+        &self.statements
     }
 
     /// All nodes by id, with those that have left.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use types::Epoch;
 
+use crate::stated::Statement;
 use crate::{Extensions, NumberedNode, OperatorRun, Roster};
 
 /// Takes effect at its epoch's first slot, and stays in the file for good.
@@ -15,6 +16,9 @@ pub struct RosterChange {
     /// Validators that get another operator, as `[first validator, count, node]`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operators: Vec<OperatorRun>,
+    /// Homes that operators have stated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub homes: Vec<Statement>,
     /// Nodes that join, move or leave. Each replaces the entry with its id, or has the next free id.
     #[serde(rename = "node", default, skip_serializing_if = "Vec::is_empty")]
     pub nodes: Vec<NumberedNode>,
@@ -43,6 +47,7 @@ impl RosterChange {
         });
         has_its_first_nodes
             && (self.operators == whole.operators || (self.operators.is_empty() && self.nodes.is_empty()))
+            && (self.homes == whole.homes || (self.homes.is_empty() && self.nodes.is_empty()))
             && self.extensions.iter().all(|(name, text)| whole.extensions.get(name) == Some(text))
     }
 
@@ -56,6 +61,7 @@ impl RosterChange {
         for entry in &self.nodes {
             roster.upsert(entry.clone().into());
         }
+        roster.add_statements(&self.homes);
     }
 
     /// The same, but fails if an entry would give a node another id, or an id to another node.

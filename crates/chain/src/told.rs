@@ -16,7 +16,7 @@ pub struct Told {
     pub keys: [u8; 4],
     /// Of all validators' stakes.
     pub stakes: [u8; 4],
-    /// Of the roster without its addresses, which may differ from place to place.
+    /// Of the roster without its addresses, which may differ from place to place, and of its stated homes.
     pub roster: [u8; 4],
 }
 
@@ -53,6 +53,7 @@ impl ToldSoFar {
                 .chain_update(node.stake.to_le_bytes())
                 .chain_update(node.region.as_deref().unwrap_or_default())
         });
+        let nodes = roster.statements().iter().fold(nodes, |hash, it| hash.chain_update(it.digest()));
         Told { roster: short(nodes), ..self.told }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use chain::stated::Checked;
 use chain::{Committees, EpochInfo, Lottery, ToldSoFar};
 use protocol::{Homes, SlotView, Time, Value};
 use tokio::sync::oneshot;
@@ -34,6 +35,7 @@ pub(crate) struct Calendar {
     handle: Handle,
     stack: Arc<dyn Stack>,
     verifier: Arc<Verifier>,
+    checked: Arc<Checked>,
     /// Homes, and what they were made from.
     homes: Option<(EpochInfo, Arc<Homes>)>,
     /// The same after the last draw of mergers, and the committees that it was made from.
@@ -49,13 +51,19 @@ pub(crate) struct Calendar {
 type Pending = oneshot::Sender<()>;
 
 impl Calendar {
-    pub(crate) fn new(handle: Handle, stack: Arc<dyn Stack>, verifier: Arc<Verifier>) -> Self {
+    pub(crate) fn new(
+        handle: Handle,
+        stack: Arc<dyn Stack>,
+        verifier: Arc<Verifier>,
+        checked: Arc<Checked>,
+    ) -> Self {
         let reshuffles = channel();
         _ = handle.0.replaced.calendar.set(reshuffles.0.clone());
         Self {
             handle,
             stack,
             verifier,
+            checked,
             homes: None,
             drawn: None,
             own_validators: OwnValidators::default(),
@@ -239,9 +247,10 @@ impl Calendar {
                     |(_, homes)| homes.topology().clone(),
                 );
                 let validators = info.registry.validators();
-                Arc::new(Homes::new(
+                Arc::new(Homes::with_stated(
                     topology,
                     ValidatorIndex::all(validators.count()).map(|index| validators.operator(index)).collect(),
+                    crate::stated::of_epoch(&self.checked, info),
                 ))
             }
         };

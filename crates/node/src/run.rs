@@ -148,7 +148,8 @@ async fn serve(
 
     let checker =
         Checker::spawn(config.checker_threads.get(), &verifier, &handle).context("cannot start a thread")?;
-    let calendar = Calendar::new(handle.clone(), stack.clone(), verifier);
+    let (checked, checked_file) = crate::stated::open(handle.network(), &config.data_dir);
+    let calendar = Calendar::new(handle.clone(), stack.clone(), verifier, checked.clone());
     let (on_reshuffle, gives_receipts) = (calendar.on_reshuffle(), stack.gives_receipts());
     let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);
     let parts =
@@ -175,6 +176,7 @@ async fn serve(
         OptionFuture::from(beacon_chain.map(|chain| tokio::spawn(chain.follow(on_news, on_reshuffle))));
     handle.spawn("report", report::run(handle.clone(), summarised));
     handle.spawn("reload", reload::run(handle.clone(), config.network.clone(), config.listen));
+    handle.spawn("stated homes", crate::stated::check_ahead(handle.clone(), checked, checked_file));
     if let Some(note) = genesis_note {
         tokio::spawn(note.write_once_in_use(handle.clone()));
     }

@@ -7,36 +7,27 @@
 //! It also refuses if no node could look, unless the operator says that this [does not matter](Unchecked).
 //!
 //! A vouch is given to the running signer, and lives only in its memory. A flag could be left in a unit file, and
-//! would then vouch for a restored backup too. It travels as a file in the record's folder, so it needs no port, and
-//! whoever can give it could change the record anyway.
+//! would then vouch for a restored backup too. It travels as [a file](crate::drop_box).
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use tokio::task::spawn_blocking;
 use tracing::warn;
 use types::{Epoch, FeedKind, PublicKeyBytes};
 
-use crate::beat::{BEAT, next_beat};
+use crate::drop_box::DropBox;
 use crate::lookout::{LOOK_BACK_FOR, Lookout, Seen, Signs};
 use crate::record::KeySet;
 use crate::service::Mailbox;
-use crate::{LastVote, RecordError, Scheme, Signer, record_dir};
+use crate::{LastVote, RecordError, Scheme, Signer};
 
 const REQUEST_FILE: &str = "vouch";
 /// That file's content for [`Unchecked::Allow`].
 const ALLOW_UNCHECKED: &str = "allow-unchecked";
-const ANSWER_FILE: &str = "vouch-answer";
-const LOOK_EVERY: Duration = BEAT;
-/// For the signer to take a vouch. Its answer may take as much longer as its nodes look.
-const TIMEOUT: Duration = Duration::from_secs(5);
 /// The nodes are asked about so many epochs up to the signer's start, and as many up to now. A beacon chain keeps
 /// all blocks, so there also about as many from the record's last vote, which is where a restored one stops.
 const EPOCHS_CHECKED: u64 = 8;
@@ -144,48 +135,26 @@ impl<S: Scheme> Signer<S> {
 
 /// Vouches to the signer that runs on `data_dir`, and waits for its answer.
 pub fn give(data_dir: &Path, unchecked: Unchecked) -> Result<Vouched> {
-    let [request, answer] = [REQUEST_FILE, ANSWER_FILE].map(|name| record_dir(data_dir).join(name));
-    let (draft, text) =
-        (request.with_extension("draft"), if unchecked == Unchecked::Allow { ALLOW_UNCHECKED } else { "" });
-    let asked =
-        remove(&answer).and_then(|_| fs::write(&draft, text)).and_then(|()| fs::rename(&draft, &request));
-    asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
-    let (began, mut is_taken) = (Instant::now(), false);
-    while began.elapsed() < if is_taken { 2 * TIMEOUT + LOOK_BACK_FOR } else { TIMEOUT } {
-        is_taken |= !request.exists();
-        // It stays, for another command that may be waiting too.
-        if let Some(Answer { vouched, refusal }) =
-            fs::read(&answer).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok())
-        {
-            return refusal.map_or(Ok(vouched), |why| bail!(why));
-        }
-        std::thread::sleep(LOOK_EVERY / 10);
-    }
-    if is_taken || !remove(&request)? {
-        bail!(
+    let text = if unchecked == Unchecked::Allow { ALLOW_UNCHECKED } else { "" };
+    // Its answer may take as much longer as its nodes look.
+    let answer = DropBox::at(data_dir, REQUEST_FILE).ask(text.as_bytes(), LOOK_BACK_FOR)?;
+    let Answer { vouched, refusal } = answer.with_context(|| {
+        format!(
             "the signer on {} has taken the vouch and not answered, so it may be in force until that signer stops; \
              see its log, and check that its disk works",
             data_dir.display()
-        );
-    }
-    bail!(
-        "no signer answers on {}; start it first, let it open its keystores, and check that its disk works",
-        data_dir.display()
-    )
+        )
+    })?;
+    refusal.map_or(Ok(vouched), |why| bail!(why))
 }
 
 /// Where a running signer looks for a vouch.
-pub(crate) struct Inbox(PathBuf);
+pub(crate) struct Inbox(DropBox);
 
 impl Inbox {
-    /// Call it with the folder locked. A vouch that is there already was meant for another life.
+    /// Call it with the folder locked.
     pub(crate) fn open(data_dir: &Path) -> Result<Self> {
-        let request = record_dir(data_dir).join(REQUEST_FILE);
-        if request.exists() {
-            remove(&request)
-                .with_context(|| format!("cannot remove {}; do so by hand", request.display()))?;
-        }
-        Ok(Inbox(request))
+        DropBox::at(data_dir, REQUEST_FILE).emptied().map(Inbox)
     }
 
     /// Never returns. `watched` gives the keys that are still watched for.
@@ -198,12 +167,8 @@ impl Inbox {
         let mut unchecked = self.next().await;
         loop {
             let answering = async {
-                let taken = async {
-                    let answer =
-                        serde_json::to_vec(&take(signer, watched().await, lookout, unchecked).await?)?;
-                    let file = self.0.with_file_name(ANSWER_FILE);
-                    anyhow::Ok(spawn_blocking(move || fs::write(file, answer)).await??)
-                };
+                let taken =
+                    async { self.0.answer(&take(signer, watched().await, lookout, unchecked).await?).await };
                 if let Err(error) = taken.await {
                     warn!(error = format!("{error:#}"), "cannot take a vouch");
                 }
@@ -219,20 +184,7 @@ impl Inbox {
 
     /// Waits for a vouch, and removes it.
     async fn next(&self) -> Unchecked {
-        loop {
-            next_beat(LOOK_EVERY).await;
-            let request = self.0.clone();
-            let take = move || {
-                let is_allowed = fs::read(&request).is_ok_and(|it| it == ALLOW_UNCHECKED.as_bytes());
-                std::io::Result::Ok((request.exists() && remove(&request)?).then_some(is_allowed))
-            };
-            match spawn_blocking(take).await {
-                Ok(Ok(Some(true))) => return Unchecked::Allow,
-                Ok(Ok(Some(false))) => return Unchecked::Refuse,
-                Ok(Err(error)) => warn!(%error, "cannot take a vouch"),
-                _ => {}
-            }
-        }
+        if self.0.next().await == ALLOW_UNCHECKED.as_bytes() { Unchecked::Allow } else { Unchecked::Refuse }
     }
 }
 
@@ -285,12 +237,4 @@ async fn take(
         "the operator vouches that the record is current, until this signer stops"
     );
     Ok(Answer { vouched, refusal: None })
-}
-
-/// Returns whether it was there.
-fn remove(file: &Path) -> std::io::Result<bool> {
-    match fs::remove_file(file) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        outcome => outcome.map(|()| true),
-    }
 }

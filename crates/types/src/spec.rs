@@ -106,6 +106,8 @@ pub enum Domain {
     ProposerPreferences = 0x0D00_0000,
     /// A node's credential. The last bit marks an application's domain, which no consensus message may have.
     Credential = 0x5343_0001,
+    /// A stated home. It is an application's domain too.
+    Home = 0x5348_0001,
     /// A vote for a chain's own value. It is an application's domain too.
     OwnValue = 0x5356_0001,
 }
@@ -312,6 +314,11 @@ impl Spec {
     pub fn credential_root(&self, identity: &Hash256, issued_ms: u64) -> Hash256 {
         let domain = compute_domain(Domain::Credential, self.fork_version, &self.genesis_validators_root);
         hash_pair(&hash_pair(identity, &issued_ms.tree_hash_root()), &domain)
+    }
+
+    /// What a stated home with this hash signs. It outlasts forks too.
+    pub fn home_root(&self, statement: &Hash256) -> Hash256 {
+        hash_pair(statement, &compute_domain(Domain::Home, self.fork_version, &self.genesis_validators_root))
     }
 
     /// What a selection proof signs.

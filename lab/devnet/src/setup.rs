@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use chain::{KeyTable, Network, RegistrySection, Roster, RosterNode};
+use bls::SecretKey;
+use chain::stated::{Home, Statement, Unsigned};
+use chain::{KeyTable, Network, RegistrySection, Roster, RosterChange, RosterNode};
 use check::record::Strategy;
 use multiaddr::Multiaddr;
 use multiaddr::Protocol;
@@ -137,6 +139,29 @@ impl Setup {
         self.hosts[self.host_of[node as usize] as usize]
     }
 
+    /// What the operators have signed before the first epoch.
+    fn stated_homes(&self) -> anyhow::Result<Vec<RosterChange>> {
+        let mut homes = Vec::new();
+        for node in self.plan.stating() {
+            let identity = self.plan.is_listed(node).then(|| self.identity(node));
+            let home = Home {
+                node: identity.as_ref().map(|it| it.public().to_bytes().into()),
+                region: self.plan.region_of(node).map(String::from),
+            };
+            let unsigned = Unsigned { seq: 1, home: Some(home) };
+            let secrets =
+                self.plan.operators[node as usize].validators().map(|it| (it, SecretKey::interop(it.0)));
+            for some in Vec::from_iter(secrets).chunks(Statement::MOST_VALIDATORS) {
+                let signed =
+                    unsigned.sign(&self.spec, &Vec::from_iter(some.iter().map(|(at, key)| (*at, key))));
+                let signed =
+                    signed.and_then(|it| identity.iter().try_fold(it, |it, node| it.with_consent(node)));
+                homes.push(signed.map_err(anyhow::Error::msg)?);
+            }
+        }
+        Ok(Vec::from_iter((!homes.is_empty()).then(|| RosterChange { homes, ..RosterChange::default() })))
+    }
+
     /// The network, with the keys of `table`, which is kept at `keys`.
     pub(super) fn network(&self, keys: &Path, table: &KeyTable) -> anyhow::Result<Network> {
         let scenario = &self.plan.scenario;
@@ -154,7 +179,7 @@ impl Setup {
             name: scenario.name.clone(),
             spec: self.spec.clone(),
             development: self.plan.dev_chain(),
-            changes: Vec::new(),
+            changes: self.stated_homes()?,
             upgrades: Vec::new(),
             registry: RegistrySection {
                 stake: self.plan.stake(),

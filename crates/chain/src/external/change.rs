@@ -12,6 +12,7 @@ use super::error::{FeedError, invalid};
 use super::premises::{Genesis, Premises};
 use super::update::{EpochUpdate, Joiner, Move, StakeChange};
 use crate::listing::NO_NODE_LEFT;
+use crate::stated::{self, Statement};
 use crate::upgrade::check_wire;
 use crate::{
     Deposit, EpochInfo, Extensions, NodeRecord, PeerId, Registry, RegistryError, Roster, RosterNode, Upgrade,
@@ -44,6 +45,8 @@ pub(super) struct Change {
     pub(super) keys: Vec<PublicKey>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     moves: Vec<Move>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    homes: Vec<Statement>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     stakes: Vec<StakeChange>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -83,6 +86,7 @@ pub(super) struct Sifted {
     nodes: Vec<RosterNode>,
     deposits: Vec<DepositRun>,
     moves: Vec<Move>,
+    homes: Vec<Statement>,
     pub(super) refused: Vec<Refused>,
     /// The refused records that some other roster would take.
     well_formed: Vec<RosterNode>,
@@ -91,7 +95,11 @@ pub(super) struct Sifted {
 }
 
 impl Sifted {
-    pub(super) fn new(update: &EpochUpdate, spec: &Spec, before: &Arc<Roster>) -> Self {
+    pub(super) fn new(
+        update: &EpochUpdate,
+        spec: &Spec,
+        EpochInfo { registry, roster: before, .. }: &EpochInfo,
+    ) -> Self {
         let (nodes, bad_nodes) = NodeRecord::sift(&update.nodes, before, spec);
         let well_formed = Vec::from_iter(bad_nodes.keys().filter_map(|at| update.nodes[*at].entry(spec)));
         let refusal = |(at, message)| Refused { field: format!("nodes[{at}]"), message };
@@ -119,7 +127,13 @@ impl Sifted {
         }
         let moves = update.moves.iter().enumerate().filter(|(at, it)| is_listed("moves", *at, it.operator));
         let moves = moves.map(|(_, it)| it.clone()).collect();
-        Self { nodes, deposits, moves, refused, well_formed, left_out }
+        let (homes, bad_homes) =
+            stated::sift(&update.homes, &Vec::from_iter(before.statements()), registry, spec);
+        refused.extend(
+            bad_homes.into_iter().map(|(at, message)| Refused { field: format!("homes[{at}]"), message }),
+        );
+        let homes = homes.into_iter().map(|(_, statement)| statement).collect();
+        Self { nodes, deposits, moves, homes, refused, well_formed, left_out }
     }
 }
 
@@ -133,8 +147,8 @@ impl Change {
         before: &EpochInfo,
     ) -> Result<Checked, FeedError> {
         update.upgrade.map_or(Ok(()), |upgrade| check_upgrade(upgrade, update.epoch))?;
-        let Sifted { nodes, deposits, moves, refused, well_formed, left_out } =
-            Sifted::new(update, spec, &before.roster);
+        let Sifted { nodes, deposits, moves, homes, refused, well_formed, left_out } =
+            Sifted::new(update, spec, before);
         let change = Change {
             premises: Premises::new(genesis, &nodes, &well_formed, left_out),
             epoch: update.epoch,
@@ -145,6 +159,7 @@ impl Change {
             deposits,
             keys: proven_keys(&update.deposits)?,
             moves,
+            homes,
             stakes: update.stakes.clone(),
             exits: update.exits.iter().map(|it| it.value).collect(),
             upgrade: update.upgrade,
@@ -186,7 +201,10 @@ impl Change {
     /// How many of its update's [refusable parts](EpochUpdate::refusable_parts) it has.
     pub(super) fn parts_taken(&self) -> usize {
         let with_operator = self.deposits.iter().filter(|run| run.operator.is_some());
-        self.nodes.len() + self.moves.len() + with_operator.map(|run| run.count).sum::<usize>()
+        self.nodes.len()
+            + self.moves.len()
+            + self.homes.len()
+            + with_operator.map(|run| run.count).sum::<usize>()
     }
 
     /// Whether it lacks a record that some other roster would take.
@@ -196,6 +214,9 @@ impl Change {
 
     pub(super) fn apply_to_roster(&self, roster: &mut Arc<Roster>) {
         upsert(roster, &self.nodes);
+        if !self.homes.is_empty() {
+            Arc::make_mut(roster).add_statements(&self.homes);
+        }
     }
 
     /// What it does not change stays shared, and what nobody shares is changed in place.
@@ -207,7 +228,7 @@ impl Change {
     ) -> Result<Moved, FeedError> {
         let EpochInfo { seed, registry, roster, .. } = info;
         *seed = self.seed;
-        upsert(roster, &self.nodes);
+        self.apply_to_roster(roster);
         let mut keys = self.keys.iter().enumerate();
         for run in &self.deposits {
             let (registry, operator) = (Arc::make_mut(registry), operator(spec, roster, run.operator)?);

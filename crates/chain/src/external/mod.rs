@@ -183,16 +183,25 @@ impl ExternalFeed {
         if next.is_none_or(|it| it.parts_taken >= update.refusable_parts()) {
             return Ok(Vec::new());
         }
-        Ok(Sifted::new(update, &self.spec, &self.roster_before(update.epoch, changes_before)?).refused)
+        Ok(Sifted::new(update, &self.spec, &self.basis_of(update.epoch, changes_before)?).refused)
     }
 
-    fn roster_before(&self, change: Epoch, count: usize) -> std::io::Result<Arc<Roster>> {
+    /// The roster and the keys that a change was checked against.
+    fn basis_of(&self, change: Epoch, count: usize) -> std::io::Result<EpochInfo> {
         if let Some(before) = self.read().epochs.before_change.get(&change) {
-            return Ok(before.roster.clone());
+            return Ok(before.clone());
         }
-        let (changes, mut roster) = (self.log.read(), Arc::new(self.genesis.roster.clone()));
-        let read = changes.take(count).inspect(|(it, _)| it.apply_to_roster(&mut roster)).count();
-        if read == count { Ok(roster) } else { Err(std::io::Error::other("the log lacks an earlier change")) }
+        let (mut before, mut keys) = (self.first.clone(), self.first.registry.count());
+        let changes = self.log.read().take(count).inspect(|(it, _)| {
+            it.apply_to_roster(&mut before.roster);
+            keys += it.keys.len() as u32;
+        });
+        if changes.count() != count {
+            return Err(std::io::Error::other("the log lacks an earlier change"));
+        }
+        before.registry = self.read().epochs.latest.registry.clone();
+        Arc::make_mut(&mut before.registry).truncate(keys);
+        Ok(before)
     }
 
     /// The epochs that it lacks, from the oldest of which a node keeps slots up to the latest that it has.

@@ -11,6 +11,7 @@ use types::{NodeId, ValidatorIndex};
 use super::epochs::Epochs;
 use super::index::Index;
 use super::log::{Log, Position};
+use crate::stated::Statement;
 use crate::{EpochInfo, LogPrefix, Registry, Roster, Upgrade, Validators};
 
 #[derive(Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub(super) struct Snapshot {
     indexed: usize,
     validators: Validators,
     roster: Roster,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    homes: Vec<Statement>,
     /// These two are as at the end of `log`, which replaying the changes up to there leaves as it is.
     moved_among: BTreeSet<(ValidatorIndex, Option<NodeId>)>,
     upgrades: Vec<Upgrade>,
@@ -39,19 +42,21 @@ impl Snapshot {
             indexed: epochs.index.count(),
             validators: Validators::clone(base.registry.validators()),
             roster: Roster::clone(&base.roster),
+            homes: base.roster.statements().to_vec(),
             moved_among: epochs.moved_among.clone(),
             upgrades: epochs.upgrades.clone(),
         }
     }
 
     /// Moves on from `genesis` past the changes in the index. All their bytes are hashed, so that damage still shows.
-    pub(super) fn resume(self, genesis: &Epochs, log: &Log, folder: &Path) -> Option<Epochs> {
+    pub(super) fn resume(mut self, genesis: &Epochs, log: &Log, folder: &Path) -> Option<Epochs> {
         (self.network == genesis.network_digest).then_some(())?;
         let index = Index::open(folder, self.indexed, self.index)?;
         let mut keys = Registry::clone(&genesis.latest.registry);
         let end =
             log.skim(Position::default(), index.last()?.log, |key| _ = keys.add_checked(key, None, 0))?;
         log.skim(end.clone(), self.log, drop)?;
+        self.roster.add_statements(&self.homes);
         let (registry, roster) = (Arc::new(keys.with_validators(self.validators)?), Arc::new(self.roster));
         let mut epochs =
             Epochs::new(self.network, EpochInfo { registry, roster, ..genesis.latest.clone() }, index);

@@ -30,6 +30,9 @@ pub struct EpochUpdate {
     /// Validators that get another operator, and so another home.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub moves: Vec<Move>,
+    /// Homes that operators have stated, each a line of `sealcast keys state-home`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub homes: Vec<String>,
     /// Validators whose votes get another weight.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stakes: Vec<StakeChange>,
@@ -101,6 +104,7 @@ impl EpochUpdate {
         !(self.nodes.is_empty()
             && self.deposits.is_empty()
             && self.moves.is_empty()
+            && self.homes.is_empty()
             && self.stakes.is_empty()
             && self.exits.is_empty()
             && self.upgrade.is_none()
@@ -109,7 +113,10 @@ impl EpochUpdate {
 
     /// How many of its parts could be left out by themselves.
     pub(super) fn refusable_parts(&self) -> usize {
-        self.nodes.len() + self.moves.len() + self.deposits.iter().filter(|it| it.operator.is_some()).count()
+        self.nodes.len()
+            + self.moves.len()
+            + self.homes.len()
+            + self.deposits.iter().filter(|it| it.operator.is_some()).count()
     }
 
     /// The same however its JSON was laid out.

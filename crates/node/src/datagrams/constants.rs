@@ -61,6 +61,9 @@ fn by_name(network: &Network, spec: &Spec, epoch: Epoch) -> anyhow::Result<BTree
         ("node.stake", digest(roster.nodes().iter().map(|node| node.stake))?),
     ];
     all.extend(others.map(|(name, value)| (name.to_owned(), value)));
+    if !roster.statements().is_empty() {
+        all.insert("change.homes".into(), digest(roster.statements().iter().map(|it| it.digest()))?);
+    }
     Ok(all)
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use beacon::BeaconNode;
-use chain::{KeyTable, KeyTableBuilder};
+use chain::{KeyTable, KeyTableBuilder, Registry};
 use types::Spec;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -19,6 +19,12 @@ pub(super) fn key_table(url: &str) -> Result<KeyTable> {
     let mut table = KeyTableBuilder::new()?;
     ask(url, async |node| node.keys(0..u32::MAX, |key| Ok(table.push(&key)?)).await)?;
     Ok(table.finish()?)
+}
+
+/// Adds those that have joined the chain since, until there are `count`.
+pub(super) fn extend(registry: &mut Registry, url: &str, count: u32) -> Result<()> {
+    let lacking = registry.count()..count;
+    ask(url, async |node| node.keys(lacking, |key| Ok(registry.add(key, None, 0).map(drop)?)).await)
 }
 
 fn ask<T>(url: &str, question: impl AsyncFnOnce(&BeaconNode) -> Result<T>) -> Result<T> {

@@ -5,6 +5,7 @@ mod folder;
 mod history;
 mod import;
 mod shared_record;
+mod state_home;
 mod unfinished;
 
 use std::net::SocketAddr;
@@ -170,6 +171,8 @@ enum Action {
     /// Begin a stopped signer's record before genesis, or before its keys are activated, so that it can be vouched for
     /// even if they have yet to vote
     BeginRecord(begin_record::Args),
+    /// Have a running signer's validators state their home, which makes their votes faster. It shows who runs them
+    StateHome(state_home::Args),
     /// Tell a node that reaches no roster peer that this machine's clock is right, so that its signers vote. This lasts
     /// until the machine reboots. If the clock is behind, as after a restore, THE KEYS CAN BE SLASHED
     ConfirmTime {
@@ -215,6 +218,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             history.export(&keystores, vouch, new_keystores)?
         }
         Action::BeginRecord(args) => begin_record::run(args)?,
+        Action::StateHome(args) => state_home::run(args)?,
         Action::ConfirmTime { data_dir } => confirm_time(&data_dir)?,
         Action::Vouch { data_dir, allow_unchecked } => {
             vouch(&data_dir, if allow_unchecked { Unchecked::Allow } else { Unchecked::Refuse })?

@@ -32,7 +32,7 @@ enum Action {
     RemoveNode(RemoveNode),
     /// Print a node's own signed roster entry (an ENR), for the file's keeper or the chain
     Record(records::Record),
-    /// Put signed records on the roster. A bad one refuses only itself
+    /// Put signed records and stated homes on the roster. A bad one refuses only itself
     Admit(records::Admit),
     /// Check a network file and its key table, and describe them
     Show {

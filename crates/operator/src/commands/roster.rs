@@ -168,7 +168,7 @@ pub(super) struct Edit<'a> {
     file: &'a Path,
     pub(super) network: Network,
     /// None for an edit of genesis.
-    epoch: Option<Epoch>,
+    pub(super) epoch: Option<Epoch>,
     /// Whether nodes could be running on the file as it was.
     may_be_running: bool,
     pub(super) roster: Roster,
@@ -294,9 +294,10 @@ impl<'a> Edit<'a> {
             epoch,
             operators: Validators::new(ValidatorIndex::all(validators.count()).map(moved)).runs(),
             nodes: changed.map(|(id, node)| NumberedNode::new(id, node.clone())).collect(),
+            homes: self.roster.statements()[old_roster.statements().len()..].to_vec(),
             ..RosterChange::default()
         };
-        let is_empty = change.operators.is_empty() && change.nodes.is_empty();
+        let is_empty = change.operators.is_empty() && change.nodes.is_empty() && change.homes.is_empty();
         ensure!(
             !is_empty || may_be_repeat,
             "--from-epoch changes nothing: by {}, {done} already. If its genesis was edited by mistake, first put \
@@ -362,6 +363,14 @@ pub(super) fn show(file: &Path) -> Result<()> {
         spec.committees_per_slot, spec.slot_ms, spec.slots_per_epoch
     );
     println!("now in epoch {now}; the file's digest is {}", network.digest());
+    for change in network.changes.iter().filter(|it| !it.homes.is_empty()) {
+        let validators: u64 = change.homes.iter().map(|it| it.validators().len()).sum();
+        println!(
+            "from epoch {}, {} statements of a home, by {validators} validators",
+            change.epoch,
+            change.homes.len()
+        );
+    }
     let mut before = describe_nodes(&network, now);
     before.values().for_each(|line| println!("{line}"));
     for epoch in network.changes.iter().map(|change| change.epoch).filter(|epoch| *epoch > now) {

@@ -17,6 +17,7 @@ mod drawn;
 mod embedding;
 mod floods;
 mod forwards;
+mod homes;
 mod hosts;
 mod https;
 mod keymanager;

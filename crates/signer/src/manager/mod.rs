@@ -30,7 +30,7 @@ use crate::last_vote::Scribe;
 pub use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign, Signs};
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
-use crate::{Clock, Floors, Key, LastVote, RecordKind, Settings, Signer, record_dir};
+use crate::{Clock, Floors, Key, LastVote, RecordKind, Settings, Signer, record_dir, stating};
 
 /// A signer that starts on the same folder signs nothing for longer than this.
 const LOOK_AT_FOLDER_EVERY: Duration = crate::beat::BEAT;
@@ -54,6 +54,7 @@ pub struct KeyManager {
     server: Option<Server>,
     watch: Watch,
     vouches: Inbox,
+    homes: stating::Inbox,
 }
 
 impl KeyManager {
@@ -112,7 +113,7 @@ impl KeyManager {
             &data_folder,
             watch.begin(),
         );
-        let (data_dir, note_unwritable) = (data_dir.into(), Gauge::default());
+        let (data_dir, note_unwritable) = (PathBuf::from(data_dir), Gauge::default());
         Ok((
             KeyManager {
                 keys,
@@ -120,11 +121,12 @@ impl KeyManager {
                 fixed_floors,
                 keystores,
                 last_votes,
-                data_dir,
                 note_unwritable,
                 server,
                 watch,
                 vouches,
+                homes: stating::Inbox::open(&data_dir)?,
+                data_dir,
             },
             lock.flatten(),
         ))
@@ -168,7 +170,7 @@ impl KeyManager {
         self.keys.digest()
     }
 
-    /// Serves the API, keeps the watch and takes vouches, until it is dropped.
+    /// Serves the API, keeps the watch, takes vouches and states homes, until it is dropped.
     pub async fn run(self, signer: Mailbox, lookout: impl Lookout) -> Infallible {
         let keys = Arc::new(Mutex::new(self.keys));
         let serve = async {
@@ -181,6 +183,7 @@ impl KeyManager {
             copy_history(&keys, &signer),
             hold_folder(&keys, &signer),
             self.watch.keep(&keys, &signer, &lookout),
+            self.homes.serve(&signer),
             self.vouches.serve(&signer, || async { keys.lock().await.watched(|_| true) }, &lookout)
         );
         std::future::pending().await

@@ -5,6 +5,7 @@ use std::fs;
 use super::growth::{LATER, assert_same};
 use super::*;
 use crate::external::restore::INDEXED_AT_ONCE;
+use crate::stated::tests::{forgery, statement};
 
 const LONG: u64 = 2 * INDEXED_AT_ONCE as u64 + 500;
 
@@ -25,6 +26,7 @@ fn change(nth: u64) -> EpochUpdate {
         }
         2 if round % 2 == 0 => body["exits"] = json!([(3 + round).to_string()]),
         3 => body["moves"] = json!([{"validator": "1", "operator": node}]),
+        4 => body["homes"] = json!([statement(nth, Some("eu"), 0..3), forgery(nth + 1, 0..3)]),
         _ if nth.is_multiple_of(7) => {
             body["upgrade"] = json!({"epoch": (2 * nth + nth % 40).to_string(), "wire": "5"})
         }

@@ -9,6 +9,7 @@ use super::*;
 use crate::{Deposit, DevChain, KeyTable, PeerId, RegistrySection, Roster};
 
 mod growth;
+mod homes;
 mod long_logs;
 mod replacing;
 mod restarts;

@@ -1,6 +1,7 @@
 //! A signer's lives beside beacon nodes whose blocks are late, missed or replaced, and that justify less than others.
 
 mod beacon_node;
+mod homes;
 mod orders;
 mod real_time;
 mod reorgs;

@@ -1,0 +1,72 @@
+//! The homes that operators have stated, as far as this node has found them truly signed.
+//!
+//! Statements are checked as soon as they are known, so that no slot's preparation waits for that. The verdicts are kept in
+//! the data folder, since thousands take seconds. If that file is lost, they are only checked again.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use chain::stated::{Checked, in_force};
+use chain::{EpochInfo, Network};
+use protocol::Stated;
+use signer::beat::{BEAT, next_beat};
+use tracing::warn;
+
+use crate::Handle;
+
+/// Some feeds know every epoch.
+const EPOCHS_AHEAD: usize = 10;
+
+/// The verdicts of earlier lives.
+pub(crate) fn open(network: &Network, data_dir: &Path) -> (Arc<Checked>, PathBuf) {
+    let (checked, file) = (Checked::new(network), data_dir.join("checked-homes"));
+    checked.load(&file);
+    (Arc::new(checked), file)
+}
+
+/// Those that are in force in an epoch.
+pub(crate) fn of_epoch<'a>(
+    checked: &Checked,
+    EpochInfo { registry, roster, .. }: &'a EpochInfo,
+) -> Vec<Stated<'a>> {
+    let homes = in_force(&checked.true_among(roster.statements(), registry)).into_iter();
+    let stated = homes.map(|(home, validators)| {
+        let node = home.peer_id().and_then(|it| roster.id_of(&it));
+        // A node that has left still tells where they are.
+        let region = home.region.as_deref().or_else(|| roster.get(node?)?.region.as_deref());
+        Stated { node, region, validators }
+    });
+    stated.collect()
+}
+
+/// Checks those of the network file and of the feed's later epochs. Runs until it is dropped.
+pub(crate) async fn check_ahead(node: Handle, checked: Arc<Checked>, file: PathBuf) {
+    let (mut seen, mut has_warned) = (None, false);
+    loop {
+        next_beat(2 * BEAT).await;
+        // Until then the calendar is checking those that are in force.
+        let Some(slot) = node.current_slot().filter(|slot| node.view(*slot).is_some()) else { continue };
+        let (feed, network) = (node.chain().feed(), node.schedule().network());
+        let Some(latest) =
+            (network.spec.epoch_of(slot)..).take(EPOCHS_AHEAD).map_while(|it| feed.epoch(it)).last()
+        else {
+            continue;
+        };
+        let all = || network.changes.iter().flat_map(|it| &it.homes).chain(latest.roster.statements());
+        let state = Some((all().count(), all().last().cloned(), latest.registry.count()));
+        if all().next().is_none() || seen == state {
+            continue;
+        }
+        let (all, checked, file) = (Vec::from_iter(all().cloned()), checked.clone(), file.clone());
+        let work = move || {
+            checked.true_among(&all, &latest.registry);
+            checked.save(&file)
+        };
+        seen = state;
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(work).await
+            && !std::mem::replace(&mut has_warned, true)
+        {
+            warn!(%error, "cannot note which stated homes are checked, so the next start will be slower");
+        }
+    }
+}
