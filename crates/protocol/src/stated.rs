@@ -5,7 +5,7 @@
 
 use types::{NodeId, ValidatorIndex};
 
-use crate::view::mix;
+use crate::mix::mix;
 use crate::{Row, Topology};
 
 /// A row's mergers check what comes from its validators, so this bounds the work that statements can heap on them.

@@ -14,7 +14,7 @@ use types::NodeId;
 use crate::column::egress::{Io, Turn};
 use crate::column::policy::{COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, GUESTS, NEVER, SLACK, Scene, spend};
 use crate::column::watch::Peers;
-use crate::view::mix;
+use crate::mix::mix;
 use crate::wire::Item;
 use crate::{CommitteeIndex, Peer, Time};
 

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use sha2::{Digest, Sha256};
 use types::Seats;
 
-use crate::view::mix;
+use crate::mix::mix;
 use crate::wire::Mark;
 
 /// The bit of the salt that makes a digest a reply.
