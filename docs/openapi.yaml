@@ -1385,6 +1385,10 @@ components:
         moves:
           type: array
           items: {type: object, required: [validator], properties: {validator: *uint, operator: *operator}}
+        homes:
+          description: Stated homes, each a line that `sealcast keys state-home` printed.
+          type: array
+          items: {type: string}
         stakes:
           description: All that each of these validators has from this epoch on.
           type: array

@@ -114,7 +114,7 @@ fn no_byte_of_a_statement_can_be_changed() {
 /// Chains publish hashes of logs that hold such lines.
 #[test]
 fn a_statement_keeps_its_text() {
-    let text = "PINNED";
+    let text = "home:aAAAAK1Uqlnizp6p7OnNhVCJf_7-DN2quCqyOEfmL6pcWpPUQetQjLhElimXfsSdIrtKlALzdhXofh0Eefd8h3vc460zTfb4a1_CHO2HB_6RhKnFa-uG_UcP7GQkdYD77wWh44cAAAAHAAAAAAAAAAAVAAAAFQAAABcAAABldQIAAAADAAAA";
     assert_eq!(statement(7, Some("eu"), 2..5).to_string(), text);
     assert_eq!(regions(&[text.parse().unwrap()]), [("eu".into(), vec![2, 3, 4])]);
 }

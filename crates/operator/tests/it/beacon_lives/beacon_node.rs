@@ -129,7 +129,7 @@ impl FakeBeaconNode {
         Sse::new(events).into_response()
     }
 
-    fn data(&self, path: &str, query: &HashMap<String, u64>, reorgs: u64) -> Option<Value> {
+    fn data(&self, path: &str, query: &HashMap<String, u64>, body: &str, reorgs: u64) -> Option<Value> {
         let (spec, (head_slot, block)) = (&self.spec, self.head());
         let (now, behaviour) = (spec.slot_at((self.clock)())?, self.behaviour.lock());
         // Each slot has one committee, of the next validators in order.
@@ -173,7 +173,9 @@ impl FakeBeaconNode {
                     let validator = json!({"pubkey": key(index), "activation_epoch": "0"});
                     json!({"index": index.to_string(), "validator": validator})
                 };
-                (0..self.validators).map(listed).collect()
+                let asked: Value = serde_json::from_str(body).unwrap_or_default();
+                let first = asked["ids"][0].as_str().and_then(|id| id.parse().ok());
+                (first.unwrap_or(0)..self.validators).map(listed).collect()
             }
             "beacon/states/head/committees" => {
                 let committee = |nth: u64| {
@@ -201,7 +203,7 @@ impl FakeBeaconNode {
     }
 }
 
-async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
+async fn answer(State(node): State<FakeBeaconNode>, uri: Uri, body: String) -> Response {
     if !node.behaviour.lock().is_up {
         return (StatusCode::SERVICE_UNAVAILABLE, [(DATE, "none")]).into_response();
     }
@@ -218,7 +220,7 @@ async fn answer(State(node): State<FakeBeaconNode>, uri: Uri) -> Response {
     };
     let Query(query) = Query::try_from_uri(&uri).unwrap();
     let reorgs = *node.reorgs.lock();
-    match node.data(uri.path(), &query, reorgs) {
+    match node.data(uri.path(), &query, &body, reorgs) {
         Some(data) => {
             ([(DATE, date)], Json(json!({"dependent_root": root(1 + reorgs), "data": data}))).into_response()
         }

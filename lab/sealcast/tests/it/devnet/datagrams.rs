@@ -76,6 +76,19 @@ fn members_keep_the_promises_behind_a_nat_and_while_their_addresses_change() {
     assert!(log.contains("not on the roster") && log.contains("slot=2 votes=64 of=64"), "{log}");
 }
 
+/// The checker seats each committee by the plan, so the nodes must have found the same homes in the network file.
+#[test]
+fn listed_operators_and_members_that_state_their_homes_keep_the_promises() {
+    let _turn = exclusive();
+    let rows = "unlisted = 0.34\n[protocol]\nrow_size = 2\n";
+    let flags = ["slots=2", "chain.homes='stated'", "operators.stating=0.84", "operators.nodes=6"]
+        .map(|it| ["--set", it]);
+    assert_held(
+        &Devnet::tiny(rows, flags.as_flattened()).passes(),
+        &["counting", "forwarding", "delivery", "signing"],
+    );
+}
+
 /// Two of the four nodes are drawn to merge in each slot, and one leaves its roster address.
 const DRAWN: &str = r#"
 [protocol]
