@@ -239,6 +239,13 @@ pub struct Votes {
     pub split_keys: f64,
 }
 
+impl Votes {
+    /// When signers that are not late are asked, in slots of this length.
+    pub fn usual_release_ms(&self, slot_ms: u64) -> [f64; 2] {
+        self.release_ms.unwrap_or([slot_ms as f64 / 20.0, slot_ms as f64 * 0.3])
+    }
+}
+
 /// The `[signers]` table. Only real processes honour it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -13,6 +13,7 @@ mod node_set;
 mod open;
 mod operators;
 mod plan;
+mod scale;
 mod schedule;
 mod settings;
 mod trouble;

@@ -56,8 +56,7 @@ impl Plan {
     fn asks_of(&self, signers: impl Iterator<Item = usize>, slot: Slot) -> Vec<Ask> {
         let (votes, count) = (self.votes_in(slot), self.scenario.operators.nodes);
         let draw = |purpose| stream(self.scenario.seed, purpose, slot.0);
-        let slot_ms = self.scenario.chain.slot_ms as f64;
-        let usual_range = votes.release_ms.unwrap_or([slot_ms / 20.0, slot_ms * 0.3]);
+        let usual_range = votes.usual_release_ms(self.scenario.chain.slot_ms);
         let late = votes.late.unwrap_or_default();
         let late_range = late.release_ms.unwrap_or(usual_range);
 

@@ -6,6 +6,7 @@ use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
+use sim::suites::FRESH_SEEDS;
 
 use crate::card::{Card, Row, Workload};
 use crate::cases::{FULL_NODES, USUAL_NODES};
@@ -13,8 +14,6 @@ use crate::rows::Task;
 use crate::table::Table;
 
 const USUAL_RANDOM: u64 = 300;
-/// Above all seeds that tests name, and within what `sealcast sim --random` takes.
-const FRESH_SEEDS: std::ops::Range<u64> = 10_000_000..1_000_000_000;
 /// Fewer would need more memory, for more rows at once. More would mostly wait for each other.
 const CORES_PER_ROW: usize = 3;
 

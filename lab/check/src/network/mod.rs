@@ -181,6 +181,10 @@ impl Judge {
         let waiting = scene.to_end.iter().flatten().filter(|&&node| scene.is_owed[node as usize]);
         waiting.for_each(|&node| slot.waits += &scene.summaries[node as usize].waits);
         slot.groups = scene.in_window.iter().map(Vec::len).collect();
+        slot.has_quorum = scene.fit_to_end.iter().any(|group| {
+            let owed = group.iter().map(|&node| node as usize).filter(|&node| scene.is_owed[node]);
+            owed.map(|node| scene.summaries[node].quorum.is_some()).min() == Some(true)
+        });
         slot.last_ask = scene.last_ask;
         slot.misses = misses;
     }

@@ -159,7 +159,18 @@ impl SlotReport {
         self.broken.is_empty()
     }
 
-    pub(super) fn name(&self) -> String {
+    /// If it was scored and no group of connected nodes all held a quorum, what they had.
+    pub fn lack_of_quorum(&self) -> Option<String> {
+        let held = share(self.slot_end_turnout.mean);
+        (self.scored.is_some() && !self.has_quorum).then(|| match self.groups.len() {
+            _ if self.nodes_owed == 0 => "no quorum, as no node was owed votes".to_owned(),
+            1 => format!("no quorum, as nodes held {held} of the votes on average"),
+            groups => format!("no quorum, as nodes were in {groups} groups and held {held} of the votes"),
+        })
+    }
+
+    /// Its number, and that among the scored slots.
+    pub fn name(&self) -> String {
         match self.scored {
             Some(scored) => format!("slot {} (#{scored})", self.slot),
             None => format!("slot {} (warm-up)", self.slot),

@@ -4,8 +4,10 @@ mod check;
 mod costs;
 mod devnet;
 mod lab_node;
+mod saving;
 mod scorecard;
 mod sim;
+mod sim_shortest;
 
 use std::process::ExitCode;
 

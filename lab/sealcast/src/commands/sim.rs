@@ -14,6 +14,8 @@ use sim::suites::{self, Trial};
 use sim::{Costs, Machines, Options, simulate};
 use types::Slot;
 
+use super::saving::save;
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true))]
 pub(crate) struct Args {
@@ -71,6 +73,8 @@ pub(crate) struct Args {
     // Off by default: `sim::Options::machines` says why, and when to turn it on.
     #[arg(long, value_name = "COUNTxCORES", value_parser = machines)]
     machines: Option<Machines>,
+    #[command(flatten)]
+    shortest: super::sim_shortest::Args,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -93,7 +97,13 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
         trace_misses: args.trace_misses.map_or(0, usize::from),
     };
     let passed = if let Some(path) = &args.scenario {
-        run_one(&args, Scenario::load(path, &args.overrides)?, options)?
+        let scenario = Scenario::load(path, &args.overrides)?;
+        if args.shortest.shortest_slot {
+            let search = args.shortest.search(scenario, &args.overrides, options)?;
+            args.shortest.run(&search, &out_dir(&args, &search.scenario.name)?, &replay_flags(&args))?
+        } else {
+            run_one(&args, scenario, options)?
+        }
     } else if let Some(seeds) = args.random.clone() {
         let draw = match args.size {
             None => suites::random,
@@ -135,7 +145,10 @@ fn run_one(args: &Args, scenario: Scenario, options: Options) -> Result<bool> {
     }
     println!("Simulated in {:.1?}. The report is {}.", began.elapsed(), out.join("report.html").display());
     if !finished.report.passed() && !args.naive {
-        println!("Seed {seed} failed. To replay it: sealcast sim {saved} --seed {seed}");
+        println!(
+            "Seed {seed} failed. To replay it: sealcast sim {saved} --seed {seed}{}",
+            replay_flags(args)
+        );
     }
     Ok(finished.report.passed())
 }
@@ -186,17 +199,20 @@ fn keep(out: &Path, suffix: &str, trial: &Trial) -> String {
     saved.map_or_else(|error| format!("\n    {error:#}"), |path| format!("\n    replay: sealcast sim {path}"))
 }
 
+/// The flags that change a run and are not saved in its scenario, each after a space.
+fn replay_flags(args: &Args) -> String {
+    let costs = args.costs.iter().map(|costs| format!(" --costs {costs}"));
+    let factor = (args.cost_factor != 1.0).then(|| format!(" --cost-factor {}", args.cost_factor));
+    let machines = args.machines.map(|it| format!(" --machines {}x{}", it.count, it.cores));
+    costs.chain(factor).chain(machines).collect()
+}
+
 fn out_dir(args: &Args, name: &str) -> Result<PathBuf> {
     let out =
         args.out.clone().unwrap_or_else(|| Path::new("runs").join(format!("{}-sim", name.replace('/', "-"))));
     fs::create_dir_all(&out)
         .with_context(|| format!("cannot make {}; choose another folder with --out", out.display()))?;
     Ok(out)
-}
-
-fn save(path: &Path, text: &str) -> Result<String> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(path.display().to_string())
 }
 
 fn read_costs(before: &Costs, name: &str) -> Result<Costs> {

@@ -10,15 +10,18 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::mpsc::sync_channel;
 
-use check::{Clause, Report};
+use check::{Clause, Report, SlotReport};
 pub use large::large;
 pub use shrink::shrink;
 pub use small::small;
 pub use sweeps::sweeps;
 
-use super::{Options, simulate};
+use super::Options;
+use super::engine::simulate_while;
 use scenario::Scenario;
 
+/// Above all seeds that tests name, and within what `sealcast sim --random` takes.
+pub const FRESH_SEEDS: std::ops::Range<u64> = 10_000_000..1_000_000_000;
 /// One seed in this many draws a large network, which takes some fifty times as long as a small one.
 const ONE_LARGE_IN: u64 = 16;
 
@@ -38,7 +41,16 @@ pub struct Trial {
 impl Trial {
     /// Runs a scenario on the current thread pool.
     pub fn run(scenario: Scenario, options: &Options) -> Self {
-        let run = AssertUnwindSafe(|| simulate(scenario.clone(), options.clone(), |_| {}).report);
+        Self::run_while(scenario, options, |_| true)
+    }
+
+    /// The same, until `goes_on` says no to a slot.
+    pub(crate) fn run_while(
+        scenario: Scenario,
+        options: &Options,
+        goes_on: impl FnMut(&SlotReport) -> bool,
+    ) -> Self {
+        let run = AssertUnwindSafe(|| simulate_while(scenario.clone(), options.clone(), goes_on).report);
         let result = catch_unwind(run).map_err(|panic| {
             let message =
                 panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
