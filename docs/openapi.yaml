@@ -957,6 +957,8 @@ paths:
     get:
       tags: [Watching]
       summary: What the live page draws
+      parameters:
+        - {name: quorum, in: query, description: Whether to weigh the votes too., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: Unlike elsewhere, integers are JSON numbers.
@@ -1554,6 +1556,11 @@ components:
                   type: object
                   required: [size, votes, grew_ms]
                   properties: {size: {type: integer}, votes: {type: integer}, grew_ms: {type: integer}}
+              quorum:
+                description: Only if it was asked for, and the node has found two thirds of the stake on one value. Stakes are strings, and `stake` is as it was then. Its absence proves nothing.
+                type: object
+                required: [stake, total_stake]
+                properties: {stake: {type: string}, total_stake: {type: string}}
         peers: {description: "Each peer's roster number, or `guest`.", type: array, items: {type: string}}
         refusals:
           type: array

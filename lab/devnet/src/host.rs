@@ -69,6 +69,7 @@ impl Host {
             scenario: plan.scenario.to_toml(),
             strategy: options.strategy,
             start: options.start.unwrap_or_else(|| earliest_start(&plan)),
+            goes_on: options.until_ctrl_c,
             ports,
             linking: Duration::from_secs(options.link_seconds.or(usual_linking).unwrap_or(0)),
             hosts: ips,

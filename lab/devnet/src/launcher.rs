@@ -15,7 +15,7 @@ use super::host::Host;
 use super::observed::Observed;
 use super::progress::{Line, SlotStats};
 use super::supervisor::Supervisor;
-use super::{forgeries, heartbeat, listener, moves, probes, reads, slashable, temptation};
+use super::{forgeries, heartbeat, listener, moves, narration, probes, reads, slashable, temptation};
 use crate::observed::Status;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -24,8 +24,12 @@ const STATS_AFTER: Duration = Duration::from_millis(150);
 
 /// How a run ended.
 pub(super) enum Ending {
-    /// With the crashes and pauses that others did to nodes, and ended again.
-    Complete(Vec<Fault>),
+    Complete {
+        /// The crashes and pauses that others did to nodes, and ended again.
+        outside_faults: Vec<Fault>,
+        /// The nodes that failed by themselves, on record or after its end.
+        failed: Vec<u32>,
+    },
     Interrupted,
 }
 
@@ -49,22 +53,53 @@ pub(super) async fn launch(host: &Host) -> anyhow::Result<Ending> {
     let listening = listener::listen(host.network.clone(), nodes.clone(), duties.clone());
     helpers.spawn(async { listening.await.unwrap_or_else(|error| println!("no listening peer: {error:#}")) });
     helpers.spawn(host.heartbeat.clone().beat());
+    helpers.spawn(narration::tell_faults(host.setup.clone()));
     if host.index.is_some() {
         helpers.spawn(heartbeat::sync_records(host.setup.clone()));
     }
 
-    let run =
-        async { tokio::try_join!(announce(host, &nodes, &mut helpers), watch_slots(host, &nodes, &duties)) };
-    let complete = tokio::select! {
-        outcome = run => outcome.map(|_| true),
-        Some(supervisor) = supervisors.join_next() => supervisor?.map(|_| false),
-        () = told_to_stop => Ok(false),
+    let mut is_complete = false;
+    let run = async {
+        tokio::try_join!(announce(host, &nodes, &mut helpers), watch_slots(host, &nodes, &duties))?;
+        is_complete = true;
+        if host.setup.goes_on {
+            tokio::try_join!(close_records(host, &nodes), watch_further_slots(host, &nodes))?;
+        }
+        Ok(())
+    };
+    let outcome: anyhow::Result<()> = tokio::select! {
+        outcome = run => outcome,
+        Some(supervisor) = supervisors.join_next() => supervisor?.map(drop),
+        () = told_to_stop => Ok(()),
     };
     helpers.shutdown().await;
     over.send_replace(true);
     let outside_faults = supervisors.join_all().await.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
     nodes.iter().try_for_each(|node| node.finish())?;
-    Ok(if complete? { Ending::Complete(outside_faults.concat()) } else { Ending::Interrupted })
+    outcome?;
+    let records_end = host.setup.clock.unix(host.setup.records_end());
+    let outside_faults = outside_faults.into_iter().flatten().filter(|it| it.from < records_end).collect();
+    let failed = nodes.iter().filter(|node| node.status.borrow().failed).map(|node| node.id).collect();
+    Ok(if is_complete { Ending::Complete { outside_faults, failed } } else { Ending::Interrupted })
+}
+
+/// To the checker, a run that goes on ends here. Each node closes its own files.
+async fn close_records(host: &Host, nodes: &[Arc<Observed>]) -> anyhow::Result<()> {
+    println!("the scenario's slots are over, and the nodes go on; Ctrl-C stops them and prints the report");
+    host.setup.clock.sleep_until(host.setup.records_end() + STATS_AFTER).await;
+    nodes.iter().try_for_each(|node| node.finish())
+}
+
+/// Never ends, unless a task panics.
+async fn watch_further_slots(host: &Host, nodes: &[Arc<Observed>]) -> anyhow::Result<()> {
+    let (mut slot, mut tasks) = (host.setup.plan.scored_slots().end, JoinSet::new());
+    loop {
+        host.setup.clock.sleep_until(host.setup.plan.slot_start(slot)).await;
+        while tasks.try_join_next().transpose()?.is_some() {}
+        tasks.spawn(watch_slot(nodes.to_vec(), slot));
+        // A machine that has slept does not catch up.
+        slot = host.setup.slot_now().unwrap_or(slot).max(slot) + 1;
+    }
 }
 
 /// Waits for the nodes to come up, and then tells people and scripts where they are.
@@ -102,7 +137,9 @@ async fn show_overview(host: &Host, nodes: &[Arc<Observed>], helpers: &mut JoinS
     };
     let (name, watched) = (host.run.scenario.clone(), nodes.iter().map(watched).collect());
     helpers.spawn(async move { drop(node::api::overview::serve(listener, name, watched).await) });
-    println!("watch them at http://{}/", host.setup.ports.overview());
+    let is_short = host.index.is_none() && !host.setup.goes_on;
+    let hint = if is_short { " (--until-ctrl-c keeps them running)" } else { "" };
+    println!("watch them at http://{}/{hint}", host.setup.ports.overview());
 }
 
 fn write_nodes_file(host: &Host, nodes: &[Arc<Observed>]) -> anyhow::Result<()> {
@@ -157,7 +194,7 @@ async fn watch_slot(nodes: Vec<Arc<Observed>>, slot: Slot) {
     let (plan, end) = (&setup.plan, setup.plan.slot_start(slot + 1));
     let mut line = Line {
         slot,
-        warm_up: !plan.scored_slots().contains(&slot),
+        warm_up: slot < plan.scored_slots().start,
         last_slot: plan.scored_slots().end - 1,
         nodes: nodes.len(),
         validators: f64::from(plan.scenario.chain.validators) / setup.spec.slots_per_epoch as f64,

@@ -19,6 +19,7 @@ mod launcher;
 mod lifeline;
 mod listener;
 mod moves;
+mod narration;
 mod observed;
 mod options;
 mod placement;
@@ -67,7 +68,7 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
     );
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let Ending::Complete(outside_faults) = runtime.block_on(launcher::launch(&host))? else {
+    let Ending::Complete { outside_faults, failed } = runtime.block_on(launcher::launch(&host))? else {
         println!("interrupted: every node is stopped, and the run is not judged");
         return Ok(false);
     };
@@ -77,6 +78,10 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
         Some(index) => summarise(folders, index, options.summaries_mib)?,
         None => judge(&host, outside_faults)?,
     };
+    if passed && options.until_ctrl_c && !failed.is_empty() {
+        println!("FAILED after the scenario's slots, as these nodes ended by themselves: {failed:?}");
+        return Ok(false);
+    }
     if passed && options.out.is_none() && options.data.is_none() && options.records.is_none() {
         keep_only_the_report(&folders.out)?;
     }

@@ -20,6 +20,11 @@ pub struct Options {
     #[command(flatten)]
     #[expect(missing_docs, reason = "a comment here would become the command's help")]
     pub overrides: Overrides,
+    /// Keep the nodes voting after the scenario's slots, until Ctrl-C. The report comes then, and is of those slots
+    // Off by default. It gives time to look at the live pages and to try the API. It is off because scripts wait for the
+    // end. Later slots are not recorded, so that disk and memory stay bounded. See `journal/first-run.md`.
+    #[arg(long, conflicts_with = "hosts")]
+    pub until_ctrl_c: bool,
     /// Ports count up from here, two for each node [default: 9000; on one host, the first free range]
     #[arg(long, value_name = "PORT")]
     pub base_port: Option<u16>,

@@ -39,7 +39,11 @@ pub(super) struct Line {
 
 impl fmt::Display for Line {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "slot {:>2}/{}: {}/{} nodes", self.slot, self.last_slot, self.served.len(), self.nodes)?;
+        write!(f, "slot {:>2}", self.slot)?;
+        if self.slot <= self.last_slot {
+            write!(f, "/{}", self.last_slot)?;
+        }
+        write!(f, ": {}/{} nodes", self.served.len(), self.nodes)?;
         if let Some(least) = self.served.iter().min() {
             let percent = |votes: f64| 100.0 * votes / self.validators;
             let mean = self.served.iter().sum::<usize>() as f64 / self.served.len() as f64;

@@ -30,6 +30,8 @@ pub(super) struct Manifest {
     pub(super) strategy: StrategyName,
     /// When slot 0 begins, in Unix seconds.
     pub(super) start: u64,
+    /// Whether the nodes go on after the plan's end, until they are stopped.
+    pub(super) goes_on: bool,
     pub(super) ports: Ports,
     /// The time before slot 0 over which first dials are spread.
     pub(super) linking: Duration,
@@ -45,6 +47,7 @@ pub(super) struct Setup {
     pub(super) spec: Spec,
     pub(super) clock: Clock,
     pub(super) strategy: StrategyName,
+    pub(super) goes_on: bool,
     pub(super) ports: Ports,
     pub(super) linking: Duration,
     /// Each node's host.
@@ -57,10 +60,10 @@ pub(super) struct Setup {
 impl Setup {
     /// `plan` must be that of the manifest's scenario.
     pub(super) fn new(manifest: Manifest, plan: Plan) -> Self {
-        let Manifest { start, strategy, ports, linking, hosts, folders, program, .. } = manifest;
+        let Manifest { start, strategy, goes_on, ports, linking, hosts, folders, program, .. } = manifest;
         let (spec, clock) = (plan.spec(start), Clock::starting_at(start));
         let host_of = plan.deal(hosts.len());
-        Self { plan, spec, clock, strategy, ports, linking, host_of, hosts, folders, program }
+        Self { plan, spec, clock, strategy, goes_on, ports, linking, host_of, hosts, folders, program }
     }
 
     pub(super) fn load(path: &Path) -> anyhow::Result<Self> {
@@ -85,6 +88,21 @@ impl Setup {
     /// The slot by the true clock; `None` before slot 0.
     pub(super) fn slot_now(&self) -> Option<Slot> {
         self.spec.slot_at(Duration::from_micros(clock::now()))
+    }
+
+    /// Whether signers are asked to vote in this slot.
+    pub(super) fn has_votes(&self, slot: Slot) -> bool {
+        self.goes_on || slot < self.plan.scored_slots().end
+    }
+
+    /// When the records of a run that goes on are closed. Any other is stopped before then.
+    pub(super) fn records_end(&self) -> Duration {
+        self.plan.end() + self.plan.slot_length()
+    }
+
+    /// Whether that time has come.
+    pub(super) fn is_past_records(&self) -> bool {
+        self.goes_on && self.clock.until(self.records_end()).is_zero()
     }
 
     /// The strategy, as the checker names it.
@@ -201,6 +219,7 @@ impl Setup {
             scenario: scenario.into(),
             strategy: Default::default(),
             start: 0,
+            goes_on: false,
             ports: Ports::counting_from(base_port, 1).unwrap(),
             linking: Default::default(),
             hosts: vec![[127, 0, 0, 1].into()],

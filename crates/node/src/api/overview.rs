@@ -78,6 +78,6 @@ async fn status(client: &reqwest::Client, node: &Watched) -> reqwest::Result<Box
     struct Reply {
         data: Box<RawValue>,
     }
-    let reply = client.get(format!("{}/sealcast/v1/status", node.api)).send().await?;
+    let reply = client.get(format!("{}/sealcast/v1/status?quorum=true", node.api)).send().await?;
     Ok(reply.json::<Reply>().await?.data)
 }

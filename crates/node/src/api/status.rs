@@ -1,10 +1,13 @@
 //! How the node is doing: health, metrics, and the summary that the live page draws.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Extension, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{AppendHeaders, IntoResponse, Response};
+use certificate::Stake;
 use protocol::{CommitteeIndex, Peer, Refusal};
 use serde::Serialize;
 use serde_json::json;
@@ -20,6 +23,9 @@ use super::state::Api;
 use crate::Best;
 use crate::health::{Trouble, hands_over, signer_stopped, stoppage, takes_votes, trouble};
 use crate::meaning::meaning;
+
+/// A page must not wait while a large electorate is weighed. That goes on, and a later request finds it done.
+const QUORUM_WAIT: Duration = Duration::from_millis(50);
 
 #[derive(Serialize)]
 struct Summary {
@@ -41,6 +47,14 @@ struct Summary {
 struct SlotProgress {
     slot: Slot,
     committees: Vec<Progress>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    quorum: Option<Weight>,
+}
+
+#[derive(Serialize)]
+struct Weight {
+    stake: Stake,
+    total_stake: Stake,
 }
 
 /// How far one committee has filled.
@@ -157,7 +171,12 @@ pub(super) async fn metrics(State(api): State<Api>) -> impl IntoResponse {
     )
 }
 
-pub(super) async fn summary(State(api): State<Api>, Extension(trust): Extension<Trust>) -> ApiResult {
+pub(super) async fn summary(
+    State(api): State<Api>,
+    Extension(trust): Extension<Trust>,
+    query: Query,
+) -> ApiResult {
+    let with_quorum = query.optional("quorum")?.unwrap_or(false);
     let (node, current) = (&api.node, api.slot());
     let mut slots = Vec::new();
     for slot in current.saturating_sub(1).through(current) {
@@ -166,7 +185,9 @@ pub(super) async fn summary(State(api): State<Api>, Extension(trust): Extension<
             size: committee.size(),
             ..progress(&api, slot, index, &held.aggregates)
         });
-        slots.push(SlotProgress { slot, committees: committees.collect() });
+        let committees = committees.collect();
+        let quorum = if with_quorum { weight(&api, slot).await } else { None };
+        slots.push(SlotProgress { slot, committees, quorum });
     }
     let mut peers: Vec<Peer> = node.peers().await?.iter().map(|link| link.peer).collect();
     peers.sort_unstable();
@@ -189,6 +210,11 @@ pub(super) async fn summary(State(api): State<Api>, Extension(trust): Extension<
         peers: peers.into_iter().map(name).collect(),
         refusals: node.refusals().into_iter().filter(|(_, count)| *count > 0).map(refused).collect(),
     }))
+}
+
+async fn weight(api: &Api, slot: Slot) -> Option<Weight> {
+    let quorum = tokio::time::timeout(QUORUM_WAIT, api.node.quorum(slot)).await.ok()?.ok()??;
+    Some(Weight { stake: quorum.stake, total_stake: quorum.total_stake })
 }
 
 /// A committee's progress, given aggregates among which are all of its own.

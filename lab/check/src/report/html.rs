@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use super::chart::{Chart, escape};
 use super::figures::{Costs, MeanMax};
 use super::plots::{BINS, Plots};
+use super::promises::{BESIDE_THEM, Claim, THE_FOUR};
 use super::settle::time;
 use super::text::{mean, share};
 use super::{Judged, Report};
-use crate::clause::{Count, Verdict};
+use crate::clause::{Promise, Verdict};
 
 pub(super) fn page(report: &Report) -> String {
     let (class, verdict) = match report.passed {
@@ -36,22 +37,9 @@ pub(super) fn page(report: &Report) -> String {
 }
 
 fn cards(report: &Report) -> String {
-    let card = |name: &str, class: &str, figure: &str, small: &str| {
-        format!("<div>{name}<b class=\"{class}\">{figure}</b><small>{small}</small></div>")
+    let card = |name: &str, figure: &str, small: &str| {
+        format!("<div>{name}<b>{figure}</b><small>{small}</small></div>")
     };
-    let verdicts = report.verdicts().map(|(promise, count @ Count { checked, broken })| {
-        let (name, but) = (promise.to_string(), report.untried_part(promise));
-        match count.verdict() {
-            Verdict::Held => card(&name, "good", "held", &format!("{checked} checks{but}")),
-            Verdict::Broken => card(
-                &name,
-                "bad",
-                &format!("{} broken", report.show_broken(promise, broken)),
-                &format!("of {checked} checks{but}"),
-            ),
-            Verdict::NotTried => card(&name, "", "not tried", "no checks"),
-        }
-    });
     let [p50, p99, max, _] = report.bounds.show_settle(&report.settle_ms);
     let [mean_held, least_held] = [report.slot_end_coverage.mean, report.slot_end_coverage.min]
         .map(|held| report.bounds.show("slot_end_coverage", share(held)));
@@ -59,24 +47,47 @@ fn cards(report: &Report) -> String {
         let figure = report.per_node_slot.get(key).copied().flatten();
         let most = figure
             .map_or(String::new(), |figure| format!("a node and slot; at most {:.0}", figure.max / unit));
-        card(name, "", &format!("{} {symbol}", mean(figure, unit)), &most)
+        card(name, &format!("{} {symbol}", mean(figure, unit)), &most)
     };
     let [usual_wait, long_wait] = report.wait_ms.show(&report.bounds);
     let [mean_of_all, least_of_all] = [report.slot_end_turnout.mean, report.slot_end_turnout.min].map(share);
     let figures = [
-        card("settle, p99", "", &p99, &format!("p50 {p50}, max {max}")),
-        card("wait, p99", "", &long_wait, &format!("p50 {usual_wait}")),
-        card("quorum, p99", "", &time(report.quorum_ms.p99), &format!("p50 {}", time(report.quorum_ms.p50))),
-        card("at the end, of all validators", "", &mean_of_all, &format!("at worst {least_of_all}")),
-        card("of the votes cast by 3/4 slot", "", &mean_held, &format!("at worst {least_held}")),
+        card("settle, p99", &p99, &format!("p50 {p50}, max {max}")),
+        card("wait, p99", &long_wait, &format!("p50 {usual_wait}")),
+        card("quorum, p99", &time(report.quorum_ms.p99), &format!("p50 {}", time(report.quorum_ms.p50))),
+        card("at the end, of all validators", &mean_of_all, &format!("at worst {least_of_all}")),
+        card("of the votes cast by 3/4 slot", &mean_held, &format!("at worst {least_held}")),
         cost("sent", "bytes_sent", 1e3, "kB"),
         cost("CPU", "cpu_ms", 1.0, "ms"),
     ];
+    let checked = mean(report.per_node_slot.get("signatures_checked").copied().flatten(), 1.0);
+    let by_gossip = report.checks_by_gossip().map(|votes| {
+        card(
+            "signatures checked",
+            &checked,
+            &format!("a node and slot; gossip of each vote would need {votes:.0}"),
+        )
+    });
     format!(
-        "<div class=\"cards\">{}</div><div class=\"cards\">{}</div>",
-        verdicts.collect::<String>(),
-        figures.concat()
+        "<div class=\"cards promises\">{}</div><div class=\"cards\">{}</div><div class=\"cards\">{}{}</div>",
+        THE_FOUR.map(|it| claim(report, it)).concat(),
+        claim(report, BESIDE_THEM),
+        figures.concat(),
+        by_gossip.unwrap_or_default()
     )
+}
+
+fn claim(report: &Report, (sentence, promises): Claim) -> String {
+    let verdict = |promise: &Promise| {
+        let (verdict, word, checks) = report.verdict_on(*promise);
+        let class = match verdict {
+            Verdict::Held => "good",
+            Verdict::Broken => "bad",
+            Verdict::NotTried => "",
+        };
+        format!("<p>{promise} <b class=\"{class}\">{word}</b>{checks}</p>")
+    };
+    format!("<div>{}{}</div>", escape(sentence), promises.iter().map(verdict).collect::<String>())
 }
 
 fn coverage(report: &Report) -> String {

@@ -9,6 +9,7 @@ mod lacks;
 mod misses;
 mod peaks;
 mod plots;
+mod promises;
 mod settle;
 mod text;
 mod wait;
@@ -44,6 +45,8 @@ pub struct Report {
     validators: u32,
     slots: u64,
     slot_ms: u64,
+    #[serde(skip)]
+    slots_per_epoch: u64,
     seed: u64,
     passed: bool,
     passed_but_for_known_issues: bool,
@@ -140,6 +143,7 @@ impl Report {
             validators: run.chain.validators,
             slots: run.slots,
             slot_ms: run.chain.slot_ms,
+            slots_per_epoch: run.chain.slots_per_epoch,
             seed: run.seed,
             passed: promises.values().all(|count| count.broken == 0),
             passed_but_for_known_issues: false,

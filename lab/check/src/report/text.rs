@@ -3,9 +3,11 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::figures::{MeanMax, SlotReport};
+use super::promises::{BESIDE_THEM, THE_FOUR};
 use super::settle::time;
 use super::{Part, Quorum, Report};
-use crate::clause::{Count, Finding, Promise, Verdict};
+use crate::clause::{Finding, Promise};
+use crate::record::Strategy;
 
 /// Findings shown for each clause.
 const SHOWN: usize = 3;
@@ -13,6 +15,14 @@ const SHOWN: usize = 3;
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.title())?;
+        for (sentence, promises) in THE_FOUR.into_iter().chain([BESIDE_THEM]) {
+            writeln!(f, "{sentence}")?;
+            for promise in promises {
+                let (_, word, checks) = self.verdict_on(*promise);
+                writeln!(f, "  {promise:<11} {word}{checks}")?;
+            }
+        }
+        writeln!(f, "Times and costs:")?;
         let bounds = &self.bounds;
         let [p50, p99, max, builders] = bounds.show_settle(&self.settle_ms);
         if self.settle_ms.tried {
@@ -36,6 +46,12 @@ impl Display for Report {
         let [kb, frames, cpu] = [mean("bytes_sent", 1e3), mean("frames_sent", 1.0), mean("cpu_ms", 1.0)];
         let checked = mean("signatures_checked", 1.0);
         writeln!(f, "  a node-slot {kb} kB, {frames} frames, {cpu} ms of CPU, {checked} signatures checked")?;
+        if let Some(votes) = self.checks_by_gossip() {
+            writeln!(
+                f,
+                "  by gossip   {votes:.0} signatures checked, if each vote went to every node (calculated)"
+            )?;
+        }
         if self.per_node_slot.get("shaper_cpu_ms").is_some_and(Option::is_some) {
             writeln!(f, "  shaping     {} ms of CPU more", mean("shaper_cpu_ms", 1.0))?;
         }
@@ -63,15 +79,6 @@ impl Display for Report {
                 f,
                 "  builders    {all} of the votes released by 250 ms after one-third slot, {late} of those after it"
             )?;
-        }
-        for (promise, count @ Count { checked, broken }) in self.verdicts() {
-            write!(f, "  {promise:<11} ")?;
-            let (but, broken) = (self.untried_part(promise), self.show_broken(promise, broken));
-            match count.verdict() {
-                Verdict::Held => writeln!(f, "held in {checked} checks{but}")?,
-                Verdict::Broken => writeln!(f, "BROKEN {broken} times in {checked} checks{but}")?,
-                Verdict::NotTried => writeln!(f, "not tried")?,
-            }
         }
         let excused = self.not_owed.iter().filter(|(_, votes)| **votes > 0);
         for (reason, votes) in excused {
@@ -135,21 +142,10 @@ impl Report {
         if self.caveats.is_empty() { String::new() } else { format!(", but {}", self.caveats.join("; and ")) }
     }
 
-    pub(super) fn verdicts(&self) -> impl Iterator<Item = (Promise, Count)> {
-        let promises =
-            self.promises.keys().copied().chain([Promise::Blame, Promise::Conduct, Promise::Records]);
-        promises.map(|promise| (promise, self.promise(promise)))
-    }
-
-    pub(super) fn show_broken(&self, promise: Promise, times: u64) -> String {
-        self.bounds.show(&format!("promises.{promise}.broken"), times)
-    }
-
-    /// What follows a promise's verdict if some of its clauses were not tried.
-    pub(super) fn untried_part(&self, promise: Promise) -> String {
-        let untried = self.not_tried().into_iter().filter(|clause| clause.promise() == promise);
-        let names: Vec<_> = untried.map(|clause| clause.to_string()).collect();
-        if names.is_empty() { String::new() } else { format!("; not tried: {}", names.join(", ")) }
+    /// The signatures that a node would check in a slot, if every vote were gossiped to it by itself.
+    pub(super) fn checks_by_gossip(&self) -> Option<f64> {
+        let with_duty = f64::from(self.validators) / self.slots_per_epoch as f64;
+        self.slot_end_turnout.mean.filter(|_| self.strategy == Strategy::Grid).map(|held| held * with_duty)
     }
 }
 

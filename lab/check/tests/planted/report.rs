@@ -24,9 +24,28 @@ fn a_clause_with_no_checks_is_shown_as_not_tried() {
         assert!(text.contains(&format!("blame       {words}")), "{text}");
         assert!(page.contains(&format!("{}</td><td>{words}<", NoHonestBan.rule())));
         assert_eq!(page.contains("not tried</b>"), !is_tried);
-        // A promise that held names those of its clauses that were not tried.
-        assert!([text, page].iter().all(|it| it.contains("checks; not tried: same_bytes, durable, barred")));
+        // A promise that held says that some of its clauses were not tried, and the page says which.
+        assert!(
+            [&text, &page].iter().all(|it| it.contains("checks, which tried 6 of its 9 rules")),
+            "{text}"
+        );
+        for clause in [SameBytes, Durable, Barred] {
+            assert!(page.contains(&format!("{}</td><td>not tried<", clause.rule())));
+        }
     }
+}
+
+#[test]
+fn a_report_leads_with_the_four_promises_and_compares_its_checks_with_gossip() {
+    let report = Story::healthy().judge();
+    let text = report.to_string();
+    let first_words = text.lines().skip(1).take(9).filter_map(|line| line.split_whitespace().next());
+    assert_eq!(
+        Vec::from_iter(first_words).join(" "),
+        "1. counting 2. forwarding 3. delivery lateness 4. signing"
+    );
+    // Of its 24 validators, one does not vote.
+    assert!(text.contains("by gossip   23 signatures"), "{text}");
 }
 
 #[test]

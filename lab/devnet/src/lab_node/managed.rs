@@ -48,7 +48,7 @@ fn script(setup: Arc<Setup>, side: Side) -> Script {
     Arc::new(move |slot| {
         let value = Some(setup.plan.dev_chain().value(&setup.spec, slot, side as u32));
         let turn = Turn { after: setup.plan.slot_length() * 17 / 16, value, absent: Vec::new() };
-        (slot < setup.plan.scored_slots().end).then_some(turn)
+        setup.has_votes(slot).then_some(turn)
     })
 }
 

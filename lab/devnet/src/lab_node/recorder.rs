@@ -20,6 +20,7 @@ use types::Slot;
 use super::filling::Filling;
 use super::meter::{self, Meter};
 use super::trace::{Note, NoteQueue, Waiting};
+use super::voting::SigningLog;
 use crate::progress::SlotStats;
 use crate::setup::Setup;
 use crate::spool::Spool;
@@ -70,7 +71,11 @@ struct Counting {
 
 impl Recorder {
     pub(super) fn new(setup: Arc<Setup>, me: u32, sources: Sources) -> anyhow::Result<Self> {
-        let spool = Spool::create(&setup.folders.records, me)?;
+        let spool = if setup.is_past_records() {
+            Spool::nowhere()
+        } else {
+            Spool::create(&setup.folders.records, me)?
+        };
         let counting = setup.slot_now();
         let (slots, wiretap, counters, own_memory_bytes) = Default::default();
         Ok(Self {
@@ -89,7 +94,8 @@ impl Recorder {
     }
 
     /// Records until the other end of `calls` is dropped. A call brings the next visit forward.
-    pub(super) fn run(mut self, calls: &Receiver<()>) -> anyhow::Result<()> {
+    pub(super) fn run(mut self, calls: &Receiver<()>, signing: &SigningLog) -> anyhow::Result<()> {
+        let mut is_closed = false;
         loop {
             let next_slot = self.setup.plan.slot_start(self.counting.map_or(Slot(0), |slot| slot + 1));
             let rest = self.setup.clock.until(next_slot).min(VISIT_EVERY);
@@ -104,6 +110,11 @@ impl Recorder {
             }
             if stopped {
                 return self.spool.finish();
+            }
+            if !is_closed && self.setup.is_past_records() {
+                std::mem::replace(&mut self.spool, Spool::nowhere()).finish()?;
+                signing.finish()?;
+                is_closed = true;
             }
             self.spool.flush()?;
             drop(readers);

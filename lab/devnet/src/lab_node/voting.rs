@@ -19,7 +19,9 @@ pub(super) struct SigningLog(Arc<Mutex<Option<Writer>>>);
 
 impl SigningLog {
     pub(super) fn create(setup: &Setup, me: u32) -> anyhow::Result<Self> {
-        Ok(Self(Arc::new(Mutex::new(Some(Writer::create(&setup.folders.records, me, Stream::Trace)?)))))
+        let writer =
+            (!setup.is_past_records()).then(|| Writer::create(&setup.folders.records, me, Stream::Trace));
+        Ok(Self(Arc::new(Mutex::new(writer.transpose()?))))
     }
 
     pub(super) fn finish(&self) -> anyhow::Result<()> {
@@ -67,7 +69,7 @@ fn script(setup: Arc<Setup>, signer: usize) -> Script {
     Arc::new(move |slot| {
         let plan = &setup.plan;
         let mut asks = plan.asks_at(plan.signers[signer].node, slot).into_iter();
-        let ask = asks.find(|ask| ask.signer == signer).filter(|_| slot < plan.scored_slots().end)?;
+        let ask = asks.find(|ask| ask.signer == signer).filter(|_| setup.has_votes(slot))?;
         let value = plan.dev_chain().value(&setup.spec, slot, ask.value as u32);
         Some(Turn { after: ask.after, value: Some(value), absent: ask.absent })
     })

@@ -58,7 +58,8 @@ impl Set {
 
 /// The trace of one life of a node. Its file is locked for as long as it is written.
 pub(crate) struct Spool {
-    file: File,
+    /// Without one, what is written is dropped.
+    file: Option<File>,
     unwritten: Vec<u8>,
     lines: u64,
     remembered: Vec<Option<Message>>,
@@ -74,7 +75,14 @@ impl Spool {
         let path = paths.find(|path| !path.exists() && !unpacked(path).exists()).context("too many lives")?;
         let file = File::create_new(path)?;
         file.lock()?;
-        Ok(Self { file, unwritten: Vec::new(), lines: 0, remembered: vec![None; PLACES] })
+        let mut spool = Self::nowhere();
+        spool.file = Some(file);
+        Ok(spool)
+    }
+
+    /// One that keeps nothing.
+    pub(crate) fn nowhere() -> Self {
+        Self { file: None, unwritten: Vec::new(), lines: 0, remembered: vec![None; PLACES] }
     }
 
     pub(crate) fn write(&mut self, at: Micros, entry: &Entry) -> anyhow::Result<()> {
@@ -112,7 +120,7 @@ impl Spool {
 
     /// Hands what is buffered to the operating system, where it survives the death of this process.
     pub(crate) fn flush(&mut self) -> anyhow::Result<()> {
-        self.file.write_all(&self.unwritten)?;
+        self.file.iter_mut().try_for_each(|file| file.write_all(&self.unwritten))?;
         self.unwritten.clear();
         Ok(())
     }
@@ -133,7 +141,7 @@ impl Spool {
 impl Drop for Spool {
     /// Closing the file would leave it locked while a child that was just forked has its copy.
     fn drop(&mut self) {
-        let _ = self.file.unlock();
+        let _ = self.file.as_ref().map(File::unlock);
     }
 }
 

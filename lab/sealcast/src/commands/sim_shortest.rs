@@ -17,23 +17,23 @@ use super::saving::save;
 const HEADING: &str = "The shortest slot";
 
 #[derive(clap::Args)]
-#[group(skip)]
+#[group(id = "search", requires = "shortest_slot")]
+#[group(conflicts_with_all = ["random", "sweeps", "breakdown", "trace", "trace_misses", "shrink", "naive"])]
 pub(super) struct Args {
     /// Find the shortest slot in which every promise holds and every slot has a quorum, on each of some fresh seeds.
     /// Votes, faults and attacks keep their place in the slot; round trips, bandwidth and CPU stay as they are
     #[arg(long, help_heading = HEADING)]
-    #[arg(conflicts_with_all = ["random", "sweeps", "breakdown", "trace", "trace_misses", "shrink", "naive"])]
     pub(super) shortest_slot: bool,
     /// On how many seeds it must pass. They count up from --seed, if that is given
-    #[arg(long, requires = "shortest_slot", value_name = "N", default_value_t = 3, help_heading = HEADING)]
+    #[arg(long, value_name = "N", default_value_t = 3, help_heading = HEADING)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=1000))]
     seeds: u64,
     /// Cast votes at the scenario's `release_ms` in every slot, as when blocks take that long to arrive
     // Off by default: `sim::shortest::Search::is_release_fixed` says why, and when to turn it on.
-    #[arg(long, requires = "shortest_slot", help_heading = HEADING)]
+    #[arg(long, help_heading = HEADING)]
     fixed_release: bool,
     /// How many runs are under way at once. It changes no result [default: as many as cores and memory allow]
-    #[arg(long, requires = "shortest_slot", value_name = "N", help_heading = HEADING)]
+    #[arg(long, value_name = "N", help_heading = HEADING)]
     jobs: Option<NonZeroUsize>,
 }
 
@@ -118,6 +118,12 @@ impl Args {
         }
         if let Some(Run { slot_ms, .. }) = longer.into_iter().max() {
             println!("A longer slot is not sure to pass: one of {slot_ms} ms failed.");
+        }
+        let [_, last_cast] = scenario.votes.usual_release_ms(scenario.chain.slot_ms);
+        if found.slot_ms.is_none() && !self.fixed_release && last_cast > scenario.chain.slot_ms as f64 {
+            println!(
+                "Votes are cast after the end of any slot. If `release_ms` should stay as it is, add --fixed-release."
+            );
         }
         match found.slot_ms {
             Some(ms) if ms == shortest => {

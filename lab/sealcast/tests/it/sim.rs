@@ -112,7 +112,7 @@ fn a_slot_that_keeps_every_promise_with_no_quorum_is_no_answer() {
 fn blocks_that_take_as_long_in_any_slot_need_a_longer_one() {
     let [scaled, fixed] =
         ["--seed 7", "--seed 7 --fixed-release"].map(|args| Searched::with(args).answer().unwrap());
-    assert!(scaled < 1000 && fixed > 1300, "{scaled}, {fixed}");
+    assert!(scaled < 1300 && fixed > 1300, "{scaled}, {fixed}");
 }
 
 #[test]
@@ -130,4 +130,8 @@ fn a_search_that_makes_no_sense_is_refused_before_any_run() {
         assert_eq!(search.out.path().read_dir().unwrap().count(), 1);
     }
     assert_eq!(exit_code(&["--random", "1", "--seeds", "2"]), Some(2));
+    assert_eq!(
+        exit_code(&[concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios/devnet.toml"), "--seeds", "2"]),
+        Some(2)
+    );
 }

@@ -73,6 +73,11 @@ export function drawRefusals(refusals) {
   drawRows("refusals", refusals.toSorted((a, b) => b.count - a.count), row, "Nothing so far.");
 }
 
+/** Of a status, the latest slot in which two thirds of the stake voted for one value. */
+export const latestQuorum = ({ slots }) => slots.findLast(({ quorum }) => quorum);
+/** Stakes are strings, since they can be past what a number holds. */
+export const stake = (text) => BigInt(text).toLocaleString("en");
+
 function shape(tag, attributes, text = "") {
   const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
   for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);

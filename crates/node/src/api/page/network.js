@@ -45,6 +45,17 @@ function drawCommittees(up, slot) {
   draw.drawTiles(draw.byId("committees"), tiles);
 }
 
+function drawQuorum(up) {
+  const found = up.map((node) => draw.latestQuorum(node.status)).filter(Boolean);
+  if (!found.length) return draw.setText({ quorum: "none", "quorum-note": "seen in this slot or the last" });
+  const slot = Math.max(...found.map((it) => it.slot));
+  const latest = found.filter((it) => it.slot === slot);
+  draw.setText({
+    quorum: `at ${latest.length} of ${up.length}`,
+    "quorum-note": `in slot ${draw.whole(slot)}: ⅔ of ${draw.stake(latest[0].quorum.total_stake)} stake`,
+  });
+}
+
 function take({ name, total, nodes }) {
   const up = nodes.filter((node) => node.status);
   draw.setText({
@@ -76,6 +87,7 @@ function take({ name, total, nodes }) {
     previous: draw.percent(mean(up.map((node) => shareAt(node, slot - 1)))),
     "previous-note": `last vote counted ${draw.whole(Math.max(...up.map(lastGrowth)))} ms in`,
   });
+  drawQuorum(up);
   drawCommittees(up, slot);
   drawNodes(nodes, slot);
   draw.drawRefusals(sumRefusals(up));

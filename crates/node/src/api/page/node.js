@@ -45,6 +45,13 @@ function takeStatus(fresh) {
   draw.byId("trouble").hidden = !status.trouble;
   if (status.trouble) draw.setText({ trouble: draw.sentence(status.trouble) });
   draw.setText({ who: `${name} · ${status.strategy} strategy · ${status.slot_ms / 1000} s slots` });
+  const { slot, quorum } = draw.latestQuorum(status) ?? {};
+  draw.setText({
+    quorum: quorum ? `in slot ${draw.whole(slot)}` : "none",
+    "quorum-note": quorum
+      ? `at ${draw.stake(quorum.stake)} of ${draw.stake(quorum.total_stake)} stake`
+      : "seen in this slot or the last",
+  });
   draw.drawRefusals(status.refusals);
 }
 
@@ -120,7 +127,7 @@ new EventSource("sealcast/v1/events?topics=progress").addEventListener("progress
   const { slot, committee_index, votes, at_ms } = JSON.parse(data);
   grow(Number(slot), Number(committee_index), Number(votes), Number(at_ms));
 });
-draw.poll("sealcast/v1/status", 500, takeStatus);
+draw.poll("sealcast/v1/status?quorum=true", 500, takeStatus);
 draw.poll("sealcast/v1/peers", 1000, drawPeers);
 draw.poll("sealcast/v1/node", 2000, (about) => {
   drawStrain(about);

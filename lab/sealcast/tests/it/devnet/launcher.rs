@@ -19,13 +19,49 @@ fn with_no_arguments_it_keeps_every_promise_and_cleans_up() {
     let printed = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{printed}");
     assert!(printed.contains("watch them at http://127.0.0.1:"));
-    assert_eq!(printed.matches("coverage 100.0% (least 100.0%)").count(), 7, "{printed}");
+    // Node 7 is killed in slot 4 and starts again in slot 5, so only that slot may lack votes, and only those two a node.
+    for slot in [0, 1, 2, 3, 4, 6, 7] {
+        let nodes = if slot == 4 { 8 } else { 9 };
+        let line = format!("slot  {slot}/7: {nodes}/9 nodes, coverage 100.0% (least 100.0%)");
+        assert!(printed.contains(&line), "{printed}");
+    }
+    assert!(printed.contains("fault: crash of node 7") && printed.contains("fault: restart of node 7"));
 
     let page = printed.lines().find_map(|line| line.strip_prefix("report: ")).unwrap();
     let folder = Path::new(page).parent().unwrap();
     assert_held(&report(folder), &["counting", "forwarding", "delivery", "lateness", "signing"]);
+    for clause in ["durable", "barred", "same_bytes"] {
+        assert_eq!(report(folder)["clauses"][clause]["verdict"], "held", "{clause}");
+    }
     assert_eq!(folder.read_dir().unwrap().count(), 2, "only the two reports are left");
     std::fs::remove_dir_all(folder).unwrap();
+}
+
+#[test]
+fn until_ctrl_c_the_nodes_vote_on_unrecorded_and_the_scenarios_slots_are_then_judged() {
+    let _turn = exclusive();
+    let mut devnet = Devnet::tiny("", &["--slots", "2", "--until-ctrl-c"]);
+    let nodes = devnet.nodes();
+    let recorded = |out: &Path| -> u64 {
+        let folders = out.join("records").read_dir().unwrap().map(|it| it.unwrap().path());
+        folders.flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().metadata().unwrap().len()).sum()
+    };
+    devnet.wait_for_line("slot  4: ");
+    let before = recorded(devnet.out.path());
+    assert!(devnet.output().contains("slot  4: 5/5 nodes, coverage 100.0%"));
+    // What is done to the nodes from here on is no part of the verdict.
+    signal(pid(&nodes[1]), Signal::KILL);
+    signal(pid(&nodes[2]), Signal::KILL);
+    let mut again = restart(&nodes[2]);
+    devnet.wait_for_line("slot  7: ");
+    assert_eq!(recorded(devnet.out.path()), before);
+
+    signal(devnet.launcher.id(), Signal::INT);
+    assert_eq!(devnet.exit_code(), Some(0));
+    let report = report(devnet.out.path());
+    assert_held(&report, &["counting", "forwarding", "delivery", "lateness", "signing"]);
+    assert!(report["slots"] == 2 && again.wait().unwrap().success());
+    assert!(nodes.iter().all(|node| state(pid(node)).is_none()));
 }
 
 #[test]
