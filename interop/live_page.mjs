@@ -41,7 +41,7 @@ try {
     await exactly("#peers td.bad", 0);
     await page.locator("#peers tr", { hasText: /answering\d+\.\d ms\/ip4\/127/ }).first().waitFor();
     await page.locator("#strain-note", { hasText: /^\d+ shunned .* \d+ ms a hop here, and \d+ ms in/ }).waitFor();
-    await page.locator("#quorum-note", { hasText: /^at \d+ of 512 stake$/ }).waitFor();
+    await page.locator("#quorum-note", { hasText: /^slot [\d,]+: \d+ of 512 stake$/ }).waitFor();
     const refusal = page.locator("#refusals tr", { hasText: "slot over" });
     assert.match(await refusal.textContent(), /after its slot had ended/);
   } else {

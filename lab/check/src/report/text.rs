@@ -160,7 +160,7 @@ impl SlotReport {
         let held = share(self.slot_end_turnout.mean);
         (self.scored.is_some() && !self.has_quorum).then(|| match self.groups.len() {
             _ if self.nodes_owed == 0 => "no quorum, as no node was owed votes".to_owned(),
-            1 => format!("no quorum, as nodes held {held} of the votes on average"),
+            1 => format!("no quorum at some or all nodes, which held {held} of the votes on average"),
             groups => format!("no quorum, as nodes were in {groups} groups and held {held} of the votes"),
         })
     }

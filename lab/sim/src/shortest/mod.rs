@@ -18,7 +18,7 @@ use self::order::{Order, Verdict};
 use super::Options;
 use super::suites::Trial;
 
-/// A slot has failed widely if a clause was broken in more than one check of this many, or if it had no quorum.
+/// A slot has failed widely if a clause was broken in more than one check of this many, or if it kept them all and had no quorum.
 const WIDELY_ONE_IN: u64 = 20;
 /// A run has work for one thread for this many nodes.
 const NODES_A_THREAD: usize = 256;
@@ -154,7 +154,7 @@ fn failure_in(slot: &SlotReport) -> Option<(String, Verdict)> {
         .iter()
         .map(|(clause, it)| format!("{clause} broken in {} of {}", it.broken, it.checked));
     let reasons = Vec::from_iter(broken.chain(slot.lack_of_quorum()));
-    let verdict = if is_wide || slot.lack_of_quorum().is_some() { Verdict::Wide } else { Verdict::Narrow };
+    let verdict = if is_wide || slot.failures.is_empty() { Verdict::Wide } else { Verdict::Narrow };
     (!reasons.is_empty()).then(|| (format!("{}: {}", slot.name(), reasons.join("; ")), verdict))
 }
 

@@ -47,9 +47,9 @@ function takeStatus(fresh) {
   draw.setText({ who: `${name} · ${status.strategy} strategy · ${status.slot_ms / 1000} s slots` });
   const { slot, quorum } = draw.latestQuorum(status) ?? {};
   draw.setText({
-    quorum: quorum ? `in slot ${draw.whole(slot)}` : "none",
+    quorum: quorum ? "reached" : "none",
     "quorum-note": quorum
-      ? `at ${draw.stake(quorum.stake)} of ${draw.stake(quorum.total_stake)} stake`
+      ? `slot ${draw.whole(slot)}: ${draw.stake(quorum.stake)} of ${draw.stake(quorum.total_stake)} stake`
       : "seen in this slot or the last",
   });
   draw.drawRefusals(status.refusals);
