@@ -49,7 +49,7 @@ impl<P> Io<P> {
             if !scene.place.is_me(node) && !self.peers.may_answer(node) {
                 continue;
             }
-            if scene.place.is_me(node) || !self.peers.is_troubled() || self.peers.is_live(node) {
+            if scene.place.is_me(node) || !self.peers.is_troubled() || scene.hears(node, &self.peers) {
                 picked.push(node);
                 sure += 1;
                 continue;
@@ -60,7 +60,8 @@ impl<P> Io<P> {
                 hope += self.peers.reach() / if is_far { likely as f64 } else { LIKELY_NEAR };
                 self.peers.expect_news();
             }
-            if is_far {
+            // Under the plan there is no time for probes.
+            if is_far || (scene.plan.is_on() && self.peers.is_unknown(node)) {
                 picked.push(node);
             } else if self.peers.is_unknown(node) {
                 self.probe(node, scene.slot(), Turn::Repair);

@@ -52,7 +52,7 @@ impl Fetcher {
         let is_richer = |(duty, mark): (&Duty<P>, &Mark)| {
             usize::from(mark.count) > duty.holding.history_for(salt).now().len()
         };
-        if io.now + 6 * SLACK >= times.due_after(io.now)
+        if (io.now + 6 * SLACK >= times.due_after(io.now) || scene.is_pressed(io.now))
             && self.digests.awaits(peer, salt)
             && duties.iter().zip(&marks).any(is_richer)
         {

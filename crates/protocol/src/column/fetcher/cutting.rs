@@ -14,6 +14,8 @@ use crate::{Form, Peer, Point, Row, Source};
 
 /// About a large batch. Each node of a row may be asked for its part of such a piece.
 const SMALL_PIECE: usize = 64;
+/// So many shared votes, at most, are taken to be of a key in two signers.
+const FEW_SHARED: usize = 16;
 
 /// What the search for cuts needs of others.
 pub(crate) struct Sought {
@@ -62,6 +64,15 @@ impl<P: Point> Repair<'_, P> {
         if !self.links.serves(self.duty.i_merge, scene, io.peers.is_troubled()) && !is_fellows {
             return;
         }
+        if self.duty.i_merge && scene.plan.is_on() {
+            // After a heal, a row's own mergers join its two cells. Their next one fits everywhere.
+            if let (true, Source::Peer(peer), Route::Column) = (scene.plan.is_old(), from, route) {
+                let joined_at = times.mended_totals.max(io.now + 6 * SLACK).min(times.deadline - 7 * SLACK);
+                let due = if home == Some(scene.place.row) { io.now } else { joined_at };
+                return self.requests.plan(Ask::Shown, peer, seats, due);
+            }
+            self.ask_for_shared_keys(waiting, scene, io);
+        }
         self.ask_givers(seats, false, scene, io);
         let Source::Peer(peer) = from else { return };
         if route == Route::Answer && message.form == Form::Merge {
@@ -83,6 +94,22 @@ impl<P: Point> Repair<'_, P> {
             let is_much = 4 * seats.difference(self.duty.pool.seen()).len() >= seats.len();
             let earliest = if is_much { times.third } else { times.first_total - SLACK };
             self.requests.plan(Ask::Shown, peer, seats, io.now.max(earliest) + 2 * TICK);
+        }
+    }
+
+    /// If a sum of one home shares a few votes with our pieces, those are of a key in two signers. Its operator can give
+    /// them apart, and nobody else.
+    fn ask_for_shared_keys(&mut self, Waiting { from, message, .. }: &Waiting, scene: &Scene, io: &Io<P>) {
+        let (members, ours) = (scene.committee(self.duty.committee), self.duty.pool.in_the_way(message));
+        let shared = ours.fold(Seats::new(), |all, it| all.union(&it.seats.intersection(&message.seats)));
+        let are_few = shared.len() <= FEW_SHARED && members.common_home(&message.seats).is_some();
+        let Some(operator) = shared.first().filter(|_| are_few).and_then(|it| members.operator(it)) else {
+            return;
+        };
+        self.ask_for_cuts(vec![(operator, shared.clone())], scene, io);
+        self.ask_givers(&shared, true, scene, io);
+        if let Source::Peer(peer) = from {
+            self.requests.plan(Ask::Cut, *peer, &shared, io.now);
         }
     }
 

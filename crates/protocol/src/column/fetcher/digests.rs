@@ -4,7 +4,7 @@
 //! committee. Silence says nothing. Only replies are heeded, so nobody can put a node in doubt at will.
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rustc_hash::FxHashMap;
 use types::NodeId;
 
@@ -177,6 +177,22 @@ impl Digests {
 /// A near one replies sooner, and one from anywhere may be across a divide. In trouble, two are known to be live.
 fn partners<P>(scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
     let (place, peers) = (&scene.place, &io.peers);
+    if scene.plan.is_on() {
+        let mut heard = Vec::from_iter(peers.senders().filter(|it| scene.hears(*it, peers)));
+        heard.shuffle(&mut io.rng);
+        let is_far = |it: &NodeId| place.region_of(*it) != place.region(place.row);
+        // The nearest of other rows, but one of our own before a second that is far.
+        heard.sort_by_key(|it| (is_far(it), peers.distance(place.region_of(*it))));
+        let (ours, others): (Vec<_>, Vec<_>) =
+            heard.into_iter().partition(|it| place.topology.row_of(*it) == Some(place.row));
+        let near = others.iter().take(2).filter(|it| !is_far(it)).count();
+        let nodes = Vec::from_iter(
+            others.iter().take(near.max(1)).chain(ours.iter().take(usize::from(near < 2))).copied(),
+        );
+        if nodes.len() >= 2 {
+            return nodes;
+        }
+    }
     let [near, any] = [(); 2]
         .map(|()| place.anyone(io.rng.random::<u32>() as usize).filter(|node| !peers.is_silent(*node)));
     let is_near = |node: &NodeId| place.region_of(*node) == place.region(place.row);

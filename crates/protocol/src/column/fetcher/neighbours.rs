@@ -25,6 +25,8 @@ const LATE_GRACE: Duration = Duration::from_millis(130);
 /// With more lacks than this, a wave is under way. It takes no longer than this.
 const FEW_LACKS: usize = 12;
 const WAVE: Duration = Duration::from_millis(300);
+/// After more waves of owed votes, mergers are behind. All counts differ then, and each request would hold them up.
+const FEW_WAVES: usize = 2;
 /// The mergers of so many committees tell their builders too, which have no neighbours.
 const FOR_BUILDERS: usize = 3;
 
@@ -45,6 +47,8 @@ pub(crate) struct Neighbours {
     told: Vec<[u16; 2]>,
     rested_at: Time,
     sent: usize,
+    /// How often we have told of more owed votes since one-third slot.
+    owed_waves: usize,
     asked: usize,
     asked_in: BTreeMap<usize, usize>,
     leads: BTreeMap<usize, Lead>,
@@ -66,9 +70,10 @@ fn lacks<P: Point>(duty: &Duty<P>, theirs: [u16; 2]) -> (bool, bool) {
     (owed + more < their_owed, owed + late + more < their_owed + their_late)
 }
 
-/// After a fault, under attack and in a long lag, all counts differ, and more suppliers would only send sums that cross.
+/// After a fault that has no plan, under attack and in a long lag, all counts differ, and more suppliers would only send sums
+/// that cross.
 fn are_of_use(scene: &Scene) -> bool {
-    !scene.times.is_mending && !scene.is_alarmed && scene.times.lag <= SLACK
+    (scene.plan.is_on() || (!scene.times.is_mending && scene.times.lag <= SLACK)) && !scene.is_alarmed
 }
 
 impl Neighbours {
@@ -89,7 +94,10 @@ impl Neighbours {
         let (place, times) = (&scene.place, &scene.times);
         let (Peer::Node(by), Some(row)) = (from, place.row_of(from)) else { return Err(Refusal::OutOfTurn) };
         let has_our_suppliers = place.has_our_turn(by);
-        if !are_of_use(scene) || self.ignored.contains(&by) {
+        if !are_of_use(scene)
+            || (self.owed_waves > FEW_WAVES && io.now < times.deadline)
+            || self.ignored.contains(&by)
+        {
             return Ok(());
         }
         for (at, (duty, theirs)) in duties.iter().zip(counts).enumerate() {
@@ -186,9 +194,12 @@ impl Neighbours {
         if counts == self.told || !spend(&mut self.sent, COUNTS_PER_SLOT) {
             return asks_at;
         }
+        self.owed_waves += usize::from(!is_late && first >= times.third);
         self.rested_at = io.now + 3 * TICK + times.lag;
         // The next of our row follows the other twins, and the one after it ours.
-        let is_heard = |node: &NodeId| !io.peers.is_silent(*node);
+        let is_heard = |node: &NodeId| {
+            if scene.plan.is_on() { scene.hears(*node, &io.peers) } else { !io.peers.is_silent(*node) }
+        };
         let row = place.topology.members(place.row);
         let next = row.iter().cycle().skip_while(|it| **it != me).take(row.len()).skip(1);
         let is_news =

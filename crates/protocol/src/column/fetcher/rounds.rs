@@ -2,6 +2,7 @@
 //! answers share checks.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use super::doubt::Finding;
 use super::readiness::Readiness;
@@ -10,7 +11,7 @@ use super::state::Fetcher;
 use super::walking::Lack;
 use crate::column::egress::{Io, Turn};
 use crate::column::handover::{Lane, Wait};
-use crate::column::policy::{NEVER, SLACK, Scene, Times};
+use crate::column::policy::{NEVER, SLACK, Scene};
 use crate::column::spread::Following;
 use crate::column::tally::{Duty, covers_late};
 use crate::{Point, Time};
@@ -30,8 +31,9 @@ impl Fetcher {
     }
 
     /// A round waits while checks are behind, since what we lack may be among them.
-    pub(crate) fn wait_for_round(&mut self, due: Time, times: &Times) -> Wait<'_> {
-        Wait { lane: Lane::Totals, due, since: &mut self.timers.round, patience: times.round() }
+    pub(crate) fn wait_for_round(&mut self, due: Time, scene: &Scene, now: Time) -> Wait<'_> {
+        let patience = if scene.is_pressed(now) { Duration::ZERO } else { scene.times.round() };
+        Wait { lane: Lane::Totals, due, since: &mut self.timers.round, patience }
     }
 
     /// Settles which duties are in doubt, and which columns are suspect.
@@ -45,7 +47,7 @@ impl Fetcher {
         let third = scene.times.third;
         self.timers.hurried = None;
         let is_first = self.timers.last_round.replace(io.now).is_none_or(|at| at < third) && io.now >= third;
-        if is_first && !scene.turnout.is_thin() {
+        if is_first && !scene.turnout.is_thin() && !scene.plan.is_on() {
             probe_silent_rows(duties, scene, io);
         }
         self.heed_replies(duties, following, scene, io);
@@ -100,7 +102,10 @@ impl Fetcher {
         let (times, held) =
             (&scene.times, |with_late| duties.iter().map(move |it| it.holding.history(with_late)));
         // In a wave they only show who can be reached.
-        let is_heeded = scene.is_alarmed || !was_short || io.now >= times.first_round + times.round() / 2;
+        let is_heeded = scene.is_alarmed
+            || scene.is_pressed(io.now)
+            || !was_short
+            || io.now >= times.first_round + times.round() / 2;
         let is_poll = is_heeded && readiness.take_poll(io.now);
         // Neighbours' counts show what is merely lost. So while all is well, a digest needs news or the end of a wave.
         // A guest has no neighbours, and nodes that are cut off later will need to have heard of it.
@@ -191,7 +196,9 @@ impl<P: Point> Repair<'_, P> {
         if self.duty.shelf.crossing().next().is_some() {
             self.wake(io.now);
         }
-        self.check_on_supplier(scene, io);
+        if !scene.is_pressed(io.now) {
+            self.check_on_supplier(scene, io);
+        }
     }
 }
 

@@ -9,12 +9,13 @@ use super::repair::Repair;
 use super::requests::Ask;
 use crate::column::egress::{Io, Turn};
 use crate::column::policy::{SLACK, Scene};
-use crate::column::spread::StandingFollows;
-use crate::wire::{Want, WantKind};
+use crate::wire::{Item, Want, WantKind};
 use crate::{Peer, Point, Time};
 
 /// The frames of one round's allowance, for what others wait for too.
 const FOR_THE_COLUMN: usize = 64;
+/// For a node that is short of CPU, while few rounds are left.
+const UNDER_THE_PLAN: usize = 8;
 
 /// A lone go-between has every column to deal with.
 const FOR_A_BRIDGE: usize = 256;
@@ -27,6 +28,7 @@ impl<P: Point> Repair<'_, P> {
         match (scene.is_congested(io), self.duty.i_merge || self.links.is_followed) {
             // What we lack is in our own queue, and each answer would lengthen that.
             _ if are_behind && io.now < scene.times.deadline => 0,
+            (true, _) if scene.plan.is_on() => UNDER_THE_PLAN,
             (true, _) => scene.effort.congested,
             (false, true) => FOR_THE_COLUMN,
             (false, false) => scene.effort.own_requests,
@@ -67,7 +69,9 @@ impl<P: Point> Repair<'_, P> {
                 // Anyone can show votes, or send a batch that does not fit. The limiter bounds what strangers cost us.
                 _ if !peer.is_stranger() && !self.allowance.is_under(room) => io.now + SLACK / 2,
                 Ask::Lead => scene.times.dry_at(self.duty.grew_at),
-                Ask::Shown | Ask::ShownAgain if want.wanted.run_count() > FEW_RUNS => {
+                Ask::Shown | Ask::ShownAgain
+                    if want.wanted.run_count() > FEW_RUNS && !(self.duty.i_merge && scene.plan.is_on()) =>
+                {
                     self.following.pouring_until().max(scene.times.first_round + SLACK)
                 }
                 _ => io.now,
@@ -87,8 +91,11 @@ impl<P: Point> Repair<'_, P> {
             if !peer.is_stranger() {
                 self.allowance.spend(peer, io.now);
             }
-            if let (Peer::Node(node), WantKind::Follow) = (peer, kind) {
-                StandingFollows::ask(node, self.duty.committee, scene, io);
+            // Rule 1: it may stand, if it is to a merger of our row.
+            let (place, committee, slots) = (&scene.place, self.duty.committee, scene.effort.standing - 1);
+            let is_ours = place.me.is_some() && place.merger_for(peer, committee) == Some(place.row);
+            if kind == WantKind::Follow && slots > 0 && is_ours && io.now < scene.times.third {
+                io.outbox.put(peer, scene.slot(), &Item::Stands(committee, slots as u8), Turn::Request);
             }
             // Nobody can stand in for a source, so it matters little whether that can be reached.
             if let Peer::Node(node) = peer

@@ -8,6 +8,8 @@ use crate::Time;
 pub(crate) struct Walk {
     pub(crate) visited: Vec<NodeId>,
     pub(crate) steps: usize,
+    /// How often a doubt has only had the supplier asked again.
+    pub(crate) asked_again: usize,
     /// When the last step was taken, and how many before it brought nothing.
     stepped_at: Time,
     fruitless: usize,

@@ -10,7 +10,7 @@ use types::{NodeId, Seats};
 use super::repair::Repair;
 use super::requests::Ask;
 use crate::column::egress::{Io, Turn};
-use crate::column::policy::{ENOUGH_MERGERS, MUCH, SLACK, Scene, TICK, WITNESSES};
+use crate::column::policy::{ENOUGH_MERGERS, MUCH, SLACK, Scene, TICK, WITNESSES, spend};
 use crate::wire::{Want, WantKind};
 use crate::{Peer, Point, Row, Source, Time};
 
@@ -102,12 +102,15 @@ impl<P: Point> Repair<'_, P> {
         let is_searching = io.now >= scene.times.third && self.walk.steps < SEARCHES && !may_be_empty;
         let rows = if is_searching { self.empty_rows(scene, io) } else { Vec::new() };
         // A split can leave a cell on its way, so that only some regions have it.
-        let is_cut_off = is_searching && self.duty.i_merge && io.peers.is_troubled();
+        let is_cut_off = is_searching
+            && self.duty.i_merge
+            && io.peers.is_troubled()
+            && !(scene.plan.is_on() && self.walk.steps > 0);
         // Beside another chain, many committees have no vote here, and to keep asking would use up every quota.
         let is_empty = self.doubt.is_shared && self.walk.steps >= SEARCHES && !io.peers.has_been_troubled();
         let has_gap = is_cut_off || !rows.is_empty();
         let is_amiss = has_gap || self.is_in_doubt() || (self.lacks_total() && !is_empty && !may_be_empty);
-        let trusts_waves = !scene.is_alarmed || scene.times.is_mending;
+        let trusts_waves = (!scene.is_alarmed || scene.times.is_mending) && !scene.is_pressed(io.now);
         let can_wait =
             trusts_waves && io.now < self.following.pouring_until() && !(has_gap && self.walk.steps == 0);
         (is_amiss && scene.committee(self.duty.committee).size() > 0).then_some(Lack {
@@ -147,6 +150,9 @@ impl<P: Point> Repair<'_, P> {
             return self.survey(&lack.rows, scene, io);
         }
         self.doubt.is_raised |= !lack.rows.is_empty();
+        if self.ask_supplier_again(scene, io) {
+            return;
+        }
 
         let (walk, following, times) = (&*self.walk, &*self.following, &scene.times);
         let is_thin = 4.0 * (self.duty.held() as f64)
@@ -154,6 +160,7 @@ impl<P: Point> Repair<'_, P> {
         // A fault delays the first totals by about a round.
         let is_on_its_way = !following.has_total()
             && times.is_mending
+            && !scene.plan.is_on()
             && scene.place.me.is_some()
             && io.now < times.first_round + times.round()
             && following.supplier().is_some_and(|node| io.peers.is_live(node));
@@ -187,6 +194,27 @@ impl<P: Point> Repair<'_, P> {
             self.following.fall_in_step();
             self.walk.steps += 1;
         }
+    }
+
+    /// Under the plan, as a rule a frame was lost, and our supplier is the one merger that is known to be in reach. Returns
+    /// whether to ask it again is enough.
+    fn ask_supplier_again(&mut self, scene: &Scene, io: &Io<P>) -> bool {
+        let is_there =
+            |it: &NodeId| scene.hears(*it, &io.peers) && scene.place.merges(*it, self.duty.committee);
+        let (deadline, is_planned) = (scene.times.deadline, scene.plan.is_on() && scene.place.me.is_some());
+        let Some(node) = self.following.supplier().filter(|it| is_planned && is_there(it)) else {
+            return false;
+        };
+        if !spend(&mut self.walk.asked_again, if io.now < deadline { 1 } else { 3 }) {
+            return false;
+        }
+        self.visit(node, WantKind::Follow, scene, io);
+        let is_enough = !(deadline - 5 * SLACK..deadline).contains(&io.now);
+        if is_enough {
+            self.doubt.is_raised = false;
+            self.following.fall_in_step();
+        }
+        is_enough
     }
 
     /// Takes the step that had to wait for a probe.
@@ -241,6 +269,16 @@ impl<P: Point> Repair<'_, P> {
     /// near each row of which it has nothing, or else from its second step on one that is far.
     fn survey(&mut self, empty_rows: &[Row], scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, self.duty.committee);
+        if scene.plan.is_on() {
+            let sides = [true, false]
+                .into_iter()
+                .filter(|is_near| !is_near || self.is_in_doubt() || !empty_rows.is_empty());
+            let nodes =
+                Vec::from_iter(sides.filter_map(|is_near| scene.heard_merger(committee, is_near, io)));
+            if !nodes.is_empty() {
+                return self.end_survey(nodes, scene, io);
+            }
+        }
         let mut regions: BTreeSet<Row> = empty_rows.iter().map(|row| place.region(*row)).collect();
         if io.peers.is_troubled() {
             regions.extend(place.regions());
@@ -261,6 +299,10 @@ impl<P: Point> Repair<'_, P> {
                 || fresh.first().is_some_and(|it| io.peers.is_live(*it));
             nodes.extend(fresh.into_iter().take(if is_sure { 1 } else { 2 }));
         }
+        self.end_survey(nodes, scene, io);
+    }
+
+    fn end_survey(&mut self, nodes: impl IntoIterator<Item = NodeId>, scene: &Scene, io: &Io<P>) {
         nodes.into_iter().for_each(|node| self.visit(node, WantKind::Rest, scene, io));
         (self.doubt.is_raised, self.walk.steps) = (false, self.walk.steps + 1);
     }

@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use types::{NodeId, Seats};
 
 use crate::column::egress::{Forwards, Io, Turn};
-use crate::column::policy::{MERGES_PER_DUTY, Scene, TINY_COMMITTEE, spend};
-use crate::column::tally::Pool;
+use crate::column::policy::{Fault, MERGES_PER_DUTY, Scene, TINY_COMMITTEE, spend};
+use crate::column::tally::{Piece, Pool};
 use crate::wire::{Delivery, Item, Subject};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, ValueName};
 
@@ -29,6 +29,8 @@ pub(crate) struct Cells {
     /// Messages that brought votes which no wave has taken yet, with the seats of those.
     fresh: Vec<(Arc<Message>, Seats)>,
     merges: usize,
+    /// What has been pushed in trouble, less what a later push holds.
+    pushed: Vec<Arc<Message>>,
     /// Rule 10: the merges of this wave that go only to those who have asked for them.
     for_askers: Vec<Arc<Message>>,
     /// For each value, the votes of this wave that could not be pushed.
@@ -93,6 +95,10 @@ impl Cells {
 
     pub(crate) fn take_for_askers(&mut self) -> Vec<Arc<Message>> {
         std::mem::take(&mut self.for_askers)
+    }
+
+    pub(super) fn pushed(&self) -> &[Arc<Message>] {
+        &self.pushed
     }
 
     pub(crate) fn is_fresh(&self) -> bool {
@@ -195,7 +201,7 @@ impl Cells {
         scene: &Scene,
         io: &mut Io<P>,
     ) -> Vec<(Arc<Message>, Seats)> {
-        if !scene.sums_orphans() {
+        if scene.effort.has_few_rows {
             return pieces;
         }
         let (place, members) = (&scene.place, scene.committee(wave.committee));
@@ -207,7 +213,12 @@ impl Cells {
                 && members.common_home(gained).is_some_and(|home| {
                     let mut ahead =
                         place.gatherers(home, wave.committee).take_while(|node| !place.is_me(*node));
-                    home != place.row && ahead.all(|node| !io.peers.is_live(node))
+                    let is_from_home = |(_, piece): (_, &Piece<P>)| matches!(piece.from, Source::Peer(peer) if place.row_of(peer) == Some(home));
+                    scene.stands_in(home, wave.committee)
+                        || (home != place.row
+                            && (scene.sums_orphans() || place.mergers(home, wave.committee).all(|it| io.peers.is_lost(it)))
+                            && ahead.all(|node| !io.peers.is_live(node) && !scene.hears(node, &io.peers))
+                            && (scene.plan.fault() != Some(Fault::New) || wave.pool.touching(gained).all(is_from_home)))
                 })
         };
         for (it, gained) in pieces.extract_if(.., is_fostered) {
@@ -286,6 +297,10 @@ impl Cells {
                 return self.for_askers.push(sum);
             }
             if !forwards.repeats_an_earlier_life(&sum) && forwards.push(&sum, wave.to, how(&sum), io) {
+                if io.peers.has_been_troubled() {
+                    self.pushed.retain(|it| it.value != sum.value || !it.seats.is_subset(&sum.seats));
+                    self.pushed.push(sum);
+                }
                 return;
             }
         }

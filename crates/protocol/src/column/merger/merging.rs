@@ -11,6 +11,7 @@ use crate::column::egress::{Forwards, Io, Turn};
 use crate::column::handover::{Lane, Wait};
 use crate::column::policy::{NEVER, RowTide, SKEW, SLACK, Scene, Times, Waves};
 use crate::column::tally::Duty;
+use crate::wire::Delivery;
 use crate::{Form, Message, Peer, Point, Row, Source, Time};
 
 /// Lost frames and slow mergers explain fewer than one in this many of the missing cells.
@@ -59,7 +60,7 @@ fn seems_cut_off<P: Point>(node: NodeId, duty: &Duty<P>, scene: &Scene, io: &Io<
         && !scene.effort.has_few_rows
         && place.takeovers(duty.committee) == 0
         && io.now >= scene.times.close + peers.distance(place.region_of(node)) / 2 + SLACK
-        && !(peers.is_live(node) || duty.has_pushed(node))
+        && !(scene.hears(node, peers) || duty.has_pushed(node))
         && duty.expects_cell_of(node, scene)
 }
 
@@ -223,6 +224,9 @@ impl Merger {
         let progress = self.progress(duties, scene, io);
         let due = (self.since)
             .unwrap_or_else(|| cells_due(&self.waves, &progress, &self.arrivals, &scene.times, &scene.tide));
+        // A stand-in pushes once.
+        let is_planned = scene.plan.is_on() && self.waves.sent_at.is_some_and(|at| at >= scene.times.third);
+        let due = if is_planned && self.waves.is_urgent() { due.max(scene.times.mended_cells) } else { due };
         // A node that stops holds nothing back.
         let due = if io.is_leaving && self.waves.has_news() { io.now } else { due };
         let quiet_until = if is_second(duties, scene, io) && !io.is_leaving {
@@ -246,7 +250,7 @@ impl Merger {
             // Pushes to the lost would fill the uplink. A probe goes with each to a silent one, which shows whether it is.
             to.retain(|node| !io.peers.is_gone(*node));
             for node in Vec::from_iter(to.extract_if(.., |node| seems_cut_off(*node, duty, scene, io))) {
-                if io.peers.is_unknown(node) {
+                if io.peers.is_unknown(node) && !scene.plan.is_on() {
                     io.probe(node, scene.slot(), Turn::Bulk);
                 }
             }
@@ -273,6 +277,31 @@ impl Merger {
         }
         let next = if self.waves.has_grown() { scene.times.third.max(quiet_until) } else { NEVER };
         Ok(Sent { was_awaited, for_askers, next })
+    }
+
+    /// After a heal, each home's mergers get again what we have pushed of that home. They join the two sides' votes.
+    pub(crate) fn push_to_homes<P>(
+        &self,
+        duties: &[Duty<P>],
+        forwards: &mut [Forwards],
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) {
+        for ((cells, duty), forwards) in self.duties.iter().zip(duties).zip(forwards) {
+            for sum in cells.pushed() {
+                let Some(home) = scene.committee(duty.committee).common_home(&sum.seats) else { continue };
+                let to = Vec::from_iter(
+                    scene.place.mergers(home, duty.committee).filter(|it| !scene.place.is_me(*it)),
+                );
+                let is_late = sum.seats.is_disjoint(duty.holding.owed());
+                forwards.push(
+                    sum,
+                    &to,
+                    (if is_late { Delivery::LateWave } else { Delivery::Wave }, Turn::Wave),
+                    io,
+                );
+            }
+        }
     }
 
     /// When the column will have been quiet for so long that its waves seem to be over.

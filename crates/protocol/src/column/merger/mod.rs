@@ -6,11 +6,13 @@
 
 mod cells;
 mod merging;
+mod standing_in;
 mod turns;
 mod waves;
 
 pub(crate) use self::cells::Cells;
 pub(crate) use self::merging::{Merger, Sent};
+pub(crate) use self::standing_in::rows_to_stand_in_for;
 pub(crate) use self::turns::{Expected, is_gathered_here, is_out_of_turn, urgency_of_sum};
 #[cfg(test)]
 pub(crate) use self::{

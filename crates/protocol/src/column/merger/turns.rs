@@ -3,6 +3,7 @@
 use types::Seats;
 
 use super::merging::Merger;
+use super::standing_in::turn_of_orphan;
 use crate::column::egress::{Io, Turn};
 use crate::column::handover::{Lane, Route, Urgency, Waiting};
 use crate::column::policy::{NEVER, SLACK, Scene, TICK, WITNESSES};
@@ -27,6 +28,7 @@ fn is_witness<P>(committee: CommitteeIndex, home: Row, scene: &Scene, io: &Io<P>
     let mut gatherers =
         scene.place.gatherers(home, committee).filter(|node| !io.peers.is_silent(*node)).take(count);
     io.peers.is_troubled()
+        || scene.stands_in(home, committee)
         || scene.times.is_mending
         || scene.place.takeovers(committee) > 0
         || gatherers.any(|node| scene.place.is_me(node))
@@ -130,7 +132,9 @@ impl Merger {
         match () {
             () if waiting.is_late => (Lane::Late, now + SLACK),
             // The whole network may be waiting for it.
-            () if !is_home && is_first_gatherer(message, is_behind, scene, io) => (Lane::Gather, now + TICK),
+            () if !is_home && (scene.plan.is_on() || is_first_gatherer(message, is_behind, scene, io)) => {
+                (Lane::Gather, now + TICK)
+            }
             () if !is_home => (Lane::Spare, now + times.linger(now).max(TICK)),
             () if self.is_for_twin(message, scene, io) => (Lane::Spare, now + TICK),
             () if message.membership().is_some_and(|it| !duty.rivals.holds(&it)) => {
@@ -181,6 +185,13 @@ impl Merger {
         {
             // The shell lets it go, since a call may bring that time forward.
             return NEVER;
+        }
+        if let (Route::Carried(came_at), true) =
+            (waiting.route, duty.i_merge && !is_home && scene.plan.is_split())
+        {
+            let Some(row) = place.row_of(peer) else { return Time(0) };
+            let wave = waiting.is_late.then(|| scene.times.late_cell(came_at));
+            return turn_of_orphan((duty.committee, home), row, wave, scene, &io.peers);
         }
         // Rule 12: a guest can have had an owed vote for this long only if it had to look for a node that knows its value.
         let has_found_us =

@@ -10,8 +10,15 @@ const FEW_ROWS: usize = 12;
 /// A frame to each of so many mergers, and the check of each answer, take about a slack on half a core.
 const FEW_MERGERS: usize = 128;
 
+/// A request to follow stands for fewer slots than this.
+pub(crate) const LONGEST_STANDING: u64 = 4;
+/// So many of a node's suppliers are asked anew in each slot. Their acks show a fault, and a clock that has been set.
+const RENEWED: usize = 8;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Effort {
+    /// Once in how many slots a request to follow is made in our row.
+    pub(crate) standing: u64,
     /// Whether a node can afford to deal with every merger of every committee, and to mend late votes beside owed ones.
     pub(crate) is_small: bool,
     /// Whether a go-between deals only with each region's first merger, since all are too many.
@@ -46,6 +53,7 @@ pub(crate) struct Effort {
 
 impl Effort {
     const SMALL: Self = Effort {
+        standing: 1,
         is_small: true,
         has_heads: false,
         has_few_rows: true,
@@ -79,6 +87,7 @@ impl Effort {
     };
 
     const LARGE: Self = Effort {
+        standing: 1,
         is_small: false,
         has_heads: true,
         has_few_rows: false,
@@ -103,12 +112,14 @@ impl Effort {
         let (rows, columns) = (place.rows().len(), committees.min(place.topology.columns()));
         let column = rows * place.topology.mergers_per_row();
         let Effort { has_few_rows, witnesses, suppliers, late_copies, .. } = Self::SMALL;
-        match () {
+        let effort = match () {
             () if rows >= FEW_ROWS => Self::LARGE,
             () if committees * column <= FEW_MERGERS => Self::SMALL,
             () if columns * column <= 2 * FEW_MERGERS => Self::MEDIUM,
             // A short column may be all hostile or all lost, however many others there are.
             () => Effort { has_few_rows, witnesses, suppliers, late_copies, ..Self::LARGE },
-        }
+        };
+        let twins = place.topology.members(place.row).len() / place.topology.mergers_per_row();
+        Effort { standing: ((twins.min(columns) / RENEWED) as u64).clamp(1, LONGEST_STANDING), ..effort }
     }
 }

@@ -5,6 +5,8 @@
 
 mod effort;
 mod place;
+mod plan;
+mod planning;
 mod quotas;
 mod scene;
 mod tide;
@@ -12,8 +14,9 @@ mod times;
 mod turnout;
 mod waves;
 
-pub(crate) use self::effort::{Effort, MUCH};
+pub(crate) use self::effort::{Effort, LONGEST_STANDING, MUCH};
 pub(crate) use self::place::{ENOUGH_MERGERS, Place, WITNESSES};
+pub(crate) use self::planning::Gatherer;
 pub(crate) use self::quotas::{
     BAN_SLOTS, COMMITTEES_OF_SEATS, COMPLAINTS_PER_PEER, COMPLAINTS_PER_SLOT, COUNTS_PER_SLOT,
     CROSSING_PER_DUTY, CROSSING_PER_SENDER, DIGESTS_PER_SLOT, EARLY, EARLY_PER_NODE, ECHOES_PER_DUTY,
@@ -28,6 +31,6 @@ pub(crate) use self::scene::Scene;
 pub(crate) use self::tide::{Row as RowTide, Tide};
 #[cfg(test)]
 pub(crate) use self::times::Trips;
-pub(crate) use self::times::{LONGEST_TRIP, NEVER, SKEW, SLACK, TICK, Times};
+pub(crate) use self::times::{Fault, LONGEST_TRIP, NEVER, SKEW, SLACK, TICK, Times};
 pub(crate) use self::turnout::{Seen, Turnout};
 pub(crate) use self::waves::Waves;

@@ -8,6 +8,7 @@ use types::{NodeId, Slot};
 
 use super::effort::Effort;
 use super::place::Place;
+use super::plan::Plan;
 use super::tide::Tide;
 use super::times::{LONGEST_TRIP, SLACK, Times, Trips};
 use super::turnout::Turnout;
@@ -24,6 +25,7 @@ pub(crate) struct Scene {
     pub(crate) effort: Effort,
     pub(crate) turnout: Turnout,
     pub(crate) tide: Tide,
+    pub(crate) plan: Plan,
     /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
     pub(crate) rows: Vec<Row>,
     /// Whether we were told of the slot only after it had begun, as after a restart.
@@ -54,6 +56,7 @@ impl Scene {
             times,
             turnout: Turnout::after(io.turnout),
             tide: Tide::default(),
+            plan: Plan::default(),
             rows,
             is_joined_late,
             is_after_gap: is_joined_late,
@@ -94,6 +97,7 @@ impl Scene {
         if io.peers.has_been_troubled() {
             self.times.mend(!self.effort.is_small);
         }
+        self.make_plan(io);
     }
 
     pub(crate) fn sort_rows(&mut self, peers: &Peers) {

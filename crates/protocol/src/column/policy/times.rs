@@ -27,6 +27,17 @@ pub(crate) struct Trips {
     pub(crate) far: Duration,
 }
 
+/// What the plan has to mend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// It came with the owed wave.
+    New,
+    /// It was known before, so stand-ins were found in time for that wave.
+    Lasting,
+    /// Such a one has ended at this time. Keys in two signers then make the two sides' cells cross.
+    Healed(Time),
+}
+
 /// One slot's timetable, by our own clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Times {
@@ -74,6 +85,9 @@ pub(crate) struct Times {
     pub(crate) lag: Duration,
     /// Whether the slot has been troubled.
     pub(crate) is_mending: bool,
+    /// Under the plan, when the stand-ins' sums leave and when the totals do.
+    pub(crate) mended_cells: Time,
+    pub(crate) mended_totals: Time,
 }
 
 impl Times {
@@ -133,6 +147,8 @@ impl Times {
             lag,
 
             is_mending: false,
+            mended_cells: Time(0),
+            mended_totals: Time(0),
             between_totals: 2 * lag,
             company: 2 * TICK,
         }
@@ -220,6 +236,39 @@ impl Times {
         }
     }
 
+    /// From when the cells of our region show who must stand in, until it should have said so.
+    pub(crate) fn notices(&self) -> Range<Time> {
+        let from = self.near_cells.max(self.third + 3 * SLACK) + 2 * TICK;
+        from..from + self.trips.near + SLACK * 5 / 3
+    }
+
+    /// No totals leave while the roll call may yet show a fault.
+    pub(super) fn wait_for_roll_call(&mut self) {
+        self.first_total =
+            self.first_total.max((self.notices().start + 2 * SLACK).min(self.deadline - 7 * SLACK));
+        self.first_round = self.first_round.max(self.first_total + SLACK);
+    }
+
+    /// Lost rows' votes take a hop more, and so do those that crossed in a heal. Totals and repair wait for them.
+    pub(super) fn follow_plan(&mut self, fault: Fault) {
+        let cells = match fault {
+            Fault::Healed(at) => at.max(self.near_cells) + self.trips.near * 3 / 2 + SLACK * 5 / 2,
+            _ => self.notices().start + self.trips.near + 2 * SLACK,
+        };
+        let totals =
+            if fault == Fault::Lasting { self.first_total } else { cells + self.trips.far / 2 + 2 * SLACK };
+        self.mended_totals = totals.min(self.deadline - 7 * SLACK);
+        self.mended_cells = cells.min(self.mended_totals - SLACK);
+        self.first_total = self.first_total.max(self.mended_totals);
+        self.first_round = self.first_total + self.trips.near / 2 + 2 * SLACK;
+        self.between_totals = 2 * SLACK;
+    }
+
+    /// The lag by which repair waits. Under the plan there is no time for that.
+    fn lag_of_repair(&self) -> Duration {
+        if self.mended_totals == Time(0) { self.lag } else { Duration::ZERO }
+    }
+
     /// The earliest for more totals. Each wave costs every follower a joint check, and a column that lags or mends a fault
     /// would make many.
     pub(crate) fn next_totals(&self, sent_at: Time) -> Time {
@@ -270,7 +319,7 @@ impl Times {
 
     /// The least time from one wave to the next. It grows, so that a trickle of votes costs few waves.
     pub(crate) fn rest(&self, sent_at: Time) -> Duration {
-        let least = self.lag * 5 / 4;
+        let least = if sent_at < self.deadline { self.lag_of_repair() } else { self.lag } * 5 / 4;
         // An orphan has several hops to go, and cannot wait a round at each.
         if self.is_mending && sent_at < self.deadline {
             return self.hastened((SLACK * 2 / 3 + TICK).max(least), sent_at);
@@ -317,7 +366,7 @@ impl Times {
     /// The time from one round of repair to the next: a near request, its answer, and the check of that.
     pub(crate) fn round(&self) -> Duration {
         (self.trips.near + SLACK + TICK).min(self.window / 8).max(self.window / 12).max(SLACK + TICK)
-            + self.lag / 2
+            + self.lag_of_repair() / 2
     }
 
     /// How long a sum waits for others to be checked with, since each check costs a pairing.

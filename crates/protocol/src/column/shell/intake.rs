@@ -59,6 +59,7 @@ impl<P: Point> SlotState<P> {
             }
             Item::Want(want) => self.take_want(peer, want, io),
             Item::Stands(committee, slots) => self.take_stands(peer, committee, slots, lasting, io),
+            Item::StandsIn(committee) => self.take_stand_in(peer, committee, io),
             Item::Counts(counts) => self.fetcher.neighbours.take(
                 peer,
                 &counts,

@@ -6,6 +6,7 @@
 mod checks;
 mod intake;
 mod late;
+mod mending;
 mod repairing;
 mod schedule;
 mod state;
@@ -174,7 +175,7 @@ impl<P: Point> Column<P> {
         }
         match peer {
             Peer::Node(node) => {
-                io.peers.heard(node);
+                io.peers.heard(node, io.now);
                 // On the small side of a split, a few tries in each round would take long to find it again.
                 if self.slots.contains_key(&slot)
                     && io.peers.is_scarce()

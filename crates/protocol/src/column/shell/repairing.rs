@@ -64,7 +64,7 @@ impl<P: Point> SlotState<P> {
             held.extend(following.end_turn(now + 2 * TICK, steps, &times));
             self.enqueue_fullest_first(held, io);
         }
-        if let Some(later) = self.queue.wait_for(self.fetcher.wait_for_round(due, &times), now) {
+        if let Some(later) = self.queue.wait_for(self.fetcher.wait_for_round(due, &self.scene, now), now) {
             return later;
         }
         self.fetcher.begin_round(&self.duties, &self.spread.duties, &self.scene, io);

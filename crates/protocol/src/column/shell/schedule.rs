@@ -10,7 +10,7 @@ use crate::column::egress::Io;
 use crate::column::fetcher::Ask;
 use crate::column::handover::Route;
 use crate::column::merger::{Merger, Sent};
-use crate::column::policy::{NEVER, SLACK, TICK};
+use crate::column::policy::{Fault, NEVER, SLACK, TICK};
 use crate::column::server::{Served, Stock, push_in_place_of};
 use crate::column::source::{Carrying, Pace};
 use crate::column::tally::Duty;
@@ -35,6 +35,7 @@ impl<P: Point> SlotState<P> {
         }
         let due = [
             self.advance_phase(lasting, io),
+            self.follow_plan(io),
             self.mind_peers(peers_changed, io),
             self.carry(lasting, io),
             self.tend_tide(io),
@@ -85,6 +86,11 @@ impl<P: Point> SlotState<P> {
                 Phase::Begun => {
                     io.peers.begin_slot(self.scene.place.roster.len(), io.now);
                     io.peers.is_guest = self.scene.place.me.is_none();
+                    io.peers.has_long_columns = !self.scene.effort.has_few_rows;
+                    if io.peers.has_long_columns {
+                        io.peers.leisure_until =
+                            (self.scene.view.start + 8 * SLACK).min(self.scene.times.recheck);
+                    }
                     io.memory.begin_slot(self.scene.slot());
                     for node in lasting.ways.begin_slot(self.scene.slot()) {
                         io.set_detour(node, None);
@@ -110,11 +116,21 @@ impl<P: Point> SlotState<P> {
                         self.roll_call.miss_cells(&self.scene, io);
                     }
                 }
-                // A heavy load leaves votes out too.
-                Phase::Judged if self.merger.arrivals().have_streamed() => {}
                 Phase::Judged => {
-                    let crossed = self.spread.duties.iter().filter(|it| it.was_crossed()).count();
-                    remember_censors(&self.duties, crossed, &self.scene, io)
+                    for (carrying, duty) in self
+                        .source
+                        .duties
+                        .iter_mut()
+                        .zip(&self.duties)
+                        .take_while(|_| self.scene.plan.is_on())
+                    {
+                        carrying.recheck_late(&duty.own, &self.scene, &io.peers, io.now);
+                    }
+                    // A heavy load leaves votes out too.
+                    if !self.merger.arrivals().have_streamed() {
+                        let crossed = self.spread.duties.iter().filter(|it| it.was_crossed()).count();
+                        remember_censors(&self.duties, crossed, &self.scene, io)
+                    }
                 }
             }
         }
@@ -263,6 +279,13 @@ impl<P: Point> SlotState<P> {
         }
         let is_owed = self.spread.has_owed_news();
         let first_due = || self.merger.first_totals_due(&self.duties, &self.scene, io);
+        // Under the plan they wait for the stand-ins of the rows that have not spoken.
+        let is_new = self.scene.plan.fault() == Some(Fault::New) && !self.spread.has_sent();
+        let waits = |it: &Duty<P>| it.i_merge && (!is_new || it.silent_rows(&self.scene).next().is_some());
+        let is_held = self.scene.plan.is_on() && self.duties.iter().any(waits) && !io.is_leaving;
+        if is_held && io.now < times.mended_totals {
+            return times.mended_totals;
+        }
         match self.spread.send_totals(first_due, |it| self.queue.wait_for(it, io.now), &self.scene, io) {
             Ok(is_for_all) => {
                 self.duties.iter_mut().filter(|duty| duty.i_merge && is_for_all).for_each(Duty::note_holding);

@@ -42,6 +42,15 @@ pub(crate) enum Phase {
     Judged,
 }
 
+/// Which steps of the plan have been taken.
+#[derive(Debug, Default)]
+pub(super) struct Steps {
+    pub(super) has_reunited: bool,
+    pub(super) has_looked: bool,
+    pub(super) has_waited: bool,
+    pub(super) has_surveyed: bool,
+}
+
 /// What the parts keep from slot to slot, beyond what all may read.
 #[derive(Default)]
 pub(super) struct Lasting {
@@ -68,6 +77,7 @@ pub(crate) struct SlotState<P> {
     pub(super) spread: Spread,
     pub(super) server: Server,
     pub(super) fetcher: Fetcher,
+    pub(super) steps: Steps,
     pub(super) bridge: Bridging,
     pub(super) roll_call: RollCall,
     /// Our own late originals that wait for our own cells. Until then they are held back.
@@ -103,6 +113,7 @@ impl<P: Point> SlotState<P> {
             spread: Spread::new(count),
             server: Server::default(),
             fetcher: Fetcher::new(count),
+            steps: Steps::default(),
             bridge: Bridging::new(count),
             roll_call: RollCall::default(),
             seats: scene.view.committees.iter().map(|committee| committee.size()).sum(),
@@ -142,7 +153,7 @@ impl<P: Point> SlotState<P> {
         self.phase = Phase::Measured;
         (self.scene.is_joined_late, self.weighed_at, self.has_time_for_late) = Default::default();
         (self.scene.is_after_gap, self.peers_due, self.peers_rested, self.roll_call) = Default::default();
-        (self.scene.tide, self.own_late) = Default::default();
+        (self.scene.tide, self.scene.plan, self.steps, self.own_late) = Default::default();
         self.source.rewind();
         self.merger.rewind(self.scene.view.start);
         self.spread.rewind();

@@ -11,7 +11,7 @@ use types::{NodeId, Seat, Seats};
 
 use super::repeats::Repeats;
 use crate::column::egress::{Forwards, Io, Turn};
-use crate::column::policy::{ENOUGH_MERGERS, NEVER, SLACK, Scene, TICK, WITNESSES};
+use crate::column::policy::{ENOUGH_MERGERS, Gatherer as Planned, NEVER, SLACK, Scene, TICK, WITNESSES};
 use crate::column::tally::Own;
 use crate::column::watch::Peers;
 use crate::wire::Delivery;
@@ -239,6 +239,22 @@ impl Carrier {
         self.parcels.iter_mut().find(is_at_risk).map(again).is_some()
     }
 
+    /// The wave is leaving that our late originals have waited for. Where only one gatherer has one, it must show that it
+    /// is still there. No more copies are sent until that wave's totals should have come.
+    pub(crate) fn recheck_late(&mut self, own: &Own, scene: &Scene, peers: &Peers, now: Time) {
+        let is_waiting = |it: &&mut Parcel| {
+            it.is_late && it.overdue_at.is_some() && !it.message.seats.is_disjoint(&own.unshown)
+        };
+        for parcel in self.parcels.iter_mut().filter(is_waiting) {
+            parcel.overdue_at = Some(scene.times.late_totals(0).end + scene.times.lag);
+            let mut holders =
+                parcel.gatherers.iter_mut().filter(|it| it.has_acked && !peers.is_silent(it.node));
+            if let (Some(only), None) = (holders.next(), holders.next()) {
+                (only.tries, only.due, only.has_acked) = (TRIES - 1, now, false);
+            }
+        }
+    }
+
     /// Returns whether it may have something to be given.
     pub(crate) fn add_helper(&mut self, node: NodeId, own: &Own) -> bool {
         let is_needed = self.helper.replace(node) != Some(node)
@@ -455,11 +471,46 @@ impl Parcel {
         }
     }
 
+    /// Under the plan, whoever gathers for our row takes all that we have, of any home. Returns whether that is so.
+    fn follow_plan<P>(&mut self, scene: &Scene, io: &Io<P>) -> bool {
+        let (place, committee) = (&scene.place, self.message.committee);
+        let is_near = place.region(self.home) == place.region(place.row) || scene.view.homes.are_operators();
+        let planned = match scene.gatherer(committee, io) {
+            _ if self.copies > 1 || !is_near => return false,
+            Planned::Known(node) if io.now >= scene.times.deadline && io.peers.is_silent(node) => {
+                return false;
+            }
+            Planned::Unplanned => return false,
+            Planned::Awaited => None,
+            Planned::Known(node) => Some(node),
+        };
+        for node in planned
+            .into_iter()
+            .chain(place.mergers(self.home, committee).filter(|it| !io.peers.is_silent(*it)))
+        {
+            match self.gatherers.iter_mut().find(|it| it.node == node) {
+                Some(old) if old.was_silent => *old = Gatherer::new(node, 0, io.now),
+                Some(_) => {}
+                None => self.gatherers.push(Gatherer::new(node, 0, io.now)),
+            }
+        }
+        true
+    }
+
     fn choose<P>(&mut self, is_shown: bool, helper: Option<NodeId>, scene: &Scene, io: &mut Io<P>) {
         let (place, committee) = (&scene.place, self.message.committee);
         // One live gatherer will do. After a heal, more would only make the two sides' cells cut across each other.
-        let has_it = |it: &Gatherer| it.has_acked && io.peers.is_live(it.node);
-        if scene.times.is_mending && self.copies == 1 && self.gatherers.iter().any(has_it) {
+        let has_it = |it: &Gatherer| it.has_acked && scene.has_answered(it.node, &io.peers);
+        let is_orphan = || {
+            !is_shown
+                && self.home == place.row
+                && place.mergers(place.row, committee).all(|it| io.peers.is_silent(it))
+        };
+        let is_untried = |node| self.gatherers.iter().all(|it| it.node != node);
+        let has_offer = scene.stand_in(committee, &io.peers).is_some_and(|it| is_orphan() && is_untried(it));
+        if (scene.times.is_mending && self.copies == 1 && self.gatherers.iter().any(has_it) && !has_offer)
+            || self.follow_plan(scene, io)
+        {
             return;
         }
         // A late one has no time for a second try.
@@ -539,6 +590,11 @@ impl Parcel {
         let is_lacking = is_guest && !is_shown && !self.gatherers.iter().any(|it| it.has_acked);
         let mut nodes = Vec::new();
         for it in self.gatherers.iter_mut().filter(|it| it.due <= io.now) {
+            // In a split, silence is no lost frame.
+            if it.was_sent && io.peers.is_silent(it.node) && scene.plan.is_split() {
+                (it.due, it.was_silent) = (NEVER, true);
+                continue;
+            }
             let no_other_has = is_lacking && self.answered_by <= io.now;
             if is_guest && it.was_sent && !repeats.take(it.node, no_other_has, io.now) {
                 // All that wait are looked at together, and so share frames.

@@ -13,6 +13,7 @@ use crate::column::egress::{Forwards, Io, Turn};
 use crate::column::handover::{Counted, Lane, Route, Urgency, Waiting};
 use crate::column::policy::{ECHOES_PER_DUTY, NEVER, SLACK, Scene, Times, WITNESSES, spend};
 use crate::column::tally::{Duty, Own, Piece};
+use crate::column::watch::Peers;
 use crate::wire::{Delivery, Item, Mark, Subject};
 use crate::{Committee, Message, Peer, Point, Source, Time};
 
@@ -171,6 +172,12 @@ impl Carrying {
         if !own.unshown.is_empty() {
             self.doubt(true, WITNESSES);
         }
+    }
+
+    /// Under the plan, late votes have waited for the deadline.
+    pub(crate) fn recheck_late(&mut self, own: &Own, scene: &Scene, peers: &Peers, now: Time) {
+        self.carrier.recheck_late(own, scene, peers, now);
+        self.due = self.carrier.next_due();
     }
 
     /// Peers have fallen silent or turned up.

@@ -7,7 +7,7 @@ use types::{NodeId, Seats};
 
 use crate::column::egress::{Io, Turn};
 use crate::column::handover::{Route, Waiting};
-use crate::column::policy::{MUCH, NEVER, SLACK, Scene, TICK, Times};
+use crate::column::policy::{Gatherer, MUCH, NEVER, SLACK, Scene, TICK, Times};
 use crate::column::tally::Duty;
 use crate::wire::WantKind;
 use crate::{Form, Peer, Point, Source, Time};
@@ -78,6 +78,11 @@ impl Following {
         let (place, committee) = (&scene.place, duty.committee);
         if duty.i_merge || scene.committee(committee).size() == 0 || self.has_supplier(scene, io) {
             return None;
+        }
+        match scene.gatherer(committee, io) {
+            Gatherer::Known(node) if !io.memory.shuns(node) => return Some(vec![node]),
+            Gatherer::Awaited => return Some(Vec::new()),
+            _ => {}
         }
         let ranking = place.suppliers(&scene.rows, committee);
         let is_fit = |it: &NodeId| !io.memory.shuns(*it) && io.peers.may_answer(*it);

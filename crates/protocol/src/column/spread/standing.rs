@@ -5,22 +5,9 @@ use std::collections::BTreeMap;
 use types::{NodeId, Slot};
 
 use crate::column::egress::{Io, Turn};
-use crate::column::policy::Scene;
+use crate::column::policy::{LONGEST_STANDING, Scene};
 use crate::wire::Item;
 use crate::{CommitteeIndex, Peer};
-
-/// A request stands for fewer slots than this.
-const LONGEST: u64 = 4;
-/// So many of a node's suppliers are asked anew in each slot. Their acks show a fault, and a clock that has been set.
-const RENEWED: usize = 8;
-
-/// Once in how many slots a request is made in our row.
-fn period(scene: &Scene) -> u64 {
-    let topology = &scene.place.topology;
-    let twins = topology.members(scene.place.row).len() / topology.mergers_per_row();
-    let suppliers = twins.min(topology.columns()).min(scene.view.committees.len());
-    ((suppliers / RENEWED) as u64).clamp(1, LONGEST)
-}
 
 /// The requests that stand, each with the last slot for which it does.
 #[derive(Debug, Default)]
@@ -32,21 +19,6 @@ pub(crate) struct StandingFollows {
 }
 
 impl StandingFollows {
-    /// Goes with a request to follow a merger of our row, and asks that it may stand.
-    pub(crate) fn ask<P>(supplier: NodeId, committee: CommitteeIndex, scene: &Scene, io: &mut Io<P>) {
-        let (place, slots) = (&scene.place, period(scene) - 1);
-        let is_ours =
-            place.me.is_some() && place.merger_for(Peer::Node(supplier), committee) == Some(place.row);
-        if slots > 0 && is_ours && io.now < scene.times.third {
-            io.outbox.put(
-                Peer::Node(supplier),
-                scene.slot(),
-                &Item::Stands(committee, slots as u8),
-                Turn::Request,
-            );
-        }
-    }
-
     /// A follower has asked that its request stand for so many slots at `most`. If it is of our row, that stands until
     /// their turn to renew it, and it is told so.
     pub(crate) fn grant<P>(
@@ -60,7 +32,7 @@ impl StandingFollows {
         let Some(me) = place.me.filter(|_| place.i_merge_first(committee)) else { return };
         let position = place.topology.members(place.row).iter().position(|it| *it == me).unwrap_or(0);
         let turn = slot.0 + u64::from(to.0) + (position / place.topology.mergers_per_row()) as u64;
-        let slots = (period(scene) - 1 - turn % period(scene)).min(most.into());
+        let slots = (scene.effort.standing - 1 - turn % scene.effort.standing).min(most.into());
         if slots > 0 && place.topology.row_of(to) == Some(place.row) && io.now < scene.times.third {
             self.theirs.insert((to, committee), slot + slots);
             io.outbox.put(Peer::Node(to), slot, &Item::Stands(committee, slots as u8), Turn::Reply);
@@ -69,7 +41,7 @@ impl StandingFollows {
 
     /// Our `supplier` says for how many more slots our request stands.
     pub(crate) fn granted(&mut self, supplier: NodeId, committee: CommitteeIndex, slots: u8, slot: Slot) {
-        self.ours.insert(committee, (supplier, slot + u64::from(slots).min(LONGEST)));
+        self.ours.insert(committee, (supplier, slot + u64::from(slots).min(LONGEST_STANDING)));
     }
 
     /// Forgets those of our requests that are no longer `kept`, and returns their committees.
@@ -94,7 +66,7 @@ impl StandingFollows {
     pub(crate) fn followers<P>(&mut self, scene: &Scene, io: &mut Io<P>) -> Vec<(NodeId, CommitteeIndex)> {
         let (place, committees) = (&scene.place, scene.view.committees.len() as CommitteeIndex);
         if !std::mem::replace(&mut self.has_told_row, true)
-            && period(scene) > 1
+            && scene.effort.standing > 1
             && (0..committees).any(|it| place.i_merge(it))
         {
             for node in place.topology.members(place.row).iter().filter(|it| !place.is_me(**it)) {

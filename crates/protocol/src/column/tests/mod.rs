@@ -30,6 +30,7 @@ mod requests;
 mod limiter;
 mod peers;
 mod place;
+mod plan;
 mod pool;
 mod queue;
 mod remnants;

@@ -144,11 +144,16 @@ impl Node {
         let mut node = Node::new(size, me);
         node.lost.extend(lost);
         node.run_until(170);
-        for other in NodeId::all(size.nodes()).filter(|it| it.0 != me) {
-            node.core.io.probe(other, Slot(0), Turn::Request);
-        }
+        node.call_everyone();
         node.run_until(600);
         node
+    }
+
+    pub(super) fn call_everyone(&mut self) {
+        let place = self.scene().place.clone();
+        for other in NodeId::all(self.size.nodes()).filter(|it| !place.is_me(*it)) {
+            self.core.io.probe(other, Slot(0), Turn::Request);
+        }
     }
 
     /// One that has lost the bystanders, and these too. A large network is then mending.

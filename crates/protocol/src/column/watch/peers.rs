@@ -22,6 +22,8 @@ const TROUBLE_ONE_IN: usize = 8;
 const LOADED_TROUBLE_ONE_IN: usize = 3;
 /// But the loss of a fifth must be noticed once there is other evidence.
 const ALERT_TROUBLE_ONE_IN: usize = 6;
+/// The count of a whole row is no sample.
+const CALLED_TROUBLE_ONE_IN: usize = 16;
 /// With a smaller share in reach, to ask everyone once costs less than to keep guessing.
 const SCARCE_ONE_IN: usize = 16;
 /// With this small a share of the most that have been live, guesses fill the uplink.
@@ -95,6 +97,15 @@ pub(crate) struct Peers {
     /// Whether we are off the roster, so that our first frame to a peer waits a round trip for its cookie.
     pub(crate) is_guest: bool,
     has_news: bool,
+    /// When each peer's last frame came, and whether one has lately come from a silent peer.
+    frames_at: FxHashMap<NodeId, Time>,
+    has_revenant: bool,
+    /// Whether an alert has our whole row called, and that shows a fault in time for the plan.
+    pub(crate) has_long_columns: bool,
+    was_troubled: bool,
+    /// Until then all are busy with the slot's start, and there is time to wait for them. A false alarm would have a large
+    /// network probe itself to a standstill.
+    pub(crate) leisure_until: Time,
     /// When the network was last seen to heal.
     pub(crate) healed_at: Option<Time>,
     /// Whether the waves have shown that many peers may be gone, so that the lag excuses no silence.
@@ -111,6 +122,7 @@ pub(crate) struct Peers {
 impl Peers {
     /// Gives everyone another chance, so that no slot depends on how the last one went.
     pub(crate) fn begin_slot(&mut self, roster_size: usize, now: Time) {
+        self.was_troubled = self.has_been_troubled;
         (self.roster_size, self.has_been_troubled, self.has_changed) = (roster_size, false, false);
         (self.slow, self.is_alert) = (0, false);
         self.contacts.values_mut().for_each(|it| (it.heard_at, it.slowest) = (None, Duration::ZERO));
@@ -141,7 +153,8 @@ impl Peers {
         // Far regions are measured by such first frames, so their distance includes the wait.
         let is_first = self.is_guest && !self.has_answered_since(node, Time(0));
         let cookie = if is_first { self.distance(region).min(SLACK) } else { Duration::ZERO };
-        let patience = self.patience(region) + cookie;
+        let leisure = if self.has_been_troubled { Duration::ZERO } else { self.leisure_until.since(now) };
+        let patience = (self.patience(region) + cookie).max(leisure);
         let contact = self.contacts.entry(node).or_default();
         contact.region = region;
         let far = || self.regions.values().map(|it| it.usual).max().unwrap_or(LONGEST_TRIP);
@@ -223,7 +236,7 @@ impl Peers {
     pub(crate) fn advance(&mut self, now: Time) {
         while let Some((due, node, left)) = self.timeouts.first().copied().filter(|it| it.0 <= now) {
             self.timeouts.pop_first();
-            let was_live = self.is_live(node);
+            let (was_live, slowness) = (self.is_live(node), self.slowness());
             let Some(contact) = self.contacts.get_mut(&node).filter(|it| it.probed_at == Some(left)) else {
                 continue;
             };
@@ -232,6 +245,13 @@ impl Peers {
                 contact.is_excused = true;
                 let region = contact.region;
                 self.timeouts.insert((now + self.least_patience(region), node, left));
+                continue;
+            }
+            // Others' acks have been slow since it left.
+            let distance = self.regions.get(&contact.region).map_or(LONGEST_TRIP, |it| it.usual);
+            let overdue = left + distance + SLACK + slowness;
+            if overdue > now {
+                self.timeouts.insert((overdue, node, left));
                 continue;
             }
             (contact.probed_at, contact.unanswered) = (None, contact.unanswered.saturating_add(1));
@@ -287,10 +307,31 @@ impl Peers {
     }
 
     /// A frame has come from it.
-    pub(crate) fn heard(&mut self, node: NodeId) {
+    pub(crate) fn heard(&mut self, node: NodeId, now: Time) {
+        self.frames_at.insert(node, now);
         if let Some(contact) = self.contacts.get_mut(&node) {
             contact.unanswered = 0;
+            self.has_revenant |= contact.is_silent;
         }
+    }
+
+    pub(crate) fn has_sent_since(&self, node: NodeId, time: Time) -> bool {
+        self.frames_at.get(&node).is_some_and(|at| *at > time)
+    }
+
+    /// All from whom a frame has ever come.
+    pub(crate) fn senders(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.frames_at.keys().copied()
+    }
+
+    /// Whether a frame has come from a silent peer since the last call.
+    pub(crate) fn take_revenant(&mut self) -> bool {
+        std::mem::take(&mut self.has_revenant)
+    }
+
+    /// Whether the last slot was troubled.
+    pub(crate) fn was_troubled(&self) -> bool {
+        self.was_troubled
     }
 
     /// Whether no lost frame explains its silence, so that waves are wasted on it.
@@ -372,6 +413,7 @@ impl Peers {
 
     fn is_much_silent(&self) -> bool {
         let one_in = match (self.is_loaded(), self.is_alert) {
+            (_, true) if self.has_long_columns => CALLED_TROUBLE_ONE_IN,
             (false, _) => TROUBLE_ONE_IN,
             (true, true) => ALERT_TROUBLE_ONE_IN,
             (true, false) => LOADED_TROUBLE_ONE_IN,
@@ -447,6 +489,12 @@ impl Peers {
     pub(crate) fn patience(&self, region: Row) -> Duration {
         let is_pressed = self.is_alert && !self.has_been_troubled;
         self.least_patience(region) + if is_pressed { Duration::ZERO } else { self.lag.agreed() }
+    }
+
+    /// How much longer an ack may take because half of the last ones were slow. Slow is not gone, and in a large network a
+    /// false alarm costs more than a late one.
+    pub(crate) fn slowness(&self) -> Duration {
+        if self.has_long_columns { (3 * self.delays.usual).min(5 * SLACK) } else { Duration::ZERO }
     }
 
     /// The same, with nothing allowed for the lag.

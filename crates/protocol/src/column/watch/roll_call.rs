@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use types::NodeId;
 
 use crate::column::egress::{Io, Turn};
-use crate::column::policy::{LONGEST_TRIP, NEVER, Scene};
+use crate::column::policy::{LONGEST_TRIP, NEVER, SLACK, Scene, TICK, spend};
 use crate::wire::Item;
 use crate::{CommitteeIndex, Peer, Time};
 
@@ -20,6 +20,8 @@ use crate::{CommitteeIndex, Peer, Time};
 const SAMPLE: usize = 32;
 /// How many silent peers are tried again in each round, to notice when a partition heals.
 const RETRIES: usize = 4;
+/// So many frames from silent peers are followed up in a slot.
+const REVENANTS: usize = 4;
 /// A node with no inbound port also says a few hellos to each that answers. So that they fit its ceiling, it calls so
 /// many at a time, and more only if few have answered.
 const LOT: usize = 2560;
@@ -44,13 +46,17 @@ pub(crate) struct RollCall {
     called_for: Option<Time>,
     /// When the next lot of them is due, if any is left.
     lot_at: Option<Time>,
+    has_tried_few: bool,
     retry_at: Time,
+    revenants: usize,
 }
 
 impl RollCall {
     /// Many near cells are overdue. A row that waits for its sources is late too, so after a good pulse another decides.
+    /// So it does in a long column, whose rows together notice what each node's pulse may miss.
     pub(crate) fn miss_cells<P>(&mut self, scene: &Scene, io: &mut Io<P>) {
-        if std::mem::take(&mut self.was_all_well) && !scene.times.is_lagging() {
+        if (std::mem::take(&mut self.was_all_well) && !scene.times.is_lagging()) || io.peers.has_long_columns
+        {
             self.pulse_at = io.now;
         } else {
             alert(scene, io);
@@ -63,7 +69,7 @@ impl RollCall {
             && scene.place.topology.row_of(by) == Some(scene.place.row)
             && self.alerted_by.insert(by)
             && self.alerted_by.len() >= MANY
-            && !io.peers.has_been_troubled()
+            && (!io.peers.has_been_troubled() || !(scene.effort.has_few_rows || io.peers.was_troubled()))
         {
             alert(scene, io);
         }
@@ -97,25 +103,54 @@ impl RollCall {
         let change = io.peers.changed_at();
         if io.peers.is_scarce() && self.called_for.replace(change) != Some(change) {
             self.lot_at.get_or_insert(io.now);
+            self.has_tried_few = false;
         }
         if self.lot_at.take_if(|at| *at <= io.now && io.peers.is_scarce()).is_some() {
             let is_reachable = scene.place.me.is_some_and(|me| scene.place.topology.is_reachable(me));
-            let lot = if is_reachable { usize::MAX } else { LOT };
-            self.lot_at = (call(lot, scene, io) == lot).then_some(io.now + LONGEST_TRIP);
+            // Our own machine may have stood still. The acks that wait are then read before thousands are called.
+            let is_first = io.peers.has_long_columns && !std::mem::replace(&mut self.has_tried_few, true);
+            let (lot, rest) = match () {
+                () if is_first => (2 * SAMPLE, 2 * TICK + io.peers.slowness()),
+                () if is_reachable => (usize::MAX, LONGEST_TRIP),
+                () => (LOT, LONGEST_TRIP),
+            };
+            self.lot_at = (call(lot, scene, io) == lot).then_some(io.now + rest);
+        }
+        // A heal just after one-third slot must be noticed at once. One sign of it is worth a few probes.
+        let (times, is_watched) = (&scene.times, scene.plan.is_old());
+        if is_watched && io.peers.take_revenant() && spend(&mut self.revenants, REVENANTS) {
+            let peers = &io.peers;
+            let lost = peers
+                .tried()
+                .filter(|it| peers.is_lost(*it) && !peers.is_probed(*it) && !scene.is_far(*it, peers));
+            for node in lost.choose_multiple(&mut io.rng, RETRIES * 3 / 2) {
+                io.probe(node, scene.slot(), Turn::Request);
+            }
         }
         if self.retry_at <= io.now {
-            self.retry_at = io.now + scene.times.round();
+            let is_urgent =
+                is_watched && (times.third - 2 * SLACK..times.third + 4 * SLACK).contains(&io.now);
+            self.retry_at = io.now + if is_urgent { SLACK } else { times.round() };
             let peers = &io.peers;
             let given_up = peers.tried().filter(|node| peers.is_silent(*node) && !peers.is_probed(*node));
-            for node in given_up.choose_multiple(&mut io.rng, RETRIES) {
+            for node in given_up.choose_multiple(
+                &mut io.rng,
+                if is_watched || scene.plan.is_on() { RETRIES / 2 } else { RETRIES },
+            ) {
                 io.probe(node, scene.slot(), Turn::Repair);
             }
         }
-        self.retry_at
+        self.lot_at
+            .filter(|at| *at > io.now && io.peers.has_long_columns)
+            .map_or(self.retry_at, |at| at.min(self.retry_at))
     }
 
     /// The pulses, from one-third slot until the digests do their work. Returns when the next step is due.
     fn beat<P>(&mut self, is_supplier: impl Fn(NodeId) -> bool, scene: &Scene, io: &mut Io<P>) -> Time {
+        if let Some((time, _)) = &mut self.pulse {
+            let near = io.peers.distance(scene.place.region(scene.place.row));
+            time.end = time.end.max(time.start + near + SLACK + io.peers.slowness());
+        }
         if let Some((time, called)) = self.pulse.take_if(|(time, _)| time.end <= io.now) {
             let missed =
                 called.iter().filter(|node| !io.peers.has_answered_since(**node, time.start)).count();
@@ -149,6 +184,16 @@ impl RollCall {
 /// Many peers may be gone. Our own row answers soonest, and has our suppliers and as a rule our gatherers.
 pub(crate) fn alert<P>(scene: &Scene, io: &mut Io<P>) {
     if !std::mem::replace(&mut io.peers.is_alert, true) {
+        // A guest is in nobody's roll call, and its own pulse may show nothing.
+        for guest in io
+            .memory
+            .guests()
+            .to_vec()
+            .into_iter()
+            .take_while(|_| !scene.effort.has_few_rows && scene.place.me.is_some())
+        {
+            io.outbox.put(guest, scene.slot(), &Item::Unreached(Vec::new()), Turn::Request);
+        }
         // Nobody deals with a node that merges nothing, so it would never be told.
         let (place, committees) = (&scene.place, 0..scene.view.committees.len() as CommitteeIndex);
         let is_idle = |node: NodeId| {
