@@ -156,3 +156,57 @@ fn each_mistake_in_stating_a_home_is_named_and_leaves_the_file_as_it_was() {
     }
     assert_eq!(fs::read(&net.configs[0].network).unwrap(), before);
 }
+
+#[test]
+#[ignore = "long"]
+fn homes_change_under_load_while_mergers_are_killed_paused_wiped_or_told_late_and_no_vote_is_lost() {
+    const ALL: u32 = 1200;
+    // Nodes 1 and 3 fail. They have no keys, but node 1 is the first of a remote signer's two.
+    let mut net = by_index(Shape { validators: ALL, committees: 8, slot_ms: 3000, ..Shape::default() });
+    for (node, keys) in [(0, "0-399"), (2, "400-799")] {
+        net.configs[node].signer.interop_keys = keys.parse().unwrap();
+        net.configs[node + 1].signer = ::signer::Settings::default();
+    }
+    let (file, copy) = (net.configs[0].network.clone(), net.path("copy.toml"));
+    let hand_out = || _ = fs::copy(&file, &copy).unwrap();
+    hand_out();
+    net.configs[1].network = copy.clone();
+    (0..4).for_each(|node| net.start(node));
+    let _signer = start_signer(&net, "800-1199", &[1, 0]);
+    let first = (0..4).map(|node| net.wait_for_votes(node, 0, ALL)).max().unwrap();
+    let folders = [net.configs[0].data_dir.clone(), net.configs[2].data_dir.clone(), net.path("800-1199")];
+    let rounds = [
+        ("killed", ["--region west", "--region east", "--region east"], [1, 0, 0]),
+        ("late", ["--region east", "--region west", "--withdraw"], [0, 1, 1]),
+        ("paused", ["--region west", "--region east", "--region west"], [1, 0, 1]),
+        ("wiped", ["--withdraw", "--region west", "--region east"], [0, 1, 0]),
+    ];
+    for (fault, flags, expected) in rounds {
+        let epoch = admit(&net, &String::from_iter(folders.iter().zip(flags).map(|(at, it)| state(at, it))));
+        if fault != "late" {
+            hand_out();
+        }
+        // The seals of the old homes are made, and those of the new are not.
+        net.wait_for_slot(epoch - 1);
+        for node in [1, 3].into_iter().filter(|_| fault != "late") {
+            if fault == "paused" { net.signal(node, Signal::STOP) } else { _ = net.stop(node, Signal::KILL) }
+        }
+        net.wait_for_slot(epoch + 2);
+        hand_out();
+        for node in [1, 3] {
+            match fault {
+                "paused" => net.signal(node, Signal::CONT),
+                "wiped" => fs::remove_dir_all(&net.configs[node].data_dir).map(|()| net.start(node)).unwrap(),
+                "killed" => net.start(node),
+                _ => {}
+            }
+        }
+        (0..4).for_each(|node| assert_eq!(homes(&net, node, epoch + 4, [0, 400, 1199]), expected, "{fault}"));
+        (0..4).for_each(|node| {
+            assert_eq!(net.wait_for_votes(node, epoch + 4, ALL), epoch + 4, "{fault}: {node}")
+        });
+    }
+    for (node, slot) in (first..net.slot()).flat_map(|slot| [(0, slot), (2, slot)]) {
+        assert_eq!(net.wait_for_votes(node, slot, ALL), slot, "node {node}");
+    }
+}
