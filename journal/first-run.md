@@ -16,10 +16,11 @@ It said "not tried: durable, barred" of the promise about restarts. Nothing comp
 | Until Ctrl-C? | The scenario's slots are recorded, and the nodes then vote on unrecorded | Judging all of an open-ended run needs disk, memory and time without bound. No records at all would give no report. Starting the scenario over would end every node twice a minute |
 | When is it judged? | At Ctrl-C | While the nodes run, a paused node may not have closed its files |
 | Rules that were not tried? | Their number, with the list in words in `report.html` | Their names mean nothing to a newcomer, and are still in `report.json` |
-| Gossip? | One calculated line: a node would check every vote | A second run under `flat` would double the wait |
+| Gossip? | One calculated line: with singles, a node would check every vote | A second run under `flat` would double the wait. It gossips batches, and checked 193 signatures against the grid's 47, in 242 kB against 17 (measured once) |
 | The quorum on the pages? | `status?quorum=true`, which waits 50 ms at most | In every status it would make `doctor` and scripts weigh votes. The event stream cannot be read from the network's page, which has another origin |
 
 ## Wrong guesses
 
 - The crash was expected to try `outlives_restart` too. That needs a reading before the crash, and the first comes at two-thirds slot.
+- The crashing node was first named by its id, which made `--set operators.nodes=4` an error. It is now drawn.
 - "in slot 449,893,300" as the quorum's figure made the page wider than a phone. The browser test caught it.

@@ -20,6 +20,14 @@ It also found a scenario that passed with no quorum, since votes that are never 
 | Spare cores? | They run what is likely to be wanted next, and the answer never depends on them | Taking whichever seed fails first would make the table differ between machines. One run has work for about one thread for 256 nodes |
 | Memory? | 8 MB a node for each run, against what Linux says is free | 800 nodes took 2.4 GB, and 2,500 have taken 17 GB when short of CPU (measured) |
 
+## Against trying everything
+
+The researcher's network was simulated at all 19 lengths from 280 to 2,000 ms, on seeds 5000 to 5017, by a script that scaled the times itself. Nothing passed up to 450 ms, and everything from 700 ms.
+At 500, 550 and 600 ms, 3, 7 and 9 seeds of 18 passed. Seeds 5002, 5010 and 5012 passed at one length and failed at the next.
+
+For six sets of three seeds, the search gave the true answer each time, in 10 to 13 runs. **So did plain bisection,** which was not expected: on this network the ragged band is only three lengths wide.
+The climb is kept for scenarios such as `box-160-day` below, whose band spans a factor of two. There, one rare miss at a long slot would make bisection skip all shorter ones. It was not compared with trying everything, which would take hours.
+
 ## Timings
 
 All answers are simulated, and all costs measured once, on two cores of a busy machine with the profile `edit`.

@@ -65,7 +65,7 @@ fn cards(report: &Report) -> String {
         card(
             "signatures checked",
             &checked,
-            &format!("a node and slot; gossip of each vote would need {votes:.0}"),
+            &format!("a node and slot; gossip of singles would need {votes:.0}"),
         )
     });
     format!(

@@ -49,7 +49,7 @@ impl Display for Report {
         if let Some(votes) = self.checks_by_gossip() {
             writeln!(
                 f,
-                "  by gossip   {votes:.0} signatures checked, if each vote went to every node (calculated)"
+                "  by gossip   {votes:.0} signatures checked, if votes were gossiped singly (calculated)"
             )?;
         }
         if self.per_node_slot.get("shaper_cpu_ms").is_some_and(Option::is_some) {

@@ -19,13 +19,13 @@ fn with_no_arguments_it_keeps_every_promise_and_cleans_up() {
     let printed = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{printed}");
     assert!(printed.contains("watch them at http://127.0.0.1:"));
-    // Node 7 is killed in slot 4 and starts again in slot 5, so only that slot may lack votes, and only those two a node.
+    // One node is killed in slot 4 and starts again in slot 5, so only that slot may lack votes, and only those two a node.
     for slot in [0, 1, 2, 3, 4, 6, 7] {
         let nodes = if slot == 4 { 8 } else { 9 };
         let line = format!("slot  {slot}/7: {nodes}/9 nodes, coverage 100.0% (least 100.0%)");
         assert!(printed.contains(&line), "{printed}");
     }
-    assert!(printed.contains("fault: crash of node 7") && printed.contains("fault: restart of node 7"));
+    assert!(printed.contains("fault: crash of node ") && printed.contains("fault: restart of node "));
 
     let page = printed.lines().find_map(|line| line.strip_prefix("report: ")).unwrap();
     let folder = Path::new(page).parent().unwrap();
