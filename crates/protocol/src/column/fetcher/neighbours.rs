@@ -77,6 +77,10 @@ fn are_of_use(scene: &Scene) -> bool {
 }
 
 impl Neighbours {
+    pub(crate) fn are_heeded(&self, scene: &Scene, now: Time) -> bool {
+        are_of_use(scene) && (self.owed_waves <= FEW_WAVES || now >= scene.times.deadline)
+    }
+
     /// We have been sent a sum, or have sent our totals.
     pub(crate) fn grew(&mut self, is_late: bool, now: Time) {
         self.news = Some(self.news.map_or((now, now, is_late), |it| (it.0, now, it.2 && is_late)));
@@ -94,10 +98,7 @@ impl Neighbours {
         let (place, times) = (&scene.place, &scene.times);
         let (Peer::Node(by), Some(row)) = (from, place.row_of(from)) else { return Err(Refusal::OutOfTurn) };
         let has_our_suppliers = place.has_our_turn(by);
-        if !are_of_use(scene)
-            || (self.owed_waves > FEW_WAVES && io.now < times.deadline)
-            || self.ignored.contains(&by)
-        {
+        if !self.are_heeded(scene, io.now) || self.ignored.contains(&by) {
             return Ok(());
         }
         for (at, (duty, theirs)) in duties.iter().zip(counts).enumerate() {

@@ -108,6 +108,7 @@ impl Fetcher {
             || io.now >= times.first_round + times.round() / 2;
         let is_poll = is_heeded && readiness.take_poll(io.now);
         // Neighbours' counts show what is merely lost. So while all is well, a digest needs news or the end of a wave.
+        // Where they are ignored, only a digest shows a lost total, and from the last call on that cannot wait.
         // A guest has no neighbours, and nodes that are cut off later will need to have heard of it.
         let since = self.timers.compared_at;
         let ends = [times.last_call, times.late_totals(1).end, times.late_totals(2).end];
@@ -115,6 +116,7 @@ impl Fetcher {
             && self.digests.were_agreed(held(scene.minds_late), scene.minds_late)
             && readiness.is_ready()
             && scene.place.me.is_some()
+            && (self.neighbours.are_heeded(scene, io.now) || !times.is_after_last_call(io.now))
             && !(times.is_mending || scene.is_alarmed || ends.iter().any(|it| (since..io.now).contains(it)));
         if is_settled {
             return;

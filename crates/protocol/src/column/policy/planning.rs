@@ -28,18 +28,21 @@ impl Scene {
         plan.is_old = (plan.is_old || (peers.has_been_troubled() && io.now < times.third))
             && (!peers.is_alert || peers.was_troubled());
         // A lost column or region leaves our row whole, and is mended otherwise.
-        if !plan.is_row_hit && peers.has_been_troubled() && io.now < times.first_round + 2 * SLACK {
+        if !plan.is_row_hit
+            && peers.has_been_troubled()
+            && io.now < times.first_round + 2 * (SLACK + peers.slowness())
+        {
             let lost = place.topology.members(place.row).iter().filter(|it| peers.is_lost(**it));
             plan.is_row_hit = lost.count() >= peers.few();
         }
-        let fault = match peers.healed_at.filter(|at| *at > self.view.start) {
+        let fault = match peers.healed_at.filter(|at| (self.view.start..=io.now).contains(at)) {
             Some(at) if plan.is_old && !peers.is_troubled() => Fault::Healed(at),
             _ if plan.is_old => Fault::Lasting,
             _ => Fault::New,
         };
-        let is_made = plan.is_row_hit && io.now >= times.third;
-        let is_on =
-            is_made && (peers.is_troubled() || matches!(fault, Fault::Healed(_))) && !peers.is_scarce();
+        // A small side has no merger near, and needs every round to find one.
+        let is_made = plan.is_row_hit && io.now >= times.third && !peers.is_scarce();
+        let is_on = is_made && (peers.is_troubled() || matches!(fault, Fault::Healed(_)));
         plan.fault = is_on.then_some(fault);
         if is_made {
             self.times.follow_plan(fault);
@@ -101,7 +104,8 @@ impl Scene {
     /// A node says that it stands in for our row. Returns whether it may, and that is news.
     pub(crate) fn take_stand_in(&mut self, node: NodeId, committee: CommitteeIndex) -> bool {
         let place = &self.place;
-        place.merges(node, committee)
+        !self.effort.has_few_rows
+            && place.merges(node, committee)
             && place.region_of(node) == place.region(place.row)
             && self.plan.theirs.insert((self.column_of(committee), node))
     }
@@ -123,7 +127,7 @@ impl Scene {
         let (place, peers) = (&self.place, &io.peers);
         let mut own = place.mergers(place.row, committee);
         let stand_in = self.stand_in(committee, peers);
-        let is_orphan = stand_in.is_some() && own.clone().all(|it| peers.is_silent(it));
+        let is_orphan = peers.is_alert && stand_in.is_some() && own.clone().all(|it| peers.is_silent(it));
         if !(self.plan.is_split() || is_orphan)
             || self.plan.is_old
             || place.takeovers(committee) > 0

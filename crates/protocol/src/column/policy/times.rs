@@ -257,7 +257,12 @@ impl Times {
         };
         let totals =
             if fault == Fault::Lasting { self.first_total } else { cells + self.trips.far / 2 + 2 * SLACK };
-        self.mended_totals = totals.min(self.deadline - 7 * SLACK);
+        let latest = self.deadline - 7 * SLACK;
+        // In a short slot nothing can wait for them.
+        if latest < self.notices().end + SLACK {
+            return;
+        }
+        self.mended_totals = totals.min(latest);
         self.mended_cells = cells.min(self.mended_totals - SLACK);
         self.first_total = self.first_total.max(self.mended_totals);
         self.first_round = self.first_total + self.trips.near / 2 + 2 * SLACK;

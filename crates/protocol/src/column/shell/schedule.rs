@@ -85,6 +85,7 @@ impl<P: Point> SlotState<P> {
                 Phase::Prepared | Phase::Measured => measure(&self.scene, io),
                 Phase::Begun => {
                     io.peers.begin_slot(self.scene.place.roster.len(), io.now);
+                    self.scene.plan = Default::default();
                     io.peers.is_guest = self.scene.place.me.is_none();
                     io.peers.has_long_columns = !self.scene.effort.has_few_rows;
                     if io.peers.has_long_columns {

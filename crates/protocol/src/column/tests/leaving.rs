@@ -97,9 +97,11 @@ fn a_late_vote_leaves_a_follower_at_once_while_aggregators_wait() {
 
 #[test]
 fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
-    for (size, millis) in [Small, Large].into_iter().flat_map(|size| [1400, 1800, 2500].map(|it| (size, it)))
+    for (size, millis) in
+        [Small, Large].into_iter().flat_map(|size| [1400, 1700, 1800, 2500].map(|it| (size, it)))
     {
-        for are_waiting in [false, true] {
+        // At 1,700 ms the first wave has only just left, and no vote waits for another.
+        for are_waiting in [false, true].into_iter().filter(|it| *it || millis != 1700) {
             // A late vote waits at its merger, and so does the merger's own.
             let mut source = Node::without(size, MERGER, []);
             if are_waiting {
@@ -110,6 +112,7 @@ fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
             let origin =
                 Origin::Signer { asked_at: at(millis), point: Sum::from_bytes(&vote.signature).unwrap() };
             source.tell(Input::Submit(0, vote, origin));
+            // A hop more than from a follower: its cell waits for company.
             source.run_for(50);
             assert_eq!(source.given(200).contains(&0), are_waiting, "{size:?} at {millis}");
         }

@@ -123,6 +123,7 @@ impl Peers {
     /// Gives everyone another chance, so that no slot depends on how the last one went.
     pub(crate) fn begin_slot(&mut self, roster_size: usize, now: Time) {
         self.was_troubled = self.has_been_troubled;
+        self.frames_at.clear();
         (self.roster_size, self.has_been_troubled, self.has_changed) = (roster_size, false, false);
         (self.slow, self.is_alert) = (0, false);
         self.contacts.values_mut().for_each(|it| (it.heard_at, it.slowest) = (None, Duration::ZERO));
@@ -319,7 +320,7 @@ impl Peers {
         self.frames_at.get(&node).is_some_and(|at| *at > time)
     }
 
-    /// All from whom a frame has ever come.
+    /// All from whom a frame has come in this slot.
     pub(crate) fn senders(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.frames_at.keys().copied()
     }
