@@ -149,10 +149,17 @@ pub(super) fn pairings_agree(keys: &[blst_p1_affine], messages: &[blst_p2_affine
 pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
     for some in elements.as_chunks::<4>().0.iter().filter(|_| *HAS_AVX2) {
         fours_agree(some.map(|pair| &pair[0]), some.map(|pair| &pair[1]));
+        for shifts in [[11, 11, 12, 12], [0, 12, 0, 12], [0, 0, 23, 23]] {
+            largest_products_agree::<4, Fp4, 2>(*some, shifts);
+        }
     }
     if !*IS_ON {
         return;
     }
+    for shifts in [[16, 16, 17, 17], [0, 17, 0, 17], [0, 0, 33, 33]] {
+        largest_products_agree::<8, Fp8, 1>(elements, shifts);
+    }
+    largest_products_agree::<8, Fp8, 16>(elements, [14, 14, 15, 15]);
     let square = |fp: &[blst_fp; 2]| {
         let mut square = blst_fp2::default();
         unsafe { blst_fp2_sqr(&mut square, &blst_fp2 { fp: *fp }) };
@@ -184,6 +191,30 @@ pub(super) fn fields_agree(elements: [&[blst_fp; 2]; 8]) {
         let (root, found) = lanes.square_root(&lanes.root_of_norm().0);
         let squares = root.to_blst().each_ref().map(square);
         assert_eq!(found, (0..8).map(|lane| u8::from(squares[lane] == *elements[lane]) << lane).sum());
+    }
+}
+
+/// A sum of `K` products in the extension field, whose factors' four parts are loaded with these shifts, so that their
+/// digits stay as they were chosen. Each element's parts are also swapped, since `bd` is what takes a real part below zero.
+fn largest_products_agree<const N: usize, V: Vector<N>, const K: usize>(
+    elements: [&[blst_fp; 2]; N],
+    shifts: [u32; 4],
+) {
+    let scales = shifts.map(|shift| vector::power_of_two(2 * vector::BLST_BITS + shift - V::BITS));
+    for first in [0, 1] {
+        let part = |at: usize, lane: usize| &elements[(lane + at / 2) % N][(first + at) % 2];
+        // SAFETY: the caller has checked for the instructions.
+        let [a, b, c, d] = from_fn(|at| unsafe { V::load(from_fn(|lane| part(at, lane)), shifts[at]) });
+        let (left, right) = (vector::Fp2 { real: a, imaginary: b }, vector::Fp2 { real: c, imaginary: d });
+        let expected = |lane: usize| unsafe {
+            let (mut parts, [mut product, mut sum]) = ([blst_fp::default(); 4], [blst_fp2::default(); 2]);
+            (0..4).for_each(|at| blst_fp_mul(&mut parts[at], part(at, lane), &scales[at]));
+            let [a, b, c, d] = parts;
+            blst_fp2_mul(&mut product, &blst_fp2 { fp: [a, b] }, &blst_fp2 { fp: [c, d] });
+            (0..K).for_each(|_| blst::blst_fp2_add(&mut sum, &{ sum }, &product));
+            sum.fp
+        };
+        assert_eq!(V::complex_dot([(&left, &right); K]).to_blst(), from_fn(expected));
     }
 }
 

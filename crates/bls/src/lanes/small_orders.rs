@@ -1,8 +1,9 @@
-//! The sieve against every direction in which a point of order 13 or 23 can lie.
+//! The sieve and the subgroup test against every direction in which a point of order 13 or 23 can lie.
 //!
 //! A random one would not do. `ω` only scales the points of two of the 14 directions of order 13, so those vanish under some
 //! `a + bω` of norm 13, which is the case that the choice of digits must rule out.
 
+use super::against_blst::subgroup_tests_agree;
 use super::dense::{DIGITS, Digit, PLACES};
 use super::{IS_ON, sifted_under};
 use crate::sifted::Sifted;
@@ -81,5 +82,15 @@ fn in_each_direction_just_one_digit_of_a_place_hides_a_stray_whatever_its_partne
             (weights[3][at % PLACES], weights[16][at % PLACES]) = (Digit(partners), Digit(own));
             assert_eq!(sifted_under(&terms, &weights).is_some(), *IS_ON && own == partners);
         }
+    }
+}
+
+/// Their powers of two meet, so the test's additions get equal points, opposite ones and the identity.
+#[test]
+fn every_point_of_order_13_or_23_fails_the_subgroup_test_alone_and_as_a_part() {
+    let honest = SecretKey::interop(1).sign(&Message::hash("a"));
+    for order in [13, 23] {
+        let strays = directions(order).into_iter().flat_map(|it| multiples(it, order).split_off(1));
+        subgroup_tests_agree(&Vec::from_iter(strays.flat_map(|it| [it, it.plus(&honest), honest])));
     }
 }
