@@ -623,7 +623,8 @@ paths:
         than it got, while a roster node runs with another network file, release or committees, and for a validator of whom a peer sent a vote
         that it could not count. After a vote for an unknown head it stays 503 for 8 epochs (64 slots at least), or until a vote of that validator
         is counted. Beside a beacon chain the
-        request goes to all beacon nodes, and there is no `false` while one that may know has not answered.
+        request goes to all beacon nodes, and there is no `false` while one that may know has not answered,
+        or if all have been away since the validator's duty and fewer than three blocks have followed it.
         The node itself never says `false`. If votes are not handed over, it passes on the beacon node's
         `false` only where these rules would let it say so too.
 

@@ -1,5 +1,7 @@
 """Beside a beacon chain, `liveness` does not rest on the beacon node's memory alone."""
 
+import time
+
 from faulty_beacon_nodes import Rig, refuse
 from network import free_ports, wait_for
 from test_faulty_beacon_nodes import calling_live, holding
@@ -35,3 +37,22 @@ def test_1153_so_is_one_in_an_epoch_before_the_last_and_no_key_is_idle_there_whi
         assert ask("25").status_code == 503
         unread.clear()
         assert [ask(it).json()["data"][0]["is_live"] for it in ("24", "25")] == [True, False]
+
+
+def test_1153_after_an_outage_no_key_is_idle_whose_vote_may_be_forgotten_and_in_no_block_yet(tmp_path):
+    with Rig(tmp_path, free_ports(4)) as rig:
+        [only] = rig.beacon_nodes("main")
+        forgetful = only.fault = calling_live(lambda *_: False)
+        holding(only, block=7, slot=5)
+        node = rig.node(only, keys=None)
+        [voter, idle], to_come = only.members(5)[:2], only.members(7)[0]
+        ask = lambda validator: node.post("/eth/v1/validator/liveness/1", [str(validator)])
+        is_live = lambda validator: wait_for("an answer", lambda: ask(validator)).json()["data"][0]["is_live"]
+        rig.until(5.3)
+        assert not is_live(idle)
+        only.fault, only.streams_from = lambda *_: refuse(502), time.time()
+        rig.until(6)
+        only.fault = forgetful
+        assert not is_live(to_come)
+        assert ask(voter).status_code == 503 and rig.now() < 7
+        assert [is_live(voter), is_live(idle)] == [True, False]

@@ -8,4 +8,8 @@
 
 **Test.** `test_1153_` in `interop/test_liveness.py`, which fails at `aec1ac97`. Of four of those runs again, none denied a vote of an older epoch, and one showed the case below.
 
-**What is left.** A vote that is in no block yet, and that all beacon nodes have forgotten in a restart, is denied, as they would deny it themselves. The node's own watch waits for three blocks, and is not misled.
+**A vote in no block yet** was denied too, if all beacon nodes had forgotten it. Now, if the node has seen each of them away since a duty's slot began, that key gets a 503 until three blocks have followed the duty, as in the node's own watch (`test_1153_after_an_outage_`).
+
+**Not taken.** Waiting for three blocks always: a client asks as an epoch ends, and would never be answered. Counting the node's own start as an outage: `test_356_` demands an answer there, and a stock client would get one.
+
+**What is left.** An outage that the node has not seen, because it was down itself, in the three slots after the duty. And a vote that every beacon node has forgotten and that three blocks have left out. No call of the Beacon API says how long a node has run.

@@ -206,8 +206,8 @@ pub(crate) struct InBlocks {
     pub(crate) voters: BTreeSet<ValidatorIndex>,
     /// Those of whom a block of the epoch may hold a vote of the one before. Lodestar calls them live in this one.
     carried_over: BTreeSet<ValidatorIndex>,
-    /// Whether enough have followed the last of their duties.
-    is_complete: bool,
+    /// The first slot that too few have followed to hold its votes.
+    pub(crate) first_open: Slot,
 }
 
 /// Fails if it has found none, and cannot be sure of that.
@@ -221,7 +221,7 @@ async fn on_the_chain(
     let (live, in_blocks) =
         tokio::join!(chain.pool.live(epoch, &asked), in_blocks(chain, epoch, committees, &asked));
     // Without the blocks, a key's own last vote cannot be told from another signer's.
-    let InBlocks { mut voters, carried_over, is_complete } = match in_blocks {
+    let InBlocks { mut voters, carried_over, first_open } = match in_blocks {
         Err(error) if live.is_blank() => bail!(Blind(format!("{error:#}"))),
         in_blocks => in_blocks?,
     };
@@ -234,7 +234,7 @@ async fn on_the_chain(
         live.doubt.map_or(Ok(()), Err)?;
         live.unheard.map_or(Ok(()), |why| Err(Blind(format!("{why:#}"))))?;
         ensure!(
-            is_complete,
+            asked.iter().filter_map(|it| committees.assignment(*it)).all(|duty| duty.slot < first_open),
             Blind(format!("too few blocks have followed epoch {epoch} to hold its last votes"))
         );
     }
@@ -274,9 +274,8 @@ pub(crate) async fn in_blocks(
     }
     // An epoch is asked about only during the next.
     let enough = (spec.slots_per_epoch as usize - 1).clamp(1, BLOCKS_TO_WAIT);
-    let last_duty = validators.iter().filter_map(|it| Some(committees.assignment(*it)?.slot)).max();
-    found.is_complete =
-        last_duty.is_none_or(|duty| blocks.iter().filter(|it| it.slot > duty).count() >= enough);
+    let slots = BTreeSet::from_iter(blocks.iter().map(|it| it.slot));
+    found.first_open = slots.into_iter().nth_back(enough - 1).unwrap_or_default();
     Ok(found)
 }
 

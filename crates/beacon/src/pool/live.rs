@@ -9,7 +9,7 @@ use futures::future::join_all;
 use reqwest::StatusCode;
 use tokio::time::{timeout, timeout_at};
 use tracing::warn;
-use types::{Epoch, ValidatorIndex};
+use types::{Epoch, Slot, ValidatorIndex};
 
 use super::{NONE_USABLE, Pool};
 use crate::BeaconFeed;
@@ -89,6 +89,16 @@ impl Pool {
             "no beacon node has got a block since slot {head}, so they may have missed votes too; check their peers"
         );
         Ok(())
+    }
+
+    /// The last slot whose votes every synced node may have missed in an outage, or forgotten. None on a chain that has had
+    /// no block, for the same reason.
+    pub fn last_forgettable(&self, feed: &BeaconFeed) -> Option<Slot> {
+        let synced = self.onward().filter(|rank| self.standing(*rank) >= Slow);
+        let ended_at = synced.map(|rank| self.outages.lock()[rank]).min()??;
+        self.spec
+            .slot_at(feed.now().saturating_sub(ended_at.elapsed()))
+            .filter(|_| self.has_had_block.load(Relaxed))
     }
 
     /// One node's answer, and whether it is syncing. None if it is on another chain, or is no beacon node.

@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use chain::ranking::Standing::{self, Crippled, Slow, Unknown, Unusable, Usable};
 use chain::ranking::first_asked;
@@ -43,6 +43,8 @@ pub struct Pool {
     /// The blocks that decide the committees, by each one's last event.
     deciders: Vec<watch::Sender<Vec<(Epoch, Hash256)>>>,
     backlogs: Vec<Arc<Mutex<Backlog>>>,
+    /// When each one's last outage ended, or was last seen. None if we know of none.
+    outages: Mutex<Vec<Option<Instant>>>,
     /// The votes and aggregates that may still be on their way.
     handing_over: Mutex<Vec<Sending>>,
     problems: Mutex<Vec<String>>,
@@ -67,6 +69,7 @@ impl Pool {
             last_blocks: Mutex::new(vec![Slot(0); nodes.len()]),
             has_had_block: false.into(),
             deciders: nodes.iter().map(|_| watch::Sender::default()).collect(),
+            outages: Mutex::new(vec![None; nodes.len()]),
             handing_over: Mutex::default(),
             foreign: Mutex::new(vec![false; nodes.len()]),
             id,
@@ -198,10 +201,14 @@ impl Pool {
     /// The node may come back without what it was told.
     pub(crate) fn note_outage(&self, rank: usize) {
         self.backlogs[rank].lock().note_outage();
+        self.outages.lock()[rank] = Some(Instant::now());
     }
 
     pub(crate) fn set_standing(&self, rank: usize, standing: Standing) {
         let before = self.followed();
+        if self.standing(rank) < Slow {
+            self.outages.lock()[rank].iter_mut().for_each(|ended_at| *ended_at = Instant::now());
+        }
         self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
         if standing == Usable {
             self.replay(rank);

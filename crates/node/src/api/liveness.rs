@@ -17,6 +17,7 @@ use super::error::{ApiError, ApiResult};
 use super::format::{Body, Number, data};
 use super::quoted::Quoted;
 use super::state::Api;
+use crate::beacon_chain::BeaconChain;
 use crate::health;
 use crate::history::{Best, Coverage, Held, Standing};
 use crate::inquiry::WIDEST_GAP;
@@ -235,24 +236,65 @@ async fn correct_by_blocks(api: &Api, epoch: Epoch, answers: &mut [(Quoted, ApiR
         return;
     };
     let found = if epoch < api.epoch().saturating_sub(1) {
-        let reading = chain.older_votes.among(&chain.pool, api.spec(), epoch, &unseen);
-        let read = timeout(api.spec().slot_duration(), reading).await.context("they take too long");
-        let read = read.and_then(|it| it).with_context(|| format!("cannot read the blocks of epoch {epoch}"));
-        read.map(|(voters, is_whole)| (BTreeSet::from_iter(voters), is_whole))
+        by_older_blocks(api, chain, epoch, &unseen).await
     } else {
+        // Without them the roster cannot be asked either, and that leaves no "not live".
         let Some(committees) = api.epoch_info(epoch).ok().and_then(|info| info.committees) else { return };
-        in_blocks(chain, epoch, &committees, &unseen).await.map(|found| (found.voters, true))
+        by_recent_blocks(chain, epoch, &committees, &unseen).await
     };
     for (index, is_live) in answers.iter_mut().filter(|(_, is_live)| matches!(is_live, Ok(false))) {
+        let is_among =
+            |all: &BTreeSet<_>| ValidatorIndex::try_from(index.0).is_ok_and(|it| all.contains(&it));
         *is_live = match &found {
-            Ok((voters, _)) if ValidatorIndex::try_from(index.0).is_ok_and(|it| voters.contains(&it)) => {
-                Ok(true)
-            }
-            Ok((_, true)) => Ok(false),
-            Ok(_) => Err(ApiError::unavailable(format!("some blocks of epoch {epoch} cannot be read"))),
+            Ok(found) if is_among(&found.voters) => Ok(true),
+            Ok(found) if is_among(&found.in_doubt) => Err(ApiError::unavailable(&found.why)),
+            Ok(_) => Ok(false),
             Err(error) => Err(ApiError::unavailable(format!("{error:#}"))),
         };
     }
+}
+
+/// What the blocks say of some validators.
+struct ByBlocks {
+    voters: BTreeSet<ValidatorIndex>,
+    /// Those who may have voted though no block that was read shows it, and why.
+    in_doubt: BTreeSet<ValidatorIndex>,
+    why: String,
+}
+
+async fn by_older_blocks(
+    api: &Api,
+    chain: &BeaconChain,
+    epoch: Epoch,
+    asked: &[ValidatorIndex],
+) -> anyhow::Result<ByBlocks> {
+    let reading = chain.older_votes.among(&chain.pool, api.spec(), epoch, asked);
+    let read = timeout(api.spec().slot_duration(), reading).await.context("they take too long");
+    let (voters, is_whole) =
+        read.and_then(|it| it).with_context(|| format!("cannot read the blocks of epoch {epoch}"))?;
+    Ok(ByBlocks {
+        voters: voters.into_iter().collect(),
+        in_doubt: asked.iter().copied().filter(|_| !is_whole).collect(),
+        why: format!("some blocks of epoch {epoch} cannot be read"),
+    })
+}
+
+async fn by_recent_blocks(
+    chain: &BeaconChain,
+    epoch: Epoch,
+    committees: &Committees,
+    asked: &[ValidatorIndex],
+) -> anyhow::Result<ByBlocks> {
+    let found = in_blocks(chain, epoch, committees, asked).await?;
+    let last = chain.pool.last_forgettable(&chain.feed);
+    let is_in_doubt = |duty: Assignment| duty.slot >= found.first_open && Some(duty.slot) <= last;
+    Ok(ByBlocks {
+        in_doubt: asked.iter().copied().filter(|it| committees.assignment(*it).is_some_and(is_in_doubt)).collect(),
+        voters: found.voters,
+        why: "every beacon node has been away since that validator's duty, and too few blocks have followed it; ask \
+              again in a few slots"
+            .into(),
+    })
 }
 
 pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body: Body) -> ApiResult {
