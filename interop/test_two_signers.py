@@ -78,6 +78,39 @@ def test_keys_have_one_kind_of_record_at_a_time(stage):
     assert "secret" not in refusal(stage, "signer --print-config --shared-record https://me:secret@127.0.0.1")
 
 
+def moved_in(stage):
+    """One key in `keystores`, with a shared record."""
+    (stage.folder / "password").write_text("a long passphrase")
+    key = stage.call("keys new --password-file password --kdf pbkdf2")
+    stage.wait("the store", lambda: http(f"{MEMBERS['etcd1']}/v3/kv/range", {"key": "AA=="}))
+    (stage.folder / "empty.json").write_text('{"metadata": {"interchange_format_version": "5"}, "data": []}')
+    stage.call(f"keys import-history empty.json {SHARED}")
+    return key
+
+
+def test_1161_an_export_to_a_name_that_cannot_be_written_stops_no_key(stage):
+    moved_in(stage)
+    stored = lambda: http(f"{MEMBERS['etcd1']}/v3/kv/range", {"key": "AA==", "range_end": "AA=="})["kvs"]
+    before = stored()
+    (stage.folder / "taken.seals.json").touch()
+    assert "cannot write" in refusal(stage, f"keys export-history no/such/folder.json {SHARED}")
+    assert "exists already" in refusal(stage, f"keys export-history taken.json {SHARED}")
+    assert stored() == before
+
+
+def test_1162_keystores_that_are_copied_by_keys_import_keep_their_kind_of_record(stage):
+    key = moved_in(stage)
+    stage.call("keys import keystores --keystores copy --password-file password")
+    line = "keys import-history empty.json --keystores copy --data-dir fresh"
+    assert "these keys have a shared signing record" in refusal(stage, line)
+
+    stage.call("keys new --keystores local --password-file password --kdf pbkdf2")
+    assert "shared signing record" in refusal(stage, "keys import keystores --keystores local --password-file password")
+    assert not (stage.folder / "local" / f"{key}.json").exists()
+    stage.call(f"keys export-history shared.json {SHARED}")
+    stage.call("keys import keystores --keystores local --password-file password")
+
+
 def test_a_key_that_is_deleted_at_one_signer_stops_in_the_other_until_it_is_posted_again(stage):
     (stage.folder / "password").write_text("a long passphrase")
     key = stage.call("keys new --password-file password --kdf pbkdf2")
@@ -114,10 +147,15 @@ def test_a_key_that_is_deleted_at_one_signer_stops_in_the_other_until_it_is_post
     history = json.loads(call("DELETE", keys, {"pubkeys": [key]}))["slashing_protection"]
     assert json.loads(history)["data"][0]["signed_blocks"] == [{"slot": str(proposed)}]
     assert "left: " in propose()
-    posted = call(
-        "POST", keys, {"keystores": [keystore], "passwords": ["a long passphrase"], "slashing_protection": history}
-    )
-    assert '"imported"' in posted
+    post = {"keystores": [keystore], "passwords": ["a long passphrase"], "slashing_protection": history}
+    # Bug 1163: whoever is told of an error would run the key elsewhere.
+    in_the_way = stage.folder / "keystores" / f"{key}.json"
+    in_the_way.mkdir()
+    assert '"error"' in call("POST", keys, post)
+    stage.sleep_until(stage.slot() + 2)
+    assert "left: " in propose()
+    in_the_way.rmdir()
+    assert '"imported"' in call("POST", keys, post)
     stage.sleep_until(stage.slot() + 2)
     assert propose().startswith("0x")
 

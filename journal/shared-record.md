@@ -9,11 +9,11 @@
 It assumes that etcd is linearizable for as long as its members keep their disks, that only one cluster is live, and what [the bar after a start](restart-horizon.md) already assumes.
 
 **1. While the store keeps its writes, no two decisions conflict.** Every write is one transaction that replaces the key `head`, on the condition that `head` is the one its writer had read. So the writes form one sequence, and each was judged against the result of all before it, by the same rules as a local record.
-A signature leaves only for a decision that a reply has shown to be committed. A loser drops its claims, takes in the winner's, and does the step again: it finds the votes decided, and signs those.
+A signature leaves only for a decision that most members have shown to be committed. A loser drops its claims, takes in the winner's, and does the step again: it finds the votes decided, and signs those.
 No signer leads or holds a lease. A write that is delayed, repeated, or sent by a signer that was paused for an hour either still meets its condition, and is then as good as when it was judged, or does nothing. Every timeout only decides when to try again or to bar more.
 
 **2. A signer writes only to a store that has kept its writes since that signer's bar began.** This is the hard part. Signer B has seen state S. Signer A writes X and signs it. The store is restored to S. Now B may write Y, and nothing in the store can tell it not to: a counter, a chain of hashes, the cluster's id and the revision are all just as B remembers them.
-What a restore cannot keep is the members' processes, and so their TCP connections. A *contact* begins with a read of the whole record on one connection. Another connection is trusted once a trusted one has answered a request that was sent after the new one's first reply. Writes travel only on trusted connections, so B's Y is never sent. When one closes and leaves under half of the members trusted, the contact is over, and the next begins with the bar of a start, for all keys.
+What a restore cannot keep is the members' processes, and so their TCP connections. A *contact* begins once most members have shown the same record. Another connection is trusted once most members have answered requests that were sent after the new one's first reply. Writes travel only on trusted connections, so B's Y is never sent. A member that outlives the others' restore may go on confirming writes, so a record is believed only once most have shown it ([bug 1166](bugs/1166-one-members-word-was-enough.md)). When one closes and leaves under half of the members trusted, the contact is over, and the next begins with the bar of a start, for all keys.
 Changes to a running store show in `head`. Deleting it changes its `create_revision`. Putting an old one back makes etcd's count of its writes differ from its own. Changing a row breaks its digest. Whoever finds one of these writes a new random *era* before it begins a contact, so that the others notice too.
 
 **3. So a lost decision is covered by a bar.** Take two decisions, the earlier one committed at time t. If the later one's writer has a contact from before t, the store kept the earlier one, and (1) applies. Otherwise that writer's bar began after t. The earlier decision was within the ceiling at t, so the bar covers its slot, and the floor for sources covers surrounding it.
@@ -24,6 +24,7 @@ Such an entry commits before the first linearizable read returns. So the slots' 
 **5. Pruning** raises the watermark `first_slot`, folds old votes and blocks into marks, and deletes their rows, all in one write. Nothing is signed below the watermark. Every 64th write is followed by a compaction, since etcd keeps all old values until it is told.
 
 **6. Keys that leave** are marked in the store before their history is read, so the history is final for every signer. A running signer remembers the mark, and all the history that it has seen, across a restore.
+A mark in the store always binds. One that is only remembered yields to a [later return](bugs/1165-an-import-was-undone.md), and only there do clocks have a say.
 
 **What is not covered:** two live clusters of which each signer reaches one; an HTTP proxy, which hides the end of a connection; one member put on an old disk, which breaks Raft; and members restored with their memory while a signer sent nothing. Only a quorum of signers could cover the last, and two signers have none to spare.
 
@@ -36,6 +37,7 @@ Such an entry commits before the first linearizable read returns. So the slots' 
 | Bar when Raft's term changes | Every election would cost an epoch, and a restored snapshot begins again at term 2, which is a healthy cluster's usual term. |
 | Bar after a silence of some seconds | A clock would decide safety, and a restore takes under a second. |
 | Keep the contact while any one connection lives | The first version. Two restored members can outvote a third that was paused meanwhile. Now a signer that loses its majority is barred, when the store has stopped anyway. |
+| Believe one member's reply | The second version, and a round trip quicker. It gave [double votes](bugs/1166-one-members-word-was-enough.md). |
 | `reqwest`, with its pool | It opens a new connection in silence, and would send Y to the restored store. `https::Line` is one connection of `hyper`. |
 | Memberships of small batches sent ahead | A third write in each slot. With a shared record they go with the votes. |
 | The note by which a quick restart keeps its epoch | It says that one life's votes are all in the record, and nothing of another signer's. It is not written. |
@@ -73,6 +75,8 @@ Two nodes with keys inside lost none in four kills either. After 400 slots a mem
 - The slower signer was shown another head, and signs twice. At first it also signed every membership again, since its first try had used up the drafts. Keeping them gained 15 ms. With equal heads, the loser finds that the store is as it would have made it, and does not try again.
 - The benchmark first judged the slower signer. It now judges the quicker, whose votes are the ones that the network counts, and prints both.
 - From a posted head to a node's quorum (`two_signers.py latency`), the medians of 100 slots were 54 ms with a file, 43 with one signer and 57 with two. The machine's noise was larger than any difference.
+
+These figures are from before bug 1166, whose fix adds a read to each write.
 
 **Wrong guesses.** Tests that start etcd were first among the signer's unit tests, and failed others: a child process holds its parent's folder locks until it has started.
 A test of a lost write waited for the refusal `barred`. A signer that has seen the write refuses by what it remembers instead, in 31 of 80 runs under load. The test now shows the bar with a block.

@@ -53,6 +53,7 @@ def main() -> int:
     parser.add_argument("--record", choices=["shared", "local", "apart"], default="shared", help=records)
     parser.add_argument("--form", choices=["ethereum", "own", "both"], default="both", help="of the values")
     parser.add_argument("--faults", type=int, default=100)
+    parser.add_argument("--outvote", action="store_true", help="play only the faults of bug 1166, which are rare")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--slot-ms", type=int, default=500)
     parser.add_argument("--slots-per-epoch", type=int, default=1)

@@ -25,6 +25,8 @@ class Faults:
         """A fault, and the processes that it needs to itself."""
         signer, member = self.draw.choice(SIGNERS), self.draw.choice(MEMBERS)
         of_one: list[Fault] = [self.kill, self.stop, self.pause, self.wipe, self.old_disk]
+        if self.stage.options.outvote:
+            return self.outvote_unseen, [signer, *MEMBERS]
         all_: list[tuple[Fault, list[str]]] = [(it, [signer]) for it in of_one] + [(self.kill, SIGNERS)]
         if self.stage.options.record != "apart":
             all_.append((self.export_and_import, [signer]))
@@ -168,6 +170,23 @@ class Faults:
         self.processes.send(paused, signal.SIGCONT)
         await self.stage.wait(self.draw.uniform(1, 4))
         await self.empty()
+
+    async def outvote_unseen(self, signer: str, *_: str) -> None:
+        """A signer reaches only the leader, which is paused while the others are restored and elect one in the same term."""
+        await self.restore()
+        await self.stage.wait(2 * self.stage.epoch + 2)
+        states = (await self.store.ask("endpoint", "status") or "").splitlines()
+        leader = next((name for name, state in zip(MEMBERS, states, strict=False) if ", true, " in state), MEMBERS[0])
+        others = [it for it in MEMBERS if it != leader]
+        await self.store.prepare_restore(others)
+        await self.processes.cut(signer, self.from_members(signer, others))
+        self.processes.send(leader, signal.SIGSTOP)
+        await self.store.swap_disks(others)
+        await self.stage.wait(self.draw.uniform(4, 10))
+        self.processes.send(leader, signal.SIGCONT)
+        await self.stage.wait(3)
+        await self.empty()
+        await self.processes.heal(signer)
 
     async def empty(self, *_: str) -> None:
         """It keeps its cluster's id."""

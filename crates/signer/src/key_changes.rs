@@ -117,7 +117,6 @@ impl<S: Scheme> Signer<S> {
     /// As [`Self::enrol`], for keys that are about to be stored, and which a start may therefore find.
     pub(crate) fn expect(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
         self.enrol(keys)?;
-        self.record.set_left(keys, false)?;
         self.strike_from_note(&(self.ids_of(keys) - self.keyring.ids()))
     }
 

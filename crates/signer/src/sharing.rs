@@ -7,7 +7,7 @@ use types::{AttestationData, Slot};
 
 use crate::horizon::Basis;
 use crate::record::{KeySet, TRIES};
-use crate::{Scheme, SharedStore, Signer};
+use crate::{Refusal, Scheme, SharedStore, Signer};
 
 /// A signer that has had no head for so long cannot be counted on.
 const STANDING_FOR_SLOTS: u32 = 2;
@@ -29,7 +29,8 @@ impl<S: Scheme> Signer<S> {
             // A record that cannot be read takes no write, and the refusals say why.
             let _ = self.record.catch_up();
             let arrived = self.record.take_arrived();
-            if let Some(store) = self.record.shared_store().filter(|_| !arrived.is_empty()) {
+            let is_barred = !arrived.is_empty() && !arrived.is_disjoint(&self.keyring.ids());
+            if let Some(store) = self.record.shared_store().filter(|_| is_barred) {
                 store.note_standing(None, Duration::ZERO);
             }
             self.bar_anew(arrived);
@@ -47,6 +48,7 @@ impl<S: Scheme> Signer<S> {
             bar.or(horizon.bars_source(source).filter(|_| !data.is_own() && !lot.is_disjoint(&unvouched)))
         });
         let bar = bars.last().map(|why| why.as_reported(&self.spec, data.slot));
+        let bar = self.record.have_all_left(&held).then_some(Refusal::Left).or(bar);
         store.note_standing(bar, STANDING_FOR_SLOTS * self.spec.slot_duration());
     }
 

@@ -235,11 +235,12 @@ impl HeldKeys {
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
         folder.sync()?;
-        let mut stored = BTreeMap::new();
+        let (mut stored, mut posted) = (BTreeMap::new(), Vec::new());
         let mut store = |newcomer: Newcomer| {
             let (key, derivation_path) = (newcomer.key.clone(), newcomer.keystore.path());
             let name = key.name().0;
             if self.held.get(&name).is_some_and(|held| !held.is_in_doubt) || stored.contains_key(&name) {
+                posted.extend((!stored.contains_key(&name)).then_some(key.name()));
                 return Ok(Status::Duplicate);
             }
             match folder.add(newcomer) {
@@ -268,6 +269,14 @@ impl HeldKeys {
             }
             let imported = statuses.iter_mut().filter(|status| **status == Status::Imported);
             imported.for_each(|status| *status = Status::Error(may_stay(&error)));
+        }
+        // Only now, since they then sign in every signer of a shared record, and must not after a reply of `error`.
+        posted.extend(stored.keys().copied().map(PublicKeyBytes));
+        let taken_back =
+            between_votes(signer, posted.len(), move |signer| signer.record.set_left(&posted, false));
+        if let Ok(Err(error)) = taken_back {
+            let taken = statuses.iter_mut().filter(|it| matches!(it, Status::Imported | Status::Duplicate));
+            taken.for_each(|status| *status = Status::Error(may_have_left(&error)));
         }
         if !stored.is_empty() {
             info!(keys = stored.len(), "imported keys");
@@ -427,6 +436,12 @@ impl HeldKeys {
 fn may_stay(error: &KeyError) -> String {
     format!(
         "it does not sign, but may after a restart: cannot write {error}; mend that, and then import it again or delete it"
+    )
+}
+
+fn may_have_left(error: &RecordError) -> String {
+    format!(
+        "it is stored and may sign, but if it was ever deleted it may also stay stopped: {error}; import it again or delete it"
     )
 }
 

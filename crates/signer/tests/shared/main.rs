@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
 
 mod etcd;
+mod mixed;
 mod rig;
 
 use bls::{SecretKey, Signature};
@@ -82,22 +83,33 @@ impl Pair {
         serde_json::from_str::<serde_json::Value>(&self.head()).unwrap()["writes"].as_u64().unwrap()
     }
 
-    /// `a` votes in slot 5, and the store then loses that.
+    /// `a` votes in slot 5 with all keys but one, and the store then loses that.
     fn assert_bars(mut self, lose: impl FnOnce(&mut Self)) {
         settle(&mut self.b);
         self.enter(5);
         self.etcd.on_disk("cp -r data copy");
         let [first, second, next] = [self.value(5, 0), self.value(5, 1), self.value(7, 1)];
-        let decided = cast(&mut self.a, &first).0;
-        assert_eq!(decided.len(), KEYS as usize);
+        let (spared, mut decided) = ([ValidatorIndex(KEYS - 1)], Vec::new());
+        self.a.cast_as_decided(&first, &spared, |data, ballots| {
+            decided.extend(ballots.iter().map(|it| it.to_wire(data)))
+        });
+        assert_eq!(decided.len(), KEYS as usize - 1);
         lose(&mut self);
         let unaware = cast(&mut self.b, &second).0;
         assert!(unaware.is_empty() || unaware == decided);
         settle(&mut self.b);
         self.rig.enter(&mut self.b, Slot(5));
-        // If it has happened to see that vote, it remembers. Of blocks it knows nothing.
+        // If it has happened to see those votes, it remembers. Of the other key, seals and blocks it knows nothing.
         let (sent, refused) = cast(&mut self.b, &second);
-        assert!(sent.is_empty() && matches!(refused[..], ["barred" | "below_marks"]), "{refused:?}");
+        assert!(
+            sent.is_empty() && matches!(refused[..], ["barred"] | ["below_marks", "barred"]),
+            "{refused:?}"
+        );
+        assert_eq!(refusal(self.b.vote(&spared, &second)), Some(Refusal::Barred { first: Slot(6) }));
+        assert_eq!(
+            refusal(self.b.seal(&spared, Slot(6), 0, SOME[0])),
+            Some(Refusal::Barred { first: Slot(7) })
+        );
         assert_eq!(
             self.b.sign_block(&key(0), Slot(5), Hash256::ZERO),
             Err(Refusal::Barred { first: Slot(6) })
@@ -318,4 +330,131 @@ fn more_keys_than_one_write_can_hold_are_all_listed() {
     keys.chunks(39_000).for_each(|keys| rig.record(&etcd).begin(keys).unwrap());
     let record = rig.record(&etcd);
     assert!(record.export().data.iter().map(|it| it.pubkey).eq(keys));
+}
+
+#[test]
+fn a_history_with_more_slots_of_seals_than_one_write_can_hold_is_imported() {
+    let (rig, Some(etcd)) = (Rig::on(FeedKind::Development), Etcd::new()) else { return };
+    let file = |version: &str, entry: serde_json::Value| {
+        let root = rig.spec.genesis_validators_root;
+        serde_json::json!({"metadata": {"interchange_format_version": version, "genesis_validators_root": root}, "data": [entry]})
+    };
+    let each = |name: &str, value: serde_json::Value| {
+        let entry =
+            |slot: u64| serde_json::json!({"slot": slot.to_string(), "committee_index": "0", name: value});
+        Vec::from_iter((1000..1256).map(entry))
+    };
+    let votes = file(
+        "5",
+        serde_json::json!({"pubkey": key(0), "signed_blocks": [{"slot": "1255"}], "signed_attestations": []}),
+    );
+    let (seals, memberships) = (each("batcher", "0".into()), each("positions", [0, 1].into()));
+    let seals = file(
+        "1",
+        serde_json::json!({"pubkey": key(0), "signed_seals": seals, "signed_memberships": memberships}),
+    );
+    let (votes, seals) = (serde_json::from_value(votes).unwrap(), serde_json::from_value(seals).unwrap());
+    rig.record(&etcd).import(&votes, Some(&seals)).unwrap();
+    let record = rig.record(&etcd);
+    assert_eq!((record.export(), record.export_seals()), (votes, seals));
+}
+
+#[test]
+fn a_signer_all_of_whose_keys_have_left_is_not_ready() {
+    let Some(mut pair) = Pair::new() else { return };
+    for (slot, leaving, expected) in [(3, 0..1, None), (4, 1..KEYS, Some("left"))] {
+        pair.a.remove_keys(&Vec::from_iter(leaving.map(key))).unwrap();
+        pair.enter(slot);
+        cast(&mut pair.b, &pair.rig.value(Slot(slot), 0));
+        assert_eq!(hindrance(&pair.b), expected);
+    }
+}
+
+#[test]
+fn a_key_that_leaves_just_after_a_restore_has_a_history_that_covers_what_was_lost() {
+    let Some(mut pair) = Pair::new() else { return };
+    settle(&mut pair.b);
+    pair.enter(5);
+    pair.etcd.on_disk("cp -r data copy");
+    assert_eq!(refusal(pair.a.vote(&SOME[1..2], &pair.rig.value(Slot(5), 0))), None);
+    pair.etcd.stop();
+    pair.etcd.on_disk("rm -r data && mv copy data");
+    pair.etcd.start();
+    let mut history = None;
+    wait_until("it has left", || {
+        pair.enter(5);
+        history = pair.b.remove_keys(&[key(1)]).ok();
+        history.is_some()
+    });
+    assert_eq!(serde_json::json!(history)["data"][0]["signed_attestations"][0]["target_epoch"], "5");
+}
+
+#[test]
+fn the_history_of_a_key_that_only_another_signer_has_covers_the_time_before_it_came() {
+    let (rig, Some(etcd)) = (Rig::on(FeedKind::Development), Etcd::new()) else { return };
+    let mut signer = rig.start(&etcd, 0..4);
+    [1, 5].into_iter().for_each(|slot| rig.enter(&mut signer, Slot(slot)));
+    rig.start(&etcd, 0..KEYS);
+    settle(&mut signer);
+    rig.enter(&mut signer, Slot(5));
+    assert_eq!(cast(&mut signer, &rig.value(Slot(5), 0)).0.len(), 4);
+    assert_eq!(hindrance(&signer), None);
+    let history = signer.remove_keys(&[key(7)]).unwrap();
+    assert_eq!(serde_json::json!(history)["data"][0]["signed_attestations"][0]["target_epoch"], "5");
+}
+
+#[test]
+fn a_key_comes_back_in_every_signer_though_the_store_has_forgotten_that_it_left() {
+    let Some(mut pair) = Pair::new() else { return };
+    let vote = |pair: &mut Pair, slot| {
+        settle(&mut pair.b);
+        [slot - 1, slot].into_iter().for_each(|slot| pair.enter(slot));
+        refusal(pair.b.vote(&SOME[1..2], &pair.rig.value(Slot(slot), 0)))
+    };
+    let lose = |pair: &mut Pair, line| {
+        pair.etcd.stop();
+        pair.etcd.on_disk(line);
+        pair.etcd.start();
+    };
+    pair.a.remove_keys(&[key(1)]).unwrap();
+    assert_eq!(vote(&mut pair, 4), Some(Refusal::Left));
+    lose(&mut pair, "mv data left");
+    let mut record = pair.rig.record(&pair.etcd);
+    record.include(&[key(1)]);
+    record.set_left(&[key(1)], false).unwrap();
+    assert_eq!(vote(&mut pair, 5), None);
+
+    // The store's word binds, since the key may have left again. But it is not carried into the next store.
+    lose(&mut pair, "mv data back && mv left data");
+    assert_eq!(vote(&mut pair, 6), Some(Refusal::Left));
+    lose(&mut pair, "rm -r data");
+    assert_eq!(vote(&mut pair, 7), None);
+
+    // Nor does a return that is restored undo a later leaving.
+    pair.rig.record(&pair.etcd).set_left(&[key(1)], true).unwrap();
+    assert_eq!(vote(&mut pair, 8), Some(Refusal::Left));
+    lose(&mut pair, "rm -r data && mv back data");
+    assert_eq!(vote(&mut pair, 9), Some(Refusal::Left));
+}
+
+#[test]
+fn a_key_that_is_imported_again_while_it_signs_is_not_barred() {
+    let Some(mut pair) = Pair::new() else { return };
+    pair.rig.record(&pair.etcd).set_left(&[key(1)], false).unwrap();
+    assert_eq!(cast(&mut pair.b, &pair.rig.value(Slot(3), 0)).0.len(), KEYS as usize);
+}
+
+/// For all that a signer can tell, the other two have been restored and are taking other signers' writes.
+#[test]
+fn one_member_of_three_is_not_believed_though_it_takes_writes() {
+    let (rig, Some(alone), Some(mut others)) =
+        (Rig::on(FeedKind::Development), Etcd::new(), Etcd::cluster::<2>())
+    else {
+        return;
+    };
+    others.iter_mut().for_each(Etcd::stop);
+    rig.record(&alone).begin(&[key(0)]).unwrap();
+    let [second, third] = others;
+    let refusal = rig.try_record(&[alone, second, third]).err().unwrap().to_string();
+    assert!(refusal.contains("most of its members"), "{refusal}");
 }

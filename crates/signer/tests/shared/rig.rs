@@ -22,6 +22,7 @@ pub(crate) const BALLOTS: usize = 3;
 pub(crate) struct Rig {
     /// With one slot an epoch, so that a start bars one slot.
     pub spec: Spec,
+    pub observer: Option<Observer>,
     dir: TempDir,
     now_ms: Arc<AtomicU64>,
 }
@@ -57,7 +58,7 @@ impl Rig {
     pub(crate) fn on(feed: FeedKind) -> Self {
         let spec = Spec { genesis_time: 1000, slots_per_epoch: 1, feed, ..Spec::larchmont() };
         let now_ms = Arc::new((spec.slot_start(Slot(1)).as_millis() as u64).into());
-        Rig { spec, dir: TempDir::new().unwrap(), now_ms }
+        Rig { spec, observer: None, dir: TempDir::new().unwrap(), now_ms }
     }
 
     fn place(&self, members: &[Etcd]) -> (PathBuf, SharedStore) {
@@ -70,8 +71,12 @@ impl Rig {
     }
 
     pub(crate) fn record(&self, etcd: &Etcd) -> Record {
-        let (folder, store) = self.place(std::slice::from_ref(etcd));
-        Record::open_in(&folder, self.spec.genesis_validators_root, Some(store)).unwrap()
+        self.try_record(std::slice::from_ref(etcd)).unwrap()
+    }
+
+    pub(crate) fn try_record(&self, members: &[Etcd]) -> Result<Record, RecordError> {
+        let (folder, store) = self.place(members);
+        Record::open_in(&folder, self.spec.genesis_validators_root, Some(store))
     }
 
     pub(crate) fn start(&self, etcd: &Etcd, order: impl Iterator<Item = u32>) -> Sharer {
@@ -84,6 +89,7 @@ impl Rig {
         let options = Options {
             clock: clock.clone(),
             monotonic: Arc::new(move || Monotonic(clock())),
+            observer: self.observer.clone(),
             ..Options::default()
         };
         let keys = order.map(|index| Key::from(SecretKey::interop(index))).collect();

@@ -17,6 +17,8 @@ use super::unfinished::{self, Export, UnderWay};
 use crate::commands::files::draft;
 
 const A_HISTORY: &str = "an EIP-3076 interchange file, which each client's own command exports from its slashing-protection database";
+const MAY_HAVE_STOPPED: &str =
+    "nothing is exported, but the keys may have stopped in every signer; export again";
 
 #[derive(clap::Args)]
 pub(super) struct History {
@@ -187,11 +189,14 @@ impl History {
             leaving = record.export().data.iter().map(|it| it.pubkey).collect();
         }
         if record.is_shared() {
-            ensure!(!self.file.exists(), "{} exists; give another name", self.file.display());
-            record.set_left(&leaving, true)?;
+            // Only an import brings the keys back, so a name that cannot be written must fail first.
+            [&self.file, &self.seals_file()].into_iter().try_for_each(|file| draft(file, &()).map(drop))?;
+            record.set_left(&leaving, true).context(MAY_HAVE_STOPPED)?;
         }
+        let undone =
+            if record.is_shared() { MAY_HAVE_STOPPED } else { "nothing is exported, and no key is retired" };
         // Other signers have gone on until now.
-        let now = now.max(time_of_export(self.data_dir())?);
+        let now = now.max(time_of_export(self.data_dir()).context(undone)?);
         let mut history = record.export_at(&spec, now, is_vouched);
         let lost = noted.iter().filter_map(|note| Some((note, note.lost_in(&record, &spec)?)));
         let mut ahead = Vec::from_iter(lost.filter(|(_, slots)| spec.slot_start(slots.start) > now));
@@ -210,7 +215,7 @@ impl History {
         let floors = history.floors(None);
         sealed.note_stopped(&floors, |key| stored.contains(key) && !retired.contains(key));
         let ((drafted, publish), (_, publish_seals)) =
-            (draft(&self.file, &history)?, draft(&seals, &sealed)?);
+            (draft(&self.file, &history).context(undone)?, draft(&seals, &sealed).context(undone)?);
         let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
         let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
         // Keys must be able to leave a full disk. The folder is then known by its path.
@@ -247,10 +252,7 @@ impl History {
         done.with_context(|| {
             // A file that is there may be in use by now.
             match !self.file.is_file() && before.into_iter().all(|it| it.put_back().is_ok()) {
-                true if record.is_shared() => {
-                    "nothing is exported, but the keys have stopped in every signer; export again"
-                }
-                true => "nothing is exported, and no key is retired",
+                true => undone,
                 false => {
                     "the keys are retired, but their export is not whole; export again under another name"
                 }

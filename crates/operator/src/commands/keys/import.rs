@@ -5,11 +5,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use signer::LastVote;
 use signer::keys::{
     Foreign, Found, Incoming, KeptHistory, KeystoresLock, Stop, carried_along, lock_notes, set_aside_in,
 };
 use signer::keystore::{Keystore, Stretch};
+use signer::{LastVote, RecordKind};
 use types::PublicKeyBytes;
 
 use super::folder::Folder;
@@ -38,9 +38,22 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     let is_from_here = folders.iter().all(is_ours);
     let sources = folders.iter().copied().map(KeptHistory::read).collect::<Result<Vec<_>, _>>()?;
 
+    // A key that was deleted at such a signer has stopped in all.
+    let are_deleted = keys.iter().all(|it| it.stop == Some(Stop::SetAside));
+    let shared = folders.iter().find_map(|it| RecordKind::marker_of(it)).filter(|_| !are_deleted);
+
     let (mut held, mut imported) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
     for (path, keystore) in folder.held()? {
         held.entry(keystore.public_key()).or_default().push((path, keystore));
+    }
+    if let Some(marker) = &shared {
+        ensure!(
+            held.is_empty() || RecordKind::marker_of(&folder.keystores).is_some(),
+            "these keys have a shared signing record, as {} shows, and those in {} have not; start that signer with \
+             --shared-record first, or move these out with `sealcast keys export-history --shared-record`",
+            marker.display(),
+            folder.keystores.display()
+        );
     }
     let is_held = |key: &PublicKeyBytes| held.contains_key(&Some(*key));
     let deleted = set_aside_in(&folder.keystores).into_iter().filter(|key| !is_held(key));
@@ -59,6 +72,7 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     let names = Vec::from_iter(coming.iter().copied());
     chain::disk::make_private_folder(&folder.keystores)
         .with_context(|| format!("cannot make folder {}", folder.keystores.display()))?;
+    shared.iter().try_for_each(|_| RecordKind::mark_keystores(&folder.keystores))?;
     let turn = lock_notes(&folder.keystores);
     LastVote::carry(folders.iter().copied().filter(|it| !is_ours(it)), &folder.keystores, &names)
         .with_context(|| format!("cannot note these keys' last votes in {}", folder.keystores.display()))?;

@@ -1,24 +1,38 @@
-//! Which connections lead to the very store that this process has been reading. No I/O.
+//! Which connections lead to the very store that this process has been reading, and what they agree on. No I/O.
 //!
 //! A restored store may be exactly as one signer last saw it, and lack what another has written since. Nothing in it shows
-//! that. But a restore ends the members' processes, and so their connections. So a *contact* begins with a read of the whole
-//! record, and trusts that one connection. Another is trusted once a trusted one has answered a later request, since it then
-//! led to a live member while the old store still had a quorum. Only trusted connections carry writes, and only their replies
-//! are believed. The contact ends with any reply that does not continue the record, and when a trusted
-//! connection closes and leaves under half of the members trusted: the others could be restored, and outvote those.
+//! that. But a restore ends the members' processes, and so their connections. And a member that outlives the others' restore
+//! may go on confirming writes, so one member's word is not enough.
+//!
+//! A *contact* begins once most members have shown the same record, and trusts their connections. Another is trusted once
+//! most members have answered later requests on trusted ones, since it then led to a live member of the old store. Only trusted
+//! connections carry writes, and a record is believed only once most members have shown that very one on them. The contact
+//! ends with any reply that does not continue the record, and when a trusted connection closes and leaves under half.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::snapshot::Snapshot;
 
-/// A contact ends if a new connection has had so many replies, and no trusted one has had any.
+/// A contact ends if a new connection has had so many replies, and the trusted ones have not borne it out.
 const REPLIES_UNBACKED: u32 = 10;
 
 /// When a request was sent, in the order of this process's events.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Moment(u64);
+
+/// A trusted connection's last reply.
+#[derive(Default)]
+struct Answer {
+    sent: Moment,
+    shown: Option<Arc<Snapshot>>,
+}
+
+impl Answer {
+    fn shows(&self, record: &Snapshot) -> bool {
+        self.shown.as_ref().is_some_and(|it| it.is_same_as(record))
+    }
+}
 
 /// See the [module](self). Connections go by their member's place in the list.
 #[derive(Default)]
@@ -26,9 +40,11 @@ pub(super) struct Contact {
     members: usize,
     number: u64,
     now: Moment,
-    /// None between two contacts.
+    /// The latest record that most members have shown. None between two contacts.
     newest: Option<Arc<Snapshot>>,
-    trusted: BTreeSet<usize>,
+    /// The latest that any has.
+    claimed: Option<Arc<Snapshot>>,
+    trusted: BTreeMap<usize, Answer>,
     /// The others that have had replies: when the first came, and how many.
     waiting: BTreeMap<usize, (Moment, u32)>,
 }
@@ -47,13 +63,28 @@ impl Contact {
         self.newest.as_ref()
     }
 
-    pub(super) fn trusts(&self, member: usize) -> bool {
-        self.trusted.contains(&member)
+    /// What members are asked about. Nothing may be signed by it.
+    pub(super) fn claimed(&self) -> Option<&Arc<Snapshot>> {
+        self.claimed.as_ref()
     }
 
-    /// Whether a request on a trusted connection would make another trusted.
-    pub(super) fn awaits_backing(&self) -> bool {
-        !self.waiting.is_empty()
+    pub(super) fn trusts(&self, member: usize) -> bool {
+        self.trusted.contains_key(&member)
+    }
+
+    /// Whether this member's reply is needed to believe a record, or to trust another.
+    pub(super) fn awaits(&self, member: usize) -> bool {
+        self.claimed.as_ref().is_some_and(|claimed| match self.trusted.get(&member) {
+            Some(last) => !last.shows(claimed) || self.waiting.values().any(|(first, _)| last.sent < *first),
+            None => self.newest.is_none(),
+        })
+    }
+
+    /// Most members have answered a request that was sent no earlier.
+    pub(super) fn backed_until(&self) -> Moment {
+        let mut sent = Vec::from_iter(self.trusted.values().map(|it| it.sent));
+        sent.sort_unstable();
+        sent.into_iter().nth_back(self.members / 2).unwrap_or_default()
     }
 
     pub(super) fn now(&mut self) -> Moment {
@@ -63,8 +94,9 @@ impl Contact {
 
     /// Takes a read of the whole record, unless another has come first.
     pub(super) fn begin(&mut self, member: usize, whole: Snapshot) {
-        if self.newest.is_none() && whole.contact == self.number {
-            (self.newest, self.trusted) = (Some(Arc::new(whole)), [member].into());
+        if self.claimed.is_none() {
+            let (whole, sent) = (Arc::new(whole), self.now());
+            self.hear(member, sent, &whole, Some(whole.clone()));
         }
     }
 
@@ -74,10 +106,21 @@ impl Contact {
             return;
         }
         let Some(seen) = seen else { return self.end() };
-        if self.trusts(member) {
-            let backed = self.waiting.extract_if(.., |_, (first, _)| *first < sent);
-            self.trusted.extend(backed.map(|(member, _)| member));
-            self.newest = self.newest.take().into_iter().chain([seen]).min_by_key(|it| Reverse(it.writes()));
+        if self.trusts(member) || self.newest.is_none() {
+            self.trusted.insert(member, Answer { sent, shown: Some(seen.clone()) });
+            let is_later =
+                |than: &Option<Arc<Snapshot>>| than.as_ref().is_none_or(|it| it.writes() < seen.writes());
+            if is_later(&self.claimed) {
+                self.claimed = Some(seen.clone());
+            }
+            if is_later(&self.newest)
+                && 2 * self.trusted.values().filter(|it| it.shows(&seen)).count() > self.members
+            {
+                self.newest = Some(seen);
+            }
+            let backed_until = self.backed_until();
+            let backed = self.waiting.extract_if(.., |_, (first, _)| *first < backed_until);
+            self.trusted.extend(backed.map(|(member, _)| (member, Answer::default())));
         } else {
             let now = self.now();
             let (_, replies) = self.waiting.entry(member).or_insert((now, 0));
@@ -91,7 +134,7 @@ impl Contact {
     /// This member's connection has closed.
     pub(super) fn lose(&mut self, member: usize) {
         self.waiting.remove(&member);
-        if self.trusted.remove(&member) && 2 * self.trusted.len() < self.members {
+        if self.trusted.remove(&member).is_some() && 2 * self.trusted.len() < self.members {
             self.end();
         }
     }
@@ -105,11 +148,14 @@ impl Contact {
 mod tests {
     use super::*;
 
-    /// One that member 0 of three has begun.
+    /// One that members 0 and 2 of three have begun.
     fn begun() -> (Contact, Arc<Snapshot>) {
         let mut contact = Contact::among(3);
         contact.begin(0, Snapshot::blank());
-        let base = contact.newest().unwrap().clone();
+        let base = contact.claimed().unwrap().clone();
+        assert!(contact.newest().is_none() && contact.awaits(2));
+        answer(&mut contact, 2, &base);
+        assert!(contact.newest().is_some());
         (contact, base)
     }
 
@@ -126,6 +172,8 @@ mod tests {
             contact.lose(member);
             answer(&mut contact, member, &base);
             answer(&mut contact, (member + 1) % 3, &base);
+            assert!(!contact.trusts(member) && contact.awaits((member + 2) % 3));
+            answer(&mut contact, (member + 2) % 3, &base);
             assert!(contact.trusts(member));
         }
         contact.lose(0);
@@ -138,7 +186,7 @@ mod tests {
         let (mut contact, base) = begun();
         let sent = contact.now();
         answer(&mut contact, 1, &base);
-        contact.hear(0, sent, &base, Some(base.clone()));
+        [0, 2].into_iter().for_each(|member| contact.hear(member, sent, &base, Some(base.clone())));
         assert!(!contact.trusts(1));
         (0..REPLIES_UNBACKED).for_each(|_| answer(&mut contact, 1, &base));
         assert!(contact.newest().is_none());
@@ -151,6 +199,19 @@ mod tests {
         contact.hear(1, sent, &base, None);
         answer(&mut contact, 0, &base);
         contact.begin(2, Snapshot::blank());
-        assert!(contact.newest().is_none() && !contact.trusts(0));
+        assert!(contact.claimed().is_none() && !contact.trusts(0));
+    }
+
+    #[test]
+    fn a_write_is_believed_only_once_most_members_have_shown_that_very_one() {
+        let (mut contact, base) = begun();
+        let [ours, rival] = [1, 2].map(|byte| base.with_row(byte));
+        for (member, shown, believed) in
+            [(0, &ours, &base), (2, &rival, &base), (1, &ours, &base), (2, &ours, &ours)]
+        {
+            let sent = contact.now();
+            contact.hear(member, sent, &base, Some(shown.clone()));
+            assert!(contact.newest().unwrap().is_same_as(believed));
+        }
     }
 }

@@ -23,6 +23,9 @@ const READ_ALL_FOR: Duration = Duration::from_secs(3);
 const SECONDS_OF_SILENCE: u32 = 15;
 /// Several times the record of a million keys.
 const MAX_REPLY_BYTES: usize = 1 << 30;
+/// By default etcd takes 128 steps and 1.5 MiB in one request.
+const MOST_ROWS: usize = 100;
+const MOST_BYTES: usize = 1 << 20;
 
 /// The gateway leaves out every field that is zero, false or empty.
 #[derive(Default, Deserialize)]
@@ -107,6 +110,22 @@ pub(super) fn read(folder: &str, after: u64) -> Value {
     let end = format!("{}0", folder.trim_end_matches('/'));
     let since = (after + 1).to_string();
     json!({"request_range": {"key": base64(folder), "range_end": base64(end), "min_mod_revision": since}})
+}
+
+/// Cuts named rows into as few writes as etcd takes, in their order.
+pub(super) fn in_parts(rows: Vec<(String, Vec<u8>)>) -> Vec<Vec<(String, Vec<u8>)>> {
+    let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+    for row in rows {
+        bytes += row.1.len();
+        match parts.last_mut().filter(|part| part.len() < MOST_ROWS && bytes <= MOST_BYTES) {
+            Some(part) => part.push(row),
+            None => {
+                bytes = row.1.len();
+                parts.push(vec![row]);
+            }
+        }
+    }
+    parts
 }
 
 /// A request, ready for any member.

@@ -64,18 +64,20 @@ impl RecordKind {
         }
     }
 
+    /// The marker of a folder of keystores whose keys have a shared record.
+    pub fn marker_of(keystores: &Path) -> Option<PathBuf> {
+        NotePlaces::of(keystores).all().map(|place| place.join(MARKER_FILE)).find(|marker| marker.exists())
+    }
+
+    /// Notes that for a folder into which such keystores are copied.
+    pub fn mark_keystores(keystores: &Path) -> Result<()> {
+        write_marker(&keystores.join(MARKER_FILE))
+            .with_context(|| format!("cannot write in {}", keystores.display()))
+    }
+
     /// Notes that the keys have a shared record. Keystores may be read-only, so only the data folder must take that.
     pub fn mark_shared(&self) -> Result<()> {
-        let write = |marker: &Path| {
-            if marker.exists() {
-                return Ok(());
-            }
-            make_unsynced(chain::disk::folder_of(marker), 0o700)?;
-            Draft::named(&marker.with_added_extension("draft"), marker, 0o644)?
-                .with(MARKER_TEXT)?
-                .replace(sync_folder)
-        };
-        let outcomes = Vec::from_iter(self.markers().map(|marker| write(&marker)));
+        let outcomes = Vec::from_iter(self.markers().map(|marker| write_marker(&marker)));
         let in_data_folder = outcomes.into_iter().next().unwrap_or(Ok(()));
         in_data_folder.with_context(|| format!("cannot write in {}", self.record_dir.display()))
     }
@@ -102,4 +104,14 @@ impl RecordKind {
             _ => Ok(()),
         })
     }
+}
+
+fn write_marker(marker: &Path) -> std::io::Result<()> {
+    if marker.exists() {
+        return Ok(());
+    }
+    make_unsynced(chain::disk::folder_of(marker), 0o700)?;
+    Draft::named(&marker.with_added_extension("draft"), marker, 0o644)?
+        .with(MARKER_TEXT)?
+        .replace(sync_folder)
 }

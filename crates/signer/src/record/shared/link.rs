@@ -47,7 +47,7 @@ struct Pending {
 struct State {
     contact: Contact,
     pending: Option<Pending>,
-    /// When a trusted connection last answered.
+    /// When most members had last answered on trusted connections.
     answered_at: Instant,
     /// Why each member's last request failed.
     failures: Vec<Option<String>>,
@@ -164,9 +164,12 @@ enum Task {
 impl State {
     fn task(&mut self, member: usize, look_at: Instant) -> Task {
         let now = Instant::now();
-        let is_able = self.contact.trusts(member) && self.failures[member].is_none();
-        let is_current =
-            |it: &&mut Pending| self.contact.newest().is_some_and(|new| Arc::ptr_eq(new, &it.base));
+        let is_well = self.failures[member].is_none();
+        let is_able = is_well && self.contact.trusts(member);
+        let is_current = |it: &&mut Pending| {
+            it.base.contact == self.contact.number()
+                && self.contact.claimed().is_some_and(|new| new.is_same_as(&it.base))
+        };
         let mut wake_at = look_at;
         if let Some(pending) = self.pending.as_mut().filter(|_| is_able).filter(is_current) {
             let due = pending.sent_at.map_or(now, |at| at + NEXT_MEMBER_AFTER);
@@ -176,9 +179,9 @@ impl State {
             }
             wake_at = wake_at.min(due);
         }
-        match self.contact.newest() {
-            _ if now < look_at && !(is_able && self.contact.awaits_backing()) => Task::WaitUntil(wake_at),
-            Some(newest) => Task::Ask(newest.clone(), None),
+        match self.contact.claimed() {
+            _ if now < look_at && !(is_well && self.contact.awaits(member)) => Task::WaitUntil(wake_at),
+            Some(claimed) => Task::Ask(claimed.clone(), None),
             None => Task::ReadAll { contact: self.contact.number() },
         }
     }
@@ -254,6 +257,7 @@ impl Members {
                 let mut state = self.state.lock();
                 state.contact.begin(member, whole);
                 (state.answered_at, state.refusal) = (Instant::now(), None);
+                self.has_work.notify_waiters();
                 Ok(Ok(()))
             }
             Found::Unsound(begin_era) => Ok(begin_era.send(line).await?.map(drop)),
@@ -289,10 +293,12 @@ impl Members {
             if seen.as_ref().is_some_and(|it| !Arc::ptr_eq(it, &base)) {
                 state.refusal = None;
             }
+            let backed_until = state.contact.backed_until();
             state.contact.hear(member, sent, &base, seen);
-            if state.contact.trusts(member) {
+            if state.contact.backed_until() > backed_until {
                 state.answered_at = Instant::now();
-            } else {
+            }
+            if (0..self.urls.len()).any(|other| state.contact.awaits(other)) {
                 self.has_work.notify_waiters();
             }
         }

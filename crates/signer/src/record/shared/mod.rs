@@ -13,6 +13,7 @@ mod etcd;
 mod health;
 mod kind;
 mod link;
+mod moves;
 mod numbering;
 mod replica;
 mod snapshot;
@@ -20,7 +21,7 @@ mod snapshot;
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tracing::{error, info, warn};
 use types::{PublicKeyBytes, Slot};
@@ -72,7 +73,9 @@ impl History {
             blocks: take(&mut self.kept.blocks),
             ..Marks::default()
         };
-        self.spans().for_each(|(span, keys)| marks.raise(span, keys));
+        // Imported marks may all differ, and each raise looks at all of them.
+        self.marks.votes.iter().for_each(|(span, keys)| *marks.votes.entry(*span).or_default() |= keys);
+        self.votes.values().flatten().for_each(|votes| marks.raise(votes.span, &votes.keys));
         let recent = self.blocks.iter().flat_map(|(slot, signed)| signed.keys().map(move |key| (key, slot)));
         recent.chain(&self.marks.blocks).for_each(|(key, slot)| marks.raise_block(*key, *slot));
         (self.kept.votes, self.kept.blocks) = (marks.votes, marks.blocks);
@@ -142,8 +145,6 @@ impl Record {
             self.read_rows(replica, before, &take(&mut stale))?;
             self.history.keep_as_floors();
             stale.extend(before.rows.keys().filter_map(|name| row_named(name)));
-            // That a key had come back may be out of date, and that it had left is safe to keep.
-            replica.moves.retain(|_, count| *count % 2 == 1);
             replica.has_lost |= !newest.may_follow(before);
             if newest.may_follow(before) {
                 warn!(
@@ -161,7 +162,10 @@ impl Record {
             names.filter(|name| known.and_then(|it| it.rows.get(*name)) != newest.rows.get(*name)),
         );
         if known.is_none() || changed.iter().any(|name| name.starts_with(KEYS)) {
+            let had = self.keys.len() as KeyId;
             replica.numbering = Numbering::read(&newest.rows, |key| self.enrol(key))?;
+            // Another signer's new keys can be deleted here too, and their history goes by their bar.
+            replica.arrived.insert_range(had..self.keys.len() as KeyId);
         }
         stale.extend(changed.iter().filter_map(|name| row_named(name)));
         self.read_rows(replica, newest, &stale)?;
@@ -176,7 +180,7 @@ impl Record {
             info!(keys = replica.numbering.len(), writes = newest.writes(), "read the shared record");
         }
         if known.is_none() || changed.iter().any(|name| *name == MOVES) {
-            replica.take_moves(newest, &mut self.history)?;
+            replica.take_moves(newest, known.is_none(), &mut self.history)?;
         }
         self.unsynced = BTreeSet::from_iter((replica.numbering.len() < self.keys.len()).then_some(Row::Keys));
         Some(())
@@ -194,7 +198,8 @@ impl Record {
         Some(())
     }
 
-    /// One write for all claims. Keys that the store does not list yet go first, in writes of their own.
+    /// One write for all claims, unless they are an import's many rows. Keys that the store does not list yet go first, in
+    /// writes of their own.
     pub(super) fn write_shared(
         &mut self,
         meanwhile: &mut dyn FnMut() -> bool,
@@ -210,17 +215,18 @@ impl Record {
         for (row, name) in self.unsynced.iter().filter_map(|row| Some((*row, name_of(*row)?))) {
             rows.push((name, renumber(row, &self.history.write_row(row), &number).ok_or_else(damaged)?));
         }
-        let moves = replica.new_moves.clone().or_else(|| replica.lacks_moves.then(|| replica.moves.clone()));
+        let moves = replica.new_moves.clone().or_else(|| replica.moves.to_restore());
         if let Some(mut moves) = moves.clone() {
             rekey(&mut moves, number).ok_or_else(damaged)?;
             rows.push((MOVES.into(), postcard::to_stdvec(&moves).expect("rows are plain data")));
         }
-        if !rows.is_empty() {
-            took = replica.write(rows, self.history.marks.first_slot, meanwhile)?;
+        // The marks are in the first part, and so in one write with the pruning that they stand for.
+        for part in etcd::in_parts(rows) {
+            took = replica.write(part, self.history.marks.first_slot, meanwhile)?;
         }
         if let Some(written) = replica.applied.clone().filter(|_| moves.is_some()) {
             replica.new_moves = None;
-            replica.take_moves(&written, &mut self.history).ok_or_else(damaged)?;
+            replica.take_moves(&written, false, &mut self.history).ok_or_else(damaged)?;
         }
         Ok(took)
     }
@@ -233,6 +239,11 @@ impl Record {
     /// The keys that the signer must now bar as after a start. No signature is released until they are taken.
     pub(crate) fn take_arrived(&mut self) -> KeySet {
         self.replica.as_mut().map(|it| take(&mut it.arrived)).unwrap_or_default()
+    }
+
+    /// False if there are no keys.
+    pub(crate) fn have_all_left(&self, keys: &KeySet) -> bool {
+        !keys.is_empty() && keys.is_subset(&self.history.left)
     }
 
     /// Does a step that signs nothing, again if it is overtaken.
@@ -252,15 +263,34 @@ impl Record {
     /// With `has_left` false, lets them again. A record of one signer's own needs neither.
     pub fn set_left(&mut self, keys: &[PublicKeyBytes], has_left: bool) -> Result<(), RecordError> {
         self.agreed(|record| {
-            let keys = Vec::from_iter(keys.iter().filter_map(|key| record.id_of(key)));
+            let keys = KeySet::from_iter(keys.iter().filter_map(|key| record.id_of(key)));
             let Some(replica) = record.replica.as_mut().filter(|_| !keys.is_empty()) else { return Ok(()) };
-            let mut moves = replica.moves.clone();
-            for key in keys.into_iter().filter(|key| record.history.left.contains(*key) != has_left) {
-                moves.insert(key, replica.moves.get(&key).map_or(1, |count| count + 1));
-            }
-            // It is written even if nothing changes, since only a write shows that our copy is current.
-            replica.new_moves = Some(moves);
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            // Even if the store says so already. Our copy may be old, and another signer may remember otherwise.
+            replica.new_moves = Some(replica.moves.with(&keys, has_left, now));
             record.sync()
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Span;
+
+    /// By this thread's CPU time, which a busy machine does not stretch.
+    #[test]
+    fn keeping_imported_marks_as_floors_costs_about_as_much_as_reading_them() {
+        let cpu_time =
+            || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime)).unwrap();
+        let mark = |key: KeyId| (Span { source: key.into(), target: u64::from(key) + 1 }, [key].into());
+        let (mut history, began) = (History::default(), cpu_time());
+        history.marks.votes = (0..20_000).map(mark).collect();
+        history.read_row(Row::Marks, &history.write_row(Row::Marks)).unwrap();
+        let read_at = cpu_time();
+        history.keep_as_floors();
+        let (reading, keeping) = (read_at - began, cpu_time() - read_at);
+        assert_eq!(history.kept.votes, history.marks.votes);
+        assert!(keeping < 20 * reading, "{keeping:?} against {reading:?}");
     }
 }

@@ -1,16 +1,17 @@
 //! What a record in memory knows of the store that it is a copy of.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use types::Slot;
 
 use super::health::SharedStore;
+use super::moves::{KnownMoves, Moves};
 use super::numbering::{Numbering, rekey};
 use super::snapshot::Snapshot;
 use crate::record::history::History;
-use crate::record::{KeyId, KeySet, RecordError, Row};
+use crate::record::{KeySet, RecordError, Row};
 
 /// The row that says which keys have left.
 pub(super) const MOVES: &str = "moves";
@@ -21,12 +22,9 @@ pub(crate) struct Replica {
     /// What the history is a copy of, but for its unsynced rows.
     pub(super) applied: Option<Arc<Snapshot>>,
     pub(super) numbering: Numbering,
-    /// How often each key has left or come back. With an odd count it has left.
-    pub(super) moves: BTreeMap<KeyId, u32>,
-    /// The same with the move that is being written.
-    pub(super) new_moves: Option<BTreeMap<KeyId, u32>>,
-    /// Whether the store has lost some of `moves`.
-    pub(super) lacks_moves: bool,
+    pub(super) moves: KnownMoves,
+    /// Their row, with the move that is being written.
+    pub(super) new_moves: Option<Moves>,
     /// The slots' rows that were there when this contact began. A restore may have revived a write that had lost.
     pub(super) found: BTreeSet<Row>,
     /// The keys that may have signed anything until now, and that the signer has yet to bar.
@@ -42,9 +40,8 @@ impl Replica {
             store,
             applied: None,
             numbering: Numbering::default(),
-            moves: BTreeMap::new(),
+            moves: KnownMoves::default(),
             new_moves: None,
-            lacks_moves: false,
             found: BTreeSet::new(),
             arrived: KeySet::new(),
             is_overtaken: false,
@@ -90,19 +87,18 @@ impl Replica {
         Ok(took)
     }
 
-    pub(super) fn take_moves(&mut self, snapshot: &Snapshot, history: &mut History) -> Option<()> {
+    pub(super) fn take_moves(
+        &mut self,
+        snapshot: &Snapshot,
+        is_new_contact: bool,
+        history: &mut History,
+    ) -> Option<()> {
         let row = snapshot.rows.get(MOVES).map(|row| postcard::from_bytes(&row.bytes).ok());
-        let mut stored: BTreeMap<KeyId, u32> = row.unwrap_or(Some(BTreeMap::new()))?;
+        let mut stored = row.unwrap_or(Some(Moves::new()))?;
         rekey(&mut stored, |key| self.numbering.ours(key))?;
-        for (key, count) in &stored {
-            if self.moves.get(key) < Some(count) {
-                self.moves.insert(*key, *count);
-                self.arrived.insert(*key);
-            }
-        }
-        self.lacks_moves = stored != self.moves;
-        history.left = self.moves.iter().filter(|(_, count)| **count % 2 == 1).map(|(key, _)| *key).collect();
-        self.arrived -= &history.left;
+        // One that has left again is barred too, since its history goes by that.
+        self.arrived |= self.moves.take_in(stored, is_new_contact);
+        history.left = self.moves.left();
         Some(())
     }
 }

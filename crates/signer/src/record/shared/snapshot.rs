@@ -211,6 +211,15 @@ impl Snapshot {
         }
     }
 
+    #[cfg(test)]
+    pub(super) fn with_row(&self, byte: u8) -> Arc<Self> {
+        self.write(vec![("row".into(), vec![byte])], Slot(0)).outcome.into()
+    }
+
+    pub(super) fn is_same_as(&self, other: &Snapshot) -> bool {
+        (self.head, self.revision) == (other.head, other.revision)
+    }
+
     pub(super) fn writes(&self) -> u64 {
         self.head.writes
     }
