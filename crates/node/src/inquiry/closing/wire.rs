@@ -108,7 +108,9 @@ pub(super) fn decode_answer(slot: Slot, answer: &[u8], sizes: &[usize]) -> (bool
     for &[a, b, c, d, e, f] in runs.as_chunks().0.iter().take(RUNS_PER_ANSWER) {
         let [index, start, end] = [[a, b], [c, d], [e, f]].map(u16::from_be_bytes);
         if start < end && sizes.get(usize::from(index)).is_some_and(|size| usize::from(end) <= *size) {
-            voters.entry(index).or_default().add(&Seats::from(Seat(start)..Seat(end)));
+            let (seats, run): (&mut Seats, _) = (voters.entry(index).or_default(), Seat(start)..Seat(end));
+            // An honest peer's come in order, and then no set is copied.
+            if seats.end() <= run.start { seats.push_run(run) } else { seats.add(&run.into()) }
         }
     }
     (has_more == 1, voters)
