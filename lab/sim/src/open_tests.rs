@@ -2,8 +2,9 @@
 
 use scenario::Scenario;
 
-use super::Options;
+use super::causes::Cause;
 use super::suites::Trial;
+use super::{Options, simulate};
 
 fn run(operators: &str, faults: &str) -> Trial {
     Trial::run(scenario(operators, faults), &Options::default())
@@ -79,5 +80,47 @@ fn a_member_s_first_vote_to_a_far_merger_is_in_time_for_the_first_wave() {
     let mut scenario = Scenario { warmup_slots: 0, slots: 1, ..scenario("unlisted = 0.66", "") };
     (scenario.votes.release_ms, scenario.votes.unsealed) = (Some([1300.0, 1320.0]), 1.0);
     let slowest = Trial::run(scenario, &Options::default()).figure("settle_ms.max").unwrap();
+    assert!(slowest < 650.0, "{slowest} ms");
+}
+
+/// Members outnumber the roster, so from the second slot on they have patrons.
+fn crowd(trouble: &str) -> Scenario {
+    let text = format!(
+        "name = 'crowd'\nslots = 2\nwarmup_slots = 1\nchain = {{ validators = 2400, committees = 16, homes = 'stated' }}\n\
+         operators = {{ nodes = 160, unlisted = 0.6, sizes = {{ zipf = 1.0 }} }}\nprotocol.row_size = 32\n\
+         network = {{ regions = {{ eu = 1 }}, rtt_ms = {{ eu-eu = 30 }} }}\n{trouble}"
+    );
+    Scenario::parse(&text).unwrap()
+}
+
+#[test]
+fn members_that_outnumber_the_roster_follow_four_nodes_each_and_not_sixteen() {
+    let run = simulate(crowd(""), Options { breakdown: true, ..Options::default() }, |_| {});
+    // The 64 on the roster ask half of their suppliers in a slot.
+    let most = 2 * (96 * 5 + 64 * 8);
+    assert!((1..=most).contains(&run.usage.frames_of(Cause::Follows, 0..u64::MAX)));
+}
+
+#[test]
+fn no_vote_is_lost_to_patrons_that_stop_withhold_or_censor() {
+    for trouble in [
+        "fault = [{ kind = 'pause', at = 0.36, for = 0.9, every = 1, nodes.share = 0.1 }]",
+        "attack = [{ kind = 'withhold', at = 0, for = 2, nodes.share = 0.2 }]",
+        "attack = [{ kind = 'censor', at = 0, for = 2, nodes.share = 0.2 }]",
+    ] {
+        let trial = Trial::run(crowd(trouble), &Options::default());
+        assert!(misses(&trial) == 0.0 && trial.passed(), "{trouble}");
+    }
+}
+
+#[test]
+fn a_column_and_some_of_its_standbys_that_stop_before_one_third_slot_cost_no_round_of_repair() {
+    let text = "name = 'column'\nslots = 1\nwarmup_slots = 1\nchain = { validators = 4000, committees = 8, homes = 'stated' }\n\
+        operators = { nodes = 400, unlisted = 0.4 }\nprotocol.row_size = 16\n\
+        network = { regions = { eu = 0.6, asia = 0.4 }, rtt_ms = { eu-eu = 20, asia-asia = 50, eu-asia = 220 } }\n\
+        fault = [{ kind = 'pause', at = 0.2, for = 1, nodes = { committee = 1, first = 35 } }]";
+    let trial = Trial::run(Scenario::parse(text).unwrap(), &Options::default());
+    assert!(misses(&trial) == 0.0 && trial.passed());
+    let slowest = trial.figure("settle_ms.p99").unwrap();
     assert!(slowest < 650.0, "{slowest} ms");
 }

@@ -657,6 +657,9 @@ impl Publisher {
         if is_witnessed && expects_receipts {
             closing.compare(view, self.handle.node_id(), asked);
             closing.compare_also(returned);
+            if self.handle.node_id().is_none() {
+                closing.compare_untried(&self.handle.0.last_peers.lock());
+            }
         } else {
             self.stop_comparing(closing);
             self.compared(view.slot, Compared::default());

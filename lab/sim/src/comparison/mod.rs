@@ -42,6 +42,9 @@ impl Node {
         if *since <= world.slot_start(view.slot) && was_answered && reach.has_quorum(1.0) {
             closing.compare(view, us, reach.peers);
             closing.compare_also(reach.returned);
+            if us.is_none() {
+                closing.compare_untried(&peers);
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use protocol::{CommitteeIndex, SlotView};
+use protocol::{CommitteeIndex, Peer, PeerHealth, Row, SlotView};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -165,6 +165,23 @@ impl Closing {
         returned.truncate(OTHERS);
         open.sample.extend(returned.iter().map(|node| (*node, false)));
         open.returned = returned;
+    }
+
+    /// A guest that has patrons deals with few mergers, and only mergers have the last votes. So where the sample has none
+    /// of a committee, this adds those of our own row that are not among the `peers` which were tried in that slot.
+    pub fn compare_untried(&mut self, peers: &[PeerHealth]) {
+        let Some(open) = self.open.back_mut() else { return };
+        let topology = open.view.topology();
+        let is_tried = |node: &NodeId| peers.iter().any(|it| it.peer == Peer::Node(*node));
+        let tried_in = |row: &Row| topology.members(*row).iter().filter(|it| is_tried(it)).count();
+        let row = (0..topology.rows().len() as Row).max_by_key(tried_in).unwrap_or(0);
+        for column in 0..open.view.committees.len().min(topology.columns()) as CommitteeIndex {
+            if !open.sample.keys().any(|node| topology.merges(*node, column)) {
+                let untried = topology.mergers(row, column).filter(|it| !is_tried(it));
+                open.sample.extend(untried.clone().map(|node| (node, false)));
+                open.returned.extend(untried);
+            }
+        }
     }
 
     /// Gives `send` the questions that are due.

@@ -1,4 +1,4 @@
-use protocol::{Homes, Shape, Time, Topology};
+use protocol::{Homes, PeerState, Shape, Time, Topology};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use types::{Seat, Spec, ValidatorIndex};
@@ -64,6 +64,31 @@ fn a_last_vote_that_only_its_column_has_is_found_by_asking_few() {
         assert_eq!(found, (Compared { still_in_reach: 1.0, has_more: true, lacking }, Duration::ZERO));
         assert!(asked <= 48);
     }
+}
+
+#[test]
+fn a_guest_that_met_only_its_patrons_asks_the_mergers_too_and_their_silence_is_no_cut() {
+    let view = view(256);
+    let (row, mut closing) = (view.topology().members(2), holding(&view, &voters(9, 0..8)));
+    closing.compare(&view, None, row[..4].to_vec());
+    let health =
+        |node: &NodeId| PeerHealth { peer: Peer::Node(*node), round_trip: None, state: PeerState::Answering };
+    closing.compare_untried(&Vec::from_iter(row[..4].iter().map(health)));
+    let mut asked = Vec::new();
+    closing.ask(Duration::ZERO, |node, question| asked.push((node, question.to_vec())));
+    for (node, question) in asked.iter().filter(|it| it.0 != row[18]) {
+        let seats = if view.topology().merges(*node, 9) { 0..9 } else { 0..8 };
+        closing.take(*node, view.slot, &holding(&view, &voters(9, seats)).answer(view.slot, question));
+    }
+    let mut now = Duration::ZERO;
+    let found = loop {
+        closing.ask(now, |_, _| {});
+        match closing.next_result(now) {
+            Some((_, found)) => break found,
+            None => now = closing.next_due().unwrap(),
+        }
+    };
+    assert_eq!(found, Compared { still_in_reach: 1.0, has_more: true, lacking: voters(9, [8]) });
 }
 
 #[test]

@@ -68,9 +68,11 @@ impl Fetcher {
             if is_suspect && !takeover.is_suspicious() {
                 dial_next_column(duty, scene, io);
             }
-            // To try a long column a few at a time would take the rest of the slot. A guest would have to call each.
+            // To try a long column a few at a time would take the rest of the slot. A guest would have to call each,
+            // and where there are standbys, only trouble keeps those from it.
             if is_suspect
                 && place.me.is_some()
+                && (scene.effort.standby_calls == 0 || io.peers.is_troubled())
                 && mergers_in_vain(duty, scene, io) >= place.topology.mergers_per_row()
             {
                 for node in Vec::from_iter(
@@ -157,7 +159,10 @@ impl<P: Point> Repair<'_, P> {
         for node in scene.place.column(self.duty.committee) {
             self.requests.plan_rest(WantKind::Cells, Peer::Node(node));
         }
-        self.ask_sources([scene.place.row], usize::MAX, io.now + 2 * SLACK, scene, io);
+        // Until then most have yet to vote.
+        if io.now >= scene.times.third {
+            self.ask_sources([scene.place.row], usize::MAX, io.now + 2 * SLACK, scene, io);
+        }
     }
 }
 

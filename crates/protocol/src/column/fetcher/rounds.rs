@@ -109,13 +109,13 @@ impl Fetcher {
         let is_poll = is_heeded && readiness.take_poll(io.now);
         // Neighbours' counts show what is merely lost. So while all is well, a digest needs news or the end of a wave.
         // Where they are ignored, only a digest shows a lost total, and from the last call on that cannot wait.
-        // A guest has no neighbours, and nodes that are cut off later will need to have heard of it.
+        // A guest has no neighbours, and nodes that are cut off later will need to have heard of it, unless guests abound.
         let since = self.timers.compared_at;
         let ends = [times.last_call, times.late_totals(1).end, times.late_totals(2).end];
         let is_settled = self.timers.calm_rounds > 0
             && self.digests.were_agreed(held(scene.minds_late), scene.minds_late)
             && readiness.is_ready()
-            && scene.place.me.is_some()
+            && (scene.place.me.is_some() || scene.patrons.are_any())
             && (self.neighbours.are_heeded(scene, io.now) || !times.is_after_last_call(io.now))
             && !(times.is_mending || scene.is_alarmed || ends.iter().any(|it| (since..io.now).contains(it)));
         if is_settled {
@@ -163,7 +163,8 @@ impl Fetcher {
     pub(crate) fn round_due(&self, supplied_at: Option<Time>, has_rivals: bool, scene: &Scene) -> Time {
         let times = &scene.times;
         let Some(last) = self.timers.last_round else {
-            // When most totals have come, the others should have too.
+            // When most totals have come, the others should have too. A patron's come together.
+            let supplied_at = supplied_at.filter(|_| !scene.patrons.are_any());
             return supplied_at.map_or(times.first_round, |at| times.first_round.min(at + SLACK + times.lag));
         };
         let is_calm = self.timers.calm_rounds >= CALM && !self.digests.has_replies() && !has_rivals;

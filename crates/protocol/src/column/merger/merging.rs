@@ -338,6 +338,10 @@ impl Merger {
     /// Rule 9: whether many near mergers have not spoken, so that a fault has likely begun.
     pub(crate) fn misses_near_mergers<P: Point>(duties: &[Duty<P>], scene: &Scene) -> bool {
         let (place, Some(duty)) = (&scene.place, merged(duties).next()) else { return false };
+        // Rule 10 has explained that, and new mergers push nothing.
+        if merged(duties).any(|it| place.takeovers(it.committee) > 0) {
+            return false;
+        }
         let is_expected = |node: &_| {
             place.region_of(*node) == place.region(place.row) && duty.expects_cell_of(*node, scene)
         };

@@ -49,6 +49,8 @@ pub(crate) struct Effort {
     pub(crate) named: usize,
     /// How many complaints must hold before a node is a go-between, at most.
     pub(crate) complaints: usize,
+    /// How many of a column a standby probes beyond its row. With none, all nodes can afford to probe all of it.
+    pub(crate) standby_calls: usize,
 }
 
 impl Effort {
@@ -72,6 +74,7 @@ impl Effort {
         told_later: 16,
         named: MOST_NAMED,
         complaints: 1,
+        standby_calls: 0,
     };
 
     const MEDIUM: Self = Effort {
@@ -106,18 +109,19 @@ impl Effort {
         told_later: 4,
         named: 1,
         complaints: 4,
+        standby_calls: WITNESSES,
     };
 
     pub(crate) fn of(place: &Place, committees: usize) -> Self {
         let (rows, columns) = (place.rows().len(), committees.min(place.topology.columns()));
         let column = rows * place.topology.mergers_per_row();
-        let Effort { has_few_rows, witnesses, suppliers, late_copies, .. } = Self::SMALL;
+        let Effort { has_few_rows, witnesses, suppliers, late_copies, standby_calls, .. } = Self::SMALL;
         let effort = match () {
             () if rows >= FEW_ROWS => Self::LARGE,
             () if committees * column <= FEW_MERGERS => Self::SMALL,
             () if columns * column <= 2 * FEW_MERGERS => Self::MEDIUM,
             // A short column may be all hostile or all lost, however many others there are.
-            () => Effort { has_few_rows, witnesses, suppliers, late_copies, ..Self::LARGE },
+            () => Effort { has_few_rows, witnesses, suppliers, late_copies, standby_calls, ..Self::LARGE },
         };
         let twins = place.topology.members(place.row).len() / place.topology.mergers_per_row();
         Effort { standing: ((twins.min(columns) / RENEWED) as u64).clamp(1, LONGEST_STANDING), ..effort }

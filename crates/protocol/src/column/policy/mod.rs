@@ -4,6 +4,7 @@
 //! They follow from the slot, the roster and what `watch` has measured. Parts only read them, and they send nothing.
 
 mod effort;
+mod patrons;
 mod place;
 mod plan;
 mod planning;
@@ -15,6 +16,7 @@ mod turnout;
 mod waves;
 
 pub(crate) use self::effort::{Effort, LONGEST_STANDING, MUCH};
+pub(crate) use self::patrons::{Crowding, PATRONS};
 pub(crate) use self::place::{ENOUGH_MERGERS, Place, WITNESSES};
 pub(crate) use self::planning::Gatherer;
 pub(crate) use self::quotas::{

@@ -23,7 +23,7 @@ pub(crate) struct Place {
     /// The whole roster, row by row.
     pub(crate) roster: Vec<NodeId>,
     /// Which of a row's mergers this node tries first, so that each serves as many.
-    turn: usize,
+    pub(super) turn: usize,
     /// For each row, the first row of its region.
     regions: Vec<Row>,
     /// From one spare to the next in the roster. It is long, so that no region's nodes stand together in their order.
@@ -219,7 +219,7 @@ impl Place {
     }
 
     /// This row, the others of its region, and the rest. Each row begins elsewhere, so no one takes all the orphans.
-    fn rows_from(&self, home: Row) -> impl Iterator<Item = Row> + Clone + '_ {
+    pub(crate) fn rows_from(&self, home: Row) -> impl Iterator<Item = Row> + Clone + '_ {
         let (count, region) = (self.regions.len() as Row, self.region(home));
         let near = (home..count).chain(0..home).filter(move |row| self.region(*row) == region);
         let far = move || (0..count).filter(move |row| self.region(*row) != region);

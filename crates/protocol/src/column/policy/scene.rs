@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use types::{NodeId, Slot};
 
 use super::effort::Effort;
+use super::patrons::Patrons;
 use super::place::Place;
 use super::plan::Plan;
 use super::tide::Tide;
@@ -26,6 +27,7 @@ pub(crate) struct Scene {
     pub(crate) turnout: Turnout,
     pub(crate) tide: Tide,
     pub(crate) plan: Plan,
+    pub(crate) patrons: Patrons,
     /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
     pub(crate) rows: Vec<Row>,
     /// Whether we were told of the slot only after it had begun, as after a restart.
@@ -57,6 +59,7 @@ impl Scene {
             turnout: Turnout::after(io.turnout),
             tide: Tide::default(),
             plan: Plan::default(),
+            patrons: Patrons::default(),
             rows,
             is_joined_late,
             is_after_gap: is_joined_late,
@@ -84,7 +87,7 @@ impl Scene {
         }
         // In trouble a guest uses its wait to ask more suppliers, since little time is left once they may answer.
         if self.place.me.is_none() && !io.peers.has_been_troubled() {
-            self.times.wait_as_guest();
+            self.times.wait_as_guest(self.patrons.are_any());
         }
         // Stalls make clocks seem wrong, and a network that lags needs its waves.
         if !io.has_late_waves || (io.clock.is_disputed() && !self.times.is_lagging()) {

@@ -178,9 +178,10 @@ impl Times {
         self.rides_until > self.third + TICK
     }
 
-    /// A guest is sent no total until nothing can be owed any more.
-    pub(crate) fn wait_as_guest(&mut self) {
-        let wait = self.guests.since(self.first_total);
+    /// A guest is sent no total until nothing can be owed any more. A patron has to check its own first.
+    pub(crate) fn wait_as_guest(&mut self, has_patrons: bool) {
+        let hop = if has_patrons { self.trips.near / 2 + SLACK + self.lag } else { Duration::ZERO };
+        let wait = self.guests.since(self.first_total).max(hop.min(self.window / 8));
         (self.first_total, self.first_round) = (self.first_total + wait, self.first_round + wait);
     }
 

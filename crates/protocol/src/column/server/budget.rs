@@ -4,7 +4,7 @@
 //! one fund, which fills as the slot goes on, so that nobody can use it up before it is needed.
 
 use crate::column::egress::{SECOND, SUM, StrangersPool, time_in_pool};
-use crate::column::policy::{GUESTS, Scene, WANTS_PER_DUTY};
+use crate::column::policy::{GUESTS, PATRONS, Scene, WANTS_PER_DUTY};
 use crate::{Peer, Time};
 
 /// What it costs to take a request, in bytes of answers.
@@ -37,6 +37,8 @@ pub(crate) struct Account {
     allowance: usize,
     /// A builder that is behind asks for all that it follows in each round, which must not use up what its answers need.
     free_requests: usize,
+    /// How many more committees it may follow here that we do not merge.
+    passed_on: usize,
     /// If it is a stranger, when its own part of the transport's share will be full again.
     refilled_at: Time,
     class: Class,
@@ -59,6 +61,7 @@ impl Account {
         Account {
             spent: 0,
             free_requests: 0,
+            passed_on: 0,
             refilled_at: Time(0),
             class,
             allowance: if is_mate { own.max(MATE) } else { own },
@@ -67,12 +70,22 @@ impl Account {
 
     /// In a short row, a builder follows very many committees at one node.
     pub(crate) fn allow_to_follow(&mut self, scene: &Scene) {
-        for (committee, members) in (0..).zip(scene.view.committees.iter()) {
-            if scene.place.i_merge(committee) {
-                self.allowance += FOLLOWING.0 * REQUEST + FOLLOWING.1 * (SUM + members.size() / 8);
-                self.free_requests += scene.for_all_rounds(WANTS_PER_DUTY);
-            }
+        let committees = 0..scene.view.committees.len() as u16;
+        committees.filter(|it| scene.place.i_merge(*it)).for_each(|it| self.allow_for(it, scene));
+        self.passed_on = scene.view.committees.len().div_ceil(PATRONS);
+    }
+
+    /// It follows a committee that we do not merge. That is paid for as far as a patron's part goes.
+    pub(crate) fn allow_to_follow_too(&mut self, committee: u16, scene: &Scene) {
+        if let Some(left) = self.passed_on.checked_sub(1) {
+            self.passed_on = left;
+            self.allow_for(committee, scene);
         }
+    }
+
+    fn allow_for(&mut self, committee: u16, scene: &Scene) {
+        self.allowance += FOLLOWING.0 * REQUEST + FOLLOWING.1 * (SUM + scene.committee(committee).size() / 8);
+        self.free_requests += scene.for_all_rounds(WANTS_PER_DUTY);
     }
 
     /// Whoever has used the least of its allowance goes first.

@@ -40,6 +40,8 @@ pub(crate) struct Stock<'a, P> {
     pub(crate) has_no_sums: bool,
     /// Whether any piece is ours to give, since whoever had it at first hand may be beyond a bridge.
     pub(crate) is_bridged: bool,
+    /// Whether we follow the committee ourselves, and wait for its total.
+    pub(crate) is_awaited: bool,
 }
 
 /// What answering has left to do.
@@ -138,6 +140,9 @@ impl Server {
             && !asker.duties.contains_key(&want.committee)
         {
             quota(&mut self.stray_duties, STRAY_DUTIES)?;
+            if want.kind == WantKind::Follow && from.is_member() {
+                asker.account.allow_to_follow_too(want.committee, scene);
+            }
         }
         let requests = asker.duties.entry(want.committee).or_insert_with(|| {
             self.by_committee.entry(want.committee).or_default().push(from);
@@ -200,6 +205,13 @@ impl Server {
             rest.is_some_and(|want| want.kind == WantKind::Follow)
         };
         self.by_committee.get(&committee).into_iter().flatten().copied().filter(follows)
+    }
+
+    /// The guests that follow any of these committees here.
+    pub(crate) fn guests(&self, is_meant: impl Fn(CommitteeIndex) -> bool) -> BTreeSet<Peer> {
+        let followers =
+            self.by_committee.keys().filter(|it| is_meant(**it)).flat_map(|it| self.followers(*it));
+        followers.filter(|it| matches!(it, Peer::Guest(_))).collect()
     }
 
     /// The slot begins again.
@@ -398,7 +410,8 @@ impl Server {
                 let mut messages = requests.pieces(peer, committee, &stock, scene, io);
                 // Whoever only walks by can wait while we are swamped, and its supplier's sums will not be cut across.
                 let follows = requests.rest.as_ref().is_some_and(|want| want.kind == WantKind::Follow);
-                let is_time = has_totals && (follows || !is_swamped);
+                let is_ward = follows && peer.is_member();
+                let is_time = has_totals && (follows || !is_swamped) && !(is_ward && stock.is_awaited);
                 // Nobody turns to a spare while a merger will do, whether or not the spare knows of any trouble.
                 if is_time && scene.place.me.is_some() && std::mem::take(&mut requests.is_due) {
                     // Late votes must not take the strangers' share from those that are owed by the deadline.
@@ -472,6 +485,7 @@ impl<'a, P: Point> Stock<'a, P> {
             serves: links.serves(duty.i_merge, scene, is_troubled),
             has_no_sums: links.has_no_sums(duty.committee, scene, is_troubled),
             is_bridged: links.is_bridged(scene),
+            is_awaited: false,
         }
     }
 

@@ -60,6 +60,14 @@ impl<P: Point> SlotState<P> {
             Item::Want(want) => self.take_want(peer, want, io),
             Item::Stands(committee, slots) => self.take_stands(peer, committee, slots, lasting, io),
             Item::StandsIn(committee) => self.take_stand_in(peer, committee, io),
+            Item::Crowded => {
+                self.take_crowded(peer, lasting);
+                Ok(())
+            }
+            Item::Gone(column) => {
+                self.take_gone(peer, column, io);
+                Ok(())
+            }
             Item::Counts(counts) => self.fetcher.neighbours.take(
                 peer,
                 &counts,
@@ -290,6 +298,7 @@ impl<P: Point> SlotState<P> {
             self.bridge.take_link(peer, &want, scene, io);
         } else if want.kind == WantKind::Cells {
             self.fetcher.add_asker(at, peer);
+            self.standby.hear_of_new_merger(peer, committee, scene, io);
         } else if want.kind == WantKind::Only {
             self.take_want_of_pieces(at, peer, &want, io);
         } else if matches!(peer, Peer::Node(_)) && (io.peers.is_troubled() || self.duties[at].i_merge) {

@@ -4,11 +4,13 @@
 //! arrives, `checks` what has been verified, and `schedule` and `repairing` call each when it is due.
 
 mod checks;
+mod guests;
 mod intake;
 mod late;
 mod mending;
 mod repairing;
 mod schedule;
+mod standing_by;
 mod state;
 mod unheard;
 mod weighing;

@@ -229,18 +229,21 @@ impl<P: Point> SlotState<P> {
 
     fn replace_failed_columns(&mut self, lasting: &mut Lasting, io: &mut Io<P>) {
         let failed = self.fetcher.failed_columns(&self.duties, &self.scene, io);
-        failed.iter().for_each(|committee| self.take_over(*committee, lasting, io));
+        for &committee in &failed {
+            let at = usize::from(committee);
+            // We may be wrong, so the old column's witnesses get our originals too.
+            self.source.duties[at].doubt_gatherers(&self.duties[at].own);
+            self.carry(lasting, io);
+            self.take_over(committee, io);
+        }
         if !failed.is_empty() {
             self.meet_mates(io);
         }
     }
 
     /// Rule 10: runs the three hops again with the next column.
-    fn take_over(&mut self, committee: CommitteeIndex, lasting: &mut Lasting, io: &mut Io<P>) {
+    pub(super) fn take_over(&mut self, committee: CommitteeIndex, io: &mut Io<P>) {
         let at = usize::from(committee);
-        // We may be wrong, so the old column's witnesses get our originals too.
-        self.source.duties[at].doubt_gatherers(&self.duties[at].own);
-        self.carry(lasting, io);
         Arc::make_mut(&mut self.scene.place).take_over(committee);
         let (scene, duty) = (&self.scene, &mut self.duties[at]);
         let gathered = duty.pool.since(0).map(|it| it.1).filter(|it| duty.i_merge && it.is_first_hand);

@@ -14,7 +14,7 @@ use crate::column::policy::{Fault, NEVER, SLACK, TICK};
 use crate::column::server::{Served, Stock, push_in_place_of};
 use crate::column::source::{Carrying, Pace};
 use crate::column::tally::Duty;
-use crate::column::watch::{PULSE, Shown, measure, remember_censors, sample};
+use crate::column::watch::{Shown, measure, remember_censors, take_pulse_ahead};
 use crate::wire::WantKind;
 use crate::{Event, Output, Peer, Point, Source, Time};
 
@@ -35,6 +35,7 @@ impl<P: Point> SlotState<P> {
         }
         let due = [
             self.advance_phase(lasting, io),
+            self.stand_by(peers_changed, io),
             self.follow_plan(io),
             self.mind_peers(peers_changed, io),
             self.carry(lasting, io),
@@ -97,6 +98,7 @@ impl<P: Point> SlotState<P> {
                         io.set_detour(node, None);
                     }
                     lasting.repeats = Default::default();
+                    self.scene.patrons = lasting.crowding.patrons(&self.scene.place);
                     io.limiter.begin_slot();
                     io.peers.lag.begin_slot();
                     io.clock.begin_anew();
@@ -108,7 +110,8 @@ impl<P: Point> SlotState<P> {
                 Phase::Rechecked => {
                     io.clock.begin_anew();
                     self.source.recheck(&self.duties, io);
-                    sample(PULSE, &self.scene, io);
+                    take_pulse_ahead(&self.scene, io);
+                    self.tell_of_crowd(io);
                 }
                 Phase::Owing => self.server.wake_all(),
                 Phase::Gathered => {
@@ -179,8 +182,9 @@ impl<P: Point> SlotState<P> {
         let place = &self.scene.place;
         let merged = self.duties.iter().filter(|duty| duty.i_merge);
         let column = merged.flat_map(|duty| place.column(duty.committee));
-        let mut mates: Vec<NodeId> =
-            place.topology.members(place.row).iter().copied().chain(column).collect();
+        let patrons = &self.scene.patrons;
+        let row = if patrons.are_any() { patrons.circle() } else { place.topology.members(place.row) };
+        let mut mates: Vec<NodeId> = row.iter().copied().chain(column).collect();
         mates.sort_unstable();
         mates.dedup();
         io.outputs.extend(mates.iter().copied().filter(|node| !place.is_me(*node)).map(Output::Dial));
@@ -306,10 +310,11 @@ impl<P: Point> SlotState<P> {
             self.server.answer(peer, cell, false, duty.holding.owed(), scene, io);
         });
         if self.server.take_turn(scene, io.now) {
-            let (links, is_troubled) = (&self.bridge.duties, io.peers.is_troubled());
+            let (links, is_troubled, io_now) = (&self.bridge.duties, io.peers.is_troubled(), io.now);
             let stock = |committee| {
                 let at = usize::from(committee);
-                Stock::of(&duties[at], links[at].standing(), scene, is_troubled)
+                let is_awaited = self.spread.duties[at].awaits_total(&duties[at], scene, io_now);
+                Stock { is_awaited, ..Stock::of(&duties[at], links[at].standing(), scene, is_troubled) }
             };
             // A merger that is behind has little to give, and needs its time.
             let is_shedding = times.is_mending && times.is_after_last_call(io.now) && self.queue.is_behind();

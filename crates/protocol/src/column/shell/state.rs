@@ -10,13 +10,13 @@ use crate::column::bridge::{Bridging, Ways};
 use crate::column::egress::{Forwards, Io};
 use crate::column::fetcher::{Fetcher, Readiness, Repair};
 use crate::column::merger::Merger;
-use crate::column::policy::{NEVER, Scene, TICK};
+use crate::column::policy::{Crowding, NEVER, Scene, TICK};
 use crate::column::server::Server;
 use crate::column::source::{Carriers, Repeats};
 use crate::column::spread::{Spread, StandingFollows};
 use crate::column::tally::{Duty, Witness};
 use crate::column::verify::{Memberships, Queue, Values};
-use crate::column::watch::RollCall;
+use crate::column::watch::{RollCall, Standby};
 use crate::{Aggregate, Ceiling, CommitteeIndex, Message, Output, Point, Refusal, Row, Time, Verdict};
 
 /// Stragglers are fewer than one vote in so many.
@@ -58,6 +58,7 @@ pub(super) struct Lasting {
     pub(super) readiness: Readiness,
     pub(super) ways: Ways,
     pub(super) follows: StandingFollows,
+    pub(super) crowding: Crowding,
     /// How many votes of the last slot were our own.
     own_votes: usize,
 }
@@ -80,6 +81,7 @@ pub(crate) struct SlotState<P> {
     pub(super) steps: Steps,
     pub(super) bridge: Bridging,
     pub(super) roll_call: RollCall,
+    pub(super) standby: Standby,
     /// Our own late originals that wait for our own cells. Until then they are held back.
     pub(super) own_late: Vec<Arc<Message>>,
     /// The rows that have spoken in the latest late wave.
@@ -116,6 +118,7 @@ impl<P: Point> SlotState<P> {
             steps: Steps::default(),
             bridge: Bridging::new(count),
             roll_call: RollCall::default(),
+            standby: Standby::default(),
             seats: scene.view.committees.iter().map(|committee| committee.size()).sum(),
             own_votes: 0,
             own_late: Vec::new(),
@@ -153,7 +156,7 @@ impl<P: Point> SlotState<P> {
         self.phase = Phase::Measured;
         (self.scene.is_joined_late, self.weighed_at, self.has_time_for_late) = Default::default();
         (self.scene.is_after_gap, self.peers_due, self.peers_rested, self.roll_call) = Default::default();
-        (self.scene.tide, self.scene.plan, self.steps, self.own_late) = Default::default();
+        (self.scene.tide, self.scene.plan, self.steps, self.own_late, self.standby) = Default::default();
         self.source.rewind();
         self.merger.rewind(self.scene.view.start);
         self.spread.rewind();
@@ -193,6 +196,7 @@ impl<P: Point> SlotState<P> {
     pub(super) fn close(mut self, unheard: &mut Unheard<P>, lasting: &mut Lasting, io: &mut Io<P>) {
         self.give_up(Refusal::SlotOver, io);
         lasting.own_votes = self.own_votes;
+        self.weigh_crowding(lasting);
         let is_calm = !io.peers.has_been_troubled() && !io.memory.is_alarmed(self.scene.slot() + 1);
         lasting.follows.keep_ours(|committee, node| {
             let following = self.spread.duties.get(usize::from(committee));

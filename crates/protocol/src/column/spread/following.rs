@@ -49,6 +49,12 @@ impl Following {
         !duty.i_merge && !self.has_total
     }
 
+    /// Whether our first total has yet to be counted, and is not overdue.
+    pub(crate) fn awaits_total<P: Point>(&self, duty: &Duty<P>, scene: &Scene, now: Time) -> bool {
+        let is_counted = self.has_total && 2 * duty.pool.seen().len() >= duty.holding.coming().len();
+        !duty.i_merge && !is_counted && now < scene.times.first_round
+    }
+
     pub(crate) fn was_crossed(&self) -> bool {
         self.was_crossed
     }
@@ -86,6 +92,12 @@ impl Following {
         }
         let ranking = place.suppliers(&scene.rows, committee);
         let is_fit = |it: &NodeId| !io.memory.shuns(*it) && io.peers.may_answer(*it);
+        // Once the totals are due, a merger's is a hop nearer.
+        let patron =
+            scene.patrons.of(committee, |it| is_fit(&it)).filter(|_| io.now < scene.times.first_round);
+        if let Some(node) = patron.filter(|it| !io.peers.is_troubled() || io.peers.is_live(*it)) {
+            return Some(vec![node]);
+        }
         let first = ranking.clone().take_while(|it| place.merges(*it, committee)).find(is_fit);
         let ranking = first.into_iter().chain(ranking.filter(|it| Some(*it) != first));
         // The last is live, if any is.

@@ -25,6 +25,7 @@ mod mending;
 mod neighbours;
 mod orphans;
 mod outbox;
+mod patrons;
 mod requests;
 
 mod limiter;
@@ -40,6 +41,7 @@ mod server;
 mod shelf;
 mod spares;
 mod splits;
+mod standby;
 mod tide;
 mod times;
 mod trouble;

@@ -41,6 +41,7 @@ impl Merger {
             serves: true,
             has_no_sums: false,
             is_bridged: false,
+            is_awaited: false,
         };
         self.server.serve(self.has_totals, false, stock, &self.scene, &mut self.io);
         sent_votes(&mut self.io)

@@ -1,7 +1,8 @@
 //! Rule 9: the one view of the network, which all parts read. It sends only probes and alerts, and never a vote.
 //!
 //! `peers` knows who answers, how far they are and their `lag`, and `clock` how far we are from their time. `memory` has who
-//! has failed us, which `censors` finds. `roll_call` sends the probes that it needs.
+//! has failed us, which `censors` finds. `roll_call` sends the probes that it needs, and the `standby`
+//! finds a column that is gone.
 
 mod censors;
 mod clock;
@@ -9,6 +10,7 @@ mod lag;
 mod memory;
 mod peers;
 mod roll_call;
+mod standby;
 
 pub(crate) use self::censors::remember_censors;
 pub(crate) use self::clock::{Clock, stamp};
@@ -18,4 +20,5 @@ pub(crate) use self::memory::{Memory, Shown};
 pub(crate) use self::peers::Peers;
 #[cfg(test)]
 pub(crate) use self::roll_call::alert;
-pub(crate) use self::roll_call::{PULSE, RollCall, measure, sample};
+pub(crate) use self::roll_call::{RollCall, measure, take_pulse_ahead};
+pub(crate) use self::standby::Standby;

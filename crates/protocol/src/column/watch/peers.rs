@@ -51,6 +51,8 @@ struct Contact {
     slowest: Duration,
     /// Whether its frames also go through a guest, which makes two round trips of one.
     has_detour: bool,
+    /// Whether its column is taken to be gone, so that its silence says nothing of the network.
+    is_aside: bool,
 }
 
 /// The last round trips to one region, and their median. A few who lie cannot move that.
@@ -127,6 +129,7 @@ impl Peers {
         (self.roster_size, self.has_been_troubled, self.has_changed) = (roster_size, false, false);
         (self.slow, self.is_alert) = (0, false);
         self.contacts.values_mut().for_each(|it| (it.heard_at, it.slowest) = (None, Duration::ZERO));
+        self.contacts.values_mut().for_each(|it| it.is_aside = false);
         self.forget_silence();
         self.changed(now);
         self.banned.retain(|_, until| *until > now);
@@ -177,6 +180,13 @@ impl Peers {
         }
     }
 
+    pub(crate) fn set_aside(&mut self, node: NodeId, is_aside: bool) {
+        let contact = self.contacts.entry(node).or_default();
+        if std::mem::replace(&mut contact.is_aside, is_aside) != is_aside && contact.is_silent {
+            self.silent = if is_aside { self.silent - 1 } else { self.silent + 1 };
+        }
+    }
+
     pub(crate) fn set_detour(&mut self, node: NodeId, has_detour: bool) {
         self.contacts.entry(node).or_default().has_detour = has_detour;
     }
@@ -187,7 +197,7 @@ impl Peers {
             (contact.probed_at, contact.is_silent, contact.unanswered) = (None, false, 0);
             // An answer from before its silence must not make it live.
             contact.heard_at = None;
-            (self.silent, self.has_news) = (self.silent - 1, true);
+            (self.silent, self.has_news) = (self.silent - usize::from(!contact.is_aside), true);
         }
     }
 
@@ -220,7 +230,7 @@ impl Peers {
         // A late ack of an older probe shows a busy peer, and no heal.
         let is_of_retry = |at: Time| age <= now.since(at) + Duration::from_millis(1);
         self.returns += usize::from(contact.is_silent && contact.probed_at.is_some_and(is_of_retry));
-        self.silent -= usize::from(contact.is_silent);
+        self.silent -= usize::from(contact.is_silent && !contact.is_aside);
         self.live += usize::from(!was_live);
         self.most_live = self.most_live.max(self.live);
         (contact.trip, contact.heard_at) = (Some(trip), Some(now.max(self.changed_at)));
@@ -262,6 +272,10 @@ impl Peers {
                 continue;
             }
             contact.silent_since = left;
+            if contact.is_aside {
+                (self.live, self.has_news) = (self.live - usize::from(was_live), true);
+                continue;
+            }
             (self.silent, self.has_news) = (self.silent + 1, true);
             if was_live {
                 self.live -= 1;

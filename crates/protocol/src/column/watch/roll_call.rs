@@ -26,7 +26,7 @@ const REVENANTS: usize = 4;
 /// many at a time, and more only if few have answered.
 const LOT: usize = 2560;
 /// How many peers a pulse probes.
-pub(crate) const PULSE: usize = 8;
+const PULSE: usize = 8;
 /// So many missing acks of a pulse alert a node, and so many alert nodes of its row.
 const MANY: usize = 3;
 
@@ -230,8 +230,15 @@ fn call_suppliers<P>(is_supplier: impl Fn(NodeId) -> bool, scene: &Scene, io: &m
     }
 }
 
+/// Shortly before one-third slot. A guest with patrons leaves the rest of the network to them, and would have to call it.
+pub(crate) fn take_pulse_ahead<P>(scene: &Scene, io: &mut Io<P>) {
+    let circle = scene.patrons.circle();
+    circle.iter().for_each(|node| io.probe(*node, scene.slot(), Turn::Request));
+    sample(PULSE.saturating_sub(circle.len()), scene, io);
+}
+
 /// Probes peers at random. A split may leave each row whole, and a go-between takes several round trips to find.
-pub(crate) fn sample<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
+fn sample<P>(count: usize, scene: &Scene, io: &mut Io<P>) {
     let peers = &io.peers;
     let nodes = scene.place.anyone(0).filter(|node| !peers.is_silent(*node) && !peers.is_probed(*node));
     for node in if count == 0 { Vec::new() } else { nodes.choose_multiple(&mut io.rng, count) } {
