@@ -32,7 +32,7 @@ impl Strategy<Signature> for NextCore {
         let output = self.0.poll(now)?;
         let Output::Send(peer, bytes) = output else { return Some(output) };
         let mut frame = Frame::decode(&bytes).unwrap();
-        frame.items.insert(0, Item::Extension(9, b"new".to_vec()));
+        frame.items.insert(0, Item::Extension(u16::MAX, b"new".to_vec()));
         Some(Output::Send(peer, frame.encode()))
     }
 
