@@ -19,6 +19,11 @@ It said "not tried: durable, barred" of the promise about restarts. Nothing comp
 | Gossip? | One calculated line: with singles, a node would check every vote | A second run under `flat` would double the wait. It gossips batches, and checked 193 signatures against the grid's 47, in 242 kB against 17 (measured once) |
 | The quorum on the pages? | `status?quorum=true`, which waits 50 ms at most | In every status it would make `doctor` and scripts weigh votes. The event stream cannot be read from the network's page, which has another origin |
 
+## Measured
+
+With the profile `quick` on two cores, it passed in 8 runs of 8, with all nine rules of signing tried: twice alone, four times beside another devnet, and twice beside two busy loops. Two of the runs had other seeds.
+The cold build takes 588 s of CPU, so the wait for the first run is the compiler's.
+
 ## Wrong guesses
 
 - The crash was expected to try `outlives_restart` too. That needs a reading before the crash, and the first comes at two-thirds slot.

@@ -30,14 +30,18 @@ The climb is kept for scenarios such as `box-160-day` below, whose band spans a 
 
 ## Timings
 
-All answers are simulated, and all costs measured once, on two cores of a busy machine with the profile `edit`.
+All answers are simulated, and all costs measured once, on two cores of a busy machine with the profile `edit`. Larchmont's are of a release build of `2fa8b52f`.
 
 | scenario | seeds | answer | runs | slots | CPU | memory |
 | --- | --- | --- | --- | --- | --- | --- |
 | `devnet` without its crash, 9 nodes | 112437404 to 6 | 450 ms | 10 | 54 | 2 s | |
 | the researcher's, 61 nodes | 312656195 to 7 | 700 ms | 11 | 51 | 8 s | |
 | `box-160-day`, a fifth of a core | 969815925 to 7 | 5,000 ms | 26 | 171 | 14 min | 0.9 GB |
-| the day on 800 nodes, half a core, one scored slot after two | 806075876 to 7 | 1,800 ms | 7 | 21 | 12 min | 2.4 GB |
+| the day on 800 nodes, half a core, one scored slot after two | 806075876 and 7 | 1,800 ms | 7 | 21 | 12 min | 2.4 GB |
+| `larchmont-day`, half a core, one scored slot after one | 825235488 | 2,200 ms | 6 | 12 | 34 min | 8.6 GB |
 
 `box-160-day` shows what the answer means. Its misses are in the hundreds up to 2,500 ms. From 3,200 to 4,500 ms, each length failed by one to five checks in a slot of some seed.
 So on a fifth of a core, the last 2 s buy only the absence of rare misses, and another three seeds would give another answer.
+
+Larchmont's answers are the least that can be said: one seed, one ordinary slot, and neither of the day's late blocks. With half a core, 2,000 ms had 40 misses in 158,912 deadlines, and 1,800 ms had 1,373.
+A whole search, with 12 slots and three seeds, should take 5 to 8 core-hours (calculated from 100 to 170 slots of 3 core-minutes), and may give a longer slot.
