@@ -108,7 +108,7 @@ impl Fetcher {
             || io.now >= times.first_round + times.round() / 2;
         let is_poll = is_heeded && readiness.take_poll(io.now);
         // Neighbours' counts show what is merely lost. So while all is well, a digest needs news or the end of a wave.
-        // Where they are ignored, only a digest shows a lost total, and from the last call on that cannot wait.
+        // Where they are ignored, only a digest shows a lost total of owed votes.
         // A guest has no neighbours, and nodes that are cut off later will need to have heard of it, unless guests abound.
         let since = self.timers.compared_at;
         let ends = [times.last_call, times.late_totals(1).end, times.late_totals(2).end];
@@ -116,7 +116,7 @@ impl Fetcher {
             && self.digests.were_agreed(held(scene.minds_late), scene.minds_late)
             && readiness.is_ready()
             && (scene.place.me.is_some() || scene.patrons.are_any())
-            && (self.neighbours.are_heeded(scene, io.now) || !times.is_after_last_call(io.now))
+            && (self.neighbours.are_heeded(scene, io.now) || io.now >= times.deadline)
             && !(times.is_mending || scene.is_alarmed || ends.iter().any(|it| (since..io.now).contains(it)));
         if is_settled {
             return;
