@@ -32,7 +32,10 @@ pub(super) fn of_node(window: &AttackWindow, node: NodeId) -> Vec<AttackWindow> 
             | AttackKind::Turns
             | AttackKind::Mislead
             | AttackKind::Dribble
-            | AttackKind::Relabel,
+            | AttackKind::Relabel
+            | AttackKind::Call
+            | AttackKind::Count
+            | AttackKind::Stand,
             None,
         ) => {
             vec![Variant::Plain]
@@ -86,6 +89,12 @@ pub(super) fn attack<P: Point>(window: &AttackWindow, is_sybil: bool, gossips: b
         AttackKind::Dribble => Box::new(column::dribble::Dribble::new(is(Variant::Subtle))),
         AttackKind::Bridge => Box::new(column::bridge::Bridge::default()),
         AttackKind::Relabel => Box::new(column::relabel::Relabel),
+        AttackKind::Call => Box::new(column::call::Call::new(is(Variant::Subtle))),
+        AttackKind::Count => Box::new(column::count::Count::new(is(Variant::Subtle))),
+        AttackKind::Stand => Box::new(column::stand::Stand::new(is(Variant::Subtle))),
+        AttackKind::Volunteer => Box::new(column::notice::Notice::Volunteer),
+        AttackKind::Takeover => Box::new(column::notice::Notice::Takeover),
+        AttackKind::Patron => Box::new(column::notice::Notice::Patron),
         AttackKind::Mislead => Box::new(column::mislead::Mislead::new(is(Variant::Subtle))),
     }
 }

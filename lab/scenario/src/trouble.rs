@@ -165,6 +165,18 @@ pub enum AttackKind {
     Relabel,
     /// Feign a split, claim to bridge it, and flood the requests of go-betweens.
     Bridge,
+    /// Call waves of late votes for no reason.
+    Call,
+    /// Tell neighbours false counts.
+    Count,
+    /// Lie about the requests to follow that stand.
+    Stand,
+    /// Offer to stand in for mergers that are not lost, and pass on nothing of their rows.
+    Volunteer,
+    /// Say that columns are gone which are not.
+    Takeover,
+    /// Drive guests to patrons, and give them nothing as one.
+    Patron,
 }
 
 impl AttackKind {
@@ -184,6 +196,8 @@ impl AttackKind {
             Self::Censor | Self::Split | Self::Turns | Self::Mislead | Self::Dribble | Self::Relabel => {
                 &[Plain, Subtle]
             }
+            Self::Call | Self::Count | Self::Stand => &[Plain, Subtle],
+            Self::Volunteer | Self::Takeover | Self::Patron => &[Plain],
             Self::Sybil => &[Plain, Aimed, Smuggle],
             Self::Harvest | Self::Junk | Self::Equivocate | Self::Withhold => &[Plain],
             Self::Outbid | Self::Wave | Self::Frame | Self::Alarm | Self::Bridge => &[Plain],

@@ -2,10 +2,13 @@
 
 pub(crate) mod alarm;
 pub(crate) mod bridge;
+pub(crate) mod call;
 pub(crate) mod censor;
+pub(crate) mod count;
 pub(crate) mod dribble;
 pub(crate) mod frame;
 pub(crate) mod mislead;
+pub(crate) mod notice;
 pub(crate) mod outbid;
 pub(crate) mod relabel;
 pub(crate) mod requests;
@@ -13,6 +16,7 @@ mod routes;
 #[cfg(test)]
 mod rule_tests;
 pub(crate) mod split;
+pub(crate) mod stand;
 mod sums;
 #[cfg(test)]
 mod tests;

@@ -157,3 +157,61 @@ fn a_false_go_between_tells_every_honest_node_so_and_makes_both_standing_request
         assert!(!who_got(&|it| matches!(it, Item::Want(want) if want.kind == kind)).is_empty());
     }
 }
+
+#[test]
+fn a_false_caller_doses_valid_late_votes_and_a_subtle_one_names_its_whole_row_unsigned() {
+    // Node 5 merges nothing. Its row has 300 seats, of which 50 are its own.
+    let source = watch_node(5, 600, "call", "plain");
+    let to_merger = source.messages.iter().filter(|(to, how, ..)| (*to, *how) == (1, Delivery::Late));
+    let dosed: Seats = to_merger.flat_map(|(_, _, it, _)| it.seats.iter()).collect();
+    assert!(source.all_valid() && dosed == source.seats_of(|node| node == 5));
+
+    let merger = watch_node(0, 600, "call", "plain");
+    let cells = merger.merges(Delivery::LateWave).filter(|(to, _)| *to == 3).map(|(_, seats)| seats.len());
+    assert_eq!((Vec::from_iter(cells), merger.all_valid()), (vec![2, 3, 4, 5, 6], true));
+
+    let subtle = watch_node(5, 600, "call", "subtle");
+    assert_eq!(subtle.messages.iter().filter(|(to, ..)| *to == 3).count(), 300);
+    assert!(
+        subtle.messages.iter().all(|(_, how, it, _)| *how == Delivery::Late && is_unsigned(&it.signature))
+    );
+}
+
+#[test]
+fn a_lying_counter_claims_every_vote_to_its_row_and_its_column() {
+    for variant in ["plain", "subtle"] {
+        let sent = watch_node(0, 120, "count", variant);
+        assert!(sent.items.iter().all(|(_, item)| *item == Item::Counts(vec![[120, 0]])));
+        assert_eq!(BTreeSet::from_iter(sent.items.iter().map(|it| it.0)), [1, 2, 3, 4, 6, 8, 10].into());
+    }
+}
+
+#[test]
+fn a_false_stand_is_for_longer_than_any_and_a_subtle_one_is_taken_back_again_and_again() {
+    let told = |variant| {
+        let items = watch_node(0, 120, "stand", variant).items;
+        Vec::from_iter(items.into_iter().filter(|it| it.0 == 4).map(|it| it.1))
+    };
+    assert_eq!(told("plain"), [Item::Stands(0, u8::MAX)]);
+    let subtle = told("subtle");
+    assert!(
+        subtle.len() > 100 && subtle.chunks(2).all(|it| it == [Item::Stands(0, u8::MAX), Item::Stands(0, 0)])
+    );
+}
+
+#[test]
+fn false_offers_to_stand_in_and_false_notices_of_a_takeover_reach_both_rows() {
+    for (kind, notice) in [("volunteer", Item::StandsIn(0)), ("takeover", Item::Gone(0))] {
+        let sent = watch_node(0, 120, kind, "plain");
+        assert!(sent.items.iter().all(|(_, item)| *item == notice), "{kind}");
+        let honest = (0..12).filter(|it| !HOSTILE.contains(it)).collect();
+        assert_eq!(BTreeSet::from_iter(sent.items.iter().map(|it| it.0)), honest, "{kind}");
+    }
+}
+
+#[test]
+fn a_hostile_patron_tells_its_guest_and_no_node_that_it_is_crowded() {
+    let sent = watch_node(0, 120, "patron", "plain");
+    assert!(sent.items.is_empty() && !sent.to_guest.is_empty());
+    assert!(sent.to_guest.iter().all(|it| *it == Item::Crowded));
+}

@@ -29,6 +29,8 @@ pub(super) struct Watched {
     pub(super) view: Arc<SlotView>,
     /// Everything that it sent, with the receiver.
     pub(super) items: Vec<(u32, Item)>,
+    /// What it sent to a guest that has called it. Only a patron has one.
+    pub(super) to_guest: Vec<Item>,
     /// The messages among those, and whether each verifies.
     pub(super) messages: Vec<(u32, Delivery, Message, bool)>,
 }
@@ -85,7 +87,11 @@ pub(super) fn watch_node(node: u32, validators: u32, kind: &str, variant: &str) 
     attacker.handle(Time(0), Input::Slot(view.clone()));
     attacker.handle(Time(0), Input::Value(value.clone()));
 
-    let mut items = Vec::new();
+    if kind == "patron" {
+        attacker.handle(Time(0), Input::LinkUp(Peer::Guest(0)));
+    }
+
+    let (mut items, mut to_guest) = (Vec::new(), Vec::new());
     for ms in (0..2_000).step_by(20) {
         let now = Time(0) + Duration::from_millis(ms);
         while let Some((_, from, item)) = script.pop_front_if(|(at, ..)| *at <= ms) {
@@ -94,10 +100,12 @@ pub(super) fn watch_node(node: u32, validators: u32, kind: &str, variant: &str) 
             attacker.handle(now, Input::Frame(from, frame.encode()));
         }
         while let Some(output) = attacker.poll(now) {
-            let Output::Send(Peer::Node(to), bytes) = output else { continue };
-            items.extend(
-                Frame::decode(&bytes).into_iter().flat_map(|frame| frame.items).map(|item| (to.0, item)),
-            );
+            let Output::Send(to, bytes) = output else { continue };
+            let sent = Frame::decode(&bytes).into_iter().flat_map(|frame| frame.items);
+            match to {
+                Peer::Node(to) => items.extend(sent.map(|item| (to.0, item))),
+                Peer::Guest(_) => to_guest.extend(sent),
+            }
         }
     }
     let verifier = Verifier::new(chain);
@@ -109,7 +117,7 @@ pub(super) fn watch_node(node: u32, validators: u32, kind: &str, variant: &str) 
         let claim = Claim { view: view.clone(), committee: 0, sender: Source::Api, vote, seal };
         Some((*to, delivery, message, matches!(verifier.check(&[claim])[0], Outcome::Valid(_))))
     };
-    Watched { messages: items.iter().filter_map(judged).collect(), view, items }
+    Watched { messages: items.iter().filter_map(judged).collect(), view, items, to_guest }
 }
 
 impl Watched {

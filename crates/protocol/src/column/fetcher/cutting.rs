@@ -87,7 +87,7 @@ impl<P: Point> Repair<'_, P> {
                 io.now + scene.patience(peer, &io.peers) + SLACK,
             );
             self.wake(io.now);
-        } else if (scene.place.row_of(peer) == home || scene.sums_orphans())
+        } else if (scene.place.row_of(peer) == home || scene.sums_orphans() || scene.guard.is_up())
             && !(io.memory.shuns_peer(peer) && home.is_some_and(|row| self.duty.has_heard_from(row)))
         {
             // Twins' cells cross while votes are still coming in, and the next wave may mend that. So a few votes can wait.

@@ -12,13 +12,15 @@ use crate::column::egress::{Io, Turn};
 use crate::column::policy::{DIGESTS_PER_SLOT, Scene, spend};
 use crate::column::tally::{History, REPLY, WITH_LATE, covers_late, mark_of_all};
 use crate::wire::{Item, Mark};
-use crate::{Peer, Refusal};
+use crate::{Peer, Refusal, Row};
 
 /// Rule 6: how many a node that is catching up asks at once. One honest reply among them shows what it lacks.
 /// That is all of a small network, and enough of a large one even if half are down and a fifth of the rest lie.
 const POLLED: usize = 32;
 /// Rule 10: how many rows are asked whether they too lack a committee. Three must, and a reply may be lost or slow.
 const ROWS_POLLED: usize = 4;
+/// Rule 13: how many more are asked in each round on guard. With a fifth hostile, two in three hold an honest total.
+const VOUCHERS: usize = 6;
 
 /// A peer's marks, under this salt.
 pub(crate) type Reply = (Peer, u16, Vec<Mark>);
@@ -66,6 +68,9 @@ impl Digests {
             is_heeded && io.now >= scene.times.third && !std::mem::replace(&mut self.has_sent, true);
         let mut nodes = partners(scene, io);
         nodes.extend(if is_first { partners(scene, io) } else { Vec::new() });
+        if scene.guard.is_up() && io.now < scene.times.deadline {
+            nodes.extend(Vec::from_iter(vouchers(scene, io).into_iter().filter(|it| !nodes.contains(it))));
+        }
         if is_poll {
             let others = scene.place.anyone(io.rng.random::<u32>() as usize).filter(|it| !nodes.contains(it));
             nodes.extend(Vec::from_iter(others.take(POLLED.saturating_sub(nodes.len()))));
@@ -172,6 +177,22 @@ impl Digests {
     pub(crate) fn take_replies(&mut self) -> (Vec<Reply>, usize) {
         (std::mem::take(&mut self.replies), std::mem::take(&mut self.agreed))
     }
+}
+
+/// Rule 13: nodes of the nearest other rows, whose suppliers are not ours or each other's.
+fn vouchers<P>(scene: &Scene, io: &mut Io<P>) -> Vec<NodeId> {
+    let (place, others) = (&scene.place, &scene.rows[1..]);
+    let near = others.iter().filter(|row| place.region(**row) == place.region(place.row)).count();
+    let rows =
+        others[..near.max(ROWS_POLLED).min(others.len())].iter().choose_multiple(&mut io.rng, VOUCHERS);
+    let pick = |row: &&Row| {
+        let members = place.topology.members(**row).iter().filter(|it| !io.peers.is_silent(**it));
+        members.choose(&mut io.rng).copied()
+    };
+    let mut nodes = Vec::from_iter(rows.iter().cycle().take(VOUCHERS).filter_map(pick));
+    nodes.sort_unstable();
+    nodes.dedup();
+    nodes
 }
 
 /// A near one replies sooner, and one from anywhere may be across a divide. In trouble, two are known to be live.

@@ -73,7 +73,9 @@ fn lacks<P: Point>(duty: &Duty<P>, theirs: [u16; 2]) -> (bool, bool) {
 /// After a fault that has no plan, under attack and in a long lag, all counts differ, and more suppliers would only send sums
 /// that cross.
 fn are_of_use(scene: &Scene) -> bool {
-    (scene.plan.is_on() || (!scene.times.is_mending && scene.times.lag <= SLACK)) && !scene.is_alarmed
+    (scene.plan.is_on() || (!scene.times.is_mending && scene.times.lag <= SLACK))
+        && !scene.is_alarmed
+        && !scene.guard.is_up()
 }
 
 impl Neighbours {

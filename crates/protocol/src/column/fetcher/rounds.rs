@@ -52,7 +52,7 @@ impl Fetcher {
         }
         self.heed_replies(duties, following, scene, io);
         // Rule 9: digests would take a round to show which suppliers are hostile.
-        if is_first && scene.is_alarmed {
+        if is_first && scene.is_alarmed && !scene.guard.is_up() {
             self.duties.iter_mut().for_each(|it| it.doubt.is_raised = true);
         }
         self.suspect_columns(duties, following, scene, io);
@@ -103,6 +103,7 @@ impl Fetcher {
             (&scene.times, |with_late| duties.iter().map(move |it| it.holding.history(with_late)));
         // In a wave they only show who can be reached.
         let is_heeded = scene.is_alarmed
+            || scene.guard.is_up()
             || scene.is_pressed(io.now)
             || !was_short
             || io.now >= times.first_round + times.round() / 2;
@@ -139,10 +140,15 @@ impl Fetcher {
         };
         let findings = Vec::from_iter(self.duties.iter_mut().zip(duties).enumerate().map(hear));
         let are_few = findings.iter().filter(|it| **it == Finding::Differs).count() <= FEW_DOUBTS;
-        let heeded = if are_few || scene.times.is_mending { Finding::Differs } else { Finding::Outvoted };
+        let is_guarded = scene.guard.is_up();
+        let heeded = if (are_few && !is_guarded) || scene.times.is_mending {
+            Finding::Differs
+        } else {
+            Finding::Outvoted
+        };
         for (at, finding) in findings.into_iter().enumerate() {
             let (doubt, Duty { i_merge, committee, .. }) = (&mut self.duties[at].doubt, &duties[at]);
-            doubt.is_raised = finding >= if *i_merge { Finding::Differs } else { heeded }
+            doubt.is_raised = finding >= if *i_merge && !is_guarded { Finding::Differs } else { heeded }
                 || (doubt.is_raised && !doubt.is_shared);
             // While a column mends a fault, all sets differ. Only a fuller one shows that our supplier is behind.
             // But a hostile one can pad its total, so from the last call on, a set that nobody shares is doubted too.

@@ -121,6 +121,11 @@ impl Fetcher {
             || self.neighbours.are_ahead(duties)
     }
 
+    /// Rule 13: what digests have shown so far was of a total that may not be the one that is counted.
+    pub(crate) fn forget_doubt(&mut self, at: usize) {
+        self.duties[at].doubt = Default::default();
+    }
+
     /// A pool has grown.
     pub(crate) fn grew(&mut self, now: Time) {
         self.timers.grew_at = now;

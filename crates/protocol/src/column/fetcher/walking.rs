@@ -60,8 +60,12 @@ impl<P: Point> Repair<'_, P> {
 
     /// Also follows so many mergers that have not been asked.
     pub(crate) fn follow_more(&mut self, count: usize, scene: &Scene, io: &mut Io<P>) {
+        self.ask_more(count, WantKind::Follow, scene, io);
+    }
+
+    pub(crate) fn ask_more(&mut self, count: usize, kind: WantKind, scene: &Scene, io: &mut Io<P>) {
         for node in self.next_mergers(count, scene, io) {
-            self.visit(node, WantKind::Follow, scene, io);
+            self.visit(node, kind, scene, io);
         }
     }
 
@@ -113,6 +117,9 @@ impl<P: Point> Repair<'_, P> {
         let trusts_waves = (!scene.is_alarmed || scene.times.is_mending) && !scene.is_pressed(io.now);
         let can_wait =
             trusts_waves && io.now < self.following.pouring_until() && !(has_gap && self.walk.steps == 0);
+        // Rule 13: a censor's answer would be in the way of what our supplier is still bringing.
+        let can_wait = can_wait
+            || (scene.guard.is_up() && !self.duty.i_merge && io.now < scene.times.dry_at(self.duty.grew_at));
         (is_amiss && scene.committee(self.duty.committee).size() > 0).then_some(Lack {
             rows,
             is_widespread,
@@ -145,7 +152,10 @@ impl<P: Point> Repair<'_, P> {
     pub(crate) fn step(&mut self, lack: &Lack, scene: &Scene, io: &mut Io<P>) {
         self.walk.begin_step(self.duty.grew_at, io.now);
 
-        self.ask_dissenter(lack.is_widespread, scene, io);
+        // Rule 13: what only a follower holds is a censor's padding.
+        if !scene.guard.is_up() {
+            self.ask_dissenter(lack.is_widespread, scene, io);
+        }
         if self.duty.i_merge {
             return self.survey(&lack.rows, scene, io);
         }
@@ -383,6 +393,9 @@ impl<P: Point> Repair<'_, P> {
     /// A node has asked for the rest, and so shown that it holds all else. It may be the only one left who does, and we may not
     /// know of the loss.
     pub(crate) fn asked_by(&mut self, peer: Peer, wanted: &Seats, scene: &Scene, io: &Io<P>) {
+        if scene.guard.is_up() && scene.place.merger_for(peer, self.duty.committee).is_none() {
+            return;
+        }
         let due = io.now.max(scene.times.first_total) + scene.times.round();
         let held = scene.committee(self.duty.committee).all().difference(wanted);
         if !held.is_subset(self.duty.pool.seen()) {

@@ -17,7 +17,7 @@ use crate::wire::{Delivery, Item, Subject};
 use crate::{CommitteeIndex, Form, Message, Peer, Point, Row, Source, ValueName};
 
 /// A cell with less of the expected votes may be a censor's.
-const FULL: f64 = 0.7;
+pub(super) const FULL: f64 = 0.7;
 /// An overlap is only its sender's word, and each single that is kept out of a cell costs the whole column a check.
 const MOST_SINGLES_APART: usize = 32;
 /// More singles than this would take the thinnest uplink too long to send to a column one by one.
@@ -169,12 +169,14 @@ impl Cells {
             !is_early || gained.is_subset(&subtree) || is_orphan()
         };
         let pieces: Vec<_> = self.fresh.extract_if(.., is_due).collect();
+        let pieces = self.push_witnessed(pieces, wave, forwards, scene, io);
         let pieces = self.push_fostered(pieces, wave, forwards, scene, io);
         let pieces = if is_early { pieces } else { self.push_bulk(pieces, wave, forwards, scene, io) };
         for (message, gained) in pieces {
             let Some(tally) = wave.pool.tally(&message.value) else { continue };
+            let is_original_due = is_tiny || (scene.guard.is_up() && !gained.is_subset(&subtree));
             let piece = match members.common_home(&gained) {
-                _ if message.form == Form::Single || (is_tiny && message.form != Form::Merge) => {
+                _ if message.form == Form::Single || (is_original_due && message.form != Form::Merge) => {
                     Some(message.clone())
                 }
                 Some(home) if is_early && home != scene.place.row => Some(message.clone()),
@@ -190,6 +192,38 @@ impl Cells {
                 .iter()
                 .for_each(|node| io.outbox.put(Peer::Node(*node), scene.slot(), &offer, Turn::Repair));
         }
+    }
+
+    /// Rule 13: where we are a witness on guard, pushes the sum of all the copies that we have counted. Witnesses are given
+    /// the same, so their last sums contain each other's first. Returns the other pieces.
+    fn push_witnessed<P: Point>(
+        &mut self,
+        mut pieces: Vec<(Arc<Message>, Seats)>,
+        wave: &Wave<'_, P>,
+        forwards: &mut Forwards,
+        scene: &Scene,
+        io: &mut Io<P>,
+    ) -> Vec<(Arc<Message>, Seats)> {
+        let (place, members) = (&scene.place, scene.committee(wave.committee));
+        let Some(me) = place.me.filter(|_| scene.guard.is_up()) else { return pieces };
+        let is_witnessed =
+            |home: &Row| *home != place.row && place.witness_rank(me, *home, wave.committee).is_some();
+        let home_of = |gained: &Seats| members.common_home(gained).filter(is_witnessed);
+        let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (it, gained) in pieces.extract_if(.., |(_, gained)| home_of(gained).is_some()) {
+            let group = home_of(&gained).map(|home| (home, it.value.name(), gained.is_disjoint(wave.owed)));
+            group.into_iter().for_each(|group| groups.entry(group).or_default().push(it.clone()));
+        }
+        for ((home, _, is_late), news) in groups {
+            let Some(tally) = wave.pool.tally(&news[0].value) else { continue };
+            let subtree = Seats::from(members.subtree(home)).difference(wave.held_back);
+            let is_copy = |it: &&Piece<P>| it.is_first_hand && it.seats.is_disjoint(wave.owed) == is_late;
+            let copies =
+                tally.touching(&subtree).filter(is_copy).fold(Seats::new(), |all, it| all.union(&it.seats));
+            let sum = tally.merge(tally.sum_inside(&copies));
+            self.push(sum, &Vec::from_iter(&news), MERGES_PER_DUTY * 2 / 3, wave, forwards, io);
+        }
+        pieces
     }
 
     /// Where we stand in for a row's mergers, pushes its new orphans as one sum. Returns the other pieces.

@@ -177,11 +177,18 @@ impl Merger {
         }
         let expected = scene.turnout.expected(subtree.end.index() - subtree.start.index());
         let cells = &mut self.duties[usize::from(duty.committee)];
+        // Rule 13: in a long column, some row's two mergers are both censors, and push alike before any guard is up.
+        let is_too_soon = || {
+            !scene.effort.has_few_rows
+                && io.now + 4 * SLACK < scene.times.third
+                && matches!(peer, Peer::Node(node) if scene.guard.is_thin(node, duty.committee, expected))
+        };
         // A foreign piece speaks for its row only if the row cannot.
         io.peers.is_troubled()
             || (row == Some(home)
                 && !io.memory.shuns_peer(peer)
-                && (duty.has_heard_from(home) || cells.is_last_word(home, peer, push, expected)))
+                && (duty.has_heard_from(home)
+                    || (cells.is_last_word(home, peer, push, expected) && !is_too_soon())))
     }
 
     /// Takes back what a forger's unchecked messages have done to the cells and their timing.
@@ -319,6 +326,9 @@ impl Merger {
         let times = &scene.times;
         if merged(duties).next().is_none() {
             return times.close;
+        }
+        if scene.guard.is_up() {
+            return times.first_total;
         }
         let is_gathering = self.waves.has_grown() && !self.waves.has_sent();
         if self.waves.has_sent() && merged(duties).all(|duty| duty.silent_rows(scene).next().is_none()) {

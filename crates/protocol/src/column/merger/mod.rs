@@ -5,12 +5,14 @@
 //! expects are checked (`turns`). `merging` sends the waves, `waves` times them, and `cells` makes their sums.
 
 mod cells;
+mod guarding;
 mod merging;
 mod standing_in;
 mod turns;
 mod waves;
 
 pub(crate) use self::cells::Cells;
+pub(crate) use self::guarding::guarded_turn;
 pub(crate) use self::merging::{Merger, Sent};
 pub(crate) use self::standing_in::rows_to_stand_in_for;
 pub(crate) use self::turns::{Expected, is_gathered_here, is_out_of_turn, urgency_of_sum};

@@ -4,6 +4,7 @@
 //! They follow from the slot, the roster and what `watch` has measured. Parts only read them, and they send nothing.
 
 mod effort;
+mod guard;
 mod patrons;
 mod place;
 mod plan;

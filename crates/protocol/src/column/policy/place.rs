@@ -170,6 +170,11 @@ impl Place {
         column.chain(self.spares(committee))
     }
 
+    /// A node's place among a row's first gatherers, if it is one of its mergers or witnesses.
+    pub(crate) fn witness_rank(&self, node: NodeId, row: Row, committee: CommitteeIndex) -> Option<usize> {
+        self.gatherers(row, committee).take(WITNESSES).position(|it| it == node)
+    }
+
     /// Whom this node asks for totals, best first: the mergers of these rows, each row's in our own turn, and then the spares.
     pub(crate) fn suppliers<'a>(
         &'a self,

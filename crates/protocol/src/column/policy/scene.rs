@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use types::{NodeId, Slot};
 
 use super::effort::Effort;
+use super::guard::Guard;
 use super::patrons::Patrons;
 use super::place::Place;
 use super::plan::Plan;
@@ -28,6 +29,7 @@ pub(crate) struct Scene {
     pub(crate) tide: Tide,
     pub(crate) plan: Plan,
     pub(crate) patrons: Patrons,
+    pub(crate) guard: Guard,
     /// All rows, ours first and then the nearest. Within a region nobody else knows their order.
     pub(crate) rows: Vec<Row>,
     /// Whether we were told of the slot only after it had begun, as after a restart.
@@ -60,6 +62,7 @@ impl Scene {
             tide: Tide::default(),
             plan: Plan::default(),
             patrons: Patrons::default(),
+            guard: Guard::default(),
             rows,
             is_joined_late,
             is_after_gap: is_joined_late,
@@ -84,6 +87,9 @@ impl Scene {
         self.times = Times::new(&self.view, Trips { near, far }, io.clock.lead(), lag);
         if io.has_timed_sources {
             self.times.wait_for_timed_sources(!has_fault && !self.is_alarmed);
+        }
+        if self.guard.is_up() {
+            self.times.wait_for_witnesses();
         }
         // In trouble a guest uses its wait to ask more suppliers, since little time is left once they may answer.
         if self.place.me.is_none() && !io.peers.has_been_troubled() {

@@ -178,6 +178,12 @@ impl Times {
         self.rides_until > self.third + TICK
     }
 
+    /// Rule 13: the first totals wait for what witnesses push, so that all honest ones are the same.
+    pub(crate) fn wait_for_witnesses(&mut self) {
+        let wait = (2 * SLACK).min(self.window / 10);
+        (self.first_total, self.first_round) = (self.first_total + wait, self.first_round + wait);
+    }
+
     /// A guest is sent no total until nothing can be owed any more. A patron has to check its own first.
     pub(crate) fn wait_as_guest(&mut self, has_patrons: bool) {
         let hop = if has_patrons { self.trips.near / 2 + SLACK + self.lag } else { Duration::ZERO };

@@ -7,7 +7,7 @@ use crate::column::bridge::Bridging;
 use crate::column::egress::{Io, Turn};
 use crate::column::fetcher::{Ask, Fetcher};
 use crate::column::handover::{Counted, Lane, Route, Urgency, Waiting};
-use crate::column::merger::{Expected, is_gathered_here, is_out_of_turn, urgency_of_sum};
+use crate::column::merger::{Expected, guarded_turn, is_gathered_here, is_out_of_turn, urgency_of_sum};
 use crate::column::policy::{NEVER, SLACK, TICK};
 use crate::column::source::{Carriers, urgency_of_own};
 use crate::column::spread::urgency_of_total;
@@ -111,7 +111,8 @@ impl<P: Point> SlotState<P> {
     fn turn_of(&self, at: usize, waiting: &Waiting, io: &mut Io<P>) -> Time {
         let (scene, duty, following) = (&self.scene, &self.duties[at], &self.spread.duties[at]);
         let is_busy = waiting.is_late && self.fetcher.is_busy(&self.duties);
-        following.turn_of(waiting, is_busy, duty, scene, io.now).unwrap_or_else(|| {
+        let guarded = guarded_turn(waiting, duty, scene, &io.peers, io.now);
+        guarded.or_else(|| following.turn_of(waiting, is_busy, duty, scene, io.now)).unwrap_or_else(|| {
             let expected = Expected {
                 has_total: following.has_total(),
                 is_asked_of: &|peer| self.fetcher.requests(at).covers_rest(peer, &waiting.message.seats),

@@ -68,6 +68,7 @@ impl<P: Point> SlotState<P> {
                 self.take_gone(peer, column, io);
                 Ok(())
             }
+            Item::Warning => self.take_warning(peer),
             Item::Counts(counts) => self.fetcher.neighbours.take(
                 peer,
                 &counts,
@@ -232,7 +233,7 @@ impl<P: Point> SlotState<P> {
     }
 
     /// A peer has sent a sum of these seats. Digests now show ours among them, even if it adds nothing.
-    fn shown(&mut self, at: usize, seats: &Seats, now: Time) {
+    pub(super) fn shown(&mut self, at: usize, seats: &Seats, now: Time) {
         let duty = &mut self.duties[at];
         if self.source.duties[at].shown(seats, &mut duty.own, now)
             && !duty.i_merge
@@ -246,9 +247,10 @@ impl<P: Point> SlotState<P> {
     fn take_push(&mut self, at: usize, peer: Peer, push: Waiting, io: &mut Io<P>) -> Result<(), Refusal> {
         let (committee, members) = (push.message.committee, self.scene.committee(push.message.committee));
         let Some(home) = members.common_home(&push.message.seats) else { return Err(Refusal::Malformed) };
-        let (duty, subtree) = (&mut self.duties[at], members.subtree(home));
-        if !(self.merger.note_push(peer, &push.message, home, duty, &self.scene, io) && duty.hear_from(home))
-        {
+        let (subtree, is_guarded) = (members.subtree(home), self.note_push(&push, home, io.now));
+        let duty = &mut self.duties[at];
+        let has_spoken = self.merger.note_push(peer, &push.message, home, duty, &self.scene, io);
+        if !(has_spoken && duty.hear_from(home) || is_guarded) {
             return self.enqueue(push, io);
         }
         let is_of_row = |it: &Waiting| {
@@ -261,10 +263,13 @@ impl<P: Point> SlotState<P> {
         Ok(())
     }
 
-    fn take_sum(&mut self, at: usize, sum: Waiting, io: &mut Io<P>) {
+    pub(super) fn take_sum(&mut self, at: usize, sum: Waiting, io: &mut Io<P>) {
         let (committee, steps) = (sum.message.committee, self.fetcher.walk(at).steps);
         if let Source::Peer(Peer::Node(node)) = sum.from {
             self.source.duties[at].answered_by(node, &self.duties[at].own);
+            if self.is_vetted(at) {
+                return self.hold_for_vetting(at, node, sum, io.now);
+            }
         }
         let Admitted { mut sums, due, is_first_total } =
             self.spread.take_sum(sum, steps, &self.duties, &self.scene, io);
@@ -344,7 +349,7 @@ impl<P: Point> SlotState<P> {
             // The proof that our keys are shared may be on the other side of a split.
             let (times, links) = (&self.scene.times, self.bridge.duties[at].standing());
             let earliest = if links.is_any || times.is_mending { times.third } else { times.first_round };
-            if io.peers.has_been_troubled() && io.now >= earliest {
+            if (io.peers.has_been_troubled() && io.now >= earliest) || self.scene.guard.is_up() {
                 self.source.duties[at].splits().split_out(&want.wanted, io);
             }
         }

@@ -4,6 +4,7 @@
 //! arrives, `checks` what has been verified, and `schedule` and `repairing` call each when it is due.
 
 mod checks;
+mod guarding;
 mod guests;
 mod intake;
 mod late;

@@ -23,6 +23,8 @@ impl<P: Point> SlotState<P> {
         }
         // A heavy load leaves votes out too, and requests would only add to it.
         let is_loaded = self.merger.arrivals().have_streamed() || self.queue.is_behind();
+        // On guard, witnesses have been sent all that could be asked for.
+        let is_loaded = is_loaded || self.scene.guard.is_up();
         for at in 0..self.duties.len() {
             if self.duties[at].i_merge && !is_loaded {
                 let (mut repair, scene) = self.repair(at);
@@ -89,8 +91,9 @@ impl<P: Point> SlotState<P> {
         let is_widespread = self.fetcher.is_doubt_widespread(&self.duties, &self.spread.duties);
         let (mut lacks, mut is_amiss) = (Vec::new(), io.now < times.deadline && self.queue.is_behind());
         for at in 0..self.duties.len() {
+            let is_vetted = self.is_vetted(at);
             let (are_behind, (mut repair, scene)) = (self.queue.is_behind(), self.repair(at));
-            if repair.is_taking_over(io.now) {
+            if repair.is_taking_over(io.now) || is_vetted {
                 is_amiss = true;
                 continue;
             }
@@ -194,6 +197,9 @@ impl<P: Point> SlotState<P> {
             self.replace_failed_columns(lasting, io);
             return Ok(());
         }
+        if self.scene.guard.is_up() && self.fetcher.awaits(peer, salt) {
+            self.take_vouchers(salt, &marks, io.now);
+        }
         let (scene, is_by_committee) = (&self.scene, marks.len() == self.duties.len());
         if self.fetcher.awaits(peer, salt) {
             for (at, (carrying, forwards)) in
@@ -257,6 +263,7 @@ impl<P: Point> SlotState<P> {
         self.merger.duties[at] = Cells::default();
         let mut waiting = std::mem::take(&mut self.spread.duties[at]).into_waiting();
         self.fetcher.turn_to_new_column(at, &scene.times, io.now);
+        waiting.extend(self.end_vetting(at));
         self.follow(at, io);
         if self.duties[at].i_merge {
             let (mut repair, scene) = self.repair(at);

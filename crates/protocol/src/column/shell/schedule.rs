@@ -38,6 +38,7 @@ impl<P: Point> SlotState<P> {
             self.stand_by(peers_changed, io),
             self.follow_plan(io),
             self.mind_peers(peers_changed, io),
+            self.tend_guard(io),
             self.carry(lasting, io),
             self.tend_tide(io),
             self.send_cells(io),

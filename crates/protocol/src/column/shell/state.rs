@@ -95,6 +95,9 @@ pub(crate) struct SlotState<P> {
     /// When peers that have fallen silent or turned up are next acted on, if any have, and the earliest for that.
     pub(super) peers_due: Option<Time>,
     pub(super) peers_rested: Time,
+    /// Rule 13: whether our row has been warned, and when the totals that wait are next looked at.
+    pub(super) has_warned: bool,
+    pub(super) vetting_due: Time,
     /// When anything but a check is next due.
     pub(super) next: Time,
 }
@@ -127,6 +130,8 @@ impl<P: Point> SlotState<P> {
             has_time_for_late: false,
             peers_due: None,
             peers_rested: Time(0),
+            has_warned: false,
+            vetting_due: NEVER,
             next: Time(0),
             scene,
         }
@@ -157,6 +162,7 @@ impl<P: Point> SlotState<P> {
         (self.scene.is_joined_late, self.weighed_at, self.has_time_for_late) = Default::default();
         (self.scene.is_after_gap, self.peers_due, self.peers_rested, self.roll_call) = Default::default();
         (self.scene.tide, self.scene.plan, self.steps, self.own_late, self.standby) = Default::default();
+        (self.scene.guard, self.has_warned) = Default::default();
         self.source.rewind();
         self.merger.rewind(self.scene.view.start);
         self.spread.rewind();

@@ -28,6 +28,8 @@ const PER_ORIGINAL: Duration = Duration::from_millis(15);
 const MOST_COPIED: usize = 8;
 /// But it sends all of up to so many, as a small source without seals has.
 const MANY: usize = 32;
+/// Rule 13: on guard, so many go to all their witnesses at once.
+const MOST_GUARDED: usize = 2 * MANY;
 
 #[derive(Debug)]
 struct Gatherer {
@@ -308,6 +310,13 @@ impl Carrier {
         }
     }
 
+    /// Rule 13: so many `witnesses` are to have our own at once.
+    pub(crate) fn copy_to(&mut self, witnesses: usize) {
+        for parcel in self.parcels.iter_mut().filter(|it| it.is_own).take(MOST_GUARDED) {
+            (parcel.copies, self.is_stale) = (parcel.copies.max(witnesses), true);
+        }
+    }
+
     /// Puts off copies of what its gatherers have: of late ones, or of `all` because the waves are slow.
     pub(crate) fn postpone(&mut self, all: bool, peers: &Peers, now: Time) {
         let has_arrived = |parcel: &&mut Parcel| {
@@ -368,6 +377,9 @@ impl Carrier {
                     .for_each(|it| it.add(seats));
                 own.unshown.remove(&self.shown_ahead);
                 self.shown_ahead.remove(seats);
+            }
+            if scene.guard.is_up() && parcel.is_own && nth < MOST_GUARDED {
+                parcel.copies = parcel.copies.max(scene.place.witnesses());
             }
             if scene.is_forearmed
                 && parcel.is_own

@@ -167,6 +167,12 @@ impl Carrying {
         self.due = self.carrier.next_due();
     }
 
+    /// Rule 13: so many `witnesses` are to have our originals at once.
+    pub(crate) fn copy_to(&mut self, witnesses: usize) {
+        self.carrier.copy_to(witnesses);
+        self.due = self.carrier.next_due();
+    }
+
     /// Gives more gatherers those of our own that no sum has shown, since we will not ask the present ones again.
     pub(crate) fn doubt_gatherers(&mut self, own: &Own) {
         if !own.unshown.is_empty() {

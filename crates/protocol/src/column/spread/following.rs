@@ -15,10 +15,10 @@ use crate::{Form, Peer, Point, Source, Time};
 /// So many votes at once, and a twelfth of the committee, may be singles that keep their mergers busy.
 const FLOOD: usize = 400;
 /// The share of the expected votes under which a first total is thin, if so many are expected that chance cannot explain it.
-const THIN: f64 = 0.55;
+pub(super) const THIN: f64 = 0.55;
 const LARGE: f64 = 32.0;
 /// Sums that wait for a turn to end: a few pieces from a few peers.
-const MOST_HELD: usize = 64;
+pub(super) const MOST_HELD: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Following {
@@ -170,6 +170,18 @@ impl Following {
     /// Gives the column up, and returns the sums that waited.
     pub(crate) fn into_waiting(self) -> Vec<Waiting> {
         self.held.into_iter().chain(self.thin).collect()
+    }
+
+    /// Rule 13: hands over the sums that wait, to be vetted.
+    pub(crate) fn take_held(&mut self) -> Vec<Waiting> {
+        self.hasty = None;
+        self.thin.drain(..).chain(self.held.drain(..)).collect()
+    }
+
+    /// Rule 13: this node's total has been vouched for. Returns whether it was our supplier already.
+    pub(crate) fn adopt(&mut self, node: NodeId) -> bool {
+        self.has_total = true;
+        self.supplier.replace(node) == Some(node)
     }
 
     pub(crate) fn has_total(&self) -> bool {

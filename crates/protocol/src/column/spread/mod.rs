@@ -6,9 +6,12 @@
 
 mod following;
 mod standing;
+mod vetting;
 
 pub(crate) use self::following::Following;
 pub(crate) use self::standing::StandingFollows;
+pub(crate) use self::vetting::Finding;
+use self::vetting::Vetting;
 use crate::Time;
 use crate::column::egress::Io;
 use crate::column::handover::{Lane, Urgency, Wait, Waiting};
@@ -19,6 +22,7 @@ use crate::column::tally::Duty;
 #[derive(Debug, Default)]
 pub(crate) struct Spread {
     pub(crate) duties: Vec<Following>,
+    pub(crate) vetting: Vec<Vetting>,
     totals: Waves,
     /// Since when totals have been due, and have waited only for checks.
     since: Option<Time>,
@@ -50,7 +54,8 @@ pub(crate) fn totals_due(waves: &Waves, times: &Times, late: Time) -> Time {
 
 impl Spread {
     pub(crate) fn new(duties: usize) -> Self {
-        Spread { duties: (0..duties).map(|_| Following::default()).collect(), ..Spread::default() }
+        let (duties, vetting) = (0..duties).map(|_| <(Following, Vetting)>::default()).unzip();
+        Spread { duties, vetting, ..Spread::default() }
     }
 
     /// The slot begins again.

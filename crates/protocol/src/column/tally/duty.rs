@@ -265,7 +265,7 @@ impl<P: Point> Duty<P> {
 
     /// How many votes are counted, or are about to be.
     pub(crate) fn held(&self) -> usize {
-        self.pool.seen().union(self.holding.coming()).len()
+        self.pool.seen().union(self.holding.coming()).len().max(self.holding.claimed())
     }
 
     /// Whether a merger has pushed us a sum.

@@ -17,6 +17,8 @@ pub(crate) struct Holding {
     due_by_end: Seats,
     /// The seats of the sums that wait for their check. A slow node would else ask for them again, and mislead its peers.
     coming: Seats,
+    /// Rule 13: the seats of a total that waits to be vouched for. Digests name them too.
+    claimed: Option<Seats>,
     /// What we have held of the owed votes, and of all.
     histories: [History; 2],
 }
@@ -74,9 +76,34 @@ impl Holding {
 
     /// Records what digests compare: the votes that the network has, as far as we know.
     pub(crate) fn note(&mut self, seen: &Seats, own: &Own) {
-        let held = seen.union(&self.coming).difference(&own.held_back).difference(&own.unshown);
+        let claimed = self.claimed.as_ref().map(|it| it.union(seen));
+        let held = claimed.as_ref().unwrap_or(seen).union(&self.coming);
+        let held = held.difference(&own.held_back).difference(&own.unshown);
         self.histories[0].note(held.intersection(&self.owed));
         self.histories[1].note(held);
+    }
+
+    /// What digests would say of the owed votes, if a total of these seats were counted.
+    pub(crate) fn owed_with(&self, total: &Seats, seen: &Seats, own: &Own) -> Seats {
+        seen.difference(&own.held_back).difference(&own.unshown).intersection(&self.owed).union(total)
+    }
+
+    pub(crate) fn claim(&mut self, total: Seats, seen: &Seats, own: &Own) {
+        self.claimed = Some(total);
+        self.note(seen, own);
+    }
+
+    /// The total that was claimed is being counted, or never will be.
+    pub(crate) fn drop_claim(&mut self, seen: &Seats, own: &Own) {
+        if self.claimed.take().is_some() {
+            let held = seen.union(&self.coming);
+            self.histories.iter_mut().for_each(|history| history.keep_within(&held));
+            self.note(seen, own);
+        }
+    }
+
+    pub(crate) fn claimed(&self) -> usize {
+        self.claimed.as_ref().map_or(0, Seats::len)
     }
 
     /// A sum of these seats waits for its check. Returns how many are new.

@@ -136,7 +136,7 @@ fn an_item_of_a_later_version_is_passed_over_and_the_rest_of_its_frame_is_taken(
     let mut node = Node::without(Large, MERGER, []);
     node.run_until(1000);
     node.sent.clear();
-    node.hear(4, [Item::Extension(7, vec![0xff; 40]), sum(0..1, Urgent)]);
+    node.hear(4, [Item::Extension(u16::MAX, vec![0xff; 40]), sum(0..1, Urgent)]);
     node.run_for(20);
     assert!(node.sent.iter().any(|(_, to, item)| (*to, item) == (4, &Item::Got(0, Seat(0)))));
 }

@@ -14,6 +14,7 @@ mod digests;
 mod doubt;
 mod fellows;
 mod forwards;
+mod guard;
 mod guests;
 mod holding;
 mod hostile;

@@ -3,9 +3,10 @@
 //! Nothing here is proof, and an honest merger may be blamed. So one that is shunned only comes last.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
-use types::{NodeId, Seats, Slot};
+use types::{NodeId, Seat, Seats, Slot};
 
 use crate::column::policy::GUESTS;
 use crate::{Committee, Peer, Topology};
@@ -39,6 +40,12 @@ impl Shown {
         self.0.values().fold(Seats::new(), |all, it| all.union(it))
     }
 
+    /// Whether two mergers have pushed the same of these seats.
+    pub(crate) fn agree(&self, one: NodeId, other: NodeId, subtree: Range<Seat>) -> bool {
+        let pushed = |node| self.0.get(&node).map(|it| it.intersection(&subtree.clone().into()));
+        pushed(one) == pushed(other)
+    }
+
     /// Those that have sent nothing.
     pub(crate) fn mute(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.0.iter().filter(|(_, shown)| shown.is_empty()).map(|(node, _)| *node)
@@ -69,6 +76,7 @@ impl Shown {
 pub(crate) struct Memory {
     shunned_until: FxHashMap<NodeId, Slot>,
     alarmed_until: Option<Slot>,
+    guarded_until: Option<Slot>,
 
     /// Rule 11: the last slot in which we reached what our peers could not, and a few nodes of both sides.
     pub(crate) went_between: Option<(Slot, Vec<NodeId>)>,
@@ -120,6 +128,15 @@ impl Memory {
         if crossed >= (2 * duties / MANY).max(FEW) {
             self.alarmed_until = Some(slot + ALARMED);
         }
+    }
+
+    /// Rule 13: this slot has shown censors at work.
+    pub(crate) fn keep_guard(&mut self, slot: Slot) {
+        self.guarded_until = self.guarded_until.max(Some(slot + ALARMED));
+    }
+
+    pub(crate) fn is_on_guard(&self, slot: Slot) -> bool {
+        self.guarded_until.is_some_and(|until| (slot..=slot + ALARMED).contains(&until))
     }
 
     pub(crate) fn is_alarmed(&self, slot: Slot) -> bool {
