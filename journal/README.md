@@ -48,6 +48,12 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [stalled-nodes](stalled-nodes.md) | Why did one slow source make every node miss, and a few forgers double all frames? |
 | [late-blocks](late-blocks.md) | Why did a late block cost a fifth of the votes, and what ends that? |
 | [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
+| [three-hops](three-hops.md) | How do owed and late votes share one kind of wave, and what repairs a lost frame without a timeout? |
+| [plan-for-faults](plan-for-faults.md) | How is a split or a mass crash mended without guessing who is left? |
+| [smallest-batch](smallest-batch.md) | From what size on is a batch worth its seals? |
+| [censors](censors.md) | Why did a censoring fifth make a third of all deadlines miss at full size, and what does the guard against it cost? |
+| [open-network](open-network.md) | How is a lost column replaced in time among 10,000 nodes, and whom do thousands of members follow? |
+| [stated-homes](stated-homes.md) | What do operators gain by stating a home, and what stops them from crowding a row? |
 
 ### Transport and joining
 
@@ -75,6 +81,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [beside-a-beacon-node](beside-a-beacon-node.md) | How did a late block, a spare beacon node and an export each lead to a slashable vote, and what is a vouch? |
 | [restart-or-reshuffle](restart-or-reshuffle.md) | How does a reorg that moves duties cost no vote, and why must a restart cost some? |
 | [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
+| [shared-record](shared-record.md) | How do signers share a record in etcd with no leader, lease or clock, and why not in PostgreSQL? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
 | [history-with-the-keys](history-with-the-keys.md) | Where must imported history and word of an export live, so that losing a data folder loses neither? |
 | [users-files](users-files.md) | How are keystores found and text read, as other clients and Windows leave them? |
@@ -87,6 +94,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [chain-feed](chain-feed.md) | How does a real chain keep all nodes in agreement? |
 | [growing-registry](growing-registry.md) | Why did a validator that joined cost 17 kB, and a check at every start? |
 | [stake](stake.md) | Where is stake counted, and what must a root commit to so that no quorum can be faked? |
+| [own-values](own-values.md) | How does a chain vote on its own 32 bytes, and why does it then outlive a mass restart? |
 | [beacon-node](beacon-node.md) | How does a node follow a real beacon chain, and where were votes lost on the way to its blocks? |
 | [beside-a-chain](beside-a-chain.md) | How is no vote lost when few of a chain's validators are on Sealcast, and what makes a node green? |
 | [left-over-votes](left-over-votes.md) | How does a vote reach a beacon chain if no aggregator publishes it, and under whose committees? |
@@ -118,6 +126,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [cheaper-parts](cheaper-parts.md) | Can cheaper preparation, checks, signing and wakeups halve a node's CPU? |
 | [node-memory](node-memory.md) | Why did a node take 168 MB when 35 were in use? |
 | [near-the-floor](near-the-floor.md) | What was still to be had outside the core, and how fast are the interfaces? |
+| [calendar-and-checks](calendar-and-checks.md) | What did each change to the calendar and the checks gain, and why is half out of reach? |
+| [threads-and-idle](threads-and-idle.md) | What do the node's other threads, an idle node and a restart cost, and what does a guided build gain? |
 
 ### Measurements
 
@@ -132,6 +142,8 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [eight-hundred](eight-hundred.md) | Has the collapse ended on real links, and did the simulator say so? |
 | [full-size](full-size.md) | Do 2,500 real nodes keep the promises on 1,000 cores, and why had the simulator too few frames? |
 | [full-size-again](full-size-again.md) | Are the causes of that run's misses gone on real machines? |
+| [where-the-time-goes](where-the-time-goes.md) | At full size, how much of a slot is distance, work and waiting, and why are the last nodes last? |
+| [new-core-on-real-machines](new-core-on-real-machines.md) | Does the new core keep the promises on 125 machines, and on what do real nodes spend more than simulated ones? |
 
 ### The simulator
 
@@ -144,6 +156,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [true-prices](true-prices.md) | Which prices predict real machines, and how well? |
 | [scorecard](scorecard.md) | How is a change to the core judged by all cases at once, and short of CPU? |
 | [mending-the-laboratory](mending-the-laboratory.md) | What did the simulator leave out, how are waits counted, and what is the baseline for a new core? |
+| [shortest-slot](shortest-slot.md) | How is the shortest slot found, when runs are dear and passing is not monotone? |
 
 ### Checking the promises
 
@@ -159,6 +172,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [record-of-a812170d](record-of-a812170d.md) | Which promises held in a record of clients' requests under loss, one-way cuts and stalls? |
 | [record-after-the-fixes](record-after-the-fixes.md) | Which promises held in such a record once the worst bugs were fixed? |
 | [attacking-the-signing-changes](attacking-the-signing-changes.md) | Can the changes since `622ec361` be made to sign something slashable? |
+| [checking-the-shared-record](checking-the-shared-record.md) | Do the shared record and a chain's own values hold under 1,000 faults, played by a model that wrote neither? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since `a812170d` cost? |
 | [fuzzing-the-new-decoders](fuzzing-the-new-decoders.md) | Do the decoders that are new since the first release panic? |
 | [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
@@ -176,6 +190,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [junk-on-real-nodes](junk-on-real-nodes.md) | Why did real nodes miss under forgeries with junk, when simulated ones did not? |
 | [hardening](hardening.md) | Which tests failed by chance, and what did floods and fuzzing find? |
 | [chance-failures](chance-failures.md) | Which tests failed now and then after those mends, and why? |
+| [the-same-mistake-beside-beacon-nodes](the-same-mistake-beside-beacon-nodes.md) | Where else did the first findings beside beacon nodes point, and what became of each place? |
 
 ### The repository
 
@@ -185,6 +200,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [core-parts](core-parts.md) | How was the core cut into parts that own their state, with the same runs, and what is left to cut? |
 | [plumbing](plumbing.md) | Which repeated or hand-made plumbing was merged, and which libraries were turned down? |
 | [packages](packages.md) | How is the program installed under one name, and what made the README's commands quick? |
+| [first-run](first-run.md) | What should `sealcast devnet` show to somebody who has just cloned the repository? |
 | [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
 | [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |

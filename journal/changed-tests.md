@@ -860,3 +860,37 @@ Another model read what changed after that, up to `4a5c8f12`.
 | `forget_genesis`, in five of the operator's tests | as strict | They edit a genesis on purpose, which a data folder now refuses. |
 | `test_a_clients_copy_`, `splits/large.rs` | as strict again | The two that the first reader found weaker. |
 | `test_1023_` | stricter | All three slots. |
+
+## From `aec1ac97` on
+
+Two models that wrote none of these changes judged the first table. The core's tests are in `crates/protocol/src/column/tests`.
+
+| test | verdict | note |
+| --- | --- | --- |
+| the signer's `benches/shared.rs` | **looser** | It judged the slower of two signers with different heads, which was 43 and 21 ms behind a local record. It now judges the quicker, and prints both. |
+| `assert_bars` in `crates/signer/tests/shared` | as strict | It waited for the refusal `barred`, but a signer that has seen the lost write rightly gives `below_marks`. It now takes either at the first try, with nothing released, and demands `Barred` for a block. |
+| the core's `times`: the last owed vote | **changed with its rule** | A test of the last owed vote replaces one at `owed_until + SKEW`. The behaviour has changed. |
+| the core's `times`: a trickle | as strict | It moved to `tide.rs`. |
+| the core's `leaving` | changed with its rule | The merger's case is now 50 ms. The follower's case is kept, as a new test. |
+| the core's `turnout`, `late`, `waves` and `walk` | changed with their rules | They follow the new rules, and were tightened on the readers' advice. |
+
+**The new tests in `tide`, `neighbours`, `plan` and `standing` were not each seen to fail without their change.**
+
+The changes below are as their authors described them, or as their diffs show. Unless a later table names them, nobody else has judged them.
+
+| test | change |
+| --- | --- |
+| the signer's ledger in `tests/mod.rs`, and the judge's `local/signing.rs` | They also fail on any two values for one slot, and apply the rules of target and surround only to pairs in Ethereum's form. `a_chains_own_value_conflicts_only_` plants that. |
+| the script in `docs/guides/chain-team.md` | It posts own values. Its last check is a quorum for slot 5's value, where it was `justified = 5`, and it also runs the example chain. |
+| `with_no_arguments_it_keeps_every_promise_` | Its workload has a crash and one more slot. It wanted full coverage in 7 slots of 7. It now wants that in 7 named slots of 8, and `durable`, `barred` and `same_bytes` held. |
+| `a_run_or_a_range_that_owes_no_vote_fails` | The same text, but its scenario now has that crash. |
+| `a_clause_with_no_checks_is_shown_as_not_tried` | It wanted three clauses' names beside the promise. It now wants their number there, and each name in the page's table. |
+| the planted bugs `no-subgroup-test`, `no-random-weights` and `sieve-tests-one-sum` | They point at the moved code, and the first two also cover the sieve in vectors. |
+| the tests against `blst` | They expect results from four lanes where they expected none, and also try the largest products and every point of order 13 and 23. |
+| the chain's `long_logs.rs` | Each 200th change also carries a true and a false statement of a home. |
+| the operator's `beacon_lives/beacon_node.rs` | The stand-in lists validators from the first id that is asked for, and no longer from 0. |
+| `.ci/operator-tests` | Each test has its own `XDG_STATE_HOME`, since two that begin in the same second would heed each other's notes. |
+| `test_a_key_that_is_deleted_at_one_signer_` | It also tries a post that fails (bug 1163). |
+| `an_item_of_a_later_version_is_passed_over_`, and the played next release | Their unknown extension has another number, since theirs is now in use. |
+| the judge's account of a miss | It names an honest validator's vote before an attacker's. No verdict or count depends on that. |
+| `after_a_reorg` in `test_left_over.py`, `stake/tests.rs`, the core's `server.rs`, and literals of `DevChain` | Only a new parameter or field. |
