@@ -7,7 +7,7 @@ With no fault, a node did the same without a vote of the last quarter, or one fo
 
 **Cause.** The mark came from what was heard during the slot, which says nothing of its last part. Four places each put it together in their own way.
 
-**Fix.** After the end a node [compares the slot](../../docs/datagrams.md#comparing-a-slot) with a sample of peers. `Handle::coverage` then says complete, partial or unknown, and all outlets go by that.
+**Fix.** After the end a node [compares the slot](../../docs/inquiries.md#comparing-a-slot) with a sample of peers. `Handle::coverage` then says complete, partial or unknown, and all outlets go by that.
 Only a complete slot is witnessed. In a partial one the node still asks who voted, and takes none of the votes that peers listed for missed. An empty list that is not witnessed is a 503 from the deadline on.
 
 **Why three values.** With two, a large network's last votes would leave no slot in which a watch could count, or else the mark would be wrong in all of them.

@@ -6,7 +6,7 @@
 
 **Cause.** The member noted the name, but nobody asks a member, and it proved only votes that it had counted.
 
-**Fix.** It also [proves](../../docs/datagrams.md#proofs) those that its API or its core refuses, at once. And what three roster nodes have no room for now goes to the next three, up to about 2,600 singles in place of 330.
+**Fix.** It also [proves](../../docs/inquiries.md#proofs) those that its API or its core refuses, at once. And what three roster nodes have no room for now goes to the next three, up to about 2,600 singles in place of 330.
 
 **Tests.** `a_vote_that_a_node_off_the_roster_refuses_as_late_is_not_denied` and `singles_that_one_node_has_no_room_for_are_proved_to_others`.
 

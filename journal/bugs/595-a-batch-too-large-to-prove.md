@@ -6,7 +6,7 @@
 
 **Cause.** A proof holds 38,336 bytes, with four for each key, and a batch's signature cannot be split.
 
-**Fix.** Such a batch goes [in pieces](../../docs/datagrams.md#proofs), with about a byte for each key. The last release takes a piece for a malformed proof, and drops it.
+**Fix.** Such a batch goes [in pieces](../../docs/inquiries.md#proofs), with about a byte for each key. The last release takes a piece for a malformed proof, and drops it.
 
 **Test.** `the_largest_batch_is_proved_in_pieces_that_may_come_in_any_order`. No real node was run with such a batch.
 

@@ -53,7 +53,7 @@ To check the signature is no help, since a frame has only the value's root, whic
 
 **Attacked once more**, by a tester who did not write the fix, on real processes (measured, as a rule one run of each case). One node of nine got a single vote for a head that no other knew, at seven moments from 0.2 to 0.8 of the slot. The other eight and a builder said that they did not know, in all 63 answers. With two heads that all knew, an idle validator still got a plain "no".
 
-**Strangers now prove their votes.** A node that may be a stranger sends those of its own votes that no peer has shown to three roster nodes, with the whole value and the validators' indices, in [a packet of its own](../../docs/datagrams.md#proofs).
+**Strangers now prove their votes.** A node that may be a stranger sends those of its own votes that no peer has shown to three roster nodes, with the whole value and the validators' indices, in [a packet of its own](../../docs/inquiries.md#proofs).
 That is read whatever its sender's file or committees are, which a new item in a frame would not be, and older releases drop it in silence. A node that finds it true, and of this slot or the last, tells its row's mergers, and rule 18 does the rest.
 A roster node that nobody answers sends proofs too, since the others' file may not have it. So does one that lacks a quorum ([bug 329](329-two-nodes-off-the-roster.md)). That mends a part of [bug 1](01-did-not-vote.md).
 

@@ -1,5 +1,5 @@
 //! Asks other nodes whose votes entered the network through them, so that "did not vote" is never inferred from silence.
-//! The wire is in `docs/datagrams.md`, and the reasons are in `journal/asking-who-voted.md`.
+//! The wire is in `docs/inquiries.md`, and the reasons are in `journal/asking-who-voted.md`.
 //!
 //! - [`Witness`] answers, from what this process has taken in. It names validators by index, under any value.
 //! - [`Asker`] asks each roster node until it answers, and keeps the [`Replies`].
