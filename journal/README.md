@@ -134,6 +134,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | page | the question |
 | --- | --- |
 | [yardsticks](yardsticks.md) | How do flat gossip, Ethereum's subnets and the grid compare? |
+| [handel](handel.md) | Where do two real implementations of Handel beat Sealcast, and where do they lose? |
 | [quiet-box](quiet-box.md) | Do 128 real processes on a quiet machine meet their targets, and how much better than v1 are we? |
 | [final-timings](final-timings.md) | How does the final code compare with earlier versions and with subnets, run by run on one machine? |
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
