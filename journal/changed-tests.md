@@ -894,3 +894,22 @@ The changes below are as their authors described them, or as their diffs show. U
 | `an_item_of_a_later_version_is_passed_over_`, and the played next release | Their unknown extension has another number, since theirs is now in use. |
 | the judge's account of a miss | It names an honest validator's vote before an attacker's. No verdict or count depends on that. |
 | `after_a_reorg` in `test_left_over.py`, `stake/tests.rs`, the core's `server.rs`, and literals of `DevChain` | Only a new parameter or field. |
+
+A third model then read the later of these changes, from the first draft of the new waves up to `e58af802`.
+
+| test | verdict | note |
+| --- | --- | --- |
+| the core's `late_votes_are_repaired_before_the_deadline_` | **looser** in one respect | It held that from 2,300 ms every digest covers late votes. It now takes that change anywhere from 1,400 to 2,650 ms. It is stricter in that no peer prompts it, and an early digest must not cover them. |
+| the core's `the_last_vote_that_may_be_owed_` | **looser,** with its rule | "With the first wave" became "by then, or a tick after it came", and the margin of `SKEW` is gone. It now covers any timetable. |
+| the core's `leaving` | mixed | Stricter than its draft. Against the release, it no longer demands a wait at 1,700 ms, and a merger has 50 ms. |
+| the last old test of the signer's `contact.rs` | **was looser,** and is tightened | It demanded no `claimed` where it had demanded no `newest`, by which a signer signs. It now demands both. |
+| the core's trickle | as strict | Neither form demands that all the votes leave. |
+| the core's `only_a_late_vote_waits_`, `late`, `waves`, `abuse`, `server` and `scripted`; the attackers' `tests.rs` | as strict or stricter | |
+| `assert_bars`, `Pair::on` | stricter | |
+| `with_no_arguments_it_keeps_every_promise_` | as strict | The restart's slot is still judged for the eight nodes that are owed votes. |
+| `a_run_or_a_range_that_owes_no_vote_fails` | as strict | With the crash, it still breaks only `something_owed`. |
+| `a_clause_with_no_checks_is_shown_as_not_tried` | as strict for the page | The text no longer has the names, by design. |
+| the judge's account of a miss, `has_quorum`, and the report's order | no verdict depends on them | |
+| stated homes in the records | as strict | But the judge takes homes from the product. Only the audit's run `features` judges where statements put validators. |
+| the played next release | as strict | With the old number it fails 6 times of 6, and with the new one it passed 32 of 32. |
+| `beacon_node.rs`, `long_logs.rs`, `test_two_signers.py`, `test_liveness.py`, `live_page.mjs`, the tests against `blst`, `audit/conflicts`, and the planted bugs | as strict or stricter | They only gain cases. |
