@@ -38,7 +38,9 @@ def a_watched_keys_history_reaches_its_import(make):
 
 
 def history_outlives_an_empty_disk(make):
-    """A key votes. After a start on an empty disk it is exported, deleted, and deleted again after a kill."""
+    """A key votes. After a start on an empty disk it is exported, deleted, and deleted again after a kill.
+
+    Its node is the whole roster, so until the time is confirmed a deletion must fail, say why, and keep the key."""
     net = make(["0-63"], slot_ms=4000)
     (net.folder / "keystores").mkdir()
     (net.folder / "keystores/0.json").write_text(keystore(0))
@@ -53,6 +55,12 @@ def history_outlives_an_empty_disk(make):
         done = net.run(f"keys export-history {keystores}.json --data-dir node-0 --keystores {keystores}", check=False)
         last = done.returncode or last_target((net.folder / f"{keystores}.json").read_text())
         yield None if done.returncode or last >= slot else f"an export with --keystores {keystores} ends at {last}"
+    keymanager(net, "--config node.toml")
+    status, reply = manage("DELETE", DELETE)
+    is_refused = status == 500 and "keys confirm-time" in reply["message"] and listed(manage)
+    yield None if is_refused else f"before the time is confirmed, a deletion gives {reply}"
+    net.run("keys confirm-time --data-dir node-0")
+    net.kill("node-0")
     for wanted in "deleted", "not_active":
         keymanager(net, "--config node.toml")
         time.sleep(0.3)

@@ -19,10 +19,11 @@ const BRIEF: f64 = 0.01;
 /// Why no key was removed.
 #[derive(Debug, thiserror::Error)]
 pub enum RemovalError {
-    /// Only the chain can say how far an earlier life may have come.
+    /// Only the chain and the time can say how far an earlier life may have come.
     #[error(
-        "the signer has not heard from the chain yet, so it cannot tell what these keys may have signed; \
-         check its node and the chain's feed, and ask again"
+        "the signer has not heard from the chain yet, or nobody has confirmed the time, so it cannot tell what these \
+         keys may have signed; check its node and the chain's feed, and ask again. If that node has too few peers, \
+         check its clock and run `sealcast keys confirm-time` on its data folder"
     )]
     NotCaughtUp,
     /// A history binds for good wherever it is imported, and either time may be the wrong one.
