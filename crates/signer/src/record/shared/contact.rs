@@ -199,7 +199,7 @@ mod tests {
         contact.hear(1, sent, &base, None);
         answer(&mut contact, 0, &base);
         contact.begin(2, Snapshot::blank());
-        assert!(contact.claimed().is_none() && !contact.trusts(0));
+        assert!(contact.claimed().is_none() && contact.newest().is_none() && !contact.trusts(0));
     }
 
     #[test]
