@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 SCENARIOS = Path(__file__).resolve().parents[2] / "scenarios"
@@ -59,4 +60,43 @@ def a_broken_run_does_not_exit_with_0(make):
     yield None if code == 1 else f"with a node that never came back, `devnet` exits with {code}"
 
 
-CLAUSES = [one_seed_gives_one_result, a_broken_run_does_not_exit_with_0]
+def the_first_run_outlives_its_crash(make: Callable) -> Iterator[str | None]:
+    """The README's command. The audit sees for itself that one node's process ends, and that another takes its place."""
+    net = make([])
+    launcher, ended, seen = start(net, "first", f"devnet --base-port {net.port} --out first"), set(), set()
+    while launcher.poll() is None:
+        listed = subprocess.run(["pgrep", "-P", str(launcher.pid)], capture_output=True, check=False).stdout.split()
+        if len(listed) == 9:
+            ended, seen = seen - set(listed), seen | set(listed)
+        time.sleep(0.2)
+    yield None if launcher.returncode == 0 else f"it exits with {launcher.returncode}"
+    yield None if len(ended) == 1 else f"{len(ended)} of nine nodes were replaced"
+    yield exits(net, "check", "check first", [0])
+
+
+def the_shortest_slot_passes_and_the_next_below_does_not(make: Callable) -> Iterator[str | None]:
+    """Each is played again by itself. No slot is an answer if half of the votes are absent."""
+    net = make([])
+    seed, search = net.rng.randrange(10**6), f"sim {SCENARIOS}/devnet.toml --shortest-slot --seeds 2"
+    yield exits(net, "search", f"{search} --seed {seed} --out found", [0])
+    answer = json.loads((net.folder / "found/shortest-slot.json").read_text())["shortest_slot_ms"]
+    tried = [int(it.stem.removeprefix("slot-")) for it in net.folder.glob("found/slot-*.toml")]
+
+    def passes(ms: int) -> bool:
+        for one in seed, seed + 1:
+            if start(net, "again", f"sim found/slot-{ms}.toml --seed {one} --out {ms}-{one}").wait(300):
+                return False
+        return True
+
+    below = max(ms for ms in tried if ms < answer)
+    yield None if passes(answer) else f"the answer, {answer} ms, fails on seed {seed} or the next"
+    yield f"{below} ms passes too, on seed {seed} and the next" if passes(below) else None
+    yield exits(net, "absent", f"{search} --set votes.absent=0.5 --out absent", [1])
+
+
+CLAUSES = [
+    one_seed_gives_one_result,
+    a_broken_run_does_not_exit_with_0,
+    the_first_run_outlives_its_crash,
+    the_shortest_slot_passes_and_the_next_below_does_not,
+]
