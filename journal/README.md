@@ -140,6 +140,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [scaling](scaling.md) | How far do the network and a shorter slot go? |
 | [real-machines](real-machines.md) | What happened when the whole network ran on 1,000 real cores? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did earlier versions cost, and where did they miss? |
+| [figures-before-the-new-core](figures-before-the-new-core.md) | What did the core before the present one cost, in all scenarios and on the scorecard? |
 | [eight-hundred](eight-hundred.md) | Has the collapse ended on real links, and did the simulator say so? |
 | [full-size](full-size.md) | Do 2,500 real nodes keep the promises on 1,000 cores, and why had the simulator too few frames? |
 | [full-size-again](full-size-again.md) | Are the causes of that run's misses gone on real machines? |

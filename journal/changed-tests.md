@@ -893,6 +893,7 @@ The changes below are as their authors described them, or as their diffs show. U
 | `test_a_key_that_is_deleted_at_one_signer_` | It also tries a post that fails (bug 1163). |
 | `an_item_of_a_later_version_is_passed_over_`, and the played next release | Their unknown extension has another number, since theirs is now in use. |
 | the judge's account of a miss | It names an honest validator's vote before an attacker's. No verdict or count depends on that. |
+| the audit's `history_outlives_an_empty_disk` | It now demands that a deletion is refused until the time is confirmed, confirms it, and then demands all that it did. |
 | `after_a_reorg` in `test_left_over.py`, `stake/tests.rs`, the core's `server.rs`, and literals of `DevChain` | Only a new parameter or field. |
 
 A third model then read the later of these changes, from the first draft of the new waves up to `e58af802`.

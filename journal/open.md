@@ -6,7 +6,7 @@ The promises that are known to break are the [known issues](../docs/known-issues
 
 - **Delivery on 125 real machines.** [All six scenarios missed](full-size-again.md#why-they-missed) in the second run, mostly on stalled machines. Likely causes of the small side's lost votes ([812](bugs/812-one-lost-copy-was-the-last.md)) and of the node at 98% of its ceiling ([810](bugs/810-hellos-over-the-ceiling.md)) are mended, but were not shown on real processes. That side's lost late votes are not traced.
 - **The goals for cost and speed.** A tidy slot takes [515 to 580 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 290 to 340 ms and not 200 (simulated), and a node's CPU is [far from halved](near-the-floor.md#distance-to-the-roofline).
-- **Overload is gentle only from its second slot.** In the first, a tenth of a core [raises frames](../docs/performance.md#too-little-cpu) by two thirds, where a quarter was the goal.
+- **Overload is gentle only from its second slot.** In the first, a tenth of a core [raises frames](figures-before-the-new-core.md#too-little-cpu) by two thirds, where a quarter was the goal.
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
 - **The simulator** predicts frames and bytes, but [not misses](full-size.md#the-simulator-against-them).
 - **Leads that nobody traced,** all from single random runs beside made-up beacon nodes: lost client votes, mostly under `--no-hand-over`; missing quorums; and one `is_live: false` for an outside vote that a reorg had just orphaned. With 1,200 singles at a member, an idle key gets a 503 in half of the slots.
