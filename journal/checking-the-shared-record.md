@@ -29,12 +29,16 @@ All is measured, in slots of 400 and 500 ms and epochs of 1, 2 and 4, with four 
 
 | run | faults | slots | votes | seals | memberships | blocks | outcome |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| Shared, at `e58af802`, after the mends of bugs 1160 to 1166; seeds 3869001 to 3869004 | 1,000 | 3,035 | 32,032 | 17,631 | 1,823 | 1,567 | no conflict |
+| The same with `--outvote` | 20 | 360 | 6,662 | 3,057 | 218 | 197 | no conflict |
+| A file for each signer and own values, at `e58af802` | 100 | 291 | 6,347 | 4,356 | 748 | 434 | no conflict |
 | Shared, at `bf10d233`, in either form of vote and both mixed | 1,000 | 3,056 | 36,360 | 22,423 | 2,116 | 1,723 | no conflict |
 | The same at `e4722ca5`, without the last fault, and with cuts in one direction | 1,000 | 2,927 | 34,501 | 19,522 | 1,770 | 1,548 | no conflict |
 | A file for each signer, with own values alone and mixed with Ethereum's form | 750 | 1,997 | 26,621 | 18,181 | 3,348 | 2,572 | no conflict |
 | Control: the same keys in three files | 5 | 55 | 1,754 | 1,632 | 170 | 53 | conflicts in all six clauses |
 | Control: a build that does not bar a signer when its contact with the store ends | 100 | 291 | 2,874 | 2,010 | 282 | 194 | 4 double blocks, 4 double seals, and surrounds by 8 keys |
 
+Another model played the first three rows, and the first control again, with the same outcome.
 In each run but the controls, every planted conflict was caught, every export covered all that its keys had signed, and the signers voted again by themselves after the last fault.
 The faults come so often that signers are barred for much of the time: with epochs of one slot, a little over half of all votes were cast.
 
@@ -51,4 +55,4 @@ The faults come so often that signers are barred for much of the time: with epoc
 
 - The first run on own values passed every clause, since that build's feed took none and nothing was signed. A run now exits 3 unless it has seen each kind of signature and each form.
 - The first cuts dropped only what a signer sent, so it still heard its connections close. That is the very thing by which it tells a restore.
-- Not played: a beacon chain's feed, keystores and the Keymanager API, TLS, wrong clocks, vouches, and the cases that [the design](shared-record.md) leaves out, such as two live clusters. Nothing here judges how many votes a fault costs.
+- Not played: a beacon chain's feed, keystores and the Keymanager API, TLS, wrong clocks, vouches, and the cases that [the design](shared-record.md) leaves out, such as two live clusters. Nothing here judges how many votes a fault costs, but `audit/run --aimed features` does for the loss of one signer and one member.

@@ -6,7 +6,7 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 ## How to repeat it
 
 ```bash
-audit/all                                       # as root; a release build, then 45 runs: 13 minutes on 32 cores (calculated), 2 GB under runs/
+audit/all                                       # as root; a release build, then 46 runs: 14 minutes on 32 cores (calculated), 2 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
@@ -15,7 +15,89 @@ audit/today runs/all-1800000000                 # rewrites the list's last colum
 Keep other work off its cores. `SEALCAST` and `SEALCAST_LAB` name binaries that are built already. Leave `audit/` alone while it runs. Each report names its record, which `audit/run --judge DIR` judges again, and whose `findings.json` has every broken case.
 Give a newly broken promise a link to its cause in the list, and add a section here. Never play a failed run again to make it pass.
 
-## The last check, at `e6b1e7cd` and `73dac337`
+## The last check, with the new core
+
+A model that wrote none of the product played all 46 runs on fresh seeds and release builds, and **41 passed at the first try.** No signer signed a conflict, no aggregate was false, and nothing confirmed was lost.
+[The shared record](checking-the-shared-record.md#results) had 1,020 more faults. `simulated` and the stock clients were not played.
+
+`lab`, `alone`, `confirmed`, `changes`, `stops`, `shared-keys`, `flood` and the second `keys` had `bb190341`'s product, and the rest `e58af802`. Those differ in the text of one error.
+Each run had two to four cores of a busy machine, and some shared them with a build at idle priority or a second run. These networks have at most twelve rows, so they say little of the plan, the standbys or the guard.
+
+### What failed
+
+| run | what showed | why |
+| --- | --- | --- |
+| `keys` 495676443 | On a roster of one with a lost record, `DELETE` gave a 500 that blamed the chain's feed | The signer was waiting for `keys confirm-time`, and cannot bound a history without it. So the refusal was right, and its advice useless. **The message is mended.** The clause predates that wait: it now demands the refusal, confirms the time, and demands all that it did. It fails with the old message |
+| `flood` | Five nodes ended a slot without two late votes that their builder had | They could hear the other side, but were not heard. The votes entered over there, and the builder got them, we infer in a total, which it may not pass on. That is [bug 55](bugs/55-late-votes.md), which stays open. Nothing missed the deadline |
+| `alone` | A builder said `witnessed: false` of one slot | It did lack the votes of a node that was cut off. Its comparison ended 44 ms after the heal, so we infer that this node answered its second question. `false` was the truth, as [once before](#before-those-fixes). The clause counts no such node as a peer, and was left as it is |
+| `together` | as before | [Bug 801](bugs/801-builders-never-met.md) |
+| `spares` | as before | [A limit](../docs/limits.md#clocks) |
+
+### What is new in the audit
+
+| clause | what it plays | its control, which fails |
+| --- | --- | --- |
+| stated homes | Eight of nine signers crowd one row. One withdraws and one moves, and then old lines and a forgery are published. Two nodes are killed or cut off at each change. The audit places every validator by the manual | The forgery is replaced by a true statement |
+| own values | All nodes are killed at once, five times, onto their own or empty disks | Votes in Ethereum's form, on a chain that has stopped justifying |
+| two signers | One signer and one member of etcd are killed or frozen together, as the head comes | One signer |
+| the first run, and the shortest slot | The commands of the manual. The answer and the length below it are simulated again | none |
+
+The first draft of `features` (332447857) failed on two sentences of the manual, and both are corrected. Homes by index count the nodes row by row, which it did not say. And a forgery in a chain's epoch is logged in other words than it gave.
+
+`mergers` (910901471) and `bridges` (720745351) also pass when every second node and signer is `622ec361`. `SEALCAST` was then a script that chose the binary by `--data-dir`.
+
+### The runs
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| alone | 634907842 | FAIL | `steady_nodes_witness` 1 and 0 of 154 |
+| asked | 238540083 | PASS |  |
+| beacon | 916692594 | PASS |  |
+| beacons | 159624889 | PASS |  |
+| behind | 697385204 | PASS |  |
+| bridges | 779308702 | PASS |  |
+| builders | 955459177 | PASS |  |
+| changes | 223723836 | PASS |  |
+| confirmed | 94189515 | PASS |  |
+| crashes | 553520670 | PASS |  |
+| doubled | 894517520 | PASS |  |
+| features | 190348658 | PASS |  |
+| flood | 605466539 | FAIL | `late_votes_spread` 5 and 0 of 4,424 |
+| harsh | 499777345 | PASS |  |
+| honest | 749618315 | PASS |  |
+| hostile | 192312365 | PASS |  |
+| introduced | 700414638 | PASS |  |
+| keys | 360514325 | PASS |  |
+| lab | 948957138 | PASS |  |
+| last-follower | 728031218 | PASS |  |
+| last-holder | 836178993 | PASS |  |
+| late | 343342066 | PASS |  |
+| leaps | 127161999 | PASS |  |
+| members | 320950618 | PASS |  |
+| mergers | 602576309 | PASS |  |
+| newcomers | 216834289 | PASS |  |
+| one-way | 858140549 | PASS |  |
+| operators | 755542348 | PASS |  |
+| overlaps | 425541024 | PASS |  |
+| pauses | 358249526 | PASS |  |
+| plain | 296637316 | PASS |  |
+| quorums | 191727960 | PASS |  |
+| rebooted | 763872063 | PASS |  |
+| rest | 737820254 | PASS |  |
+| restarts | 623126058 | PASS |  |
+| restored | 803816383 | PASS |  |
+| rosters | 817472541 | PASS |  |
+| shared-keys | 440131528 | PASS |  |
+| skew | 198995190 | PASS |  |
+| small | 707365490 | PASS |  |
+| spares | 978502018 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| starved | 663849781 | PASS |  |
+| stops | 98655772 | PASS |  |
+| together | 14723778 | FAIL | `delivered_by_two_thirds` 9 and 0 of 392; `late_votes_spread` 9 and 0 of 392 |
+| unseen | 915781750 | PASS |  |
+| upgraded | 584043856 | PASS |  |
+
+## The check at `e6b1e7cd` and `73dac337`
 
 A model that wrote none of these fixes played all 45 runs, and 41 passed. No signer signed a conflict, no aggregate was false, and nothing confirmed was lost. `simulated` was not played.
 `plain`, `shared-keys` and `flood` had `73dac337`. `restarts`, `beacon`, `unseen` and `asked` had `fa090fc3`, and the rest `e6b1e7cd`. **None had the fixes that came after `73dac337`,** some of them to the core.
