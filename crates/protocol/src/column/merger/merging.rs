@@ -179,7 +179,7 @@ impl Merger {
         let cells = &mut self.duties[usize::from(duty.committee)];
         // Rule 13: in a long column, some row's two mergers are both censors, and push alike before any guard is up.
         let is_too_soon = || {
-            !scene.effort.has_few_rows
+            scene.effort.guards
                 && io.now + 4 * SLACK < scene.times.third
                 && matches!(peer, Peer::Node(node) if scene.guard.is_thin(node, duty.committee, expected))
         };

@@ -7,6 +7,9 @@ use crate::wire::MOST_NAMED;
 pub(crate) const MUCH: usize = 32;
 /// A longer column makes each wave dear.
 const FEW_ROWS: usize = 12;
+/// From so many on, a hostile fifth holds both mergers of some row in two committees of three. Under that, a guard loses
+/// more votes than it saves (`journal/censors.md`).
+const GUARDED_ROWS: usize = 28;
 /// A frame to each of so many mergers, and the check of each answer, take about a slack on half a core.
 const FEW_MERGERS: usize = 128;
 
@@ -25,6 +28,8 @@ pub(crate) struct Effort {
     pub(crate) has_heads: bool,
     /// Whether spares are soon needed, go-betweens may stand in a row, and builders be such.
     pub(crate) has_few_rows: bool,
+    /// Whether signs of censors put a node on guard.
+    pub(crate) guards: bool,
     /// The frames of a round's allowance: for what only we lack, and in all while we and the network are short of CPU.
     pub(crate) own_requests: usize,
     pub(crate) congested: usize,
@@ -59,9 +64,9 @@ impl Effort {
         is_small: true,
         has_heads: false,
         has_few_rows: true,
+        guards: false,
         congested: 16,
         own_requests: 32,
-
         audited: 32,
         excused: 0,
         witnesses: 2 * WITNESSES,
@@ -94,9 +99,9 @@ impl Effort {
         is_small: false,
         has_heads: true,
         has_few_rows: false,
+        guards: false,
         congested: 2,
         own_requests: 16,
-
         audited: 0,
         excused: 2,
         witnesses: 0,
@@ -124,6 +129,7 @@ impl Effort {
             () => Effort { has_few_rows, witnesses, suppliers, late_copies, standby_calls, ..Self::LARGE },
         };
         let twins = place.topology.members(place.row).len() / place.topology.mergers_per_row();
-        Effort { standing: ((twins.min(columns) / RENEWED) as u64).clamp(1, LONGEST_STANDING), ..effort }
+        let standing = ((twins.min(columns) / RENEWED) as u64).clamp(1, LONGEST_STANDING);
+        Effort { standing, guards: rows >= GUARDED_ROWS, ..effort }
     }
 }

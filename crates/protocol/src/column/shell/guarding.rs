@@ -41,10 +41,8 @@ impl<P: Point> SlotState<P> {
     /// Raises the guard on this slot's evidence or the last one's. A fault lowers it, since that explains any cell.
     pub(super) fn tend_guard(&mut self, io: &mut Io<P>) -> Time {
         let (place, slot) = (&self.scene.place, self.scene.slot());
-        // Totals are vouched for by other rows, so those must be many.
-        let is_calm = self.phase >= Phase::Following
-            && !io.peers.has_been_troubled()
-            && !self.scene.effort.has_few_rows;
+        let is_calm =
+            self.phase >= Phase::Following && !io.peers.has_been_troubled() && self.scene.effort.guards;
         if is_calm && self.scene.guard.has_evidence(place) {
             io.memory.keep_guard(slot);
         }

@@ -21,6 +21,8 @@ pub(super) enum Size {
     Small,
     /// Twelve near rows, in which node `n` is in row `n % 12` and 0 to 23 merge, and four far ones, in which 96 to 103 do.
     Large,
+    /// The same with sixteen far rows, in which 96 to 127 merge.
+    Long,
 }
 
 const NEAR: u32 = 96;
@@ -28,7 +30,7 @@ const FAR_TRIP: Duration = Duration::from_millis(160);
 /// The bit of the salt that makes a digest a reply.
 const REPLY: u16 = 1 << 15;
 
-/// In the two larger sizes these two are in row 3, which is home to seats 192 to 255. The first merges, and the second does not.
+/// In all but the first size these two are in row 3, which is home to seats 192 to 255. The first merges, and the second does not.
 pub(super) const MERGER: u32 = 3;
 pub(super) const FOLLOWER: u32 = 27;
 
@@ -38,6 +40,7 @@ impl Size {
             Size::Short => 24,
             Size::Small => 32,
             Size::Large => 128,
+            Size::Long => 224,
         }
     }
 
@@ -46,8 +49,8 @@ impl Size {
     }
 
     pub(super) fn merges(self, node: u32) -> bool {
-        if self == Size::Large {
-            node < 24 || (NEAR..NEAR + 8).contains(&node)
+        if self.nodes() > NEAR {
+            node < 24 || (NEAR..NEAR + (self.nodes() - NEAR) / 4).contains(&node)
         } else {
             node < self.nodes() / 4
         }
