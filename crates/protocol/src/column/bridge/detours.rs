@@ -100,7 +100,10 @@ impl Detours {
         if peers_changed && !ways.offers.is_empty() {
             for node in lost(io) {
                 if ways.try_next(node) {
-                    io.peers.give_another_chance(node);
+                    // One slow node among those that we named is enough for an offer, which must not end the plan.
+                    if !scene.plan.is_on() {
+                        io.peers.give_another_chance(node);
+                    }
                     io.probe(node, scene.slot(), Turn::Request);
                 }
             }

@@ -113,7 +113,8 @@ impl Fetcher {
                 scene.place.column(duty.committee).take((EXPECTED_ACKS / io.peers.reach()) as usize).count();
             // A split makes all committees uneven, so others' lack then needs some silence too.
             // But they may have taken over before us, and lack nothing.
-            let is_likely = !io.peers.has_been_troubled() || in_vain >= ENOUGH_MERGERS;
+            let is_likely =
+                !(io.peers.has_been_troubled() || io.peers.may_be_split()) || in_vain >= ENOUGH_MERGERS;
             in_vain >= beyond_chance || (is_likely && takeover.is_shared())
         };
         let lacking =

@@ -95,3 +95,16 @@ fn a_large_network_waits_for_slow_peers_while_there_is_time() {
     node.run_until(500);
     assert!(node.is_troubled());
 }
+
+#[test]
+fn a_builders_offer_of_a_detour_does_not_end_the_plan() {
+    let (mut node, builder) = (hit(FOLLOWER, &Vec::from_iter(48..96)), Peer::Guest(200));
+    node.meet(200);
+    node.hear_from(builder, [request_to_follow()]);
+    node.call_everyone();
+    node.run_until(1700);
+    assert!(node.scene().plan.is_on() && node.who_got(|it| matches!(it, Item::Detour(_))).contains(&200));
+    node.hear_from(builder, [Item::Detour(Vec::new())]);
+    node.run_for(50);
+    assert!(node.scene().plan.is_on());
+}

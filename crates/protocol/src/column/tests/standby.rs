@@ -117,3 +117,16 @@ fn a_row_whose_standbys_are_lost_too_is_told_by_those_of_the_next() {
     node.run_until(900);
     assert!(told(&node).is_superset(&[50, 62, 74, 86].into()) && !told(&node).contains(&49));
 }
+
+#[test]
+fn an_alert_standby_that_has_lost_a_few_others_takes_a_silent_column_for_part_of_a_split() {
+    for (others, turns) in [(&[52, 56, 60][..], false), (&[52], true)] {
+        let mut node = Node::without(Size::Large, STANDBY, others.iter().copied());
+        node.run_until(1340);
+        node.lost.extend(column(Size::Large));
+        [63, 75, 87].into_iter().for_each(|it| node.hear(it, [Item::Unreached(Vec::new())]));
+        node.hear(SOURCE, [Item::Gone(0)]);
+        node.run_until(1600);
+        assert_eq!((has_turned(&mut node), node.is_troubled()), (turns, false), "{others:?}");
+    }
+}

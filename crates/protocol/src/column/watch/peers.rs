@@ -229,7 +229,8 @@ impl Peers {
         self.has_news |= contact.is_silent || (is_troubled && !was_live);
         // A late ack of an older probe shows a busy peer, and no heal.
         let is_of_retry = |at: Time| age <= now.since(at) + Duration::from_millis(1);
-        self.returns += usize::from(contact.is_silent && contact.probed_at.is_some_and(is_of_retry));
+        let is_back = contact.is_silent && !(contact.has_detour && self.has_long_columns);
+        self.returns += usize::from(is_back && contact.probed_at.is_some_and(is_of_retry));
         self.silent -= usize::from(contact.is_silent && !contact.is_aside);
         self.live += usize::from(!was_live);
         self.most_live = self.most_live.max(self.live);
@@ -409,6 +410,11 @@ impl Peers {
     /// Whether more are silent than lost packets and a few dead nodes explain.
     pub(crate) fn is_troubled(&self) -> bool {
         self.silent >= self.few() && ((self.stays_troubled && !self.are_busy()) || self.is_much_silent())
+    }
+
+    /// The same, or after an alert half as many. Those may be all that we know of a split, beside a column that is set aside.
+    pub(crate) fn may_be_split(&self) -> bool {
+        self.is_troubled() || (self.has_long_columns && self.is_alert && 2 * self.silent >= self.few())
     }
 
     /// Whether so many have answered too late that the silent are likely to be busy too, and not out of reach.

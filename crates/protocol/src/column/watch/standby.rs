@@ -130,7 +130,7 @@ impl Standby {
 
     /// Whether a column's silence would show that it is gone. In trouble that takes the word of most rows.
     fn is_plain<P>(&self, column: CommitteeIndex, place: &Place, io: &Io<P>) -> bool {
-        !stands_by(place, column) || !io.peers.is_troubled() || self.have_most_turned(column, place)
+        !stands_by(place, column) || !io.peers.may_be_split() || self.have_most_turned(column, place)
     }
 
     fn have_most_turned(&self, column: CommitteeIndex, place: &Place) -> bool {
