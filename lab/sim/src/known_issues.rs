@@ -63,10 +63,11 @@ fn votes_cross_a_bridge_in_a_large_network() {
     assert_keeps(Delivered, [case]);
 }
 
-/// The seeds that missed while a go-between gave the next only its first-hand votes, but for one that still comes late.
+/// The seeds that missed while a go-between gave the next only its first-hand votes.
 #[test]
 fn votes_cross_two_bridges_in_a_row() {
-    assert_keeps(Delivered, [1, 3, 5, 7, 1026].map(|seed| Scenario { seed, ..case!("49-two-bridges") }));
+    assert_keeps(Delivered, [1, 3, 5, 6, 7, 1026].map(|seed| Scenario { seed, ..case!("49-two-bridges") }));
+    assert_keeps(Delivered, [case!("49-two-far-bridges")]);
 }
 
 /// In the split's first slot some of these still get a vote late.
@@ -89,7 +90,7 @@ fn no_vote_is_lost_for_good_behind_two_bridges_in_a_row() {
 #[test]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_49_votes_cross_two_bridges_in_a_row() {
-    assert_keeps(Delivered, [Scenario { seed: 6, ..case!("49-two-bridges") }, case!("49-two-far-bridges")]);
+    assert_keeps(Delivered, [Scenario { seed: 43, ..case!("49-two-bridges") }]);
 }
 
 /// No protocol can pass this.
@@ -259,8 +260,7 @@ fn known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_da
 /// A member's first frame to a far node takes a round trip and a half.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_57_the_votes_of_members_outlive_the_loss_of_their_column() {
+fn the_votes_of_members_outlive_the_loss_of_their_column() {
     assert_keeps(Delivered, [case!("57-members-lose-a-column")]);
 }
 

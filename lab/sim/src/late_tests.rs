@@ -68,12 +68,6 @@ fn on_a_fifth_they_lose_few_and_break_nothing_else() {
 /// A wave that leaves at the deadline or later takes these nodes nearly all the time that is left.
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "`late_delivered` is broken")]
-fn known_issue_55_on_a_fifth_they_lose_none() {
-    let trials = play([MOMENTS[1], MOMENTS[2], "votes.release_ms=[2930, 2990]"].map(|it| vec![it]));
-    assert!(
-        trials.iter().all(|it| it.passed_but_for(&[Clause::LateDelivered])),
-        "this is not the known issue"
-    );
-    assert!(trials.iter().all(|it| it.passed_but_for(&[])), "`late_delivered` is broken");
+fn on_a_fifth_they_lose_none_of_the_last_waves() {
+    assert_none_is_lost([MOMENTS[1], MOMENTS[2], "votes.release_ms=[2930, 2990]"].map(|it| vec![it]));
 }

@@ -157,6 +157,11 @@ impl Digests {
         })
     }
 
+    /// Whether nobody has agreed with our last digests, so that the calm may be only our own.
+    pub(crate) fn are_unanswered(&self) -> bool {
+        self.agreed == 0 && self.last.is_some_and(|(.., open)| open > 0)
+    }
+
     pub(crate) fn have_all_replied(&self) -> bool {
         self.awaited.is_empty()
     }

@@ -10,7 +10,7 @@ use types::NodeId;
 
 use crate::column::egress::{Io, Turn};
 use crate::column::policy::{COUNTS_PER_SLOT, NEVER, SLACK, Scene, TICK, spend};
-use crate::column::spread::Following;
+use crate::column::spread::{FLOOD, Following};
 use crate::column::tally::Duty;
 use crate::wire::Item;
 use crate::{Peer, Point, Refusal, Source, Time};
@@ -83,6 +83,20 @@ impl Neighbours {
         are_of_use(scene) && (self.owed_waves <= FEW_WAVES || now >= scene.times.deadline)
     }
 
+    /// Whether they are ignored though there is no fault or attack.
+    pub(crate) fn are_swamped(&self, scene: &Scene) -> bool {
+        let is_calm = !(scene.times.is_mending || scene.is_alarmed || scene.guard.is_up());
+        is_calm && !self.are_heeded(scene, scene.times.third)
+    }
+
+    /// Whether digests are to do their work. A passing load may be the first sign of a fault or an attack, and only a small
+    /// network can afford the requests that digests would then set off.
+    pub(crate) fn are_missed(&self, scene: &Scene, now: Time) -> bool {
+        (scene.effort.is_small || (scene.is_long_swamped && scene.effort.has_few_rows))
+            && now < scene.times.deadline
+            && self.are_swamped(scene)
+    }
+
     /// We have been sent a sum, or have sent our totals.
     pub(crate) fn grew(&mut self, is_late: bool, now: Time) {
         self.news = Some(self.news.map_or((now, now, is_late), |it| (it.0, now, it.2 && is_late)));
@@ -106,7 +120,12 @@ impl Neighbours {
         for (at, (duty, theirs)) in duties.iter().zip(counts).enumerate() {
             let is_heeded = row == place.row || (duty.i_merge && place.merges(by, duty.committee));
             let (lacks_owed, lacks_any) = lacks(duty, *theirs);
-            if !is_heeded || !(lacks_owed || lacks_any) {
+            // Mergers that are flooded send what they have checked so far. Each request would hold them up.
+            let size = scene.committee(duty.committee).size();
+            let is_partial = size > FLOOD * place.rows().len()
+                && 2 * usize::from(theirs[0]) < size
+                && !(scene.plan.is_on() || times.is_after_last_call(io.now));
+            if !is_heeded || is_partial || !(lacks_owed || lacks_any) {
                 continue;
             }
             let is_sure = duty.i_merge || has_our_suppliers || following[at].is_supplier(Source::Peer(from));

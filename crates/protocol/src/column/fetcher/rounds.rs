@@ -78,7 +78,13 @@ impl Fetcher {
         lacks.sort_by_key(|(at, _)| {
             let (duty, Lacking { walk, doubt, .. }) = (&duties[*at], &self.duties[*at]);
             let fruitless = walk.fruitless(duty.grew_at) + usize::from(!doubt.is_outvoted());
-            (!duty.i_merge, following[*at].lacks_total(duty), fruitless, Reverse(doubt.deficit()))
+            (
+                !duty.i_merge,
+                following[*at].lacks_total(duty),
+                !following[*at].is_dosed(),
+                fruitless,
+                Reverse(doubt.deficit()),
+            )
         });
     }
 
@@ -106,10 +112,10 @@ impl Fetcher {
             || scene.guard.is_up()
             || scene.is_pressed(io.now)
             || !was_short
+            || (io.now >= times.first_round && self.neighbours.are_missed(scene, io.now))
             || io.now >= times.first_round + times.round() / 2;
         let is_poll = is_heeded && readiness.take_poll(io.now);
-        // Neighbours' counts show what is merely lost. So while all is well, a digest needs news or the end of a wave.
-        // Where they are ignored, only a digest shows a lost total of owed votes.
+        // Neighbours' counts show what is merely lost. So while they are heeded, a digest needs news or the end of a wave.
         // A guest has no neighbours, and nodes that are cut off later will need to have heard of it, unless guests abound.
         let since = self.timers.compared_at;
         let ends = [times.last_call, times.late_totals(1).end, times.late_totals(2).end];
@@ -117,7 +123,8 @@ impl Fetcher {
             && self.digests.were_agreed(held(scene.minds_late), scene.minds_late)
             && readiness.is_ready()
             && (scene.place.me.is_some() || scene.patrons.are_any())
-            && (self.neighbours.are_heeded(scene, io.now) || io.now >= times.deadline)
+            && (self.neighbours.are_heeded(scene, io.now) || !times.is_after_last_call(io.now))
+            && !self.neighbours.are_missed(scene, io.now)
             && !(times.is_mending || scene.is_alarmed || ends.iter().any(|it| (since..io.now).contains(it)));
         if is_settled {
             return;
@@ -173,7 +180,9 @@ impl Fetcher {
             let supplied_at = supplied_at.filter(|_| !scene.patrons.are_any());
             return supplied_at.map_or(times.first_round, |at| times.first_round.min(at + SLACK + times.lag));
         };
-        let is_calm = self.timers.calm_rounds >= CALM && !self.digests.has_replies() && !has_rivals;
+        let is_calm = self.timers.calm_rounds >= CALM
+            && !(self.digests.has_replies() || has_rivals)
+            && !(self.digests.are_unanswered() || self.neighbours.are_missed(scene, last));
 
         // No missing total shows that late votes are amiss, so after the deadline no round is left out.
         let next = (last + times.round() * if is_calm && last < times.deadline { 2 } else { 1 })

@@ -40,6 +40,8 @@ pub(crate) struct Scene {
     pub(crate) is_alarmed: bool,
     /// Whether committees are also so small that mergers then fetch all their pieces ahead.
     pub(crate) is_forearmed: bool,
+    /// Rule 6: whether load has had neighbours' counts ignored in most of the last slots.
+    pub(crate) is_long_swamped: bool,
 
     /// Whether late votes are repaired too: the owed ones leave time for that, and no large wave is under way.
     pub(crate) minds_late: bool,
@@ -68,6 +70,7 @@ impl Scene {
             is_after_gap: is_joined_late,
             is_alarmed: false,
             is_forearmed: false,
+            is_long_swamped: false,
             minds_late: false,
             keeps_late: false,
         };

@@ -104,6 +104,7 @@ impl<P: Point> SlotState<P> {
                     io.peers.lag.begin_slot();
                     io.clock.begin_anew();
                     self.scene.is_alarmed = io.memory.is_alarmed(self.scene.slot());
+                    self.scene.is_long_swamped = io.memory.is_long_swamped();
                     self.scene.is_forearmed =
                         self.scene.is_alarmed && self.seats <= FEW_SEATS * self.duties.len();
                 }
@@ -131,6 +132,7 @@ impl<P: Point> SlotState<P> {
                     {
                         carrying.recheck_late(&duty.own, &self.scene, &io.peers, io.now);
                     }
+                    io.memory.note_load(self.fetcher.neighbours.are_swamped(&self.scene));
                     // A heavy load leaves votes out too.
                     if !self.merger.arrivals().have_streamed() {
                         let crossed = self.spread.duties.iter().filter(|it| it.was_crossed()).count();

@@ -13,10 +13,12 @@ use crate::wire::WantKind;
 use crate::{Form, Peer, Point, Source, Time};
 
 /// So many votes at once, and a twelfth of the committee, may be singles that keep their mergers busy.
-const FLOOD: usize = 400;
+pub(crate) const FLOOD: usize = 400;
 /// The share of the expected votes under which a first total is thin, if so many are expected that chance cannot explain it.
 pub(super) const THIN: f64 = 0.55;
 const LARGE: f64 = 32.0;
+/// A sum that adds fewer votes than this is a dose.
+const DOSE: usize = 4;
 /// Sums that wait for a turn to end: a few pieces from a few peers.
 pub(super) const MOST_HELD: usize = 64;
 
@@ -38,6 +40,8 @@ pub(crate) struct Following {
     is_out_of_step: bool,
     told_until: Time,
     pouring_until: Time,
+    /// How often this supplier has added a dose of owed votes, in a slot in which an attack is expected.
+    doses: usize,
 }
 
 impl Following {
@@ -57,6 +61,11 @@ impl Following {
 
     pub(crate) fn was_crossed(&self) -> bool {
         self.was_crossed
+    }
+
+    /// Whether the supplier doses its sums, as a censor does so that all seems to be on its way.
+    pub(crate) fn is_dosed(&self) -> bool {
+        self.doses >= 2
     }
 
     pub(crate) fn is_out_of_step(&self) -> bool {
@@ -119,8 +128,8 @@ impl Following {
 
     /// This node is being asked for the rest.
     pub(crate) fn ask<P>(&mut self, node: NodeId, kind: WantKind, scene: &Scene, io: &Io<P>) {
-        if kind == WantKind::Follow {
-            self.supplier = Some(node);
+        if kind == WantKind::Follow && self.supplier.replace(node) != Some(node) {
+            self.doses = 0;
         }
         // While a fault is mended there is no time for turns, unless sums keep cutting across each other.
         if self.has_total && (!scene.times.is_mending || self.crossings >= 2) {
@@ -160,6 +169,8 @@ impl Following {
     /// will bring more than repair could.
     pub(crate) fn poured<P: Point>(&mut self, gained: usize, duty: &Duty<P>, scene: &Scene, now: Time) {
         let (times, size) = (&scene.times, scene.committee(duty.committee).size());
+        let is_dose = !duty.i_merge && (1..DOSE).contains(&gained) && now < times.deadline;
+        self.doses += usize::from(is_dose && scene.is_alarmed);
         let is_much = gained >= MUCH.max(size / MUCH) && now >= times.first_total + SLACK;
         let is_slow = gained >= FLOOD && 2 * duty.held() < size && now > times.first_round;
         if times.is_mending || (is_much && (is_slow || duty.held() >= 2 * gained)) {

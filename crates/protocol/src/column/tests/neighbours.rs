@@ -54,3 +54,29 @@ fn a_node_whose_peers_agree_compares_seldom_until_one_does_not() {
     node.run_for(250);
     assert!(!node.rounds().is_empty());
 }
+
+#[test]
+fn a_calm_node_compares_in_every_round_once_many_waves_have_had_its_counts_ignored() {
+    let mut node = Node::without(Small, FOLLOWER, []);
+    for (millis, missing) in [(1400, 2), (1470, 1), (1540, 0)] {
+        node.run_until(millis);
+        node.hear(node.supplier(), [sum(0..Small.seats() - missing, Answer)]);
+    }
+    node.run_until(1600);
+    node.run_until(2600);
+    let rounds = node.rounds();
+    assert!(rounds.len() >= 8, "{rounds:?}");
+    assert!(rounds.windows(2).all(|it| it[1].since(it[0]) == node.times().round()), "{rounds:?}");
+}
+
+#[test]
+fn a_calm_node_whose_digests_nobody_answers_leaves_out_no_round() {
+    let mut node = Node::without(Large, FOLLOWER, []);
+    node.run_until(1400);
+    node.hear(node.supplier(), [sum(0..Large.seats(), Answer)]);
+    node.run_until(node.times().last_call.0 / 1000);
+    node.lost.extend(0..128);
+    node.run_for(500);
+    let rounds = node.rounds();
+    assert_eq!(rounds[1].since(rounds[0]), node.times().round(), "{rounds:?}");
+}

@@ -14,6 +14,8 @@ use crate::{Committee, Peer, Topology};
 /// For how many slots a merger is shunned, and for how many an attack that has worked once is expected again.
 const SHUNNED: u64 = 256;
 const ALARMED: u64 = 1;
+/// A load that lasts so many slots is no start, fault or attack.
+const LONG: u8 = 3;
 /// An honest sum may lack a fifth of the votes, if those are hostile. So it takes a third, and more than very few.
 const LEFT_OUT: usize = 3;
 const FEW: usize = 4;
@@ -77,6 +79,8 @@ pub(crate) struct Memory {
     shunned_until: FxHashMap<NodeId, Slot>,
     alarmed_until: Option<Slot>,
     guarded_until: Option<Slot>,
+    /// Rule 6: how many more slots have lately had their counts ignored than heeded.
+    swamped: u8,
 
     /// Rule 11: the last slot in which we reached what our peers could not, and a few nodes of both sides.
     pub(crate) went_between: Option<(Slot, Vec<NodeId>)>,
@@ -128,6 +132,15 @@ impl Memory {
         if crossed >= (2 * duties / MANY).max(FEW) {
             self.alarmed_until = Some(slot + ALARMED);
         }
+    }
+
+    pub(crate) fn note_load(&mut self, is_swamped: bool) {
+        self.swamped =
+            if is_swamped { (self.swamped + 1).min(2 * LONG) } else { self.swamped.saturating_sub(1) };
+    }
+
+    pub(crate) fn is_long_swamped(&self) -> bool {
+        self.swamped >= LONG
     }
 
     /// Rule 13: this slot has shown censors at work.
