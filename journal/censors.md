@@ -3,7 +3,7 @@
 **Problem.** With 2,500 nodes, of which a fifth censor, the first slot of the attack had 75,513 misses in 234,937 checks. A hostile merger pushes a cell or a total that leaves out honest votes, and pads it with votes that only it holds.
 A node that has counted such a sum can never give it back, and every honest total then cuts across it. [Shunning](owed-first.md) acts only at the deadline, so it cannot help in that slot.
 
-**Result.** With the guard, one such slot on a fresh seed had no miss. **It still lost 6,026 late votes, and it does nothing under twelve rows,** where the scorecard's `censor` case is.
+**Result.** With the guard, one such slot on a fresh seed had no miss. **It still lost 6,026 late votes, and it does nothing under 28 rows,** which is over twice what the scorecard's `censor` case has.
 
 All figures are **simulated,** one run each, after one slot of warm-up. Costs are for a node and slot, and misses include those of attackers' own validators.
 This page was written afterwards from the code and the log of the runs, by a model that did not write the guard. The log names builds and not commits, so it does not say what changed between two drafts.
@@ -74,7 +74,16 @@ The guard was also tried on the 128 nodes of `box-128-attacks`, in three slots u
 | first setting | **1** | **3,234** | 2,745 | 1,185 | 0 | **2,296** | 1,911 | 1,080 |
 | second setting | **2** | **4,619** | 2,672 | 1,189 | **1** | **1,600** | 1,911 | 1,065 |
 
-It saved a third of the frames, and broke promises that had held. As it landed, it acts only from twelve rows on.
+It saved a third of the frames, and broke promises that had held. So it first acted from twelve rows on, and then a saved test of sixteen failed. These are `lab/sim/cases/60-censor.toml` on fresh seeds, summed over the runs, with the guard and without:
+
+| rows | runs | misses | late votes lost |
+| --- | --- | --- | --- |
+| 16 | 12 | 1,514; 113 | 21,506; 0 |
+| 24 | 5 | 400; 484 | 7,615; 2,913 |
+| 31 | 5 | 0; 2,601 | 12,153; 11,892 |
+| 39 | 5 | 601; 2,278 | 11,971; 16,217 |
+
+It now acts from 28 rows on. From there a hostile fifth holds both mergers of some row in two committees of three (calculated). That case has no late votes, so those that are lost were owed or were attackers' own.
 
 ## The laboratory's censor has become weaker
 

@@ -62,3 +62,13 @@ fn so_do_sums_that_cut_across_ours_in_many_duties() {
     };
     assert_eq!([4, 13].map(is_alarmed), [false, true]);
 }
+
+#[test]
+fn a_load_is_long_after_three_slots_and_one_good_slot_does_not_end_that() {
+    let mut memory = Memory::default();
+    let after = [true, true, true, true, false, false].map(|is_swamped| {
+        memory.note_load(is_swamped);
+        memory.is_long_swamped()
+    });
+    assert_eq!(after, [false, false, true, true, true, false]);
+}

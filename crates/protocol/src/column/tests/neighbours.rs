@@ -80,3 +80,18 @@ fn a_calm_node_whose_digests_nobody_answers_leaves_out_no_round() {
     let rounds = node.rounds();
     assert_eq!(rounds[1].since(rounds[0]), node.times().round(), "{rounds:?}");
 }
+
+#[test]
+fn under_attack_a_supplier_that_twice_adds_a_vote_or_two_is_dosing() {
+    for (is_alarmed, step, is_dosed) in [(true, 1, true), (true, 8, false), (false, 1, false)] {
+        let mut node = Node::without(Small, FOLLOWER, []);
+        node.run_until(1340);
+        node.scene().is_alarmed = is_alarmed;
+        for first in [20, 20 - step, 20 - 2 * step] {
+            assert!(!node.is_dosed());
+            node.hear(node.supplier(), [sum(first..Small.seats(), Answer)]);
+            node.run_for(10);
+        }
+        assert_eq!(node.is_dosed(), is_dosed, "{is_alarmed} {step}");
+    }
+}

@@ -197,6 +197,10 @@ impl Node {
         self.core.slots[&Slot(0)].view().1.duties[0].supplier().unwrap().0
     }
 
+    pub(super) fn is_dosed(&self) -> bool {
+        self.core.slots[&Slot(0)].view().1.duties[0].is_dosed()
+    }
+
     pub(super) fn is_troubled(&self) -> bool {
         self.core.io.peers.is_troubled()
     }

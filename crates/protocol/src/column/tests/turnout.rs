@@ -75,10 +75,7 @@ fn late_votes_are_repaired_before_the_deadline_only_if_most_were_on_time() {
         let mut node = Node::without(Small, FOLLOWER, []);
         node.run_until(1400);
         node.hear(node.supplier(), [sum(0..voted, Answer)]);
-        assert_eq!(
-            digests_for(&mut node, 1250),
-            if covered { &[false, true][..] } else { &[false] },
-            "{voted} votes"
-        );
+        assert_eq!(digests_for(&mut node, 900), if covered { &[false, true][..] } else { &[false] });
+        assert!(!digests_for(&mut node, 350).contains(&!covered), "{voted} votes");
     }
 }
