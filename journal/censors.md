@@ -99,7 +99,7 @@ That case has 800 nodes in eleven rows, so the guard cannot go up in it, and the
 
 ## What is not known
 
-- The guard as it landed was not run at full size by its author, nor for more than one slot of an attack at any size, nor on real processes.
+- The guard as it landed was not run at full size by its author, nor on real processes.
 - Runs under `overlap` at full size were begun, and did not end.
 - The attackers `call`, `count`, `stand`, `volunteer`, `takeover` and `patron` landed with it. Each has a test of what it sends, but their first runs did not end either.
 - The evidence fits how our censor pushes. One that pushes a nearly full cell, once and on time, raises no guard. A sixteenth of a row can raise it falsely, at the cost in time shown above.

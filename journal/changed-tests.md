@@ -914,3 +914,16 @@ A third model then read the later of these changes, from the first draft of the 
 | stated homes in the records | as strict | But the judge takes homes from the product. Only the audit's run `features` judges where statements put validators. |
 | the played next release | as strict | With the old number it fails 6 times of 6, and with the new one it passed 32 of 32. |
 | `beacon_node.rs`, `long_logs.rs`, `test_two_signers.py`, `test_liveness.py`, `live_page.mjs`, the tests against `blst`, `audit/conflicts`, and the planted bugs | as strict or stricter | They only gain cases. |
+
+These came with `ae55429a` to `972ccf5c`, and are as their author described them. Nobody else has judged them.
+
+| test | change |
+| --- | --- |
+| `known_issue_57_the_votes_of_members_`, `known_issue_55_on_a_fifth_` | They pass, and are now the plain tests `the_votes_of_members_outlive_the_loss_of_their_column` and `on_a_fifth_they_lose_none_of_the_last_waves`. `on_a_fifth_they_lose_few_` still allows 20 lost votes. |
+| `known_issue_49_votes_cross_two_bridges_in_a_row` | Its two cases now pass, and have joined the plain test. The bug has only moved, so the expected failure now has seed 43. One seed in 60 fails, as with the core before. |
+| the core's `guard.rs`, which is new | It plays 28 rows in place of 16, and so needs three suspects in place of two. |
+| `late_votes_are_repaired_before_the_deadline_` | Tightened, as the third reader advised. |
+
+No fault test that must pass lost a seed, or had its limit or workload changed. **But rules were narrowed after saved seeds had failed,** in [five versions](three-hops.md#where-counts-do-harm).
+Several saved seeds are of shapes that miss on half of all fresh seeds, with either core: `a_tidy_day_of_128_nodes_is_delivered_under_attack` on a crowded machine, `a_realistic_day_is_delivered_while_a_fifth_withholds`, and the random seeds 156 and 534. So that they pass shows little.
+The new unit tests of those four commits were not each seen to fail without their change, though the simulated runs that led to them were.

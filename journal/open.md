@@ -4,8 +4,8 @@ The promises that are known to break are the [known issues](../docs/known-issues
 
 ## Missed
 
-- **Delivery on 125 real machines.** [All six scenarios missed](full-size-again.md#why-they-missed) in the second run, mostly on stalled machines. Likely causes of the small side's lost votes ([812](bugs/812-one-lost-copy-was-the-last.md)) and of the node at 98% of its ceiling ([810](bugs/810-hellos-over-the-ceiling.md)) are mended, but were not shown on real processes. That side's lost late votes are not traced.
-- **The goals for cost and speed.** A tidy slot takes [515 to 580 frames](waves.md#what-is-left) where 350 were the goal, its settle p99 is 290 to 340 ms and not 200 (simulated), and a node's CPU is [far from halved](near-the-floor.md#distance-to-the-roofline).
+- **Delivery on 125 real machines.** [All four judged runs of the new core missed](new-core-on-real-machines.md#the-answer), mostly on stalled machines, and slots of 2 s collapsed. The mends that followed have only been simulated.
+- **The goals for cost and speed.** `box-160-day` [does not pass](../docs/performance.md#real-processes), takes 441 frames where 300 were the goal, and nearly as much CPU as at `622ec361` where 0.55 of that was. No slot of `box-96-rounds` settles within the goal of 400 ms (all measured).
 - **Overload is gentle only from its second slot.** In the first, a tenth of a core [raises frames](figures-before-the-new-core.md#too-little-cpu) by two thirds, where a quarter was the goal.
 - **The core [has not shrunk](scheduler.md#what-is-not-done).**
 - **The simulator** predicts frames and bytes, but [not misses](full-size.md#the-simulator-against-them).
@@ -27,6 +27,7 @@ In the node:
 
 In the checks:
 
+- The laboratory's attackers [overlook followers whose requests stand](censors.md#the-laboratorys-censor-has-become-weaker), so they are weaker against this core than against `622ec361`.
 - `outlives_restart` is not tried in simulations, or after a script's kill. The simulator charges nothing for hellos.
 - `late_delivered` owes a second value that an attacker's key signs in a second signer on an honest node, though that validator is dishonest.
 - Random seed 156, the day under `withhold`, the tidy day under attack, the cut-off tenth of 2,500 nodes and the long tests of overload pass with little to spare, so any change to the core may flip them.
@@ -40,9 +41,9 @@ In the checks:
 
 ## Unmeasured
 
-- **On real machines at full size:** attacks, a fifth of a core, slots under 2 s, a million validators, and machines of one core.
+- **On real machines at full size:** delivery under attack, a fifth of a core, slots under 2 s, a million validators, and machines of one core.
 - **Detours through a builder** on over 24 real nodes.
-- **`larchmont-open`** has been [simulated](drawn-mergers.md#larchmont-open-still-misses) only at three tenths of its size. The whole needs over 63 GB.
+- **`larchmont-open`** has been [simulated](open-network.md#full-size) only for one slot, and only with stated homes.
 - **The attacks `outbid`, `wave` and `turns`** [won on an older core](attacking-the-core.md), and have no figures for this one.
 - **Other clients:** Gloas with a real client, any beacon node but Lodestar, and Prysm, Teku and Nimbus. In [the last runs](other-clients.md), `real_chain.py` passed through its failovers with unchanged Lodestar, three times of three. `real_restarts.py` has [passed whole](bugs/755-real-restarts-overloaded-its-client.md) once, with slots of 8 s. With its own 3 s it failed on three busy cores.
 - **Promises** that the latest check did not play are marked in [the audit's list](../audit/checklist.md). It [does not play](promise-checks.md#what-the-audit-does-not-play) the faults behind bugs 76 to 79 and most from 300 on.
