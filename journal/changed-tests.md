@@ -915,7 +915,7 @@ A third model then read the later of these changes, from the first draft of the 
 | the played next release | as strict | With the old number it fails 6 times of 6, and with the new one it passed 32 of 32. |
 | `beacon_node.rs`, `long_logs.rs`, `test_two_signers.py`, `test_liveness.py`, `live_page.mjs`, the tests against `blst`, `audit/conflicts`, and the planted bugs | as strict or stricter | They only gain cases. |
 
-These came with `ae55429a` to `972ccf5c`, and are as their author described them. Nobody else has judged them.
+These came with `ae55429a` to `972ccf5c`, and are as their author described them. The third model read them, and ran none. It finds them as strict or stricter, but for `guard.rs`, which is **looser** with its rule: 16 rows, or two suspects, now raise no guard.
 
 | test | change |
 | --- | --- |

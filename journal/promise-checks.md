@@ -21,6 +21,7 @@ A model that wrote none of the product played all 46 runs on fresh seeds and rel
 [The shared record](checking-the-shared-record.md#results) had 1,020 more faults. `simulated` and the stock clients were not played.
 
 `lab`, `alone`, `confirmed`, `changes`, `stops`, `shared-keys`, `flood` and the second `keys` had `bb190341`'s product, and the rest `e58af802`. Those differ in the text of one error.
+**None had the core's last changes, `ae55429a` to `972ccf5c`.**
 Each run had two to four cores of a busy machine, and some shared them with a build at idle priority or a second run. These networks have at most twelve rows, so they say little of the plan, the standbys or the guard.
 
 ### What failed
@@ -45,6 +46,9 @@ Each run had two to four cores of a busy machine, and some shared them with a bu
 The first draft of `features` (332447857) failed on two sentences of the manual, and both are corrected. Homes by index count the nodes row by row, which it did not say. And a forgery in a chain's epoch is logged in other words than it gave.
 
 `mergers` (910901471) and `bridges` (720745351) also pass when every second node and signer is `622ec361`. `SEALCAST` was then a script that chose the binary by `--data-dir`.
+
+Some runs were played again to try the core's last changes, but by mistake on builds without them. All that finished passed: bridges 173695925 and 900528357, features 264517990 and 131021053, hostile 199700047, last-follower 269151844, late 219734544, mergers 98958636 and 294325570, one-way 267330328, rest 520351762, and rosters 609835985 and 103210206.
+Three were ended to free the machine: hostile 872482543, one-way 782377567 and rest 328555414.
 
 ### The runs
 
