@@ -116,7 +116,7 @@ To believe its stamp, as a first trial did, would let a peer feign distance.
 
 A wave that leaves at the deadline has 1,333 ms, and one at 0.76 has 960. On a fifth of a core, `box-160-late` needs about 900 ms for any burst, so a lost frame or a short row's busy merger leaves no time.
 Of about 10,000 nodes and committees in a slot, 2 to 4 then lack a vote of a burst at 60% (eleven seeds), and about 50 at 70% (three). The old rules lost 7,000 to 8,800. With a quarter of the nodes dead as well, a few stand-ins run out of CPU, and about 150 lose.
-These need the waves to leave when the votes are in, and cheaper checks. `known_issue_55_on_a_fifth_they_lose_none` shows it.
+These need the waves to leave when the votes are in, and cheaper checks. `known_issue_55_on_a_fifth_they_lose_none` showed it, and passes with [the new waves](three-hops.md).
 
 A model that read the rules found no way for one peer to stop repair, and two possible delays, which nobody has played. A hostile merger's unchecked total can displace an honest spare, even if it is shunned.
 And with one committee, a supplier that withholds makes the slot look thin to a node that merges nothing, which then waits a round for digests.
