@@ -2,8 +2,8 @@
 
 **Problem.** The new core and the cheaper threads were chosen in the simulator, or on a busy machine. Their goals are for real processes.
 
-**Result.** Late blocks no longer stop the quorum, and networks with faults or members pass. **Every goal for CPU, frames and settle time is missed,** and so are the passes of `box-160-day` and `box-128-day-attacks`.
-**One thing is worse:** in `box-160-day`, a node sometimes ends a slot without some late votes.
+**Result.** Late blocks no longer stop the quorum, and networks with faults or members pass. **Every goal for CPU, frames and settle time is missed,** and `box-128-day-attacks` fails.
+`box-160-day` passed three times with the last build, on 0.89 of the old CPU. But an earlier build of the new core failed it six times, and **in three of those a node ended a slot without some late votes.** Nothing shows that this is mended.
 
 Figures are **measured** unless marked. CPU, frames and bytes are means for a node and slot. Each cell has its three runs in order.
 
@@ -16,8 +16,9 @@ The machine had 32 AMD EPYC cores without IFMA, and ran nothing else. Both build
 | the day, late blocks and tidy traffic | `e58af802` | 64101 to 64103 |
 | CPU, and rounds | `b6694796` | 64201 to 64203 |
 | faults, attacks and members | `bb190341` | 64301 to 64303 |
+| the day again | `74bc3647` | 64401 to 64403 |
 
-Those three have the same core. The machine was virtual, and its host sometimes held the cores back. *Stolen* is that time in core-seconds, of about 2,000 in a run. Runs with much of it are shown too, and say little about the builds.
+The first three have the same core, and the last has later changes to the guard, the plan and repair. The machine was virtual, and its host sometimes held the cores back. *Stolen* is that time in core-seconds, of about 2,000 in a run. Runs with much of it are shown too, and say little about the builds.
 
 A *miss* is one node that lacks a committee's promised vote at the deadline. *Late* counts the same for late votes at the slot's end.
 
@@ -25,9 +26,9 @@ A *miss* is one node that lacks a committee's promised vote at the deadline. *La
 
 | goal | result | | what limits it |
 | --- | --- | --- | --- |
-| `box-160-day` passes | in no run of three; the old build in one | **missed** | [repair that starts late](#what-fails-in-the-day), and stolen CPU |
-| on at most 300 frames | 441, from 509 | **missed** | not traced here. An idle node already sends 200 |
-| on 0.55 of the CPU | 0.97 by medians, and 0.89 in the one quiet pair | **missed** | it checks 0.92 of the old signatures, and [without IFMA](calendar-and-checks.md) each costs nearly as much |
+| `box-160-day` passes | in three runs of three at `74bc3647`, and none of six before it; the old build in two of six | met at the last build, but **not reliably** | [repair that starts late](#what-fails-in-the-day), and stolen CPU |
+| on at most 300 frames | 454, from 512 | **missed** | not traced here. An idle node already sends 200 |
+| on 0.55 of the CPU | 0.89 in each of four quiet pairs, to within 0.01 | **missed** | it checks 0.93 of the old signatures, and [without IFMA](calendar-and-checks.md) each costs nearly as much |
 | 400,000 validators on 0.55 of the CPU | 1.00 by medians, and 0.88 between the best runs | **missed** | the checker and the calendar alone take 0.55 of the old node's CPU |
 | with no more memory | the same own memory, and 0 to 3 MB more resident | met for own memory | |
 | `box-160-late` passes | in all three; the old build in none | met | |
@@ -69,6 +70,17 @@ The new build lost late votes on seed 64103 with nothing stolen. The old one los
 That node was also the first to lose votes in the quiet run. From its timing, we infer that its clock is one of those that are 70 ms fast. We also infer that one frame from its merger was lost or never sent, and that the comparison at the slot's end comes too late for such a node. Neither is shown, and we tried no fix.
 
 We first guessed at the scenario's crashes, since both losses fell in slots with a crash or a restart. The record has no sign of that: the merger was alive.
+
+### The day again
+
+The core changed after those runs, so we measured the day once more, on new seeds. Nothing was stolen, which makes these the best figures for CPU.
+
+| build | passed | misses | late | CPU ms | frames | kB | signatures checked | settle p99 | resident MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| old | **no,** yes, **no** | 5, 0, 2 | 0 | 447, 439, 453 | 517, 498, 512 | 139, 127, 140 | 652, 586, 628 | 1,111, 955, 972 | 62, 62, 61 |
+| `74bc3647` | all | 0 | 0 | 396, 391, 399 | 454, 453, 454 | 128, 122, 128 | 589, 555, 587 | 936, 898, 901 | 64 |
+
+The seeds and the host differed too, so the passes cannot be put down to the changes. Seed 64103 has not run on this build.
 
 ## CPU with 400,000 validators
 
