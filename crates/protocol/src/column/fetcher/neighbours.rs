@@ -9,8 +9,8 @@ use std::time::Duration;
 use types::NodeId;
 
 use crate::column::egress::{Io, Turn};
-use crate::column::policy::{COUNTS_PER_SLOT, NEVER, SLACK, Scene, TICK, spend};
-use crate::column::spread::{FLOOD, Following};
+use crate::column::policy::{COUNTS_PER_SLOT, FLOOD, NEVER, SLACK, Scene, TICK, spend};
+use crate::column::spread::Following;
 use crate::column::tally::Duty;
 use crate::wire::Item;
 use crate::{Peer, Point, Refusal, Source, Time};

@@ -5,6 +5,8 @@ use crate::wire::MOST_NAMED;
 
 /// One in this many of a committee's votes, and no fewer than this, are more than stragglers.
 pub(crate) const MUCH: usize = 32;
+/// So many votes at once may be singles that keep their mergers busy.
+pub(crate) const FLOOD: usize = 400;
 /// A longer column makes each wave dear.
 const FEW_ROWS: usize = 12;
 /// From so many on, a hostile fifth holds both mergers of some row in two committees of three. Under that, a guard loses

@@ -16,7 +16,7 @@ mod times;
 mod turnout;
 mod waves;
 
-pub(crate) use self::effort::{Effort, LONGEST_STANDING, MUCH};
+pub(crate) use self::effort::{Effort, FLOOD, LONGEST_STANDING, MUCH};
 pub(crate) use self::patrons::{Crowding, PATRONS};
 pub(crate) use self::place::{ENOUGH_MERGERS, Place, WITNESSES};
 pub(crate) use self::planning::Gatherer;

@@ -7,13 +7,11 @@ use types::{NodeId, Seats};
 
 use crate::column::egress::{Io, Turn};
 use crate::column::handover::{Route, Waiting};
-use crate::column::policy::{Gatherer, MUCH, NEVER, SLACK, Scene, TICK, Times};
+use crate::column::policy::{FLOOD, Gatherer, MUCH, NEVER, SLACK, Scene, TICK, Times};
 use crate::column::tally::Duty;
 use crate::wire::WantKind;
 use crate::{Form, Peer, Point, Source, Time};
 
-/// So many votes at once, and a twelfth of the committee, may be singles that keep their mergers busy.
-pub(crate) const FLOOD: usize = 400;
 /// The share of the expected votes under which a first total is thin, if so many are expected that chance cannot explain it.
 pub(super) const THIN: f64 = 0.55;
 const LARGE: f64 = 32.0;

@@ -8,7 +8,7 @@ mod following;
 mod standing;
 mod vetting;
 
-pub(crate) use self::following::{FLOOD, Following};
+pub(crate) use self::following::Following;
 pub(crate) use self::standing::StandingFollows;
 pub(crate) use self::vetting::Finding;
 use self::vetting::Vetting;
