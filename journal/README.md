@@ -49,6 +49,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [late-blocks](late-blocks.md) | Why did a late block cost a fifth of the votes, and what ends that? |
 | [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
 | [three-hops](three-hops.md) | How do owed and late votes share one kind of wave, and what repairs a lost frame without a timeout? |
+| [full-size-simulated](full-size-simulated.md) | Which of its goals does the new core meet at 2,500 simulated nodes, and why does it miss the others? |
 | [plan-for-faults](plan-for-faults.md) | How is a split or a mass crash mended without guessing who is left? |
 | [smallest-batch](smallest-batch.md) | From what size on is a batch worth its seals? |
 | [censors](censors.md) | Why did a censoring fifth make a third of all deadlines miss at full size, and what does the guard against it cost? |

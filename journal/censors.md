@@ -3,7 +3,7 @@
 **Problem.** With 2,500 nodes, of which a fifth censor, the first slot of the attack had 75,513 misses in 234,937 checks. A hostile merger pushes a cell or a total that leaves out honest votes, and pads it with votes that only it holds.
 A node that has counted such a sum can never give it back, and every honest total then cuts across it. [Shunning](owed-first.md) acts only at the deadline, so it cannot help in that slot.
 
-**Result.** With the guard, one such slot on a fresh seed had no miss. **It still lost 6,026 late votes, and it does nothing under 28 rows,** which is over twice what the scorecard's `censor` case has.
+**Result.** With the guard, one such slot on a fresh seed had no miss, and [two later ones](full-size-simulated.md#attacks) had thousands, nearly all of attackers' own validators. **It still lost 6,026 late votes, and it does nothing under 28 rows,** which is over twice what the scorecard's `censor` case has.
 
 All figures are **simulated,** one run each, after one slot of warm-up. Costs are for a node and slot, and misses include those of attackers' own validators.
 This page was written afterwards from the code and the log of the runs, by a model that did not write the guard. The log names builds and not commits, so it does not say what changed between two drafts.
