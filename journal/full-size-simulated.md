@@ -49,6 +49,13 @@ So it is one cause: a source that no stand-in has reached finds a gatherer by tr
 Under the censor nearly all of the first run's misses are the validators of one hostile node, whose votes came only inside padded sums. The guard never counts those, by design. The 46 are not traced.
 Under overlap, every node lacks some attacker's validator in every committee, as before. **No design was built against that.** `larchmont-attacks` was not run.
 
+## The open network
+
+`larchmont-open` now runs to its end with stated homes. The goal of no miss and a p99 under 1,000 ms holds only until its attacker begins to pause a column: the six slots had 0, 0, 1, 234, 986 and 56 misses, and a p99 of 620 to 1,239 ms.
+The largest groups are in the paused column's two committees and in the next column's, whose nodes are paused too. We did not trace them further.
+
+**With 70% stating it is not carried:** one slot with no pause lost 28,212 late votes, on twice the frames. We infer the load of homes by index, as [above](#the-day).
+
 ## To repeat them
 
 ```bash
@@ -60,5 +67,6 @@ sealcast sim $S-day-2s.toml --seed 80401             # also -day-1500ms and -mom
 sealcast sim $S-censor.toml --seed 80302 --slots 1 --set warmup_slots=1 --set attack.0.for=1   # also -overlap
 sealcast sim lab/scorecard/cases/half-split.toml --seed 80101 --set operators.nodes=2500 \
     --set chain.validators=400000 --costs fitted --machines 125x8   # to 80103; also heal, fifth-crash and column-crash
+sealcast sim $S-open.toml --seed 80502 --set chain.homes=stated   # 80503: one slot after one, with operators.stating=0.7
 sealcast sim --random 810000..810600 --size small
 ```

@@ -3,7 +3,7 @@
 **Problem.** `larchmont-open` has 10,000 nodes, of which most are on no roster. In every slot an attacker pauses the 100 nodes that one committee needs most.
 Its column was replaced only in the rounds of repair, after every node had probed it, and so much silence made the whole network take itself for split. Each merger also had over a hundred followers.
 
-**Result.** With [stated homes](stated-homes.md), standbys and patrons, one such slot at full size had no miss in 628,480 checks, and lost no late vote. **That is one slot on one seed, with a draft.** The case as it is written, with homes by index, is not carried.
+**Result.** With [stated homes](stated-homes.md), standbys and patrons, one such slot at full size had no miss in 628,480 checks, and lost no late vote. **That is one slot on one seed, with a draft,** and [a whole run](full-size-simulated.md#the-open-network) had 1,277 misses. The case as it is written, with homes by index, is not carried.
 
 Figures are **simulated** unless marked: one run each, with one slot of warm-up. The pause is moved into the one scored slot, homes are stated, and costs are for a node and slot.
 This page was written afterwards from the code and the log of the runs, by a model that did not write these rules. The log names builds and not commits, so they are *drafts* here.
