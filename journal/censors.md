@@ -19,7 +19,7 @@ An unchecked sum costs nothing, so the guard decides whose to count *before* it 
 | Mergers | They take only the fuller of a row's two cells, and what that lacks from the witnesses, as one sum from each | A censor can pad differently for each receiver. This way all honest mergers come to hold the same votes |
 | Followers | Each sender's sums wait. Digests name them, and replies from other rows decide | Honest totals are now alike, and a padded one is unlike all others |
 
-A fault lowers the guard, since it explains any cell. [timing.md](../docs/timing.md#rule-13-guard) has the numbers.
+A fault lowers the guard, since it explains any cell. [`guard.rs`](../crates/protocol/src/column/policy/guard.rs) and [`vetting.rs`](../crates/protocol/src/column/spread/vetting.rs) have the numbers.
 
 ## The prototype
 

@@ -17,7 +17,7 @@ That is why some nodes "never counted their client's votes": the client was the 
 
 ## The rules
 
-[Timing](../docs/timing.md#rule-7-ask) has them, and [`turnout.rs`](../crates/protocol/src/column/policy/turnout.rs) most of their code. The idea of the first is from a prototype, in which it began at twelve rows. Here it is the same at every size.
+[`turnout.rs`](../crates/protocol/src/column/policy/turnout.rs) has most of their code. The idea of the first is from a prototype, in which it began at twelve rows. Here it is the same at every size.
 
 One slot after one of warm-up, on a fresh seed (8801), with [the switches](../experiments/late-blocks/README.md). The network is that of `box-160-late`. The last column has 2 s slots, half a core and homes by operator. Each cell is lost / frames.
 

@@ -38,7 +38,7 @@ It also tried other shapes of the grid, on the day with 2,500 nodes, and under f
 | Can a false notice move a node? | No: it probes its own two mergers first | The same |
 | Who has patrons? | Every guest, always | Only members, and only while their suppliers say that they are crowded. A patron is a hop more, and any other stranger has too small a part of one node's uplink |
 
-A member with patrons has tried no merger, so it still compares each ended slot with one of each committee. [timing.md](../docs/timing.md) has the numbers.
+A member with patrons has tried no merger, so it still compares each ended slot with one of each committee. [`patrons.rs`](../crates/protocol/src/column/policy/patrons.rs) has the numbers.
 
 ## Full size
 

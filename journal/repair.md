@@ -13,7 +13,7 @@ half core as the healthy path, so repair that starts too soon feeds itself. Near
 
 Fine pieces flow in to the mergers, and totals flow out. Everyone ends with the same set, so a total that contains one's own mends any number of overlaps
 at once; exact cuts are the last resort. Nothing is pushed: a peer *offers*, we *ask*, and the request stands for a second.
-[docs/timing.md](../docs/timing.md#each-rules-numbers) has the rules.
+[docs/timing.md](../docs/timing.md#where-each-rule-is) says where the rules are.
 
 Options that we weighed on paper and did not build:
 

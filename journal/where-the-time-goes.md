@@ -97,7 +97,7 @@ For a sample of nodes, we followed the vote that finished the job back to its si
 | **all** | 754 (1,142) | 865 (1,349) | 2,061 (2,348) | 2,096 (2,269) |
 
 - **A quorum waits for timers.** The first row is their doing too: totals left so late that votes which were cast 190 ms after two thirds of the others still rode in them.
-- **Late votes wait at their sources.** Half of the mergers had them only at the deadline, and not after the wave at 1,867 ms. That fits [the rule for a troubled slot](../docs/timing.md#rule-9-watch), though there was no partition. The records do not show a node's mode, so this is inferred.
+- **Late votes wait at their sources.** Half of the mergers had them only at the deadline, and not after the wave at 1,867 ms. That fits [the rule for a troubled slot](../docs/timing.md#when-the-timetable-changes), though there was no partition. The records do not show a node's mode, so this is inferred.
 - **A hop takes 26 ms more than its distance** at the median, and 58 at the 90th percentile, even into machines that were not starved. Jitter is 2.5 ms of that. The core allows 60, and `busy-cluster` charges up to 20.
 
 ### Why the last were last

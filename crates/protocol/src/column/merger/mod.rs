@@ -3,6 +3,9 @@
 //! It owns what has arrived for our subtrees, what no wave has taken yet, and the twins' turns. It pushes only counted
 //! votes, each through the duty's [`Forwards`], and asks for nothing. It also says when the originals and cells that it
 //! expects are checked (`turns`). `merging` sends the waves, `waves` times them, and `cells` makes their sums.
+//!
+//! A cell leaves once the row's votes are in or have stopped coming, or else at one-third slot. If many are missing then, it
+//! waits until close. It is pushed again as it grows, at growing intervals.
 
 mod cells;
 mod guarding;

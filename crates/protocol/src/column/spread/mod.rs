@@ -3,6 +3,8 @@
 //! At the merger's end it owns when the totals leave, and the server makes them from the followers' standing requests. At
 //! the follower's end it owns whom each duty is `following`, and the sums that wait for their turn. It sends only probes,
 //! and asks for nothing itself: it names the nodes to ask.
+//!
+//! The first totals leave once every row has sent a cell, or the farthest should have. More follow as the total grows.
 
 mod following;
 mod standing;

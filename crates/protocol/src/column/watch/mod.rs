@@ -3,6 +3,9 @@
 //! `peers` knows who answers, how far they are and their `lag`, and `clock` how far we are from their time. `memory` has who
 //! has failed us, which `censors` finds. `roll_call` sends the probes that it needs, and the `standby`
 //! finds a column that is gone.
+//!
+//! A slot is *troubled* once many peers are silent, and the node then relies only on those that have answered. A merger that
+//! has left out a third of the owed votes is *shunned* for 256 slots: it is followed and asked last.
 
 mod censors;
 mod clock;
