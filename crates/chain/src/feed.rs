@@ -90,6 +90,9 @@ pub struct DevChain {
     /// How many rival heads each slot has.
     pub values: u32,
     /// Whether votes are for the heads' roots alone, as a chain's own values.
+    // Off by default. Such votes have no surround rule, so signers vote again unaided after they all restart. It is off
+    // because stock validator clients cannot sign them. Turn it on to rehearse a chain of your own. See
+    // `journal/own-values.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub own_values: bool,
 }

@@ -84,8 +84,9 @@ pub struct Guests {
     // `journal/api-answers.md`.
     pub meet_others: bool,
     /// Whether no other guest is told this node's address, whatever `meet_others` says.
-    // Off by default, since named guests that are cut off together then exchange no votes. Turn it on if only the roster may
-    // know the address. See `journal/bugs/801-builders-never-met.md`.
+    // Off by default. It keeps the address from other builders; there is nothing to measure. It is off because named
+    // guests that are cut off together then exchange no votes. Turn it on if only the roster may know the address. See
+    // `journal/bugs/801-builders-never-met.md`.
     pub hide_address: bool,
 }
 
