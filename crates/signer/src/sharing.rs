@@ -29,9 +29,8 @@ impl<S: Scheme> Signer<S> {
             // A record that cannot be read takes no write, and the refusals say why.
             let _ = self.record.catch_up();
             let arrived = self.record.take_arrived();
-            let is_barred = !arrived.is_empty() && !arrived.is_disjoint(&self.keyring.ids());
-            if let Some(store) = self.record.shared_store().filter(|_| is_barred) {
-                store.note_standing(None, Duration::ZERO);
+            if !arrived.is_empty() && !arrived.is_disjoint(&self.keyring.ids()) {
+                self.record.note_standing(None, Duration::ZERO);
             }
             self.bar_anew(arrived);
         }
@@ -39,7 +38,9 @@ impl<S: Scheme> Signer<S> {
 
     /// Notes for its health whether it could have decided this vote by itself.
     pub(crate) fn note_standing(&mut self, data: &AttestationData) {
-        let Some(store) = self.record.shared_store() else { return };
+        if !self.record.is_shared() {
+            return;
+        }
         let (held, source) = (self.keyring.ids(), data.source.epoch);
         let unvouched = &held - &self.vouched;
         let lots = self.arrivals.lots().chain([(&held, &mut self.horizon)]);
@@ -49,7 +50,7 @@ impl<S: Scheme> Signer<S> {
         });
         let bar = bars.last().map(|why| why.as_reported(&self.spec, data.slot));
         let bar = self.record.have_all_left(&held).then_some(Refusal::Left).or(bar);
-        store.note_standing(bar, STANDING_FOR_SLOTS * self.spec.slot_duration());
+        self.record.note_standing(bar, STANDING_FOR_SLOTS * self.spec.slot_duration());
     }
 
     /// Does a step, and again for as long as another signer writes first. It must not be called within one.

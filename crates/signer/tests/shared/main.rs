@@ -266,6 +266,21 @@ fn without_the_store_nothing_is_signed_and_the_health_says_why() {
 }
 
 #[test]
+fn a_signer_is_not_ready_from_the_moment_that_its_store_is_back_though_it_has_yet_to_bar_itself() {
+    let Some(mut pair) = Pair::new() else { return };
+    let (first, second) = (pair.value(3, 0), pair.value(4, 0));
+    assert!(cast(&mut pair.a, &first).1.is_empty());
+    assert_eq!(hindrance(&pair.a), None);
+    pair.etcd.stop();
+    wait_until("it is gone", || hindrance(&pair.a) == Some("shared_record"));
+    pair.etcd.start();
+    wait_until("it is back", || hindrance(&pair.a) != Some("shared_record"));
+    assert!(hindrance(&pair.a).is_some());
+    pair.enter(4);
+    assert_eq!(cast(&mut pair.a, &second), (vec![], vec!["barred"]));
+}
+
+#[test]
 fn a_key_that_leaves_one_signer_stops_in_all_though_the_store_is_emptied_and_is_barred_when_it_is_back() {
     let Some(mut pair) = Pair::new() else { return };
     let vote = |pair: &mut Pair, slot| refusal(pair.b.vote(&SOME[1..2], &pair.rig.value(Slot(slot), 0)));

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
@@ -17,17 +17,25 @@ use crate::Refusal;
 #[derive(Clone)]
 pub struct SharedStore {
     pub(super) link: Link,
-    /// Why the signer could not have decided its last slot by itself, and until when that word is good.
-    standing: Arc<Mutex<(Option<Refusal>, Instant)>>,
+    standing: Arc<Mutex<Option<Standing>>>,
+}
+
+/// Why the signer could not have decided its last slot by itself.
+#[derive(Clone)]
+pub(super) struct Standing {
+    pub(super) bar: Option<Refusal>,
+    pub(super) good_until: Instant,
+    /// The word ends with this contact, since the next one bars the signer.
+    pub(super) contact: u64,
 }
 
 impl SharedStore {
     pub(super) fn new(link: Link) -> Self {
-        SharedStore { link, standing: Mutex::new((Some(Refusal::NotYet), Instant::now())).into() }
+        SharedStore { link, standing: Arc::default() }
     }
 
-    pub(crate) fn note_standing(&self, bar: Option<Refusal>, good_for: Duration) {
-        *self.standing.lock() = (bar, Instant::now() + good_for);
+    pub(super) fn note(&self, standing: Option<Standing>) {
+        *self.standing.lock() = standing;
     }
 
     /// Each member's address, and why it can take no write. It waits up to a few seconds for all to answer.
@@ -38,9 +46,12 @@ impl SharedStore {
 
     /// Why its signer would not vote if the others stopped now.
     pub fn hindrance(&self) -> Option<Refusal> {
-        let (bar, good_until) = self.standing.lock().clone();
-        let is_stale = Instant::now() > good_until;
-        self.link.trouble().map(Refusal::from).or(if is_stale { Some(Refusal::NotYet) } else { bar })
+        self.link.trouble().map(Refusal::from).or_else(|| {
+            let (standing, contact) = (self.standing.lock().clone(), self.link.newest().map(|it| it.contact));
+            let standing =
+                standing.filter(|it| Some(it.contact) == contact && Instant::now() < it.good_until);
+            standing.map_or(Some(Refusal::NotYet), |it| it.bar)
+        })
     }
 }
 

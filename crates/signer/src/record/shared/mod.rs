@@ -21,13 +21,14 @@ mod snapshot;
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tracing::{error, info, warn};
 use types::{PublicKeyBytes, Slot};
 
 pub use self::address::SharedRecord;
 pub use self::health::SharedStore;
+use self::health::Standing;
 pub use self::kind::RecordKind;
 use self::numbering::{KEYS, Numbering, rekey, renumber};
 pub(super) use self::replica::Replica;
@@ -35,6 +36,7 @@ use self::replica::{MOVES, damaged};
 use self::snapshot::{SLOTS, Snapshot, slot_folder};
 use super::history::{History, Marks};
 use super::{KeyId, KeySet, Record, RecordError, Row};
+use crate::Refusal;
 
 /// How often a step is tried. Each time that it is overtaken, another signer's has been done.
 pub(crate) const TRIES: usize = 64;
@@ -88,8 +90,11 @@ impl Record {
         self.replica.is_some()
     }
 
-    pub(crate) fn shared_store(&self) -> Option<&SharedStore> {
-        self.replica.as_ref().map(|it| &it.store)
+    /// Tells its health what bars the signer, going by the record as it was last read.
+    pub(crate) fn note_standing(&self, bar: Option<Refusal>, good_for: Duration) {
+        let Some(Replica { store, applied, .. }) = &self.replica else { return };
+        let good_until = Instant::now() + good_for;
+        store.note(applied.as_ref().map(|it| Standing { bar, good_until, contact: it.contact }));
     }
 
     /// Makes a record that has not been read a copy of this store's. Its own store then only holds the folder.
