@@ -48,3 +48,38 @@ Fourteen later runs had none, where `622ec361` had dozens in each of two. The ch
 - That a commit after the quick open could overwrite pages that an older header on the disk still needs. No subset of the writes showed that.
 
 **Not played.** A real power cut, systemd, and a real beacon node. Of two notes only the later counts, so by the code a folder of other keystores that is put at a used path can have its note hidden.
+
+## Stated homes
+
+Another model that did not write them read [their](stated-homes.md) code, and attacked real processes of `b0f96032` with statements that it made from the guide, with another BLS library. All counts are measured.
+
+**No attack got a slashable signature, a secret, a false statement taken, or two nodes with different homes.** Three lesser faults are [below](#what-the-statements-do-not-keep). `audit/run --aimed homes` repeats the first five rows.
+
+| question | what was tried | outcome |
+| --- | --- | --- |
+| Is its signature anything else? | It was shown as a vote, a batch's votes, seals and membership, a credential and a deposit's proof. The signing API was asked for its root | All were refused. The command's line equals the guide's, byte for byte, so its domain is no block's either |
+| Is anything else a statement? | 21 forgeries, in an epoch and to `network admit`: the signatures of a vote, seal, membership and deposit; the same content under seven other domains, a block's among them; the identity point; a changed number, kind or set of validators; and a consent that was absent, another node's or another statement's | All were refused, and a true one was taken by both |
+| Another network? | The same keys under another name, and with another genesis time | refused |
+| After a withdrawal? | The old line was admitted again, and then written into the file by hand with a forgery, while two nodes restarted on their own and an empty disk | It moved nobody, and all six nodes agreed |
+| A second seal or vote? | A remote signer's homes were taken back and told otherwise three times in each slot, around its seals and its vote, and the head changed. It was killed 48 times in 96 slots, onto its own or an empty disk | No conflict in 13,408 singles and 100 batches. With a second signer that lags, as a control, 17 of 46 cases broke |
+| Malformed lines? | Every flipped bit and every truncation of a true line, and runs that overflow or pass the registry's end | 1,220 of 1,220 refused |
+| Other homes from damaged verdicts? | Two nodes restarted with junk in `checked-homes` | All four agreed |
+| Do keys leak? | The line, the log and the data folder were searched for two keys, their sum and the identity, in both byte orders and in hex. The signer's request file was given junk, unknown fields and a megabyte | Nothing was found. Each got an error, and the signer went on voting |
+
+### What the statements do not keep
+
+| fault | seen | who can do it |
+| --- | --- | --- |
+| A later statement can move an earlier one's validators, which the guide denied. Room is counted after all stated validators have left their rows by index, so a withdrawal takes room back | 300 validators fitted the row that they had stated, and 80 of them were moved when 100 others withdrew | An operator whose home by index is a full row. All nodes still agree |
+| A statement with the highest sequence number is final | After `--after 18446744073709551614`, a withdrawal was refused with the advice to give a number that the command does not take | Whoever has ever held the keys, such as a former host |
+| The request file follows links, as that of a vouch does by the code | Run as root, `keys state-home` overwrote the file that `signer/state-home.draft` led to. A request that led to a file which begins with digits had those in its answer | Whoever can write the data folder, whose mode is 700. So run `keys` as the signer's user, as the guide says |
+
+Two networks with the same keys, name and genesis time have the same domains, whatever else differs. They take each other's statements, and by the same token each other's votes.
+
+### Wrong guesses about them
+
+- That a verdict in `checked-homes` could outlive a correction that gives a validator's index to another key, so that one node takes what the others refuse. A chain's epoch is checked without those verdicts, and its network file may hold no statement.
+- That a validator with no key in the registry could be named without signing, since the sum passes over such. The statement is refused before that.
+- That two signers on one node would do as a control. They saw the same and signed the same, so one had to be paused.
+
+**Not played.** A real beacon node, statements for validators that joined later, a signer with over 32,768 keys, a shared record, and side channels.
