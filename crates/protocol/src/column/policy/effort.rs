@@ -97,26 +97,17 @@ impl Effort {
     };
 
     const LARGE: Self = Effort {
-        standing: 1,
-        is_small: false,
         has_heads: true,
         has_few_rows: false,
-        guards: false,
         congested: 2,
         own_requests: 16,
         audited: 0,
-        excused: 2,
         witnesses: 0,
         suppliers: 0,
         late_copies: 1,
-        far_mergers: 1,
-        far_probes: 0,
-        searched: 0,
         told: 8,
-        told_later: 4,
-        named: 1,
-        complaints: 4,
         standby_calls: WITNESSES,
+        ..Self::MEDIUM
     };
 
     pub(crate) fn of(place: &Place, committees: usize) -> Self {

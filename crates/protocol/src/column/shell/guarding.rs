@@ -72,7 +72,7 @@ impl<P: Point> SlotState<P> {
         let is_up = self.scene.guard.is_up();
         for at in 0..self.duties.len() {
             if is_up {
-                self.source.duties[at].copy_to(self.scene.place.witnesses());
+                self.source.duties[at].tell(|it| it.copy_to(self.scene.place.witnesses()));
             }
             let sums = match self.is_vetted(at) {
                 true => self.spread.duties[at].take_held(),

@@ -106,7 +106,7 @@ impl<P: Point> SlotState<P> {
                 let at = usize::from(committee);
                 let (mut repair, scene) = self.repair(at);
                 if repair.refer(peer, node, seats, scene, io) && scene.place.me.is_none() {
-                    self.source.duties[at].give_to(node, seats, &self.duties[at].own, io.now);
+                    self.source.duties[at].tell(|it| it.give_to(node, seats, &self.duties[at].own, io.now));
                 }
                 Ok(())
             }
@@ -122,10 +122,10 @@ impl<P: Point> SlotState<P> {
             Item::Unreached(ref nodes) | Item::Between(ref nodes) => {
                 let is_member = self.scene.place.row_of(peer).is_some();
                 match (&item, peer) {
-                    (Item::Between(_), Peer::Guest(_)) if self.scene.may_go_between(true) => {
-                        self.bridge.go_betweens.take_go_between(peer, nodes, &self.scene, io)
-                    }
-                    (Item::Between(_), _) if is_member => {
+                    (Item::Between(_), _)
+                        if is_member
+                            || (matches!(peer, Peer::Guest(_)) && self.scene.may_go_between(true)) =>
+                    {
                         self.bridge.go_betweens.take_go_between(peer, nodes, &self.scene, io)
                     }
                     (_, Peer::Node(node)) if is_member && nodes.is_empty() => {

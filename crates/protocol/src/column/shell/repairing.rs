@@ -136,7 +136,7 @@ impl<P: Point> SlotState<P> {
         let witnesses = repair.witnesses(lack, scene, io);
         repair.step(lack, scene, io);
         if let Some(witnesses) = witnesses {
-            self.source.duties[at].doubt(self.scene.minds_late, witnesses);
+            self.source.duties[at].tell(|it| it.doubt(self.scene.minds_late, witnesses));
         }
         self.ask_in(at, io).charge_probes(io.now);
     }

@@ -130,7 +130,7 @@ impl<P: Point> SlotState<P> {
                         .zip(&self.duties)
                         .take_while(|_| self.scene.plan.is_on())
                     {
-                        carrying.recheck_late(&duty.own, &self.scene, &io.peers, io.now);
+                        carrying.tell(|it| it.recheck_late(&duty.own, &self.scene, &io.peers, io.now));
                     }
                     io.memory.note_load(self.fetcher.neighbours.are_swamped(&self.scene));
                     // A heavy load leaves votes out too.
@@ -209,7 +209,7 @@ impl<P: Point> SlotState<P> {
                 self.follow(at, io);
                 let (mut repair, scene) = self.repair(at);
                 repair.resume(scene, io);
-                self.source.duties[at].reconsider();
+                self.source.duties[at].tell(|it| it.reconsider());
             }
             let held = self.queue.take_held_if(|it| it.route != Route::Column || !it.is_late);
             self.enqueue_fullest_first(held, io);

@@ -176,7 +176,7 @@ impl<P: Point> SlotState<P> {
         let duty = &mut self.duties[at];
         duty.holding.owe(duty.pool.seen(), &duty.pool);
         duty.grew_at = Time(0);
-        self.source.duties[at].begin_again(self.scene.view.start);
+        self.source.duties[at].tell(|it| it.begin_again(self.scene.view.start));
     }
 
     /// Goes on with a duty of this slot, which a wrong clock had ended.

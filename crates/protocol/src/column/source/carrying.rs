@@ -13,7 +13,6 @@ use crate::column::egress::{Forwards, Io, Turn};
 use crate::column::handover::{Counted, Lane, Route, Urgency, Waiting};
 use crate::column::policy::{ECHOES_PER_DUTY, NEVER, SLACK, Scene, Times, WITNESSES, spend};
 use crate::column::tally::{Duty, Own, Piece};
-use crate::column::watch::Peers;
 use crate::wire::{Delivery, Item, Mark, Subject};
 use crate::{Committee, Message, Peer, Point, Source, Time};
 
@@ -155,47 +154,17 @@ impl Carrying {
         }
     }
 
-    /// Rule 12: this node can check these votes.
-    pub(crate) fn give_to(&mut self, node: NodeId, seats: &Seats, own: &Own, now: Time) {
-        self.carrier.give_to(node, seats, own, now);
-        self.due = self.carrier.next_due();
-    }
-
-    /// The sums that showed our originals may have been made for us alone. So many `witnesses` are to have them in the end.
-    pub(crate) fn doubt(&mut self, minds_late: bool, witnesses: usize) {
-        self.carrier.doubt(minds_late, witnesses);
-        self.due = self.carrier.next_due();
-    }
-
-    /// Rule 13: so many `witnesses` are to have our originals at once.
-    pub(crate) fn copy_to(&mut self, witnesses: usize) {
-        self.carrier.copy_to(witnesses);
+    /// Tells the carrier something that may change when it is next due.
+    pub(crate) fn tell(&mut self, news: impl FnOnce(&mut Carrier)) {
+        news(&mut self.carrier);
         self.due = self.carrier.next_due();
     }
 
     /// Gives more gatherers those of our own that no sum has shown, since we will not ask the present ones again.
     pub(crate) fn doubt_gatherers(&mut self, own: &Own) {
         if !own.unshown.is_empty() {
-            self.doubt(true, WITNESSES);
+            self.tell(|it| it.doubt(true, WITNESSES));
         }
-    }
-
-    /// Under the plan, late votes have waited for the deadline.
-    pub(crate) fn recheck_late(&mut self, own: &Own, scene: &Scene, peers: &Peers, now: Time) {
-        self.carrier.recheck_late(own, scene, peers, now);
-        self.due = self.carrier.next_due();
-    }
-
-    /// Peers have fallen silent or turned up.
-    pub(crate) fn reconsider(&mut self) {
-        self.carrier.reconsider();
-        self.due = self.carrier.next_due();
-    }
-
-    /// Peers refused all that we sent, so it is all sent anew from the slot's `start`.
-    pub(crate) fn begin_again(&mut self, start: Time) {
-        self.carrier.begin_again(start);
-        self.due = self.carrier.next_due();
     }
 
     /// Rule 10: other nodes gather from now on. The sources of the pieces that we `gathered` for the old column may be gone.
