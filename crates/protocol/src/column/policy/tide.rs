@@ -65,7 +65,8 @@ impl Tide {
         let fixed = times.late_cell(first - stagger);
         let quiet = last + QUIET + times.lag / 4;
         let called = self.many_since.map_or(NEVER, |since| {
-            let latest = since + 4 * SLACK + times.lag;
+            // Votes that are still coming by then can as well wait for a wave that is about to leave.
+            let latest = Some(since + 4 * SLACK + times.lag).filter(|at| *at + REST < fixed).unwrap_or(fixed);
             self.mostly_in_since.map_or(latest, |at| quiet.min(at + 6 * TICK + times.lag / 2).min(latest))
         });
         let trailing = self.trail.map_or(NEVER, |rest| (self.left_at + rest).max(first + 2 * TICK));
@@ -102,9 +103,10 @@ impl Tide {
 
     /// The cells have been due, and have left if there were any.
     pub(crate) fn leave(&mut self, times: &Times, now: Time) {
-        // The rest doubles, so that a trickle costs few waves.
+        // The rest grows by as much of it as was kept, so that a trickle costs few waves.
         let is_called = self.many_since.take().is_some() && self.row.timely < MANY;
-        self.trail = self.trail.map(|it| 2 * it).or(is_called.then_some(REST + times.lag));
+        let next = |rest: Duration| rest + rest.min(now.since(self.left_at));
+        self.trail = self.trail.map(next).or(is_called.then_some(REST + times.lag));
         (self.waiting, self.mostly_in_since, self.taken, self.left_at) = (None, None, self.row.late, now);
     }
 

@@ -1,6 +1,6 @@
 use super::*;
 use crate::column::merger::{Arrivals, Progress, cells_due};
-use crate::column::policy::{NEVER, Tide, Waves};
+use crate::column::policy::{NEVER, RowTide, SLACK, TICK, Tide, Waves};
 use crate::column::spread::totals_due;
 
 /// When the cells are due, if so many of 20 sources have voted, 10 ms apart from `start` on.
@@ -69,4 +69,19 @@ fn late_votes_wait_for_the_rest_of_their_wave_but_hold_up_no_owed_one() {
 #[test]
 fn where_sources_vote_on_a_timer_even_one_is_waited_for() {
     assert_eq!(first_cells_of(1120, 19, true), scene(3).0.times.close);
+}
+
+#[test]
+fn stragglers_of_a_burst_that_met_the_timetables_wave_wait_little_more_than_one_rest() {
+    let (times, mut tide) = (scene(3).0.times, Tide::default());
+    let wave = times.late_cell(times.third);
+    let mut now = wave;
+    for late in [0.5, 0.52, 0.54, 0.56] {
+        tide.note(RowTide { late, ..RowTide::default() }, now);
+        now = tide.cells_at(&times).unwrap();
+        tide.leave(&times, now);
+    }
+    assert_eq!(now, wave + SLACK);
+    tide.note(RowTide { late: 0.58, ..RowTide::default() }, now + SLACK);
+    assert_eq!(tide.cells_at(&times), Some(now + 2 * SLACK + 3 * TICK));
 }
