@@ -2,7 +2,7 @@
 
 Why Sealcast is as it is: one page for each decision, with the options tried, their numbers, and our wrong guesses.
 Figures are marked measured, simulated, calculated or published. A page describes the code as it was when its figures were
-taken; [docs/](../docs) describes it as it is.
+taken; [docs/](../docs) describes it as it is. Every tester, reviewer, developer and second reader in these pages was a model.
 
 ## The ten decisions that matter most
 
@@ -50,6 +50,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [attacking-the-core](attacking-the-core.md) | What can a fifth of the nodes do to the core? |
 | [three-hops](three-hops.md) | How do owed and late votes share one kind of wave, and what repairs a lost frame without a timeout? |
 | [full-size-simulated](full-size-simulated.md) | Which of its goals does the new core meet at 2,500 simulated nodes, and why does it miss the others? |
+| [stragglers](stragglers.md) | Why did homes by index, and a burst at 40% of the slot, cost a full network twice the frames? |
 | [plan-for-faults](plan-for-faults.md) | How is a split or a mass crash mended without guessing who is left? |
 | [smallest-batch](smallest-batch.md) | From what size on is a batch worth its seals? |
 | [censors](censors.md) | Why did a censoring fifth make a third of all deadlines miss at full size, and what does the guard against it cost? |
