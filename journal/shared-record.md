@@ -81,6 +81,8 @@ These figures are from before bug 1166, whose fix adds a read to each write.
 **Wrong guesses.** Tests that start etcd were first among the signer's unit tests, and failed others: a child process holds its parent's folder locks until it has started.
 A test of a lost write waited for the refusal `barred`. A signer that has seen the write refuses by what it remembers instead, in 31 of 80 runs under load. The test now shows the bar with a block.
 
+**A signer was called ready for 80 ms too long.** `test_two_signers.py` failed once, and its log showed why. When the store came back, the link had a new contact before the signer had read it and barred itself, and the health went by the last vote meanwhile. That word now ends with its contact.
+
 Ten rules were each taken out in turn, and each fails a test in `crates/signer/tests/shared`. Two did not at first. The tests' second signer took the store's numbers for its keys, so nothing was renumbered; and no test put back a `head` that a signer had seen last.
 
 [A separate check](checking-the-shared-record.md) has random faults, restores and partitions.
