@@ -54,6 +54,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [plan-for-faults](plan-for-faults.md) | How is a split or a mass crash mended without guessing who is left? |
 | [smallest-batch](smallest-batch.md) | From what size on is a batch worth its seals? |
 | [censors](censors.md) | Why did a censoring fifth make a third of all deadlines miss at full size, and what does the guard against it cost? |
+| [overlapping-batches](overlapping-batches.md) | Can the misses of attackers' own validators under overlapping batches be ended? |
 | [open-network](open-network.md) | How is a lost column replaced in time among 10,000 nodes, and whom do thousands of members follow? |
 | [stated-homes](stated-homes.md) | What do operators gain by stating a home, and what stops them from crowding a row? |
 

@@ -57,6 +57,33 @@ expected to help a censor, and did the opposite: 20 misses where `outbid` alone 
 **Not tried.** No attacker uses the singles of a split batch to build sums that cross. Framing gets no honest merger banned or passed over, because no rule
 blames a merger for a cell. The new kinds are in neither the random scenarios nor the sweeps, and were not run on real processes.
 
+## Attacks on the new rules
+
+These are simulated with the core of `b0f96032`, and with [attackers that see standing requests](censors.md#the-laboratorys-censor-has-become-weaker). A fifth of 512 nodes attack for two slots, after two of warm-up.
+Each has one fresh seed: 92001, or 92002 for the last two rows, where 60% of the nodes are members with stated homes. Costs are for an honest node and slot, and settle p99 is the worse slot's.
+
+    sealcast sim scenarios/rules-500.toml --seed 92001 --slots 2 --set operators.nodes=512 --set protocol.row_size=32 \
+        --set chain.validators=32000 --set chain.committees=16 --set "attack=[{kind='call',at=0,for=2,nodes={set='hostile'}}]"
+
+**Every run kept every promise,** with no miss and no late vote lost.
+
+| attack | settle p99, ms | frames | CPU, ms |
+| --- | --- | --- | --- |
+| none | 262 | 301 | 96 |
+| `call` | 348 | **1,165** | 326 |
+| subtle `call` | 656 | 512 | 139 |
+| `count` | 269 | 320 | 296 |
+| subtle `count` | 269 | 318 | 293 |
+| `stand` | 540 | 340 | 102 |
+| subtle `stand` | 267 | 372 | 267 |
+| `volunteer` | 560 | 362 | 417 |
+| `takeover` | 307 | 397 | 431 |
+| none, with members | 395 | 276 | 93 |
+| `patron` | **1,068** | 522 | 382 |
+
+Hostile patrons come nearest to a miss: the slowest node settled in 805 ms in the first slot, and in 1,314 in the second. A longer run may well miss. False calls nearly quadruple the frames, which a network that is short of CPU may not bear.
+Where CPU rises and frames do not, we infer that it is the cost of receiving the attackers' millions of frames. None of these was played together with a fault or another attack, or from 28 rows on.
+
 ## What the checker holds it to
 
 | rule | why this form |

@@ -97,9 +97,43 @@ Attackers learn of their followers from requests in frames. Since requests to fo
 
 That case has 800 nodes in eleven rows, so the guard cannot go up in it, and the difference is presumably the patch's. Draft 12 did not have the patch. Whether the two runs with no guard in the tables above had it cannot be told.
 
+### A second try to land it
+
+With the patch and the core of `b0f96032`, the 32 tests of `lab/adversary` pass, and 24 of the 25 saved simulator tests that we ran. Those are all that have attackers, but for the ones that only withhold.
+**`a_tidy_day_of_128_nodes_is_delivered_under_attack` fails,** in its run on one machine of 32 cores. So the patch is still out, and no real-process test or planted bug was run with it.
+
+In the second slot, node 59 has four misses, and gets the votes 61 ms late. Both mergers of its row censor. In the committee that we traced:
+
+| ms | |
+| --- | --- |
+| 1,861 | It is alarmed by the slot before, and so takes one step unprompted. That goes to its supplier's twin, whose answer brings 13 votes and leaves out 15 |
+| 2,085 and 2,268 | In each round one reply to its digests shows the same votes, so it has no doubt |
+| 2,349 | One reply shows one more vote. That is only a tie |
+| 2,511 | It is outvoted, and asks another row. The round trip takes 177 ms, and 156 are left |
+
+We tried having an alarmed follower take a second step unprompted, if its first brought any vote (`second-step.patch`). These are that run on the ten fresh seeds 94001 to 94010:
+
+| | seeds on which an honest vote misses | such misses | of attackers' validators | frames |
+| --- | --- | --- | --- | --- |
+| as it is | 6 | 71 | 497 | 1,343 |
+| attackers see standing requests | 7 | 176 | 632 | 1,351 |
+| and the second step | 6 | 182 | 655 | 1,385 |
+
+**It gains nothing,** and was not kept. Nearly all these misses are in the attack's first slot, before any node is alarmed. And **the saved test passes by its seed:** without the patch too, its shape misses on six seeds of ten.
+
+Requests stand only in a network with 16 columns or more. With fewer, the patch changes nothing.
+
+## The 46 misses of seed 80301
+
+They are of honest votes, at full size with the guard, and all in the attack's first slot. We traced 19, and those are alike.
+A follower has no total and asks other mergers. Between 1,843 and 2,087 ms it counts an answer of 32 to 563 votes, scattered over the whole committee. Whole totals are then never counted, and **it ends the slot without most of the committee.**
+Sixteen were sent such totals, up to 87 each, and three were sent none.
+
+We infer that the scattered sum is a censor's padding, which cuts across every honest total. Vetting counts no thin sum so early, so these nodes' guard must have been down. Whether it never rose, or a sign of trouble lowered it, the trace does not show.
+The mend to try is that a follower with no total counts no thin sum of several homes before the last call, on guard or not.
+
 ## What is not known
 
 - The guard as it landed was not run at full size by its author, nor on real processes.
-- Runs under `overlap` at full size were begun, and did not end.
-- The attackers `call`, `count`, `stand`, `volunteer`, `takeover` and `patron` landed with it. Each has a test of what it sends, but their first runs did not end either.
+- The attackers `call`, `count`, `stand`, `volunteer`, `takeover` and `patron` have been [played only one at a time, and at 512 nodes](attacking-the-core.md#attacks-on-the-new-rules).
 - The evidence fits how our censor pushes. One that pushes a nearly full cell, once and on time, raises no guard. A sixteenth of a row can raise it falsely, at the cost in time shown above.

@@ -46,8 +46,8 @@ So it is one cause: a source that no stand-in has reached finds a gatherer by tr
 | overlap, 80301 | 2 | 128,510 | 343 |
 | overlap, 80302, with those attackers | 0 | 128,512 | 7,265 |
 
-Under the censor nearly all of the first run's misses are the validators of one hostile node, whose votes came only inside padded sums. The guard never counts those, by design. The 46 are not traced.
-Under overlap, every node lacks some attacker's validator in every committee, as before. **No design was built against that.** `larchmont-attacks` was not run.
+Under the censor nearly all of the first run's misses are the validators of one hostile node, whose votes came only inside padded sums. The guard never counts those, by design. The 46 were [traced later](censors.md#the-46-misses-of-seed-80301).
+Under overlap, every node lacks some attacker's validator in every committee, as before. [Two designs against that](overlapping-batches.md) did not land. `larchmont-attacks` was run only [at smaller sizes](attacking-the-core.md#every-general-attack-in-turn).
 
 ## The open network
 

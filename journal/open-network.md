@@ -82,4 +82,4 @@ Draft 6 had no miss at a tenth of the size on the fresh seed 104, with a p99 of 
 - The rules as they landed were not run at full size by their author, and standbys without patrons only in the first draft.
 - **Real processes showed nothing.** `box-128-open` with 12 s slots was run twice on a few cores of a busy machine, and failed both times (measured): 13 misses in 40,832 with draft 5, and 66 with draft 7. Which rules were switched on is not recorded. With so few rows, standbys do not act.
 - A standby does nothing against a column that acknowledges and withholds. That is left to the rounds.
-- The attackers `takeover` and `patron` came later, and [have no figures](censors.md#what-is-not-known).
+- The attackers `takeover` and `patron` came later, and have [figures only at 512 nodes](attacking-the-core.md#attacks-on-the-new-rules).
