@@ -101,7 +101,9 @@ fn a_log_that_works_again_says_that_lines_were_lost() {
 #[test]
 fn bad_input_has_its_exit_code_though_the_message_cannot_be_written() {
     let full = File::options().write(true).open("/dev/full").unwrap();
-    let mut node = Process::start(sealcast().args(["node", "--network", "nowhere.toml"]), full);
+    let folder = tempfile::tempdir().unwrap();
+    let mut node =
+        Process::start(sealcast().current_dir(&folder).args(["node", "--network", "nowhere.toml"]), full);
     assert_eq!(node.exit_code(), Some(2));
 }
 
@@ -128,7 +130,7 @@ fn sigterm_ends_a_process_that_is_stuck() {
     assert!(Command::new("mkfifo").arg(&fifo).status().unwrap().success());
     for command in ["node", "signer"] {
         let mut stuck = sealcast();
-        stuck.args([command, "--interop-keys", "0", "--network"]).arg(&fifo);
+        stuck.current_dir(net.path("")).args([command, "--interop-keys", "0", "--network"]).arg(&fifo);
         let mut process = Process::start(&mut stuck, Stdio::null());
         let _once_it_reads = File::options().write(true).open(&fifo).unwrap();
         assert_eq!(process.terminate(), Some(1));
