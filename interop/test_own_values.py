@@ -98,9 +98,11 @@ class Story:
         return self.a.post("/sealcast/v1/signer/vote", {"validators": ["0"], "data": to_json(data)}).text
 
     def quorum_slots(self, node, count, **query):
-        params, headers = {"topics": "quorum", **query}, {"Last-Event-ID": "0"}
+        """Fewer, if one never comes. The stream's comments would else keep this waiting for ever."""
+        params, headers, until = {"topics": "quorum", **query}, {"Last-Event-ID": "0"}, time.time() + 60
         with node.get("/sealcast/v1/events", params=params, headers=headers, stream=True) as stream:
-            return [int(body["slot"]) for body in itertools.islice((it for name, it in events(stream) if name), count)]
+            told = itertools.takewhile(lambda _: time.time() < until, events(stream))
+            return [int(body["slot"]) for body in itertools.islice((it for name, it in told if name), count)]
 
     def play(self):
         """The signers have 36 of 78. Slot 2 gets 45, slots 3 and 6 over two thirds, and 4 and 7 all."""
