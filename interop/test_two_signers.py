@@ -7,7 +7,7 @@ import tomllib
 
 import pytest
 from faulty_beacon_nodes import EPOCH, Rig
-from network import SEALCAST, free_ports
+from network import GIVEN_PORTS, SEALCAST, free_ports
 from two_signers import MEMBERS, TOKEN, Stage, faults, http, member_command
 
 VERSION = "0x05000000"
@@ -161,6 +161,7 @@ def test_a_key_that_is_deleted_at_one_signer_stops_in_the_other_until_it_is_post
 
 
 def test_two_nodes_beside_different_forks_of_a_beacon_chain_vote_alike_and_one_may_die(tmp_path):
+    GIVEN_PORTS.update([22379, 22380])  # The second member's, which lie in the range that is drawn from.
     with Rig(tmp_path, free_ports(4)) as rig:
         for name in MEMBERS:
             rig.start(name, *member_command(name).split())
