@@ -63,3 +63,38 @@ The step now runs first, alone and with `--frozen`, which rules out both. If the
 | Any change to a Rust file gives the property tests a new seed | by design. A run speaks only for the sources that it ran on |
 
 `test_signing_api.py` is now traced. Its client checked schemas and pairings inside the slot, and voted key after key; and a signer that starts under 1.5 s before genesis sits out the first epoch. With 8 copies and 24 busy loops on 3 cores, 24 of 24 runs failed before, and none of 16 now (measured). Once the whole machine stood still for 31 s, and 17 tests in three separate runs failed together.
+
+## The tests that came with the shared record, stated homes and a chain's own values
+
+CI failed once in `test_no_vote_is_lost_with_one_signer_`, by a race in the product: a signer said ready just before it barred itself. `c70cab8d` mends that. We then repeated the tests that are new since `aec1ac97`.
+All figures are measured, on five cores of a 32-core machine whose load was 30 to 120, at `b0f96032`. The first row, the test of that mend, and the other runs of `test_two_signers.py` on cores with room had the mend. *Crowded* means beside a build or so many other runs that the five cores were over 80% busy.
+
+| what | failed, of the runs | failed, of further crowded runs |
+| --- | --- | --- |
+| `test_no_vote_is_lost_with_one_signer_` | 0 of 19 | 4 of 15 |
+| the rest of `test_two_signers.py` | 0 of 10 | 3 of 20 |
+| the guide `chain-team.md` | 0 of 3 | 4 of 21 |
+| the guides `two-signers.md` and `homes.md`, and in the first column `operator.md` | 0 of 9 | 0 of 38 |
+| `test_own_values.py` | 0 of 13 | 1 of 29, which hung |
+| the new stories of `test_left_over.py`, `test_liveness.py` and `test_vouches.py` | | 0 of 16, 12 and 8 |
+| `test_live_page.py` | 0 of 8 | |
+| the signer's `shared` whole, in the README's profile | 0 of 7 | 1 of 3 |
+| its test of the mend, with `members_may_restart_` | 0 of 71 | |
+| its `mixed`, with fresh seeds. The least count was 137, where it demands over 20 | 0 of 13 | 0 of 8 |
+| the operator's `homes`, long ones too | | 0 of 6 |
+| the devnet's `with_no_arguments_`, `until_ctrl_c_` and `listed_operators_`, in the README's profile | 0 of 9, 22 and 41 | |
+| the devnet's `a_chains_own_values_` | 0 of 4 | |
+| `a_search_has_fresh_seeds_` | 0 of 152 | 0 of 31 |
+| the core's unit tests, with a fresh seed for the property tests | 0 of 104 | 0 of 17 |
+| those of `signer`, `bls` and `certificate` | 0 of 2 | |
+
+| what failed | what its logs show | cure |
+| --- | --- | --- |
+| `test_own_values.py` hung for 22 minutes, until we stopped it | A stall of 2 s cost a slot its quorum. The test then waited for that event for ever, since the stream's comments reset its timeout | It fails after 60 s, and shows the events that came |
+| `test_no_vote_is_lost_with_one_signer_` | The script that plays the chain makes twelve requests in a row before each head. Heads that are due 200 ms into the slot came up to 1,275 ms into it, and then node 2 had no aggregates to give for a slot, which shows as a `TypeError`. We did not record the requests, so the last step is a guess | None |
+| `test_a_key_that_is_deleted_at_one_signer_` | Its block was refused as `not_yet`, just after the signers had taken 3 to 5 s over a slot, or a write 1.9 s | None |
+| the chain of `chain-team.md` | Votes that take 250 ms took 500 to 1,000, in slots of 1 s. In the one run that we read, packets waited 0.9 s on their way through its relay | None |
+| `more_keys_than_one_write_` | A write was not answered in 2.5 s. Alone, the whole test takes 1 s | None |
+
+The last four are put down to our own crowding, from their logs and because they failed only then. **They are the first to fail on a crowded machine.** None showed a double vote or a wrong answer.
+By reading we found one bad draw, of 1 in 3,000 (calculated): a node's API could be given a port of an etcd member. The planted bugs were not repeated.

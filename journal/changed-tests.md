@@ -927,3 +927,11 @@ These came with `ae55429a` to `972ccf5c`, and are as their author described them
 No fault test that must pass lost a seed, or had its limit or workload changed. **But rules were narrowed after saved seeds had failed,** in [five versions](three-hops.md#where-counts-do-harm).
 Several saved seeds are of shapes that miss on half of all fresh seeds, with either core: `a_tidy_day_of_128_nodes_is_delivered_under_attack` on a crowded machine, `a_realistic_day_is_delivered_while_a_fifth_withholds`, and the random seeds 156 and 534. So that they pass shows little.
 The new unit tests of those four commits were not each seen to fail without their change, though the simulated runs that led to them were.
+
+These came from the [second hunt for chance failures](chance-failures.md). No assertion changed.
+
+| test | change |
+| --- | --- |
+| `quorum_slots` in `test_own_values.py` | It stops reading after 60 s, so a missing event fails the test, which used to hang. Asked for an event that never comes, it failed in that way. |
+| `test_two_nodes_beside_different_forks_` | Its nodes cannot draw the ports of the second etcd member. |
+| the operator's `bad_input_has_its_exit_code_` and `sigterm_ends_a_process_that_is_stuck` | They run in a temporary folder, and no longer leave `data/` in the checkout. |
