@@ -84,6 +84,25 @@ Each has one fresh seed: 92001, or 92002 for the last two rows, where 60% of the
 Hostile patrons come nearest to a miss: the slowest node settled in 805 ms in the first slot, and in 1,314 in the second. A longer run may well miss. False calls nearly quadruple the frames, which a network that is short of CPU may not bear.
 Where CPU rises and frames do not, we infer that it is the cost of receiving the attackers' millions of frames. None of these was played together with a fault or another attack, or from 28 rows on.
 
+## Every general attack in turn
+
+`larchmont-attacks` was simulated with the core of `b0f96032`, once at each of two sizes, and **never at full size.** Both have over 28 rows, so the guard acts, and committees as large as the target's. Both have too few columns for requests to stand.
+
+    sealcast sim scenarios/larchmont-attacks.toml --seed 93002 --set operators.nodes=1248 --set protocol.row_size=32 \
+        --set chain.validators=75000 --set chain.committees=12    # 93001: 624, 16, 50000 and 8
+
+| attack | slots | 1,248 nodes: honest misses | of attackers' validators | late lost | 624 nodes: honest misses | of attackers' validators | late lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `censor` | 3 | 0 | 537 | 10,944 | 0 | 19 | 9,429 |
+| `harvest` | 2 | 0 | 0 | 0 | 0 | 0 | 0 |
+| `overlap` | 2 | **113** | 24,031 | 955 | **16** | 8,096 | 0 |
+| `equivocate` | 2 | 0 | 906 | 126 | **9** | 6 | 26 |
+| `replay`, `withhold`, `sybil`, `forge` and `junk` | 11 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+**The goal of no honest miss is missed.** No clause of counting, forwarding, signing, blame or conduct broke. Settle p99 was 1,176 and 1,075 ms. At 624 nodes, all the late votes that were lost were attackers' own.
+
+The honest misses are not traced. Alone, `overlap` had none at 624 nodes, on another seed. So what nodes remember of the earlier attacks may be a cause.
+
 ## What the checker holds it to
 
 | rule | why this form |
