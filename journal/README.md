@@ -204,6 +204,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | --- | --- |
 | [layout](layout.md) | How are the product and its laboratory kept apart, and what did that cost? |
 | [core-parts](core-parts.md) | How was the core cut into parts that own their state, with the same runs, and what is left to cut? |
+| [deletions](deletions.md) | Which old special cases of the core still act, what do they gain, and why did none go? |
 | [plumbing](plumbing.md) | Which repeated or hand-made plumbing was merged, and which libraries were turned down? |
 | [packages](packages.md) | How is the program installed under one name, and what made the README's commands quick? |
 | [first-run](first-run.md) | What should `sealcast devnet` show to somebody who has just cloned the repository? |
