@@ -40,3 +40,8 @@ Written before any machine was started, from the earlier visits. The goals are n
 - **The faults cost tens of thousands of misses,** most on the partition's small side. These machines delay a first packet to a new peer, and repair needs new peers.
 - **Slots of 2 s miss over a tenth of their deadlines.**
 - Counting, forwarding and signing hold in every run.
+
+## 1,000 machines were refused
+
+The pool would lend no more than 500 at a time. So the runs are on **500 machines of two cores:** as many cores, with about five nodes on each machine. Each fault strikes 50 machines, which is still a tenth.
+This was written before they were started. The seeds and the prediction stand.
