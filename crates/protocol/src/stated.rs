@@ -1,7 +1,7 @@
 //! Which rows take the validators whose operators have stated a home.
 //!
 //! It reads only the grid and the statements, in their order, so all nodes find the same rows. No statement takes a row
-//! past [`MOST_SHARES`] times its share of the validators, and a later one never moves an earlier one's.
+//! past [`MOST_SHARES`] times its share of the validators, and earlier ones have the first claim to its room.
 
 use types::{NodeId, ValidatorIndex};
 

@@ -1,12 +1,13 @@
 //! How a command reaches the signer that runs on a data folder: by a file in the record's folder, and one for the answer.
 //! That needs no port, and whoever can write there could change the record anyway.
 
-use std::fs;
-use std::io::ErrorKind;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
@@ -44,7 +45,7 @@ impl DropBox {
     pub(crate) fn ask<T: DeserializeOwned>(&self, content: &[u8], longer: Duration) -> Result<Option<T>> {
         let (request, draft) = (&self.request, self.request.with_extension("draft"));
         let asked = remove(&self.answer)
-            .and_then(|_| fs::write(&draft, content))
+            .and_then(|_| write_in_place(&draft, content))
             .and_then(|()| fs::rename(&draft, request));
         asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
         let (began, mut is_taken) = (Instant::now(), false);
@@ -91,10 +92,33 @@ impl DropBox {
     }
 }
 
+/// Follows no link. The command may run as root, in a folder that the signer's user can write.
+fn write_in_place(file: &Path, content: &[u8]) -> std::io::Result<()> {
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    File::from(rustix::fs::open(file, flags, Mode::from_raw_mode(0o666))?).write_all(content)
+}
+
 /// Returns whether it was there.
 fn remove(file: &Path) -> std::io::Result<bool> {
     match fs::remove_file(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         outcome => outcome.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_is_not_written_through_a_link() {
+        let folder = tempfile::tempdir().unwrap();
+        let (drop_box, other) = (DropBox::at(folder.path(), "request"), folder.path().join("other"));
+        fs::create_dir_all(record_dir(folder.path())).unwrap();
+        fs::write(&other, "kept").unwrap();
+        std::os::unix::fs::symlink(&other, drop_box.request.with_extension("draft")).unwrap();
+        let error = drop_box.ask::<()>(b"lost", Duration::ZERO).unwrap_err();
+        assert_eq!(fs::read_to_string(other).unwrap(), "kept");
+        assert!(format!("{error:#}").contains("symbolic link"), "{error:#}");
     }
 }
