@@ -6,7 +6,7 @@ Every run is here, failures included. All figures are measured. A seed repeats a
 ## How to repeat it
 
 ```bash
-audit/all                                       # as root; a release build, then 46 runs: 14 minutes on 32 cores (calculated), 2 GB under runs/
+audit/all                                       # as root; a release build, then 49 runs: 14 minutes on 32 cores, 3 GB under runs/
 OUT=runs/all-1800000000 audit/all simulated     # P31 and P32; three hours of CPU, and 30 GB
 interop/run && interop/clients                  # P80; write its result into the list by hand
 audit/today runs/all-1800000000                 # rewrites the list's last column, and prints the table for this page
@@ -17,6 +17,55 @@ Give a newly broken promise a link to its cause in the list, and add a section h
 
 ## The last check, with the new core
 
+A model that wrote none of the product started `audit/all` once, after the last change to the code: release builds of `5c0183bd`, fresh seeds, and 32 cores under a load of 8 to 24. It took 13 minutes and 25 seconds. No run was played again.
+
+**Of the 49 runs, 47 passed, and the other two failed by known faults.** No signer signed a conflict, no aggregate was false, and nothing confirmed was lost. No case was undecided, and every plant was caught.
+
+Of the 195 promises, 176 held in this check and three broke: P21, P35 and P100. P31 and P32 stay broken from an earlier check, and P192 by [a script](attacking-the-signing-changes.md#what-the-statements-do-not-keep). Seven rest on other runs, and six have no check from outside.
+
+### What failed
+
+| run | what showed | why |
+| --- | --- | --- |
+| `together` | 8 misses of 392, and 11 cases of late votes | All are at the two unnamed builders, in the two slots in which they reached only each other. That is [bug 801](bugs/801-builders-never-met.md). With `--meet-others`, in `introduced`, the same cut has none |
+| `spares` | None of 48 votes came in each of four slots | Those are the slots in which a fallback's `Date` was an hour ahead, which is [a limit](../docs/limits.md#clocks). With two slots ahead, none was lost |
+
+`flood` and `alone` passed, but nothing has mended what they showed in the check before. So [bug 55](bugs/55-late-votes.md) stays open.
+
+### Not played
+
+`simulated`, and the stock clients. These networks have at most 48 nodes in twelve rows, and no delay on their links. So they do not try the guard, and lift no known issue of the full size. The binaries do not name their commit, so the reports say `commit unknown`.
+
+`--conflicts` was played only at `b0f96032`, before the signer's last changes, on two cores. It found none under 100 faults with a shared record and both forms (seed 48137631), or under 60 with local files and own values (167920809).
+
+### The three new runs
+
+No existing clause was changed. Nobody but their author has read these.
+
+| run | what it plays | what shows that it can fail |
+| --- | --- | --- |
+| `homes` | [The attacks on stated homes](attacking-the-signing-changes.md#stated-homes), and homes by region and beside a beacon chain | A second signer that lags breaks it. Each refusal has a true twin, which must be taken |
+| `guides` | Four thresholds, to the unit of stake; a node that is corrected and then killed; read-only keystores under a slow clock; a key that is deleted at one of two signers | With no place for the note, the keystores vote twice in three slots. The others have no control |
+| `large` | 48 nodes that are split, lose a column, and then half of all nodes; and 24 members of 16 roster nodes, of which 8 are killed | It has no control. It judges delivery, and cannot see whether the plan, the standbys or the patrons acted |
+
+Their drafts, at `b0f96032`, had four faults of their own:
+
+- `homes` (594102554) gave its forgeries to `network admit` for an external feed, whose file takes no statement at all. The true twin showed that.
+- It also demanded memberships ahead of their votes, which that signer seldom sends. Those in batches are judged.
+- `large` (801921108) gave its members no identity.
+- `guides` (421677113) passed even with no note, since `keys confirm-time` ran under the true clock, and the signer then waited for that time. It now runs under the slow one.
+
+### The runs of this check
+
+| run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
+| --- | --- | --- | --- |
+| spares | 820487904 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
+| together | 861433921 | FAIL | `delivered_by_two_thirds` 8 and 0 of 392; `late_votes_spread` 11 and 0 of 392 |
+
+These passed, each with its seed: alone 224610555, asked 685970895, beacon 410461288, beacons 600894952, behind 381882541, bridges 739128863, builders 253671157, changes 528048164, confirmed 415047100, crashes 844006659, doubled 106177255, features 208882303, flood 998890004, guides 725564544, harsh 949582327, homes 645505164, honest 590024841, hostile 176237925, introduced 821677895, keys 782718653, lab 339376689, large 706009229, last-follower 832016370, last-holder 509336927, late 195948089, leaps 28719753, members 626609803, mergers 941977049, newcomers 17888570, one-way 645213732, operators 99416036, overlaps 163501519, pauses 668195870, plain 262666248, quorums 341625532, rebooted 489472234, rest 701196146, restarts 937621804, restored 841298494, rosters 397278317, shared-keys 524596295, skew 359651812, small 478038160, starved 674785805, stops 536871192, unseen 358812689, upgraded 308456417.
+
+## The check at `e58af802` and `bb190341`
+
 A model that wrote none of the product played all 46 runs on fresh seeds and release builds, and **41 passed at the first try.** No signer signed a conflict, no aggregate was false, and nothing confirmed was lost.
 [The shared record](checking-the-shared-record.md#results) had 1,020 more faults. `simulated` and the stock clients were not played.
 
@@ -24,7 +73,7 @@ A model that wrote none of the product played all 46 runs on fresh seeds and rel
 **None had the core's last changes, `ae55429a` to `972ccf5c`.**
 Each run had two to four cores of a busy machine, and some shared them with a build at idle priority or a second run. These networks have at most twelve rows, so they say little of the plan, the standbys or the guard.
 
-### What failed
+### What failed then
 
 | run | what showed | why |
 | --- | --- | --- |
@@ -55,51 +104,11 @@ Three were ended to free the machine: hostile 872482543, one-way 782377567 and r
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
 | alone | 634907842 | FAIL | `steady_nodes_witness` 1 and 0 of 154 |
-| asked | 238540083 | PASS |  |
-| beacon | 916692594 | PASS |  |
-| beacons | 159624889 | PASS |  |
-| behind | 697385204 | PASS |  |
-| bridges | 779308702 | PASS |  |
-| builders | 955459177 | PASS |  |
-| changes | 223723836 | PASS |  |
-| confirmed | 94189515 | PASS |  |
-| crashes | 553520670 | PASS |  |
-| doubled | 894517520 | PASS |  |
-| features | 190348658 | PASS |  |
 | flood | 605466539 | FAIL | `late_votes_spread` 5 and 0 of 4,424 |
-| harsh | 499777345 | PASS |  |
-| honest | 749618315 | PASS |  |
-| hostile | 192312365 | PASS |  |
-| introduced | 700414638 | PASS |  |
-| keys | 360514325 | PASS |  |
-| lab | 948957138 | PASS |  |
-| last-follower | 728031218 | PASS |  |
-| last-holder | 836178993 | PASS |  |
-| late | 343342066 | PASS |  |
-| leaps | 127161999 | PASS |  |
-| members | 320950618 | PASS |  |
-| mergers | 602576309 | PASS |  |
-| newcomers | 216834289 | PASS |  |
-| one-way | 858140549 | PASS |  |
-| operators | 755542348 | PASS |  |
-| overlaps | 425541024 | PASS |  |
-| pauses | 358249526 | PASS |  |
-| plain | 296637316 | PASS |  |
-| quorums | 191727960 | PASS |  |
-| rebooted | 763872063 | PASS |  |
-| rest | 737820254 | PASS |  |
-| restarts | 623126058 | PASS |  |
-| restored | 803816383 | PASS |  |
-| rosters | 817472541 | PASS |  |
-| shared-keys | 440131528 | PASS |  |
-| skew | 198995190 | PASS |  |
-| small | 707365490 | PASS |  |
 | spares | 978502018 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
-| starved | 663849781 | PASS |  |
-| stops | 98655772 | PASS |  |
 | together | 14723778 | FAIL | `delivered_by_two_thirds` 9 and 0 of 392; `late_votes_spread` 9 and 0 of 392 |
-| unseen | 915781750 | PASS |  |
-| upgraded | 584043856 | PASS |  |
+
+These passed, each with its seed: asked 238540083, beacon 916692594, beacons 159624889, behind 697385204, bridges 779308702, builders 955459177, changes 223723836, confirmed 94189515, crashes 553520670, doubled 894517520, features 190348658, harsh 499777345, honest 749618315, hostile 192312365, introduced 700414638, keys 360514325, lab 948957138, last-follower 728031218, last-holder 836178993, late 343342066, leaps 127161999, members 320950618, mergers 602576309, newcomers 216834289, one-way 858140549, operators 755542348, overlaps 425541024, pauses 358249526, plain 296637316, quorums 191727960, rebooted 763872063, rest 737820254, restarts 623126058, restored 803816383, rosters 817472541, shared-keys 440131528, skew 198995190, small 707365490, starved 663849781, stops 98655772, unseen 915781750, upgraded 584043856.
 
 ## The check at `e6b1e7cd` and `73dac337`
 
@@ -114,51 +123,12 @@ Those three and `rest` had four cores of a busy machine. The others shared two c
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 774707888 | PASS |  |
-| asked | 868123062 | PASS |  |
-| beacon | 346895402 | PASS |  |
-| beacons | 387446189 | PASS |  |
-| behind | 674806271 | PASS |  |
-| bridges | 270951871 | PASS |  |
-| builders | 609290055 | PASS |  |
-| changes | 403703919 | PASS |  |
-| confirmed | 930722893 | PASS |  |
-| crashes | 686207263 | PASS |  |
-| doubled | 700657327 | PASS |  |
-| flood | 281299441 | PASS |  |
-| harsh | 705098926 | PASS |  |
-| honest | 175628661 | PASS |  |
-| hostile | 659833998 | PASS |  |
-| introduced | 205604867 | PASS |  |
-| keys | 922554703 | PASS |  |
-| lab | 355210993 | PASS |  |
-| last-follower | 249342939 | PASS |  |
-| last-holder | 752531743 | PASS |  |
-| late | 749451421 | PASS |  |
-| leaps | 224606609 | PASS |  |
-| members | 117441280 | PASS |  |
-| mergers | 461758739 | PASS |  |
-| newcomers | 749629352 | PASS |  |
-| one-way | 527440672 | PASS |  |
-| operators | 197843421 | PASS |  |
-| overlaps | 397809176 | PASS |  |
-| pauses | 322944747 | PASS |  |
-| plain | 78888638 | PASS |  |
-| quorums | 777510584 | PASS |  |
-| rebooted | 205312212 | PASS |  |
-| rest | 411015764 | PASS |  |
 | restarts | 194851826 | UNDECIDED | `delivered_by_two_thirds` 0 and 22 of 2,256 |
-| restored | 180743125 | PASS |  |
-| rosters | 493879802 | PASS |  |
-| shared-keys | 261968455 | PASS |  |
-| skew | 984234034 | PASS |  |
-| small | 638645341 | PASS |  |
 | spares | 917224518 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
 | starved | 856364877 | FAIL | `delivered_by_two_thirds` 6 and 4 of 1,392; `signers_vote` 1 and 0 of 287 |
-| stops | 83536473 | PASS |  |
 | together | 847521617 | FAIL | `delivered_by_two_thirds` 7 and 0 of 392; `late_votes_spread` 9 and 0 of 392 |
-| unseen | 465430797 | PASS |  |
-| upgraded | 539577174 | PASS |  |
+
+These passed, each with its seed: alone 774707888, asked 868123062, beacon 346895402, beacons 387446189, behind 674806271, bridges 270951871, builders 609290055, changes 403703919, confirmed 930722893, crashes 686207263, doubled 700657327, flood 281299441, harsh 705098926, honest 175628661, hostile 659833998, introduced 205604867, keys 922554703, lab 355210993, last-follower 249342939, last-holder 752531743, late 749451421, leaps 224606609, members 117441280, mergers 461758739, newcomers 749629352, one-way 527440672, operators 197843421, overlaps 397809176, pauses 322944747, plain 78888638, quorums 777510584, rebooted 205312212, rest 411015764, restored 180743125, rosters 493879802, shared-keys 261968455, skew 984234034, small 638645341, stops 83536473, unseen 465430797, upgraded 539577174.
 
 ### Before those fixes
 
@@ -202,27 +172,12 @@ That is its second full run, with three stories mended and played again alone. T
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| beacons | 542677088 | PASS |  |
-| bridges | 973057019 | PASS |  |
-| doubled | 23491794 | PASS |  |
 | flood | 281299441 | FAIL | `delivered_by_two_thirds` 4 and 40 of 4,508; `every_node_was_read` 1 and 0 of 1,073; `probes_are_acked` 2 and 0 of 784; `digests_are_as_documented` 2 and 0 of 796 |
-| hostile | 848114706 | PASS |  |
-| keys | 733106889 | PASS |  |
-| last-follower | 723801864 | PASS |  |
-| last-holder | 562626321 | PASS |  |
-| late | 227308018 | PASS |  |
-| members | 720860108 | PASS |  |
-| newcomers | 91324206 | PASS |  |
-| one-way | 184563801 | PASS |  |
-| overlaps | 923951625 | PASS |  |
-| quorums | 827014325 | PASS |  |
-| rebooted | 962727188 | PASS |  |
 | shared-keys | 261968455 | FAIL | `delivered_by_two_thirds` 1 and 0 of 4,484 |
 | spares | 870579260 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
-| starved | 517283748 | PASS |  |
 | together | 576071463 | FAIL | `delivered_by_two_thirds` 7 and 0 of 392; `late_votes_spread` 9 and 0 of 392 |
-| unseen | 617156296 | PASS |  |
-| upgraded | 857692987 | PASS |  |
+
+These passed, each with its seed: beacons 542677088, bridges 973057019, doubled 23491794, hostile 848114706, keys 733106889, last-follower 723801864, last-holder 562626321, late 227308018, members 720860108, newcomers 91324206, one-way 184563801, overlaps 923951625, quorums 827014325, rebooted 962727188, starved 517283748, unseen 617156296, upgraded 857692987.
 
 A tester's own checker of clients' records was also played at `ee5a4dc0`, under kills, pauses, cuts and faults of disks. Of its 200 promises, 26 held, 39 held in the part that it plays, 131 were not played, and 4 broke.
 One is [bug 624](bugs/624-forwards-across-a-restart.md). The other three are one limit: a vote that entered at an unreachable node other than its operator was denied, or called missed or not seen.
@@ -243,40 +198,12 @@ No signer signed a conflict, no aggregate was false, and nothing confirmed was l
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 617542761 | PASS |  |
-| asked | 241652329 | PASS |  |
-| beacon | 611393513 | PASS |  |
-| beacons | 894436996 | PASS |  |
-| behind | 49905782 | PASS |  |
-| builders | 972539312 | PASS |  |
-| changes | 386471094 | PASS |  |
-| confirmed | 612449761 | PASS |  |
-| crashes | 681130076 | PASS |  |
-| harsh | 581778967 | PASS |  |
-| honest | 303155719 | PASS |  |
-| introduced | 315502300 | PASS |  |
-| keys | 682622798 | PASS |  |
-| lab | 246601550 | PASS |  |
-| leaps | 442286487 | PASS |  |
-| members | 826361209 | PASS |  |
-| mergers | 866888959 | PASS |  |
-| newcomers | 634835356 | PASS |  |
-| operators | 143376313 | PASS |  |
-| pauses | 857812220 | PASS |  |
-| plain | 786709392 | PASS |  |
-| quorums | 542810001 | PASS |  |
-| rebooted | 291705259 | PASS |  |
-| rest | 133409198 | PASS |  |
 | restarts | 577255422 | FAIL | `idle_keys_are_told_from_silent_ones` 1 and 0 of 488 |
-| restored | 914702760 | PASS |  |
-| rosters | 140717637 | PASS |  |
-| skew | 483125935 | PASS |  |
-| small | 518794465 | PASS |  |
 | spares | 306234398 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
 | stops | 773595001 | UNDECIDED | `delivered_by_two_thirds` 0 and 12 of 361 |
 | together | 838722618 | FAIL | `delivered_by_two_thirds` 7 and 0 of 392; `late_votes_spread` 11 and 0 of 392 |
-| unseen | 544345737 | PASS |  |
-| upgraded | 12399287 | PASS |  |
+
+These passed, each with its seed: alone 617542761, asked 241652329, beacon 611393513, beacons 894436996, behind 49905782, builders 972539312, changes 386471094, confirmed 612449761, crashes 681130076, harsh 581778967, honest 303155719, introduced 315502300, keys 682622798, lab 246601550, leaps 442286487, members 826361209, mergers 866888959, newcomers 634835356, operators 143376313, pauses 857812220, plain 786709392, quorums 542810001, rebooted 291705259, rest 133409198, restored 914702760, rosters 140717637, skew 483125935, small 518794465, unseen 544345737, upgraded 12399287.
 
 Before that, these runs had the binary `38868352`. These passed: asked 200428135, beacons 196276199, behind 846439413, members 835079008, newcomers 876395330, quorums 678665369, rebooted 266530125, restored 96353077, rosters 916852224, small 424610192, unseen 104742151, upgraded 740857950. These did not:
 
@@ -303,44 +230,9 @@ These 16 keep an earlier result, by which P31 and P32 are broken: P28, P31, P32,
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| asked | 475925367 | PASS |  |
-| beacon | 944196822 | PASS |  |
-| beacons | 43459970 | PASS |  |
-| bridges | 497665724 | PASS |  |
-| builders | 916136239 | PASS |  |
-| changes | 505108021 | PASS |  |
-| confirmed | 298639396 | PASS |  |
-| crashes | 960563890 | PASS |  |
-| doubled | 218878861 | PASS |  |
-| flood | 872537686 | PASS |  |
-| harsh | 888722818 | PASS |  |
-| hostile | 310669246 | PASS |  |
-| keys | 728236329 | PASS |  |
-| lab | 689672025 | PASS |  |
-| last-follower | 218103682 | PASS |  |
-| last-holder | 824199960 | PASS |  |
-| leaps | 670052994 | PASS |  |
-| members | 671351746 | PASS |  |
-| mergers | 656987424 | PASS |  |
-| newcomers | 289494243 | PASS |  |
-| one-way | 780920861 | PASS |  |
-| operators | 100034068 | PASS |  |
-| overlaps | 733925860 | PASS |  |
-| pauses | 50032824 | PASS |  |
-| plain | 79929117 | PASS |  |
-| quorums | 294904425 | PASS |  |
-| rebooted | 184176691 | PASS |  |
-| rest | 591685663 | PASS |  |
-| restarts | 693904399 | PASS |  |
-| restored | 931269046 | PASS |  |
-| rosters | 770289739 | PASS |  |
-| shared-keys | 45006548 | PASS |  |
-| small | 698729442 | PASS |  |
 | spares | 338972138 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
-| starved | 400544624 | PASS |  |
-| stops | 566589667 | PASS |  |
-| unseen | 935345895 | PASS |  |
-| upgraded | 382731551 | PASS |  |
+
+These passed, each with its seed: asked 475925367, beacon 944196822, beacons 43459970, bridges 497665724, builders 916136239, changes 505108021, confirmed 298639396, crashes 960563890, doubled 218878861, flood 872537686, harsh 888722818, hostile 310669246, keys 728236329, lab 689672025, last-follower 218103682, last-holder 824199960, leaps 670052994, members 671351746, mergers 656987424, newcomers 289494243, one-way 780920861, operators 100034068, overlaps 733925860, pauses 50032824, plain 79929117, quorums 294904425, rebooted 184176691, rest 591685663, restarts 693904399, restored 931269046, rosters 770289739, shared-keys 45006548, small 698729442, starved 400544624, stops 566589667, unseen 935345895, upgraded 382731551.
 
 - **P100** is broken by [bug 32](bugs/32-spare-whose-clock-is-ahead.md), as before. With a fallback whose `Date` is an hour ahead, none of the 48 votes came in slots 9 to 12. It [stays so by choice](#what-was-found-in-the-product).
 - **P97** holds since [its clause changed](changed-tests.md#a-second-reading-of-the-audits-changes-and-the-last-commits), and not by a fix.
@@ -571,39 +463,11 @@ Of 129 promises, 122 hold, 3 are broken (P5, P97 and P100), one is only reported
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 634706767 | PASS |  |
-| beacon | 944143666 | PASS |  |
-| beacons | 127049960 | PASS |  |
-| bridges | 653935651 | PASS |  |
-| builders | 47104892 | PASS |  |
-| changes | 873235911 | PASS |  |
-| confirmed | 305385241 | PASS |  |
-| crashes | 365607283 | PASS |  |
-| doubled | 789580725 | PASS |  |
-| flood | 634723428 | PASS |  |
 | harsh | 747263716 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4 |
-| honest | 109385965 | PASS |  |
-| hostile | 597747805 | PASS |  |
-| keys | 5016941 | PASS |  |
-| lab | 63007703 | PASS |  |
-| last-follower | 505891414 | PASS |  |
-| last-holder | 223169921 | PASS |  |
-| late | 497050290 | PASS |  |
-| leaps | 868928388 | PASS |  |
-| mergers | 851391853 | PASS |  |
-| one-way | 969514206 | PASS |  |
-| operators | 340364665 | PASS |  |
-| overlaps | 40466326 | PASS |  |
-| pauses | 305792329 | PASS |  |
-| plain | 214943375 | PASS |  |
-| rest | 770270706 | PASS |  |
-| restarts | 864708884 | PASS |  |
 | shared-keys | 220143263 | FAIL | `merges_keep_to_turn_and_shape` 1 and 0 of 6 |
-| skew | 107753044 | PASS |  |
-| small | 551826093 | PASS |  |
 | spares | 751176887 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
-| stops | 630442108 | PASS |  |
-| unseen | 283706568 | PASS |  |
+
+These passed, each with its seed: alone 634706767, beacon 944143666, beacons 127049960, bridges 653935651, builders 47104892, changes 873235911, confirmed 305385241, crashes 365607283, doubled 789580725, flood 634723428, honest 109385965, hostile 597747805, keys 5016941, lab 63007703, last-follower 505891414, last-holder 223169921, late 497050290, leaps 868928388, mergers 851391853, one-way 969514206, operators 340364665, overlaps 40466326, pauses 305792329, plain 214943375, rest 770270706, restarts 864708884, skew 107753044, small 551826093, stops 630442108, unseen 283706568.
 
 - **P97 and P100** are known issues, bugs [45](bugs/45-clock-a-day-ahead.md) and [32](bugs/32-spare-whose-clock-is-ahead.md). In both, the signers' logs say that a clock which was far ahead has barred them.
 - **P5 is newly broken, and its cause is not proven.** In slot 87 the audit had node 1's identity, and sent node 4 a merge of two valid votes as an answer, though it had heard no request for them. Node 4 served them about 115 ms later, and then the others did.
@@ -625,38 +489,10 @@ Of 129 promises, 122 hold, 3 are broken (P97, P100 and P121), one is only report
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
 | alone | 404143060 | FAIL | `steady_nodes_witness` 1 and 0 of 152 |
-| beacon | 863469038 | PASS |  |
-| beacons | 380448524 | PASS |  |
-| bridges | 157294847 | PASS |  |
-| builders | 254147486 | PASS |  |
-| changes | 266742795 | PASS |  |
-| confirmed | 98608883 | PASS |  |
-| crashes | 525120395 | PASS |  |
-| doubled | 16632005 | PASS |  |
-| flood | 635137695 | PASS |  |
 | harsh | 975813286 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4 |
-| honest | 971318012 | PASS |  |
-| hostile | 589189676 | PASS |  |
-| keys | 808973752 | PASS |  |
-| lab | 625745232 | PASS |  |
-| last-follower | 374210307 | PASS |  |
-| last-holder | 768286865 | PASS |  |
-| late | 785408063 | PASS |  |
-| leaps | 951627118 | PASS |  |
-| mergers | 224160121 | PASS |  |
-| one-way | 495533555 | PASS |  |
-| operators | 112309543 | PASS |  |
-| overlaps | 934551565 | PASS |  |
-| pauses | 185933541 | PASS |  |
-| plain | 299838272 | PASS |  |
-| rest | 399397867 | PASS |  |
-| restarts | 226462199 | PASS |  |
-| shared-keys | 881115629 | PASS |  |
-| skew | 251317671 | PASS |  |
-| small | 424126866 | PASS |  |
 | spares | 221290929 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
-| stops | 250058916 | PASS |  |
-| unseen | 361345699 | PASS |  |
+
+These passed, each with its seed: beacon 863469038, beacons 380448524, bridges 157294847, builders 254147486, changes 266742795, confirmed 98608883, crashes 525120395, doubled 16632005, flood 635137695, honest 971318012, hostile 589189676, keys 808973752, lab 625745232, last-follower 374210307, last-holder 768286865, late 785408063, leaps 951627118, mergers 224160121, one-way 495533555, operators 112309543, overlaps 934551565, pauses 185933541, plain 299838272, rest 399397867, restarts 226462199, shared-keys 881115629, skew 251317671, small 424126866, stops 250058916, unseen 361345699.
 
 - **P97 and P100** are known issues, bugs [45](bugs/45-clock-a-day-ahead.md) and [32](bugs/32-spare-whose-clock-is-ahead.md). In both, the signers' logs say that a clock which was far ahead has barred them.
 - **P121,** as at `3a45ba5`. A steady builder said `witnessed: false` of slot 5, and then of the next while that ran. Another node had taken a vote at 3,987 ms, and alone ended with 2,757 votes for the others' 2,756.
@@ -673,20 +509,10 @@ The other runs were not played, so the list does not have these results.
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 340445968 | PASS |  |
-| confirmed | 177118667 | PASS |  |
-| honest | 174474305 | PASS |  |
-| keys | 35108328 | PASS |  |
-| leaps | 717394587 | PASS |  |
-| operators | 135474719 | PASS |  |
-| overlaps | 279208548 | PASS |  |
-| pauses | 98512533 | PASS |  |
-| plain | 729662819 | PASS |  |
-| rest | 342053534 | PASS |  |
 | restarts | 135072725 | FAIL | `steady_nodes_tell_who_voted` 10 and 0 of 974; `steady_nodes_tell_outcomes` 10 and 0 of 487; `steady_nodes_witness` 1 and 0 of 484 |
 | shared-keys | 283165616 | FAIL | `packed_forms_agree` 1 and 0 of 174 |
-| small | 761357575 | PASS |  |
-| unseen | 278212836 | PASS |  |
+
+These passed, each with its seed: alone 340445968, confirmed 177118667, honest 174474305, keys 35108328, leaps 717394587, operators 135474719, overlaps 279208548, pauses 98512533, plain 729662819, rest 342053534, small 761357575, unseen 278212836.
 
 - **P49 and P50 broke in a new way.** A node restarted on its own disk at 0.92 of slot 9, and counted its 400 timely votes again. Its signer was barred in slot 10, and all ten steady nodes gave a 503 for that slot in place of "did not vote".
   Probably [bug 180](bugs/180-denied-while-behind.md)'s mend took the restored votes for late ones, and awaited their keys.
@@ -707,40 +533,18 @@ Of 129 promises, 113 hold, 14 are broken, one is only reported, and P80 keeps it
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 547199580 | PASS |  |
 | beacon | 371102931 | UNDECIDED | `delivered_by_two_thirds` 0 and 1 of 310 |
-| beacons | 699394321 | PASS |  |
-| bridges | 435531312 | PASS |  |
-| builders | 640069209 | PASS |  |
-| changes | 511902689 | PASS |  |
-| confirmed | 542277864 | PASS |  |
-| crashes | 57495450 | PASS |  |
-| doubled | 278063560 | PASS |  |
 | flood | 549972282 | FAIL | `forwards_within_votes` 59 and 0 of 1,142; `delivered_by_two_thirds` 13 and 490 of 4,464; `late_votes_spread` 39 and 0 of 4,400; `signers_vote` 12 and 0 of 962; `every_node_was_read` 275 and 0 of 1,079; `signers_batch` 4 and 0 of 392; `probes_are_acked` 163 and 0 of 1,050; `digests_are_as_documented` 164 and 0 of 1,050 |
 | harsh | 450080731 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4 |
-| honest | 196239636 | PASS |  |
 | hostile | 545129523 | FAIL | `singles_through_a_spare_node_arrive` 15 and 0 of 78; `cuts_and_evidence_keep_to_their_quota` 1 and 0 of 12 |
-| keys | 405609124 | PASS |  |
-| lab | 573113733 | PASS |  |
-| last-follower | 961461732 | PASS |  |
-| last-holder | 35866977 | PASS |  |
-| late | 628663242 | PASS |  |
-| leaps | 283641980 | PASS |  |
-| mergers | 670674569 | PASS |  |
-| one-way | 139762476 | PASS |  |
-| operators | 740319299 | PASS |  |
-| overlaps | 888664362 | PASS |  |
-| pauses | 638970130 | PASS |  |
 | plain | 211514048 | FAIL | `forwards_within_votes` 36 and 0 of 1,132; `repeats_cost_nothing` 1 and 0 of 4; `delivered_by_two_thirds` 0 and 287 of 4,224; `signers_vote` 19 and 0 of 936; `every_node_was_read` 331 and 0 of 1,069; `signers_batch` 8 and 0 of 364; `probes_are_acked` 187 and 0 of 1,110; `digests_are_as_documented` 184 and 0 of 1,110 |
-| rest | 737389444 | PASS |  |
 | restarts | 627957908 | FAIL | `signers_vote` 3 and 0 of 504; `steady_nodes_tell_who_voted` 5 and 0 of 972; `steady_nodes_tell_outcomes` 5 and 0 of 485 |
 | shared-keys | 997262083 | FAIL | `forwards_within_votes` 44 and 0 of 1,140; `repeats_cost_nothing` 2 and 0 of 4; `delivered_by_two_thirds` 63 and 83 of 4,136; `late_votes_spread` 11 and 0 of 4,056; `refused_after_the_end` 240 and 0 of 2,191; `signers_vote` 33 and 0 of 946; `every_node_was_read` 189 and 0 of 1,052; `probes_are_acked` 140 and 0 of 1,020; `digests_are_as_documented` 144 and 0 of 1,020 |
 | simulated | 611183531, 517613780, 762839422 | FAIL | `small_random_networks_deliver` 27 and 0 of 992; `a_censoring_fifth_causes_no_miss` 1 and 0 of 1; `full_networks_deliver` 1 and 0 of 3 |
-| skew | 884784929 | PASS |  |
-| small | 990063759 | PASS |  |
 | spares | 929188504 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9 |
 | stops | 732066729 | UNDECIDED | `delivered_by_two_thirds` 0 and 14 of 368 |
-| unseen | 115914936 | PASS |  |
+
+These passed, each with its seed: alone 547199580, beacons 699394321, bridges 435531312, builders 640069209, changes 511902689, confirmed 542277864, crashes 57495450, doubled 278063560, honest 196239636, keys 405609124, lab 573113733, last-follower 961461732, last-holder 35866977, late 628663242, leaps 283641980, mergers 670674569, one-way 139762476, operators 740319299, overlaps 888664362, pauses 638970130, rest 737389444, skew 884784929, small 990063759, unseen 115914936.
 
 - **P14, P15, P18, P35, P37 and P69: the audit's own client was starved.** In about 30 slots of each of `plain`, `shared-keys` and `flood`, its requests waited 0.3 to 3.2 s to leave. It feeds the chain and carries the separate signers' votes.
   Two of its readings then fell into one slot, for which P14's clause allows no forward, and its replays came after the slot's end. All 240 cases of P37 are such replays, in one slot. Votes were lost for good in slot 80 of `flood`, where it stood still for 2.6 s.
@@ -770,38 +574,10 @@ Beside a real Lodestar, the split passed, and **`real_chain.py` failed 2 of its 
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 214290583 | PASS |  |
-| beacon | 482463216 | PASS |  |
-| beacons | 126962723 | PASS |  |
-| bridges | 131291335 | PASS |  |
-| builders | 879226748 | PASS |  |
-| changes | 906452988 | PASS |  |
-| confirmed | 830412940 | PASS |  |
-| crashes | 599263176 | PASS |  |
-| doubled | 368495706 | PASS |  |
-| flood | 463153161 | PASS |  |
 | harsh | 540247473 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
-| honest | 902378972 | PASS |  |
-| hostile | 190204349 | PASS |  |
-| keys | 758914981 | PASS |  |
-| lab | 524179174 | PASS |  |
-| last-follower | 398828466 | PASS |  |
-| last-holder | 469090659 | PASS |  |
-| late | 178387357 | PASS |  |
-| leaps | 51007488 | PASS |  |
-| mergers | 753557669 | PASS |  |
-| one-way | 742235270 | PASS |  |
-| operators | 678486762 | PASS |  |
-| overlaps | 436759608 | PASS |  |
-| pauses | 283962576 | PASS |  |
-| plain | 58279760 | PASS |  |
-| restarts | 59350840 | PASS |  |
-| shared-keys | 593221525 | PASS |  |
-| skew | 723237024 | PASS |  |
-| small | 943526369 | PASS |  |
 | spares | 159664597 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
-| stops | 117198896 | PASS |  |
-| unseen | 208822735 | PASS |  |
+
+These passed, each with its seed: alone 214290583, beacon 482463216, beacons 126962723, bridges 131291335, builders 879226748, changes 906452988, confirmed 830412940, crashes 599263176, doubled 368495706, flood 463153161, honest 902378972, hostile 190204349, keys 758914981, lab 524179174, last-follower 398828466, last-holder 469090659, late 178387357, leaps 51007488, mergers 753557669, one-way 742235270, operators 678486762, overlaps 436759608, pauses 283962576, plain 58279760, restarts 59350840, shared-keys 593221525, skew 723237024, small 943526369, stops 117198896, unseen 208822735.
 
 ## The whole check at `0b66e30`
 
@@ -816,38 +592,10 @@ Of 129 promises, 121 hold, 2 are broken (P97 and P100), one is only reported, an
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 689019811 | PASS |  |
-| beacon | 475084025 | PASS |  |
-| beacons | 8528124 | PASS |  |
-| bridges | 850044256 | PASS |  |
-| builders | 17396263 | PASS |  |
-| changes | 184457376 | PASS |  |
-| confirmed | 972084545 | PASS |  |
-| crashes | 219592214 | PASS |  |
-| doubled | 796080800 | PASS |  |
-| flood | 967402011 | PASS |  |
 | harsh | 821562344 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
-| honest | 218444254 | PASS |  |
-| hostile | 996754434 | PASS |  |
-| keys | 295113321 | PASS |  |
-| lab | 41919776 | PASS |  |
-| last-follower | 195321460 | PASS |  |
-| last-holder | 333089968 | PASS |  |
-| late | 793060751 | PASS |  |
-| leaps | 270380845 | PASS |  |
-| mergers | 626331926 | PASS |  |
-| one-way | 128749549 | PASS |  |
-| operators | 846418826 | PASS |  |
-| overlaps | 322344875 | PASS |  |
-| pauses | 576942373 | PASS |  |
-| plain | 657471854 | PASS |  |
-| restarts | 169605638 | PASS |  |
-| shared-keys | 229285748 | PASS |  |
-| skew | 708521078 | PASS |  |
-| small | 137567533 | PASS |  |
 | spares | 4674197 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
-| stops | 32538007 | PASS |  |
-| unseen | 242565302 | PASS |  |
+
+These passed, each with its seed: alone 689019811, beacon 475084025, beacons 8528124, bridges 850044256, builders 17396263, changes 184457376, confirmed 972084545, crashes 219592214, doubled 796080800, flood 967402011, honest 218444254, hostile 996754434, keys 295113321, lab 41919776, last-follower 195321460, last-holder 333089968, late 793060751, leaps 270380845, mergers 626331926, one-way 128749549, operators 846418826, overlaps 322344875, pauses 576942373, plain 657471854, restarts 169605638, shared-keys 229285748, skew 708521078, small 137567533, stops 32538007, unseen 242565302.
 
 ### What the audit does not play
 
@@ -882,38 +630,13 @@ Of 129 promises, 120 hold, 3 are broken (P69, P97 and P100), one is only reporte
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 170521859 | PASS |  |
-| beacon | 742130384 | PASS |  |
-| beacons | 452009416 | PASS |  |
-| bridges | 801516531 | PASS |  |
-| builders | 145519732 | PASS |  |
-| changes | 374543410 | PASS |  |
-| confirmed | 21957995 | PASS |  |
-| crashes | 209522006 | PASS |  |
-| doubled | 585080574 | PASS |  |
-| flood | 123325307 | PASS |  |
 | harsh | 856370457 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
-| honest | 943107702 | PASS |  |
-| hostile | 109255787 | PASS |  |
-| keys | 259507890 | PASS |  |
-| lab | 978481332 | PASS |  |
-| last-follower | 617059873 | PASS |  |
-| last-holder | 566327129 | PASS |  |
-| late | 459226320 | PASS |  |
-| leaps | 625532252 | PASS |  |
-| mergers | 594481235 | PASS |  |
-| one-way | 893581911 | PASS |  |
-| operators | 88694097 | PASS |  |
-| overlaps | 367685107 | PASS |  |
-| pauses | 992157862 | PASS |  |
 | plain | 604710216 | FAIL | `every_node_was_read` 0 and 0 of 1,073, plant not caught. The plant was wrong (below) |
-| restarts | 327550989 | PASS |  |
 | shared-keys | 307775474 | FAIL | `signers_vote` 3 and 0 of 976. Slow starts (below) |
-| skew | 189365080 | PASS |  |
-| small | 460194123 | PASS |  |
 | spares | 891872618 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
 | stops | 389140780 | FAIL | `votes_reach_the_chain` 17 and 0 of 2,651; `delivered_by_two_thirds` 0 and 4 of 418; `ends_only_when_told` 1 and 0 of 64. The audit's own export (below) |
-| unseen | 337886452 | PASS |  |
+
+These passed, each with its seed: alone 170521859, beacon 742130384, beacons 452009416, bridges 801516531, builders 145519732, changes 374543410, confirmed 21957995, crashes 209522006, doubled 585080574, flood 123325307, honest 943107702, hostile 109255787, keys 259507890, lab 978481332, last-follower 617059873, last-holder 566327129, late 459226320, leaps 625532252, mergers 594481235, one-way 893581911, operators 88694097, overlaps 367685107, pauses 992157862, restarts 327550989, skew 189365080, small 460194123, unseen 337886452.
 
 **Slow starts (P69).** Three nodes began 0.74 to 0.78 s before a slot, and sat it out. Their signers started 0.29 to 0.43 s after their processes, where that run's median is 0.11 s, and so within the last 500 ms, which count as the next slot.
 The operator's guide says just that, but the clause allows a start only 200 ms. A clause that went by the signer's own word would be looser, so it stays, and the run has failed.
@@ -956,38 +679,12 @@ Of 129 promises, 118 hold, 5 are broken (P21, P22, P35, P97 and P100), one is on
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 768430490 | PASS |  |
-| beacon | 716439087 | PASS |  |
-| beacons | 988201226 | PASS |  |
-| bridges | 613964502 | PASS |  |
 | builders | 515093791 | FAIL | `delivered_by_two_thirds` 5 and 0 of 1,288; `late_votes_spread` 10 and 0 of 1,288. Bug 54: all are in slots 3 to 5, where the builders are cut off together |
-| changes | 105298083 | PASS |  |
-| confirmed | 739943369 | PASS |  |
-| crashes | 264222701 | PASS |  |
-| doubled | 547063738 | PASS |  |
 | flood | 697889819 | FAIL | `digests_are_as_documented` 1 and 0 of 678. We take it for the clause's fault (below) |
 | harsh | 908116102 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45 |
-| honest | 568071721 | PASS |  |
-| hostile | 100891159 | PASS |  |
-| keys | 94371392 | PASS |  |
-| lab | 557087279 | PASS |  |
-| last-follower | 973193055 | PASS |  |
-| last-holder | 969428352 | PASS |  |
-| late | 775586412 | PASS |  |
-| leaps | 841883113 | PASS |  |
-| mergers | 820623077 | PASS |  |
-| one-way | 509488267 | PASS |  |
-| operators | 372800530 | PASS |  |
-| overlaps | 901422755 | PASS |  |
-| pauses | 367010931 | PASS |  |
-| plain | 566807960 | PASS |  |
-| restarts | 313111945 | PASS |  |
-| shared-keys | 58229682 | PASS |  |
-| skew | 736779544 | PASS |  |
-| small | 452373680 | PASS |  |
 | spares | 61183246 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
-| stops | 144580274 | PASS |  |
-| unseen | 777633531 | PASS |  |
+
+These passed, each with its seed: alone 768430490, beacon 716439087, beacons 988201226, bridges 613964502, changes 105298083, confirmed 739943369, crashes 264222701, doubled 547063738, honest 568071721, hostile 100891159, keys 94371392, lab 557087279, last-follower 973193055, last-holder 969428352, late 775586412, leaps 841883113, mergers 820623077, one-way 509488267, operators 372800530, overlaps 901422755, pauses 367010931, plain 566807960, restarts 313111945, shared-keys 58229682, skew 736779544, small 452373680, stops 144580274, unseen 777633531.
 
 **The digest.** In slot 31, 0.9 s after a split had healed, node 11 was sent the digest of what it had just served, and replied with the same marks instead of none. Within 30 ms of that first reading it served 160 votes more.
 A node rightly does not agree while it has votes that the digest does not cover, but the record does not show whether it had these yet. It had gained votes in all four exchanges, and the clause never excuses the fourth.
@@ -1013,37 +710,11 @@ Of 120 promises, 111 hold, 5 are broken (P21, P22, P35, P97 and P100), one is on
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 902151830 | PASS |  |
-| beacon | 265727373 | PASS |  |
-| beacons | 627056292 | PASS |  |
-| bridges | 860643995 | PASS |  |
 | builders | 918402355 | FAIL | `delivered_by_two_thirds` 103 and 0 of 1,288; `late_votes_spread` 107 and 0 of 1,288. Bug 54: 7 timely misses where the builders are cut off together, and 96 where they are the only bridge |
-| changes | 604895599 | PASS |  |
-| confirmed | 975992696 | PASS |  |
-| crashes | 996024672 | PASS |  |
-| doubled | 664312852 | PASS |  |
-| flood | 938907691 | PASS |  |
 | harsh | 736159092 | FAIL | `a_clock_that_was_ahead_costs_eight_slots` 3 and 0 of 4. Bug 45: the signer does not vote again after its clock has come back |
-| honest | 525167381 | PASS |  |
-| hostile | 450929997 | PASS |  |
-| keys | 551173382 | PASS |  |
-| lab | 536093653 | PASS |  |
-| last-follower | 834778395 | PASS |  |
-| last-holder | 767361880 | PASS |  |
-| late | 314805247 | PASS |  |
-| leaps | 723603489 | PASS |  |
-| mergers | 372349659 | PASS |  |
-| one-way | 245290432 | PASS |  |
-| operators | 938775436 | PASS |  |
-| overlaps | 2092259 | PASS |  |
-| pauses | 210972369 | PASS |  |
-| plain | 303343656 | PASS |  |
-| restarts | 841158834 | PASS |  |
-| shared-keys | 645236890 | PASS |  |
-| skew | 644134687 | PASS |  |
-| small | 169180687 | PASS |  |
 | spares | 791696036 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32: a spare that is an hour ahead stops the votes |
-| stops | 103700626 | PASS |  |
+
+These passed, each with its seed: alone 902151830, beacon 265727373, beacons 627056292, bridges 860643995, changes 604895599, confirmed 975992696, crashes 996024672, doubled 664312852, flood 938907691, honest 525167381, hostile 450929997, keys 551173382, lab 536093653, last-follower 834778395, last-holder 767361880, late 314805247, leaps 723603489, mergers 372349659, one-way 245290432, operators 938775436, overlaps 2092259, pauses 210972369, plain 303343656, restarts 841158834, shared-keys 645236890, skew 644134687, small 169180687, stops 103700626.
 
 ## Runs between the fixes, up to `46a8fe0`
 
@@ -1075,38 +746,16 @@ Of 119 promises, 108 hold, 9 are broken (P21, P22, P31, P32, P35, P49, P50, P100
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 915267387 | PASS |  |
-| beacon | 93664147 | PASS |  |
-| beacons | 811182643 | PASS |  |
 | bridges | 610513250 | FAIL | `late_votes_spread` 28 and 0 of 2,128. Bug 49: in slot 10 behind one node, and in slots 33 to 36 behind two in a row |
 | builders | 552124540 | FAIL | `delivered_by_two_thirds` 144 and 0 of 1,288; `late_votes_spread` 158 and 0 of 1,288. Bug 54: 8 timely misses where the builders are cut off together, and 136 where they are the only bridge |
-| changes | 342920457 | PASS |  |
-| confirmed | 246661076 | PASS |  |
-| crashes | 375059247 | PASS |  |
-| doubled | 839877863 | PASS |  |
 | flood | 439381810 | FAIL | `every_node_was_read` 4 and 0 of 1,049. The audit's own client stood still for about half a second in slot 44, and told four nodes of the block too late. So that slot was not judged at those |
-| harsh | 125744836 | PASS |  |
-| honest | 505104108 | PASS |  |
-| hostile | 57322838 | PASS |  |
-| keys | 531644578 | PASS |  |
-| lab | 574956230 | PASS |  |
-| last-follower | 418804734 | PASS |  |
-| last-holder | 484463554 | PASS |  |
 | late | 669366216 | PASS | `the_last_votes_spread` 3 and 0 of 56. That clause is only reported |
-| leaps | 229537098 | PASS |  |
-| mergers | 914213025 | PASS |  |
-| one-way | 346109046 | PASS |  |
-| operators | 958085062 | PASS |  |
-| overlaps | 578741897 | PASS |  |
-| pauses | 386902879 | PASS |  |
-| plain | 616032567 | PASS |  |
 | restarts | 644625766 | FAIL | `steady_nodes_tell_who_voted` 1 and 0 of 972; `steady_nodes_tell_outcomes` 1 and 0 of 486. **New,** and traced below |
 | shared-keys | 349430306 | FAIL | `late_votes_spread` 45 and 0 of 4,404. 5 by bug 49, in slot 9. The other 40 are in slot 75, and traced below |
 | simulated | 151350353 | FAIL | `small_random_networks_deliver` 46 and 0 of 987; `full_networks_deliver` 3 and 0 of 4. Simulated. Of the small networks, 35 lack a late vote (bug 55), 20 an attacker's honest one (61), and a lone node is ready too soon (10). At full size `larchmont` passes, `-day` has 6 misses, `-day-faults` 526 and `-censor` 42,056 (bugs 57, 60) |
-| skew | 359927598 | PASS |  |
-| small | 28761113 | PASS |  |
 | spares | 883099876 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32 |
-| stops | 148452832 | PASS |  |
+
+These passed, each with its seed: alone 915267387, beacon 93664147, beacons 811182643, changes 342920457, confirmed 246661076, crashes 375059247, doubled 839877863, harsh 125744836, honest 505104108, hostile 57322838, keys 531644578, lab 574956230, last-follower 418804734, last-holder 484463554, leaps 229537098, mergers 914213025, one-way 346109046, operators 958085062, overlaps 578741897, pauses 386902879, plain 616032567, skew 359927598, small 28761113, stops 148452832.
 
 **A healthy node disowned a slot.** In `restarts`, node 10 said that it had not seen all of slot 28. Earlier checks had met that twice, and found no cause. By the logs it befell about one steady node and slot in 300,
 but the clause shows it only where a key that it asks about did not vote. A build with prints showed that the node found no peer that had answered: if a signature was being checked as the slot ended,
@@ -1134,33 +783,14 @@ Of 115 promises, 96 hold, 5 are broken (P19, P21, P22, P35 and P100), one is onl
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 726141004 | PASS |  |
-| beacon | 516707649 | PASS |  |
 | bridges | 451554411 | FAIL | `delivered_by_two_thirds` 86 and 0 of 2,128; `late_votes_spread` 40 and 0 of 2,128. Bug 49. The timely misses are in slots 9, 11, 14, 16 and 18, each with one node as the bridge, and all those votes were there by the slot's end |
 | builders | 279379104 | FAIL | `delivered_by_two_thirds` 139 and 0 of 1,288; `late_votes_spread` 157 and 0 of 1,288. Bug 54: 11 timely misses where the builders are cut off together, and 128 where they are the only bridge |
-| changes | 23607954 | PASS |  |
-| confirmed | 683783722 | PASS |  |
-| crashes | 387729647 | PASS |  |
-| doubled | 468288314 | PASS |  |
 | flood | 926660687 | FAIL | `late_votes_spread` 2 and 0 of 4,408. We take it for bug 49. In slot 51, as node 5 became the only bridge, nodes 7 and 9 never got one late vote |
-| harsh | 893786177 | PASS |  |
-| hostile | 887430068 | PASS |  |
-| keys | 174341787 | PASS |  |
-| last-follower | 108721475 | PASS |  |
-| last-holder | 864024141 | PASS |  |
 | late | 689092082 | PASS | `the_last_votes_spread` 2 and 0 of 56. That clause is only reported. Both votes were given to a builder at 0.95 of the slot |
-| leaps | 530244077 | PASS |  |
-| mergers | 27130588 | PASS |  |
-| one-way | 394191610 | PASS |  |
-| overlaps | 152017965 | PASS |  |
-| pauses | 216489404 | PASS |  |
-| plain | 84397488 | PASS |  |
-| restarts | 471233759 | PASS |  |
 | shared-keys | 230428405 | FAIL | `late_votes_spread` 2 and 0 of 4,404. Bug 49. In slot 51, nodes 5 and 10 were behind node 7, and never got four late votes |
-| skew | 151834174 | PASS |  |
-| small | 488850420 | PASS |  |
 | spares | 501447611 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32: a spare that is an hour ahead stops the votes |
-| stops | 289191931 | PASS |  |
+
+These passed, each with its seed: alone 726141004, beacon 516707649, changes 23607954, confirmed 683783722, crashes 387729647, doubled 468288314, harsh 893786177, hostile 887430068, keys 174341787, last-follower 108721475, last-holder 864024141, leaps 530244077, mergers 27130588, one-way 394191610, overlaps 152017965, pauses 216489404, plain 84397488, restarts 471233759, skew 151834174, small 488850420, stops 289191931.
 
 Two small mends followed, for bugs 63 and 66, and three runs were played once on their code, `54a9512`. `beacon` (109609602) and `leaps` (785154042) passed.
 `spares` (117527716) failed by bug 32 as above, in 4 of 9 cases. The other 24 were not played on that code. The mend of bug 66 was then undone, and later [put back](bugs/66-old-heads-value-told-too-late.md).
@@ -1174,33 +804,17 @@ Of 115 promises, 95 hold, 6 are broken (P19, P21, P22, P33, P35 and P100), one i
 
 | run | seed | verdict | clauses that did not hold: broken and undecided, of all cases |
 | --- | --- | --- | --- |
-| alone | 805377781 | PASS |  |
-| beacon | 880471112 | PASS |  |
 | bridges | 251348045 | FAIL | `delivered_by_two_thirds` 11 and 16 of 2,128; `late_votes_spread` 29 and 0 of 2,128. Bug 49. The timely misses are all in slot 15, with nodes 3 and 6 behind node 11; those votes came after the deadline |
 | builders | 966713012 | FAIL | `delivered_by_two_thirds` 103 and 0 of 1,288; `late_votes_spread` 129 and 0 of 1,288. Bug 54: 7 timely misses where the builders are cut off together, and 96 where they are the only bridge |
 | changes | 449073028 | FAIL | `late_votes_spread` 1 and 0 of 1,584. Slot 24: merger 11 never got a single that node 7 took at 0.73 of the slot. We take it for bug 55, but did not trace it |
-| confirmed | 293526722 | PASS |  |
-| crashes | 490671231 | PASS |  |
-| doubled | 928561443 | PASS |  |
 | flood | 584684868 | FAIL | `votes_given_to_callers_count` 12 and 0 of 1,647. **New: bug 63.** In slot 1, nodes 3 and 5 each gave a caller three votes before they knew the slot's values, and never counted them. `2a7fa1c` does the same on this seed |
-| harsh | 479065286 | PASS |  |
-| hostile | 296024306 | PASS |  |
-| keys | 332082038 | PASS |  |
-| last-follower | 726468314 | PASS |  |
-| last-holder | 373638880 | PASS |  |
 | late | 975879660 | PASS | `the_last_votes_spread` 1 and 0 of 56. That clause is only reported |
-| leaps | 325235320 | PASS |  |
-| mergers | 904564338 | PASS |  |
 | one-way | 862030644 | FAIL | `late_votes_spread` 5 and 0 of 1,680. Bug 49, in slots 16 and 17, where three nodes hear only one other |
-| overlaps | 401239275 | PASS |  |
-| pauses | 573319835 | PASS |  |
 | plain | 583949493 | FAIL | `votes_given_to_callers_count` 3 and 0 of 1,407. The clause was wrong ([below](#clauses-that-were-changed)). Judged again, the same record passes |
 | restarts | 528475029 | FAIL | `no_answer_before_catching_up` 0 and 0 of 23, plant not caught; `ready_means_caught_up` 0 and 0 of 36, plant not caught. The plant was wrong (below). Judged again, the same record passes |
-| shared-keys | 713621293 | PASS |  |
-| skew | 750532045 | PASS |  |
-| small | 121082002 | PASS |  |
 | spares | 999754818 | FAIL | `a_spare_whose_clock_is_ahead_costs_no_vote` 4 and 0 of 9. Bug 32: a spare that stays an hour ahead stops the votes. One that is 8 s ahead no longer does |
-| stops | 617528582 | PASS |  |
+
+These passed, each with its seed: alone 805377781, beacon 880471112, confirmed 293526722, crashes 490671231, doubled 928561443, harsh 479065286, hostile 296024306, keys 332082038, last-follower 726468314, last-holder 373638880, leaps 325235320, mergers 904564338, overlaps 401239275, pauses 573319835, shared-keys 713621293, skew 750532045, small 121082002, stops 617528582.
 
 `last-holder` now passes without its fault: it kills the mergers whose votes only a builder holds, and builders are no longer given any so early.
 The runs were begun once before, at `09f341c`, and stopped within a minute, with no verdict, to take in one more fix and to let a backup bear a file that vanishes (seeds 795617016, 643154291, 414053787 and 954658232).
