@@ -98,3 +98,5 @@ All figures are measured, on five cores of a 32-core machine whose load was 30 t
 
 The last four are put down to our own crowding, from their logs and because they failed only then. **They are the first to fail on a crowded machine.** None showed a double vote or a wrong answer.
 By reading we found one bad draw, of 1 in 3,000 (calculated): a node's API could be given a port of an etcd member. The planted bugs were not repeated.
+
+**One more came from a random key.** The tests of copied keystores changed an epoch in a history by replacing the text `9000`. One key and root in about 400 hold those digits too, and the file was then no history (calculated). They now set the field.

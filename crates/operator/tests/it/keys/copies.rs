@@ -39,7 +39,9 @@ fn started() -> (Desk, String) {
     let (desk, key) = Desk::new();
     desk.age();
     desk.write_history(&key);
-    desk.write("in.json", desk.json("in.json").to_string().replace("9000", "4"));
+    let mut history = desk.json("in.json");
+    history["data"][0]["signed_attestations"][0]["target_epoch"] = "4".into();
+    desk.write("in.json", history.to_string());
     desk.run("keys import-history in.json");
     (desk, key)
 }
