@@ -149,6 +149,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [full-size-again](full-size-again.md) | Are the causes of that run's misses gone on real machines? |
 | [where-the-time-goes](where-the-time-goes.md) | At full size, how much of a slot is distance, work and waiting, and why are the last nodes last? |
 | [new-core-on-real-machines](new-core-on-real-machines.md) | Does the new core keep the promises on 125 machines, and on what do real nodes spend more than simulated ones? |
+| [thousand-machines](thousand-machines.md) | Does the final core keep the promises on the most machines that we could get, when whole machines fail? |
 | [new-core-on-one-machine](new-core-on-one-machine.md) | Against `622ec361` on real processes, what met its goal, and what did not? |
 
 ### The simulator
