@@ -74,7 +74,7 @@ Another model that did not write them read [their](stated-homes.md) code, and at
 | A statement with the highest sequence number is final | After `--after 18446744073709551614`, a withdrawal was refused with the advice to give a number that the command does not take | Whoever has ever held the keys, such as a former host |
 | The request file follows links, as that of a vouch does by the code | Run as root, `keys state-home` overwrote the file that `signer/state-home.draft` led to. A request that led to a file which begins with digits had those in its answer | Whoever can write the data folder, whose mode is 700. So run `keys` as the signer's user, as the guide says |
 
-The request file is now written through no link, and the guide gives the other two.
+The request's draft is now always a new file, though a link in place of its whole folder is still followed. The guide gives the other two.
 
 Two networks with the same keys, name and genesis time have the same domains, whatever else differs. They take each other's statements, and by the same token each other's votes.
 

@@ -19,6 +19,7 @@ Now the hashes and the checks, three quarters of that work, are shared among idl
 | idle cores | 0 | 528; 758 | 954 | 348 | 556 |
 
 The simulator gives such a signer all but two of its node's cores, as it does for singles. On shared machines it gives it one, so **nothing is gained where no core is idle.**
+A second reader found it up to 5% too cheap, since each real thread makes a check of its own (calculated). The unit tests force several threads on signing, but hashes and checks get them only on an idle machine.
 
 | not built | why |
 | --- | --- |

@@ -21,7 +21,7 @@ pub fn on_idle_cores<T: Sync, U: Send>(
 }
 
 /// On this thread and `threads - 1` new ones. A pool's would all wake, and spin before they slept again.
-fn on_threads<T: Sync, U: Send>(
+pub(crate) fn on_threads<T: Sync, U: Send>(
     items: &[T],
     threads: usize,
     work: &(impl Fn(&[T]) -> Vec<U> + Sync),

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use rustix::fs::{Mode, OFlags};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::spawn_blocking;
@@ -45,7 +44,7 @@ impl DropBox {
     pub(crate) fn ask<T: DeserializeOwned>(&self, content: &[u8], longer: Duration) -> Result<Option<T>> {
         let (request, draft) = (&self.request, self.request.with_extension("draft"));
         let asked = remove(&self.answer)
-            .and_then(|_| write_in_place(&draft, content))
+            .and_then(|_| write_anew(&draft, content))
             .and_then(|()| fs::rename(&draft, request));
         asked.with_context(|| format!("cannot write {}; give the signer's --data-dir", request.display()))?;
         let (began, mut is_taken) = (Instant::now(), false);
@@ -92,10 +91,10 @@ impl DropBox {
     }
 }
 
-/// Follows no link. The command may run as root, in a folder that the signer's user can write.
-fn write_in_place(file: &Path, content: &[u8]) -> std::io::Result<()> {
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    File::from(rustix::fs::open(file, flags, Mode::from_raw_mode(0o666))?).write_all(content)
+/// Whatever had the name is not opened. The command may run as root, in a folder that the signer's user can write.
+fn write_anew(file: &Path, content: &[u8]) -> std::io::Result<()> {
+    remove(file)?;
+    File::create_new(file)?.write_all(content)
 }
 
 /// Returns whether it was there.
@@ -119,6 +118,6 @@ mod tests {
         std::os::unix::fs::symlink(&other, drop_box.request.with_extension("draft")).unwrap();
         let error = drop_box.ask::<()>(b"lost", Duration::ZERO).unwrap_err();
         assert_eq!(fs::read_to_string(other).unwrap(), "kept");
-        assert!(format!("{error:#}").contains("symbolic link"), "{error:#}");
+        assert!(error.to_string().contains("no signer answers"), "{error:#}");
     }
 }
