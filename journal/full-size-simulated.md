@@ -18,6 +18,8 @@
 
 Of the day's frames, a quarter are gone. Settling did not move, since it is the wait for the farthest cell and two checks on half a core, and no rule here shortens those.
 
+*The next paragraph's guess was wrong, and [both this and the burst at 40% are mended](stragglers.md): on the same seeds, homes by index now take 0.69 of the frames with a p99 of 1,014 ms, and the burst 998 frames.*
+
 **With homes by index the mergers are behind.** Each is sent small batches from the whole world, so cells and totals leave again and again as its checks catch up: 309 and 277 frames of 1,945. Counts add 34 frames, and the requests that they set off more.
 We suspected a false guard, and switched it off. No figure changed. With 624 nodes in as many rows and an eighth of the committees, the new core is the better one, at 390 frames for 516. So this shows only under the full load.
 

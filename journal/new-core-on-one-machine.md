@@ -143,3 +143,14 @@ cargo build --release
 target/release/sealcast devnet scenarios/box-160-day.toml --seed 64103
 target/release/sealcast devnet scenarios/box-96-rounds.toml --seed 64202 --set chain.validators=96 --set chain.committees=1
 ```
+
+## The two `box-160` scenarios with the last core
+
+`4920edaa` and `622ec361` took turns on seeds 93101 to 93103, on another machine of 32 AMD EPYC cores. Its host held the cores back for at most 2 s in a pair of runs.
+
+| scenario | build | passed | misses | late | CPU ms | frames | kB | settle p99 | quorum p50; p99 of the worst run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `box-160-day` | old | yes, **no,** yes | 0, 1, 0 | 0 | 452, 470, 477 | 501, 534, 525 | 134, 143, 142 | 955, 1,046, 1,005 | 2,014; 2,512 |
+| | new | all | 0 | 0 | 405, 410, 419 | 452, 459, 456 | 127, 127, 129 | 882, 926, 911 | 2,022; 2,551 |
+| `box-160-late` | old | **no, no, no** | none owed | 37,351, 36,576, 38,152 | 536, 533, 543 | 1,555, 1,429, 1,419 | 486, 446, 438 | | never |
+| | new | all | none owed | 0 | 358, 362, 374 | 424, 442, 428 | 107, 113, 108 | | 2,291; 2,514 |
