@@ -72,3 +72,31 @@ sealcast sim lab/scorecard/cases/half-split.toml --seed 80101 --set operators.no
 sealcast sim $S-open.toml --seed 80502 --set chain.homes=stated   # 80503: one slot after one, with operators.stating=0.7
 sealcast sim --random 810000..810600 --size small
 ```
+
+## The whole scorecard
+
+At `5c0183bd`, against [the saved card](mending-the-laboratory.md#the-baseline) of `622ec361`'s rules: 40 rows of 800 nodes, on its seed 690434648, once. [The new card](results/scorecard-690434648-at-5c0183bd.json) has every figure.
+**The goal was that no row is worse, and that is missed.** The baseline's other seed shows how much of a difference can be chance. We traced none of these.
+
+| row | misses | late votes lost | the baseline's other seed |
+| --- | --- | --- | --- |
+| **better:** `moments/short` | 808 → 0 | 43,811 → 0 | 2,068; 46,400 |
+| `half-split/short` | 2,021 → 2 | 28 → 0 | 1,058; 16 |
+| `day-attacks/short` | 7,283 → 2,167 | 9,424 → 1,312 | 8,824; 13,005 |
+| `day-2s/stalled` | 324 → 265 | 994 → 0 | |
+| `day-1500ms/ample` | 21 → 2 | 94 → 2 | 7; 679 |
+| `day/headroom` | × 1.19 → × 1.30 | | |
+| **worse:** `bridges/ample` | 63 → 1,843 | 41,448 → 48,913 | 70; 38,979 |
+| `heal/short` | 2 → 79 | 0 | 16; 0 |
+| `censor/ample`, which is too small for the guard | 4,317 → 5,775 | 19,956 → 35,242 | 59; 0 |
+| `fifth-crash/short` | 0 | 0 → 14 | 25; 0 |
+| `day-attacks/ample` | 154 → 220 | 1,300 → 1,162 | 243; 441 |
+| `tidy/headroom` | × 1.54 → × 1.19 | | |
+
+`day-2s/short`, `bridges/short` and `censor/short` collapse with either core. In the other rows neither has a miss of an honest vote, but for three of the old one's in `half-split/stalled`.
+Of the baseline's 800 small networks, 18 fail, against 17. One of those misses an honest owed vote, the same as before. The 20,000 were not run: they take about ten core-hours for each core (calculated).
+
+```bash
+sealcast scorecard --compare journal/results/baseline/scorecard-690434648.json
+sealcast sim --random 731000000..731000800 --size small
+```
