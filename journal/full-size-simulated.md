@@ -94,7 +94,7 @@ At `5c0183bd`, against [the saved card](mending-the-laboratory.md#the-baseline) 
 | `tidy/headroom` | × 1.54 → × 1.19 | | |
 
 `day-2s/short`, `bridges/short` and `censor/short` collapse with either core. In the other rows neither has a miss of an honest vote, but for three of the old one's in `half-split/stalled`.
-Of the baseline's 800 small networks, 18 fail, against 17. One of those misses an honest owed vote, the same as before. The 20,000 were not run: they take about ten core-hours for each core (calculated).
+Of the baseline's 800 small networks, 18 fail, against 17. One of those misses an honest owed vote, the same as before. The 20,000 were not run: they take about ten core-hours for each version (calculated).
 
 ```bash
 sealcast scorecard --compare journal/results/baseline/scorecard-690434648.json
