@@ -101,4 +101,4 @@ By reading we found one bad draw, of 1 in 3,000 (calculated): a node's API could
 
 **One more came from a random key.** The tests of copied keystores changed an epoch in a history by replacing the text `9000`. One key and root in about 400 hold those digits too, and the file was then no history (calculated). They now set the field.
 
-**Nine stories of `test_faulty_beacon_nodes.py` failed together in one run of CI,** all within two minutes. A clone, a build and a scorecard had just been started on the machine's other cores. We put it down to those, from the times alone.
+**Nine stories of `test_faulty_beacon_nodes.py` failed together in one run of CI,** all within two minutes. A clone, a build and a scorecard had just been started on the machine's other cores. We put it down to those, from the times alone. On the quiet machine all passed, in the next run of CI.
