@@ -39,9 +39,11 @@ All answers are simulated, and all costs measured once, on two cores of a busy m
 | `box-160-day`, a fifth of a core | 969815925 to 7 | 5,000 ms | 26 | 171 | 14 min | 0.9 GB |
 | the day on 800 nodes, half a core, one scored slot after two | 806075876 and 7 | 1,800 ms | 7 | 21 | 12 min | 2.4 GB |
 | `larchmont-day`, half a core, one scored slot after one | 825235488 | 2,200 ms | 6 | 12 | 34 min | 8.6 GB |
+| the same with two cores, at `5c0183bd` | 825235488 | 2,000 ms | 8 | 16 | not timed | |
 
 `box-160-day` shows what the answer means. Its misses are in the hundreds up to 2,500 ms. From 3,200 to 4,500 ms, each length failed by one to five checks in a slot of some seed.
 So on a fifth of a core, the last 2 s buy only the absence of rare misses, and another three seeds would give another answer.
 
 Larchmont's answers are the least that can be said: one seed, one ordinary slot, and neither of the day's late blocks. With half a core, 2,000 ms had 40 misses in 158,912 deadlines, and 1,800 ms had 1,373.
+With two cores, 1,800, 1,600 and 1,500 ms had 12, 2 and 50, which we did not trace.
 A whole search, with 12 slots and three seeds, should take 5 to 8 core-hours (calculated from 100 to 170 slots of 3 core-minutes), and may give a longer slot.
