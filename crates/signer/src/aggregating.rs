@@ -17,7 +17,7 @@ use types::{
 
 use crate::plan::{Plan, Voter, bits_of};
 use crate::record::{KeySet, Row};
-use crate::{Bls, Duty, Scheme, Signer, Statement, Step};
+use crate::{Bls, Duty, Record, Scheme, Signer, Statement, Step};
 
 /// An aggregate of one committee and value.
 #[derive(Clone, Debug, Deserialize)]
@@ -128,9 +128,11 @@ impl Seating {
         self.of(committee).map(|it| it.voter)
     }
 
-    /// Our validators in a committee, each with its size.
-    fn members(&self, committee: u32) -> impl Iterator<Item = (ValidatorIndex, u32)> {
-        self.voters(committee).map(|voter| (voter.duty.validator, voter.duty.committee_size))
+    /// Our validators in a committee that may aggregate, each with its size.
+    fn members(&self, committee: u32, record: &Record) -> impl Iterator<Item = (ValidatorIndex, u32)> {
+        self.voters(committee)
+            .filter(|voter| record.may_sign(voter.key).is_ok())
+            .map(|voter| (voter.duty.validator, voter.duty.committee_size))
     }
 
     /// The positions of our batched votes in a committee.
@@ -153,10 +155,13 @@ impl Signer {
         slot: Slot,
         committees: &[Vec<ValidatorIndex>],
     ) -> Vec<Subscription> {
-        let (spec, keyring) = (&self.spec, &self.keyring);
+        let (spec, keyring, record) = (&self.spec, &self.keyring, &self.record);
         let mut all = Vec::new();
         for (members, committee_index) in committees.iter().zip(0..) {
-            let ours = members.iter().copied().filter(|validator| keyring.id(*validator).is_some());
+            let ours = members
+                .iter()
+                .copied()
+                .filter(|it| keyring.id(*it).is_some_and(|key| record.may_sign(key).is_ok()));
             let sized = ours.clone().map(|validator| (validator, members.len() as u32));
             let aggregator = self.selection_proofs.chosen((spec, keyring), slot, sized).next();
             all.extend(ours.map(|validator_index| Subscription {
@@ -217,7 +222,7 @@ impl Signer {
         let Some(seating) = self.seating(slot, now) else { return Vec::new() };
         let duty = |committee| {
             self.selection_proofs
-                .chosen((&self.spec, &self.keyring), slot, seating.members(committee))
+                .chosen((&self.spec, &self.keyring), slot, seating.members(committee, &self.record))
                 .next()?;
             let voters = || seating.voters(committee);
             let vote = votes.iter().find(|(_, keys)| voters().any(|voter| keys.contains(voter.key)));
@@ -367,7 +372,8 @@ impl Signer {
             let adds_votes = |(at, it): &(usize, &CommitteeAggregate)| {
                 !all[..*at].iter().any(|earlier| earlier.covers(it))
             };
-            let chosen = self.selection_proofs.chosen((spec, keyring), slot, seating.members(committee));
+            let chosen =
+                self.selection_proofs.chosen((spec, keyring), slot, seating.members(committee, &self.record));
             taken.extend(all.iter().enumerate().filter(adds_votes).map(|(_, it)| it.clone()).zip(chosen));
         }
         let (mut aggregates, aggregators) = taken;

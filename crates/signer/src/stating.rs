@@ -12,9 +12,9 @@ use chain::stated::{Statement, Unsigned};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
-use crate::Signer;
 use crate::drop_box::DropBox;
 use crate::service::Mailbox;
+use crate::{RecordError, Signer};
 
 const REQUEST_FILE: &str = "state-home";
 
@@ -23,7 +23,7 @@ const REQUEST_FILE: &str = "state-home";
 pub struct Signed {
     /// One, unless it has too many validators for that.
     pub statements: Vec<Statement>,
-    /// Its keys that are in none, since they are no validators yet or are still being watched for.
+    /// Its keys that are in none, since they are no validators yet, are still being watched for, or have left.
     pub left_out: usize,
 }
 
@@ -31,9 +31,13 @@ impl Signer {
     /// It costs one signature for each statement.
     pub fn state_home(&self, unsigned: &Unsigned) -> Result<Signed, String> {
         let keyring = &self.keyring;
-        let mut keys = Vec::from_iter(keyring.validators().map(|it| (it, keyring.secret(it))));
+        let stays = |it: &_| keyring.id(*it).is_some_and(|key| self.record.may_sign(key).is_ok());
+        let mut keys = Vec::from_iter(keyring.validators().filter(stays).map(|it| (it, keyring.secret(it))));
         if keys.is_empty() {
-            return Err("none of its keys is known to be a validator yet; try again once it votes".into());
+            return Err(
+                "none of its keys is known to be a validator yet, or all have left; try again once it votes"
+                    .into(),
+            );
         }
         keys.sort_unstable_by_key(|(validator, _)| *validator);
         let statements = keys.chunks(Statement::MOST_VALIDATORS).map(|some| unsigned.sign(&self.spec, some));
@@ -42,6 +46,15 @@ impl Signer {
             statements: statements.collect::<Result<_, _>>()?,
             left_out: held.saturating_sub(keys.len()),
         })
+    }
+
+    /// For a signature that is in no record and binds for good. Only a write shows that our copy of a shared one is current.
+    pub(crate) fn learn_who_has_left(&mut self) -> Result<(), RecordError> {
+        if !self.record.is_shared() {
+            return Ok(());
+        }
+        self.load()?;
+        self.agreed(|signer| signer.record.sync())
     }
 }
 
@@ -71,10 +84,11 @@ impl Inbox {
     pub(crate) async fn serve(self, signer: &Mailbox) -> Infallible {
         loop {
             let request = self.0.next().await;
-            let sign = move |signer: &Signer| {
+            let sign = move |signer: &mut Signer| {
+                signer.learn_who_has_left().map_err(|error| error.to_string())?;
                 signer.state_home(&serde_json::from_slice(&request).map_err(|error| error.to_string())?)
             };
-            let answer = signer.look(sign).await.unwrap_or_else(|busy| Err(busy.to_string()));
+            let answer = signer.ask(sign).await.unwrap_or_else(|busy| Err(busy.to_string()));
             for statement in answer.iter().flat_map(|it| &it.statements) {
                 info!(
                     validators = statement.validators().len(),

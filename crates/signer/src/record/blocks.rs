@@ -16,6 +16,7 @@ impl Record {
         root: Hash256,
         barred: Option<Refusal>,
     ) -> Result<(), Refusal> {
+        let barred = self.may_sign(key).err().or(barred);
         let history = &mut self.history;
         if let Some(signed) = history.blocks.get(&slot).and_then(|blocks| blocks.get(&key)) {
             return if *signed == root.0 { Ok(()) } else { Err(Refusal::DoubleBlock) };
@@ -25,9 +26,6 @@ impl Record {
         }
         if slot < history.marks.first_slot {
             return Err(Refusal::TooOld);
-        }
-        if history.left.contains(key) {
-            return Err(Refusal::Left);
         }
         barred.map_or(Ok(()), Err)?;
         history.blocks.entry(slot).or_default().insert(key, root.0);

@@ -188,7 +188,7 @@ impl Record {
         restrict: impl FnOnce(&mut Verdict),
     ) -> Verdict {
         let mut verdict = self.history.judge_vote(slot, span, value, keys);
-        verdict.refuse(&self.history.left, Refusal::Left);
+        verdict.refuse(self.left(), Refusal::Left);
         restrict(&mut verdict);
         if !verdict.new.is_empty() {
             self.unsynced.insert(Row::Votes(slot));
@@ -202,7 +202,21 @@ impl Record {
         verdict
     }
 
-    /// Claims the seal for each key that may sign it. `restrict` may refuse more of the new ones.
+    /// Which of these keys may sign the seal. `restrict` may refuse more of the new ones.
+    pub(crate) fn judge_seal(
+        &self,
+        slot: Slot,
+        sealed: Sealed,
+        keys: &KeySet,
+        restrict: impl FnOnce(&mut Verdict),
+    ) -> Verdict {
+        let mut verdict = self.history.judge_seal(slot, sealed, keys);
+        verdict.refuse(self.left(), Refusal::Left);
+        restrict(&mut verdict);
+        verdict
+    }
+
+    /// Claims the seal for each of those.
     pub(crate) fn claim_seal(
         &mut self,
         slot: Slot,
@@ -210,9 +224,7 @@ impl Record {
         keys: &KeySet,
         restrict: impl FnOnce(&mut Verdict),
     ) -> Verdict {
-        let mut verdict = self.history.judge_seal(slot, sealed, keys);
-        verdict.refuse(&self.history.left, Refusal::Left);
-        restrict(&mut verdict);
+        let verdict = self.judge_seal(slot, sealed, keys, restrict);
         if !verdict.new.is_empty() {
             self.unsynced.insert(Row::Seals(slot));
             self.history.add_seal(slot, sealed, &verdict.new);
@@ -231,8 +243,8 @@ impl Record {
         if let Some(recorded) = self.history.membership(slot, batcher, committee) {
             return Some(recorded.clone());
         }
-        let wanted = wanted
-            .filter(|_| slot >= self.history.marks.first_slot && !self.history.left.contains(batcher))?;
+        let wanted =
+            wanted.filter(|_| slot >= self.history.marks.first_slot && self.may_sign(batcher).is_ok())?;
         self.history.memberships.entry(slot).or_default().insert((batcher, committee), wanted.clone());
         self.unsynced.insert(Row::Memberships(slot));
         Some(wanted)

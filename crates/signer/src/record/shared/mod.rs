@@ -12,6 +12,7 @@ mod contact;
 mod etcd;
 mod health;
 mod kind;
+mod leavings;
 mod link;
 mod moves;
 mod numbering;
@@ -21,10 +22,10 @@ mod snapshot;
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use tracing::{error, info, warn};
-use types::{PublicKeyBytes, Slot};
+use types::Slot;
 
 pub use self::address::SharedRecord;
 pub use self::health::SharedStore;
@@ -246,11 +247,6 @@ impl Record {
         self.replica.as_mut().map(|it| take(&mut it.arrived)).unwrap_or_default()
     }
 
-    /// False if there are no keys.
-    pub(crate) fn have_all_left(&self, keys: &KeySet) -> bool {
-        !keys.is_empty() && keys.is_subset(&self.history.left)
-    }
-
     /// Does a step that signs nothing, again if it is overtaken.
     pub(super) fn agreed<T>(&mut self, mut step: impl FnMut(&mut Self) -> T) -> T {
         for _ in 1..TRIES {
@@ -262,19 +258,6 @@ impl Record {
             }
         }
         step(self)
-    }
-
-    /// Stops every signer of a shared record from signing anything new with these keys, so that their history is final.
-    /// With `has_left` false, lets them again. A record of one signer's own needs neither.
-    pub fn set_left(&mut self, keys: &[PublicKeyBytes], has_left: bool) -> Result<(), RecordError> {
-        self.agreed(|record| {
-            let keys = KeySet::from_iter(keys.iter().filter_map(|key| record.id_of(key)));
-            let Some(replica) = record.replica.as_mut().filter(|_| !keys.is_empty()) else { return Ok(()) };
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            // Even if the store says so already. Our copy may be old, and another signer may remember otherwise.
-            replica.new_moves = Some(replica.moves.with(&keys, has_left, now));
-            record.sync()
-        })
     }
 }
 
