@@ -26,7 +26,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/Request"}}}
       responses:
         "200":
-          description: JSON if `Accept` asks for it, and else the bare signature. Asking again gives the same bytes.
+          description: JSON if `Accept` allows it, as `*/*` does, and else the bare signature. Asking again gives the same bytes.
           content:
             application/json:
               schema: {type: object, required: [signature], properties: {signature: &signature {$ref: "#/components/schemas/Signature"}}}
@@ -39,7 +39,7 @@ paths:
         "412":
           description: |
             Signing could be slashable. The message begins with the reason: `double_block`, `below_last_block`, `double_vote`,
-            `surround_vote`, `needs_vouch`, `below_marks`, `barred` (an earlier life may have signed), `not_yet`, `too_old`, `left` (deleted at another signer of a shared record), `no_duty` or `bad_value`.
+            `surround_vote`, `needs_vouch`, `below_marks`, `barred` (an earlier life may have signed), `not_yet`, `watching`, `too_old`, `left` (deleted at another signer of a shared record), `no_duty` or `bad_value`.
           content: *error
         "500": {description: The record cannot be written., content: *error}
         "503": &busy {description: The signer is busy. Sending again is safe., content: *error}

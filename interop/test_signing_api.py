@@ -301,7 +301,9 @@ def test_a_bad_request_is_refused_with_its_fault(story):
         assert reply.status_code == 400 and words in reply.json()["message"], reply.text
     assert client.ask(0, good, Origin="https://example.org").status_code == 403
     assert client.ask(6, good).status_code == 404
-    assert client.post(SIGN.format(identifier=KEYS[0]), good).text == client.ask(0, good).json()["signature"]
+    bare = client.post(SIGN.format(identifier=KEYS[0]), good, headers={"Accept": "text/plain"}).text
+    for accepted in ["application/json", "*/*", "text/html, Application/JSON;q=0.9"]:
+        assert client.ask(0, good, Accept=accepted).json() == {"signature": bare}
 
 
 def test_the_document_is_valid_and_describes_the_other_routes(operator):

@@ -126,6 +126,7 @@ def test_a_key_that_is_deleted_at_one_signer_stops_in_the_other_until_it_is_post
 
     def call(method, url, body):
         headers = ["-H", f"Authorization: Bearer {TOKEN}", "-H", "Content-Type: application/json"]
+        headers += ["-H", "Accept: text/plain"] * ("/sign/" in url)
         line = ["curl", "-s", "--noproxy", "*", "-X", method, *headers, "-d", json.dumps(body), url]
         return subprocess.check_output(line, text=True)
 

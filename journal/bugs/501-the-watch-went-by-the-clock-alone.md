@@ -10,9 +10,8 @@ With one an hour ahead for a second, it stayed silent (all measured). And by the
 **Fix.** The watch keeps the monotonic moment at which a key came. At each look it works out the first epoch from the latest that the time can be, and forgets quiet epochs from before that.
 An epoch counts only once it has ended by the earliest time. A key that has passed is still asked about until it has signed anything, and is withheld if it is seen. A client's aggregate counts too, since beacon nodes call a key live for it.
 
-**Tests.** The four in `manager/tests/watched.rs`.
+**Tests.** Those about clocks in `crates/signer/tests/shared/watch.rs`.
 
 **Cost.** No epoch counts before the chain and the peers have told the time. Each epoch in which passed keys still wait takes one more question to the node.
 
-**Not covered.** The question about the epoch that a key sits out is asked as the next begins, so a duty in that epoch's first slot can come before the answer (`known_issue_501_...`).
-The key has had its quiet epochs by then. To wait would cost the first duties of every healthy key, and another signer can as well begin just after any answer.
+**What it left.** A duty in an epoch's first slot could come before the answer about the epoch that the key had sat out. [Bug 1231](1231-a-key-signed-before-the-answer.md) mends that.

@@ -211,11 +211,6 @@ impl<S: Scheme> Signer<S> {
         self.record.votes(slot).any(|(_, keys)| !keys.is_disjoint(any))
     }
 
-    /// Those of these keys that it holds, and that have not voted from this epoch on.
-    pub(crate) fn waiting_since(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
-        self.names_of(&((self.ids_of(keys) & self.keyring.ids()) - self.record.voted_since(epoch)))
-    }
-
     /// Those of these keys for which nothing in the record explains this `sign` in an epoch.
     pub(crate) fn unexplained(
         &self,
@@ -224,18 +219,24 @@ impl<S: Scheme> Signer<S> {
         keys: &[PublicKeyBytes],
     ) -> Vec<PublicKeyBytes> {
         let since = if sign == Sign::LiveOrIncluded { epoch.saturating_sub(1) } else { epoch };
-        let mut keys = self.ids_of(keys) - self.record.voted_since(since);
+        let mut explained = self.record.voted_since(since);
         // On any other chain, only a vote makes a key live.
         if sign != Sign::Voted && self.spec.feed == FeedKind::Beacon {
-            keys -= self.record.used_in(&self.spec, epoch);
+            explained |= self.record.used_in(&self.spec, epoch);
         }
-        self.names_of(&keys)
+        self.lacking(keys, &explained)
+    }
+
+    /// Those of `keys` that are not in `set`. One that the record does not know is in none.
+    pub(crate) fn lacking(&self, keys: &[PublicKeyBytes], set: &KeySet) -> Vec<PublicKeyBytes> {
+        keys.iter().copied().filter(|key| self.record.id_of(key).is_none_or(|id| !set.contains(id))).collect()
     }
 
     pub(crate) fn names_of(&self, keys: &KeySet) -> Vec<PublicKeyBytes> {
         keys.iter().filter_map(|key| self.record.name_of(key)).collect()
     }
 
+    /// It leaves out the keys that the record does not know, which are all until that has been read.
     pub(crate) fn ids_of(&self, keys: &[PublicKeyBytes]) -> KeySet {
         keys.iter().filter_map(|key| self.record.id_of(key)).collect()
     }

@@ -34,6 +34,7 @@ impl<S: Scheme> Signer<S> {
         let too_new = self.arrivals.barred(bars).into_iter().find(|(_, keys)| keys.contains(key));
         let barred = bars(&mut self.horizon).or(too_new.map(|(why, _)| why));
         let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
+        let barred = barred.or(self.awaiting_the_watch(slot).contains(key).then_some(Refusal::Watching));
         self.record.claim_block(key, slot, root, barred)?;
         self.note_use(key, slot);
         let (signing, mut released) = (once_with(|| self.keyring.sign_root(key, root)), None);

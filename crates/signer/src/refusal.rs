@@ -51,6 +51,11 @@ pub enum Refusal {
         /// The first slot for which it can sign.
         first: Slot,
     },
+    /// The watch for the key elsewhere has not ended.
+    #[error(
+        "the signer is still watching for the key elsewhere, and its node has yet to say that the last epoch was quiet"
+    )]
+    Watching,
     /// The slot has been pruned from the record.
     #[error("the slot is older than the signing record keeps")]
     TooOld,

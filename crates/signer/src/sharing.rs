@@ -7,7 +7,7 @@ use types::{AttestationData, Slot};
 
 use crate::horizon::Basis;
 use crate::record::{KeySet, TRIES};
-use crate::{Refusal, Scheme, SharedStore, Signer};
+use crate::{RecordError, Refusal, Scheme, SharedStore, Signer};
 
 /// A signer that has had no head for so long cannot be counted on.
 const STANDING_FOR_SLOTS: u32 = 2;
@@ -28,12 +28,19 @@ impl<S: Scheme> Signer<S> {
         if self.record.is_shared() && self.load().is_ok() {
             // A record that cannot be read takes no write, and the refusals say why.
             let _ = self.record.catch_up();
+            self.note_contact();
             let arrived = self.record.take_arrived();
             if !arrived.is_empty() && !arrived.is_disjoint(&self.keyring.ids()) {
                 self.record.note_standing(None, Duration::ZERO);
             }
             self.bar_anew(arrived);
         }
+    }
+
+    /// Takes in all that the other signers have decided until now. Only then does what the record lacks mean anything.
+    pub(crate) fn bring_up_to_date(&mut self) -> Result<(), RecordError> {
+        self.load()?;
+        self.agreed(|signer| signer.record.prove_current())
     }
 
     /// Notes for its health whether it could have decided this vote by itself.

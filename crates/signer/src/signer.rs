@@ -16,6 +16,7 @@ use crate::last_vote::Scribe;
 use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::selection::SelectionProofs;
+use crate::watched::Watched;
 use crate::{
     Ballot, Bls, Clock, Duty, Key, LastVote, Latest, Observer, PeersWord, Progress, Record, RecordError,
     Refusal, Scheme, Statement, Step, Store,
@@ -70,6 +71,7 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) record: Record,
     pub(crate) horizon: Horizon,
     pub(crate) arrivals: Arrivals,
+    pub(crate) watched: Watched,
     /// The keys whose record the operator has vouched for.
     pub(crate) vouched: KeySet,
     /// The same for keys that are still watched for. It counts once they are added.
@@ -138,6 +140,7 @@ impl<S: Scheme> Signer<S> {
             keyring: Keyring::new(scheme, keys),
             record,
             arrivals: Arrivals::default(),
+            watched: Watched::default(),
             vouched: KeySet::new(),
             vouched_ahead: KeySet::new(),
             being_vouched_for: KeySet::new(),
@@ -347,6 +350,31 @@ impl<S: Scheme> Signer<S> {
 
     /// Claims a vote for those of `keys` that may cast it. Every new vote passes through here.
     pub(crate) fn claim_vote(&mut self, data: &AttestationData, keys: &KeySet, basis: Basis) -> Verdict {
+        let mut off_duty = match basis {
+            Basis::OwnFeed => {
+                self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty)
+            }
+            Basis::Client => KeySet::new(),
+        };
+        if data.slot < self.noted.next_slot {
+            off_duty |= &self.noted.keys;
+        }
+        let (span, restrict) = self.vote_restriction(data, keys, basis, off_duty);
+        let verdict = self.record.claim_vote(data.slot, span, &data.as_ssz_bytes(), keys, restrict);
+        if let Some((_, keys)) = verdict.refused.iter().find(|(why, _)| *why == Refusal::Watching) {
+            self.note_held_up(data.slot, keys);
+        }
+        verdict
+    }
+
+    /// A vote's span, and what refuses it for some of `keys` though the record allows it.
+    pub(crate) fn vote_restriction(
+        &mut self,
+        data: &AttestationData,
+        keys: &KeySet,
+        basis: Basis,
+        off_duty: KeySet,
+    ) -> (Span, impl Fn(&mut Verdict) + use<S>) {
         // A client may have Gloas, which our beacon nodes have missed.
         let is_clients_status = basis == Basis::Client && data.index == 1;
         let barred = if self.spec.check_index(data).is_err() && !is_clients_status {
@@ -357,27 +385,20 @@ impl<S: Scheme> Signer<S> {
             self.horizon.bars_vote(data.slot, data.source.epoch, basis)
         };
         let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
-        let mut off_duty = match basis {
-            Basis::OwnFeed => {
-                self.plans.get(&data.slot).map_or_else(|| keys.clone(), |plan| keys - &plan.on_duty)
-            }
-            Basis::Client => KeySet::new(),
-        };
-        if data.slot < self.noted.next_slot {
-            off_duty |= &self.noted.keys;
-        }
         let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch, basis));
         let span = self.span_of(data, keys);
         let mut unsure = self.arrivals.barred(|horizon| horizon.bars_source(span.source));
         unsure.extend(self.horizon.bars_source(span.source).map(|why| (why, keys.clone())));
         unsure.iter_mut().for_each(|(_, keys)| *keys -= &self.vouched);
         unsure.retain(|_| !data.is_own());
-        self.record.claim_vote(data.slot, span, &data.as_ssz_bytes(), keys, |verdict| match barred {
-            Some(why) => verdict.refuse_new(why),
+        let watched = self.awaiting_the_watch(data.slot);
+        (span, move |verdict: &mut Verdict| match &barred {
+            Some(why) => verdict.refuse_new(why.clone()),
             None => {
                 verdict.refuse_each(&too_new);
                 verdict.refuse(&off_duty, Refusal::NoDuty);
                 verdict.refuse_each(&unsure);
+                verdict.refuse(&watched, Refusal::Watching);
             }
         })
     }

@@ -52,6 +52,13 @@ struct Answer {
     refusal: Option<String>,
 }
 
+impl Answer {
+    fn refusal(why: String) -> Self {
+        warn!(why, "refused a vouch");
+        Answer { vouched: Vouched::default(), refusal: Some(why) }
+    }
+}
+
 /// How many of a signer's keys a vouch covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vouched {
@@ -128,8 +135,15 @@ impl<S: Scheme> Signer<S> {
     }
 
     /// A key that seems to have cast a vote in this epoch which the record lacks.
-    fn lost_by(&self, signs: &[Seen], epoch: Epoch) -> Option<PublicKeyBytes> {
-        signs.iter().find_map(|seen| self.unexplained(seen.sign, epoch, &seen.keys).pop())
+    fn lost_by(&mut self, signs: &[Seen], epoch: Epoch) -> Result<Option<PublicKeyBytes>, RecordError> {
+        let lost = |signer: &Self| {
+            signs.iter().find_map(|seen| signer.unexplained(seen.sign, epoch, &seen.keys).pop())
+        };
+        if lost(self).is_none() {
+            return Ok(None);
+        }
+        self.bring_up_to_date()?;
+        Ok(lost(self))
     }
 }
 
@@ -167,10 +181,10 @@ impl Inbox {
         let mut unchecked = self.next().await;
         loop {
             let answering = async {
-                let taken =
-                    async { self.0.answer(&take(signer, watched().await, lookout, unchecked).await?).await };
-                if let Err(error) = taken.await {
-                    warn!(error = format!("{error:#}"), "cannot take a vouch");
+                let taken = take(signer, watched().await, lookout, unchecked).await;
+                let answer = taken.unwrap_or_else(|error| Answer::refusal(format!("{error:#}")));
+                if let Err(error) = self.0.answer(&answer).await {
+                    warn!(error = format!("{error:#}"), "cannot answer a vouch");
                 }
                 std::future::pending().await
             };
@@ -208,7 +222,7 @@ async fn take(
     {
         unread.extend((!is_complete).then_some(epoch));
         if !seen.is_empty() {
-            lost = signer.ask(move |signer| signer.lost_by(&seen, epoch)).await?.map(|key| (epoch, key));
+            lost = signer.ask(move |signer| signer.lost_by(&seen, epoch)).await??.map(|key| (epoch, key));
         }
     }
     let refusal = match (lost, unread.first().filter(|_| unchecked == Unchecked::Refuse)) {
@@ -225,8 +239,7 @@ async fn take(
         (None, None) => None,
     };
     if let Some(why) = refusal {
-        warn!(why, "refused a vouch");
-        return Ok(Answer { vouched: Vouched::default(), refusal: Some(why) });
+        return Ok(Answer::refusal(why));
     }
     let vouched = signer.ask(move |signer| signer.vouch_with(&watched)).await??;
     let Vouched { covered, without_votes } = vouched;

@@ -365,7 +365,7 @@ impl HeldKeys {
         watched.map(|(key, _)| PublicKeyBytes(*key)).collect()
     }
 
-    /// None of the watched keys voted in this epoch. Starts and returns those that have now been quiet for `enough`, from
+    /// None of the watched keys voted in this epoch. Starts those that have now been quiet for `enough`, from
     /// the `first_epoch` that began after they came.
     pub(super) fn note_quiet(
         &mut self,
@@ -373,7 +373,7 @@ impl HeldKeys {
         epoch: Epoch,
         enough: u64,
         first_epoch: impl Fn(Instant) -> Epoch,
-    ) -> Result<Vec<PublicKeyBytes>, Failure> {
+    ) -> Result<(), Failure> {
         let mut ready = Vec::new();
         for held in self.held.values_mut() {
             if let State::Watching { key, since, quiet } = &mut held.state {
@@ -384,14 +384,14 @@ impl HeldKeys {
         }
         let names: Vec<_> = ready.iter().map(Key::name).collect();
         if !ready.is_empty() {
-            signer.call(move |signer| signer.add_keys(ready))??;
+            signer.call(move |signer| signer.add_passed(epoch, ready))??;
             names
                 .iter()
                 .for_each(|key| _ = self.held.entry(key.0).and_modify(|held| held.state = State::Signing));
             info!(keys = names.len(), "these keys were not seen elsewhere, and begin to sign");
             self.count();
         }
-        Ok(names)
+        Ok(())
     }
 
     /// Begins every watch again.

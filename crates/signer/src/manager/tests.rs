@@ -2,7 +2,6 @@
 
 mod credentials;
 mod kept;
-mod watched;
 
 use std::fs;
 use std::path::PathBuf;

@@ -5,11 +5,10 @@
 //! have been wrong when the key came. An epoch that the node could not see does not count either. A quiet watch proves nothing of a signer
 //! that is down or cut off, or that is watching at the same time.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -17,12 +16,10 @@ use tracing::{info, warn};
 use types::{Epoch, PublicKeyBytes, Slot, Spec};
 
 use super::held::HeldKeys;
-use crate::lookout::{Blind, Lookout, Sign};
+use crate::lookout::{Blind, Lookout};
 use crate::service::Mailbox;
+use crate::watched::User;
 use crate::{CLOCK_MARGIN, Clock};
-
-/// The keys that have passed the watch, by the epoch in which they did, until they have voted.
-type Passed = BTreeMap<Epoch, Vec<PublicKeyBytes>>;
 
 /// A node may have had a sign of the keys. Were that only skipped, a key that votes could pass on the epochs that it missed.
 #[derive(Debug, thiserror::Error)]
@@ -57,17 +54,16 @@ impl Watch {
             return;
         }
         info!(epochs = self.epochs, "watching for the keys elsewhere before they sign");
-        let (mut looked_at, mut passed) = (None, Passed::new());
+        let mut looked_at = None;
         loop {
             sleep(self.spec.slot_duration() / 16).await;
             let Some(epoch) = self.last_ended().filter(|epoch| looked_at.replace(*epoch) != Some(*epoch))
             else {
                 continue;
             };
-            let mut look = async || {
-                let again = look_again(epoch, keys, signer, lookout, &mut passed).await;
-                passed.entry(epoch + 1).or_default().extend(self.look(epoch, keys, signer, lookout).await?);
-                again
+            let look = async || {
+                let again = look_again(epoch, keys, signer, lookout).await;
+                self.look(epoch, keys, signer, lookout).await.and(again)
             };
             let mut looked = look().await;
             // A doubt may pass: a node's clock may be behind, or a beacon chain's next blocks may yet hold the votes.
@@ -91,16 +87,16 @@ impl Watch {
         }
     }
 
-    /// Returns the keys that have now passed.
+    /// Looks for the keys that have yet to pass.
     async fn look(
         &self,
         epoch: Epoch,
         keys: &Arc<Mutex<HeldKeys>>,
         signer: &Mailbox,
         lookout: &impl Lookout,
-    ) -> Result<Vec<PublicKeyBytes>> {
+    ) -> Result<()> {
         if keys.lock().await.watched(|_| true).is_empty() {
-            return Ok(Vec::new());
+            return Ok(());
         }
         // In this order, a pause in between can only make the keys seem younger.
         let (now, time, first_slot, has_asked_all) = signer
@@ -115,22 +111,19 @@ impl Watch {
         };
         let watched = keys.lock().await.watched(|came| first_epoch(came) <= epoch);
         if watched.is_empty() {
-            return Ok(Vec::new());
+            return Ok(());
         }
         let seen = lookout.voters(epoch, &watched).await.map_err(|error| {
             if error.is::<Blind>() || https::is_not_listening(&error) { error } else { error.context(Doubt) }
         })?;
-        // The other signers of a shared record are no doppelgangers.
-        let seen = signer
-            .ask(
-                move |it| if it.record.is_shared() { it.unexplained(Sign::Live, epoch, &seen) } else { seen },
-            )
-            .await?;
+        // The other signers of a shared record are no doppelgangers. A local one has nothing of keys that wait.
+        let is_shared = signer.look(|it| it.record.is_shared()).await?;
+        let seen = if is_shared { used_by_another(signer, epoch, seen).await? } else { seen };
         ensure!(has_asked_all, "the chain or the node's peers have not told the time yet");
         let (mut keys, signer, enough) = (keys.clone().lock_owned().await, signer.clone(), self.epochs);
         if !seen.is_empty() {
             keys.note_seen(epoch, &seen, Vec::new());
-            return Ok(Vec::new());
+            return Ok(());
         }
         // Only now, since the operator should learn of a second signer before confirming anything.
         let earliest = time.earliest.context("check the clock, and run `sealcast keys confirm-time`")?;
@@ -140,34 +133,38 @@ impl Watch {
     }
 }
 
-/// Looks for the keys that have passed and still wait, as for the next epoch or a vouch.
+/// Those of the `seen` keys that no signer of this record has used in the epoch. It is a [`Doubt`] if the record cannot tell.
+async fn used_by_another(
+    signer: &Mailbox,
+    epoch: Epoch,
+    seen: Vec<PublicKeyBytes>,
+) -> Result<Vec<PublicKeyBytes>> {
+    match signer.ask(move |it| it.user_of(epoch, &seen)).await.context(Doubt)?.context(Doubt)? {
+        User::Ours => Ok(Vec::new()),
+        User::Unknown => {
+            Err(anyhow!("the signing record cannot show that it was with that record")).context(Doubt)
+        }
+        User::Another(keys) => Ok(keys),
+    }
+}
+
+/// Looks for the keys that have passed and still wait, as for the next epoch or a vouch. They sign only after an answer.
 async fn look_again(
     epoch: Epoch,
     keys: &Arc<Mutex<HeldKeys>>,
     signer: &Mailbox,
     lookout: &impl Lookout,
-    passed: &mut Passed,
 ) -> Result<()> {
-    passed.retain(|_, lot| !lot.is_empty());
-    for (&since, lot) in passed.iter_mut() {
-        let all = lot.clone();
-        *lot = signer.ask(move |signer| signer.waiting_since(since, &all)).await?;
-    }
-    let waiting = Vec::from_iter(passed.range(..=epoch).flat_map(|(_, lot)| lot).copied());
-    let unexplained = |keys: Vec<_>| signer.ask(move |signer| signer.unexplained(Sign::Live, epoch, &keys));
-    let asked = unexplained(waiting.clone()).await?;
-    if asked.is_empty() {
+    let waiting = signer.ask(move |signer| signer.yet_to_vote(epoch)).await?;
+    if waiting.is_empty() {
         return Ok(());
     }
-    let seen = match lookout.voters(epoch, &asked).await {
-        Err(error) if error.is::<Blind>() => return Ok(()),
-        // A client may have had a late aggregate signed meanwhile.
-        seen => unexplained(seen?).await?,
-    };
-    if !seen.is_empty() {
-        let mut keys = keys.lock().await;
-        let stopped = signer.ask(move |signer| signer.drop_keys(&waiting)).await?;
-        keys.note_seen(epoch, &seen, stopped);
+    let seen = used_by_another(signer, epoch, lookout.voters(epoch, &waiting).await?).await?;
+    if seen.is_empty() {
+        return Ok(signer.ask(move |signer| signer.note_quiet(epoch)).await?);
     }
+    let mut keys = keys.lock().await;
+    let stopped = signer.ask(move |signer| signer.drop_keys(&waiting)).await?;
+    keys.note_seen(epoch, &seen, stopped);
     Ok(())
 }

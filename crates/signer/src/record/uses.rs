@@ -12,9 +12,9 @@ use super::{KeyId, KeySet, Record, Row};
 const EPOCHS_KEPT: usize = 32;
 
 impl Record {
-    /// The next sync carries it. A vote of that epoch or a later one explains as much, so then nothing is noted.
+    /// The next sync carries it. Its own vote of that epoch or a later one explains as much, so then nothing is noted.
     pub(crate) fn note_use(&mut self, key: KeyId, epoch: Epoch, now: Epoch) {
-        if self.history.spans().any(|(span, keys)| span.target >= epoch && keys.contains(key)) {
+        if self.history.votes.values().flatten().any(|it| it.span.target >= epoch && it.keys.contains(key)) {
             return;
         }
         let uses = &mut self.history.uses;
@@ -29,6 +29,11 @@ impl Record {
         }
     }
 
+    /// The keys that have an entry for this epoch.
+    pub(crate) fn noted_uses(&self, epoch: Epoch) -> KeySet {
+        self.history.uses.get(&epoch).cloned().unwrap_or_default()
+    }
+
     /// The keys with such a use in this epoch. Imported blocks, and those of earlier releases, have no entry.
     pub(crate) fn used_in(&self, spec: &Spec, epoch: Epoch) -> KeySet {
         let History { uses, blocks, marks, kept, .. } = &self.history;
@@ -38,7 +43,18 @@ impl Record {
         proposers.chain(uses.get(&epoch).into_iter().flatten()).collect()
     }
 
-    /// The keys with a vote for this target or a later one.
+    /// The keys that have voted with this very record in this epoch or a later one.
+    pub(crate) fn cast_since(&self, spec: &Spec, epoch: Epoch) -> KeySet {
+        let History { votes, marks, only_imported, .. } = &self.history;
+        let recent = votes.range(spec.first_slot(epoch)..).flat_map(|(_, values)| values).map(|it| &it.keys);
+        // A mark beyond the pruned slots was imported.
+        let last_pruned = marks.first_slot.checked_sub(1).map(|slot| spec.epoch_of(slot));
+        let pruned =
+            marks.votes.iter().filter(|(span, _)| epoch <= span.target && Some(span.target) <= last_pruned);
+        recent.union() | (pruned.map(|(_, keys)| keys).union() - only_imported)
+    }
+
+    /// The keys with a vote for this target or a later one, imported ones included.
     pub(crate) fn voted_since(&self, epoch: Epoch) -> KeySet {
         self.targets().filter(|(target, _)| *target >= epoch).map(|(_, keys)| keys).union()
     }

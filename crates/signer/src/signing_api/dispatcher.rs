@@ -118,7 +118,8 @@ impl Dispatcher {
             Subject::Block(slot) => {
                 self.in_turn(slot, arrived, move |signer, may_wait| {
                     let answer = signer.sign_block(&key, slot, root);
-                    (!may_wait || answer != Err(Refusal::NotYet)).then_some(answer)
+                    (!may_wait || !matches!(answer, Err(Refusal::NotYet | Refusal::Watching)))
+                        .then_some(answer)
                 })
                 .await
             }
@@ -126,7 +127,9 @@ impl Dispatcher {
                 let slot = data.slot;
                 let value = data.clone();
                 let anew = self.in_turn(slot, arrived, move |signer, may_wait| {
-                    (!(may_wait && signer.is_yet_to_vote(slot))).then(|| signer.sign_vote(&key, &data, root))
+                    (!(may_wait && signer.is_yet_to_vote(slot)))
+                        .then(|| signer.sign_vote(&key, &data, root))
+                        .filter(|answer| !may_wait || *answer != Err(Refusal::Watching))
                 });
                 // The signer may cast this very vote while the request waits for a node.
                 let once_cast = async {

@@ -28,6 +28,7 @@ use crate::Refusal;
 use crate::manager::{Error, bad_request};
 use crate::service::Busy;
 
+const JSON: &str = "application/json";
 /// A stalled upload must give its connection back.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -127,10 +128,12 @@ impl From<Refusal> for Error {
     }
 }
 
-/// JSON if the client asks for that, and else bare text, as the standard has it.
-fn reply(headers: &HeaderMap, name: &str, text: String) -> Response {
-    let accepted = headers.get(ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    if accepted.contains("application/json") {
+/// JSON if the client accepts one of the `json_types`, and else bare text, as the standard has it.
+fn reply(headers: &HeaderMap, json_types: &[&str], name: &str, text: String) -> Response {
+    let accepted =
+        headers.get_all(ACCEPT).iter().flat_map(|value| value.to_str()).flat_map(|it| it.split(','));
+    let mut accepted = accepted.filter_map(|range| range.split(';').next()).map(str::trim);
+    if accepted.any(|range| json_types.iter().any(|it| it.eq_ignore_ascii_case(range))) {
         Json(json!({ name: text })).into_response()
     } else {
         text.into_response()
@@ -138,7 +141,7 @@ fn reply(headers: &HeaderMap, name: &str, text: String) -> Response {
 }
 
 async fn upcheck(headers: HeaderMap) -> Response {
-    reply(&headers, "status", "OK".into())
+    reply(&headers, &[JSON], "status", "OK".into())
 }
 
 async fn healthcheck(State(api): State<Arc<Api>>) -> Reply {
@@ -175,5 +178,11 @@ async fn sign(State(api): State<Arc<Api>>, Path(key): Path<String>, headers: Hea
         (_, Ok(_)) if kind == Kind::VoluntaryExit => warn!(%key, "signed an exit"),
         _ => {}
     }
-    Ok(reply(&headers, "signature", SignatureBytes::from(answer?).to_string()))
+    // As Web3Signer does. Clients that leave their HTTP library's `*/*` in place read only JSON.
+    Ok(reply(
+        &headers,
+        &[JSON, "application/*", "*/*"],
+        "signature",
+        SignatureBytes::from(answer?).to_string(),
+    ))
 }

@@ -326,12 +326,13 @@ fn a_block_or_an_aggregate_explains_only_a_beacon_nodes_word_in_its_own_epoch_an
         signer.sign_block(&key, slot, Default::default()).unwrap();
     }
     signer.sign_noted(&key, Slot(17), Default::default()).unwrap();
-    let judge = |signer: Signer| {
+    let judge = |mut signer: Signer| {
         let lost = |sign| Vec::from_iter((9..19).filter(|it| signer.unexplained(sign, *it, &[key]) == [key]));
         assert_eq!(lost(Voted), Vec::from_iter(11..19));
         assert_eq!(lost(Live), [11, 12, 13, 15, 18]);
         assert_eq!(lost(LiveOrIncluded), [12, 13, 15, 18]);
-        assert_eq!(signer.waiting_since(11, &[key]), [key], "it is no longer watched for");
+        signer.add_passed(10, vec![SecretKey::interop(0).into()]).unwrap();
+        assert_eq!(signer.yet_to_vote(11), [key], "it is no longer watched for");
     };
     judge(signer);
     judge(rig.start_in(Slot(18), 0));

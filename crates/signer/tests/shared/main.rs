@@ -7,6 +7,8 @@
 mod etcd;
 mod mixed;
 mod rig;
+mod running;
+mod watch;
 
 use bls::{SecretKey, Signature};
 use sealcast_signer::Refusal;

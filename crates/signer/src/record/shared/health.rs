@@ -11,7 +11,8 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::link::Link;
-use crate::Refusal;
+use crate::record::Row;
+use crate::{Record, RecordError, Refusal};
 
 /// A way to a shared record, for a signer and for whoever reports its health. As a collector, it gives the metrics.
 #[derive(Clone)]
@@ -52,6 +53,22 @@ impl SharedStore {
                 standing.filter(|it| Some(it.contact) == contact && Instant::now() < it.good_until);
             standing.map_or(Some(Refusal::NotYet), |it| it.bar)
         })
+    }
+}
+
+impl Record {
+    /// The number of the contact from which its copy of a shared record is.
+    pub(crate) fn contact(&self) -> Option<u64> {
+        Some(self.replica.as_ref()?.applied.as_ref()?.contact)
+    }
+
+    /// Fails unless its copy of a shared record is the store's present one. That takes a write, which changes nothing.
+    pub(crate) fn prove_current(&mut self) -> Result<(), RecordError> {
+        if !self.is_shared() {
+            return Ok(());
+        }
+        self.unsynced.insert(Row::Uses);
+        self.sync()
     }
 }
 

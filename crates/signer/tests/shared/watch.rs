@@ -1,0 +1,162 @@
+//! The watch for keys that vote elsewhere, with each kind of record.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, anyhow, ensure};
+use sealcast_signer::manager::{Blind, Lookout};
+use tokio::time::sleep;
+use types::{Epoch, PublicKeyBytes};
+
+use crate::etcd::Etcd;
+use crate::running::{Outside, Running, network, now, until, way_to};
+
+/// A node that says so whether the key has voted in an epoch.
+struct Says<F>(F);
+
+impl<F: Fn(Epoch) -> A + Send + Sync, A: Future<Output = Result<bool>> + Send> Lookout for Says<F> {
+    async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        ensure!(epoch < 18_000, "it has not ended");
+        Ok(if self.0(epoch).await? { keys.into() } else { Vec::new() })
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Start {
+    /// The clock is put right after ten slots.
+    slots_ahead: i64,
+    /// How far ahead the key's imported history ends.
+    mark_ahead: Option<u64>,
+}
+
+/// Whether a key that is watched for two epochs votes, or else is withheld. It must be the same with both kinds of record.
+/// `has_voted` is the node's answer, given the true epoch of the start and the one that is asked about.
+async fn votes<A: Future<Output = Result<bool>> + Send + 'static>(
+    start: Start,
+    has_voted: impl Fn(Epoch, Epoch, Outside) -> A + Copy + Send + Sync + 'static,
+) -> bool {
+    let etcd = Etcd::new();
+    let play = async |store: Option<&Etcd>| {
+        let spec = network();
+        let mut signer = Running::start(&spec, store.map(|it| &it.url[..]), 2, start.slots_ahead);
+        let (began, outside) = (now(&spec), signer.outside.clone());
+        if let Some(ahead) = start.mark_ahead {
+            signer.import_mark(&spec, began + ahead).await;
+        }
+        signer.watch_by(Says(move |epoch| has_voted(began, epoch, outside.clone())));
+        until("the watch ends", || {
+            if now(&spec) > began + 10 {
+                signer.clock_error_ms.store(0, Relaxed);
+            }
+            signer.outside.has_voted() || signer.outside.is("withheld")
+        })
+        .await;
+        let held = signer.service.mailbox().ask(|it| it.public_keys().count()).await.unwrap();
+        assert_eq!(held == 1, signer.outside.has_voted());
+        held == 1
+    };
+    let (local, shared) = tokio::join!(play(None), play(etcd.as_ref()));
+    assert_eq!(local, shared, "with a local record, and with a shared one");
+    local
+}
+
+const SLOW: Start = Start { slots_ahead: -50, mark_ahead: None };
+
+#[tokio::test]
+async fn a_key_that_votes_elsewhere_is_withheld_though_the_record_does_not_know_it() {
+    assert!(!votes(Start::default(), async |_, _, _| Ok(true)).await);
+}
+
+#[tokio::test]
+async fn an_imported_mark_that_is_ahead_explains_no_vote_before_the_key_has_passed_or_after() {
+    let start = Start { mark_ahead: Some(5_000), ..Start::default() };
+    assert!(!votes(start, async |_, _, _| Ok(true)).await);
+    assert!(!votes(start, async |_, _, signer: Outside| Ok(signer.is("signing"))).await);
+}
+
+#[tokio::test]
+async fn a_slow_clock_does_not_let_epochs_from_before_the_start_count() {
+    assert!(!votes(SLOW, async |start: Epoch, epoch: Epoch, _| Ok(epoch >= start - 3)).await);
+}
+
+#[tokio::test]
+async fn a_slow_clock_does_not_make_the_last_lifes_votes_anothers() {
+    assert!(votes(SLOW, async |start: Epoch, epoch: Epoch, _| Ok(epoch < start)).await);
+}
+
+#[tokio::test]
+async fn a_clock_that_was_far_ahead_does_not_hold_up_the_watch_for_as_long() {
+    assert!(votes(Start { slots_ahead: 18_000, mark_ahead: None }, async |_, _, _| Ok(false)).await);
+}
+
+#[tokio::test]
+async fn a_key_that_has_passed_is_watched_for_until_it_has_signed() {
+    assert!(!votes(Start::default(), async |_, _, signer: Outside| Ok(signer.is("signing"))).await);
+}
+
+#[tokio::test]
+async fn a_doubt_begins_the_watch_again_and_an_epoch_that_was_not_seen_does_not() {
+    let doubts = async |start: Epoch, epoch: Epoch, _| {
+        ensure!(epoch >= start + 25 || epoch.is_multiple_of(5), "a peer had a vote");
+        Ok(epoch >= start + 25)
+    };
+    assert!(!votes(Start::default(), doubts).await);
+    let is_blind = async |_, epoch: Epoch, _| {
+        epoch.is_multiple_of(5).then_some(false).ok_or_else(|| anyhow!(Blind("it was cut off".into())))
+    };
+    assert!(votes(Start::default(), is_blind).await);
+}
+
+#[tokio::test]
+async fn a_key_that_has_passed_waits_for_the_answer_about_the_epoch_that_it_sat_out() {
+    let late = async |_, _, signer: Outside| {
+        let has_passed = signer.is("signing");
+        sleep(network().slot_duration() * 6 * has_passed.into()).await;
+        Ok(has_passed)
+    };
+    assert!(!votes(Start::default(), late).await);
+}
+
+#[tokio::test]
+async fn a_node_that_cannot_see_that_epoch_does_not_let_the_key_sign() {
+    let blind_at_first = async |start: Epoch, epoch: Epoch, signer: Outside| {
+        ensure!(!signer.is("signing") || epoch > start + 20, Blind("it was cut off".into()));
+        Ok(signer.is("signing"))
+    };
+    assert!(!votes(Start::default(), blind_at_first).await);
+}
+
+#[tokio::test]
+async fn answers_that_always_come_after_the_keys_duty_do_not_keep_it_silent() {
+    let slow = async |_, _, _| {
+        sleep(network().slot_duration() * 2).await;
+        Ok(false)
+    };
+    assert!(votes(Start::default(), slow).await);
+}
+
+#[tokio::test]
+#[allow(clippy::await_holding_lock, reason = "other threads wait for it")]
+async fn a_partners_votes_are_not_anothers_while_the_store_is_out_of_reach() {
+    let (Some(etcd), spec) = (Etcd::new(), network()) else { return };
+    let (partner, (way, cut)) = (Running::start(&spec, Some(&etcd.url), 0, 0), way_to(&etcd.url));
+    until("the partner votes", || partner.outside.has_voted()).await;
+    let (mut signer, seen) = (Running::start(&spec, Some(&way), 2, 0), Arc::new(AtomicU64::new(0)));
+    signer.import_mark(&spec, 0).await;
+
+    let (cut, times, votes) = (cut.write(), seen.clone(), partner.outside.votes.clone());
+    signer.watch_by(Says(move |epoch| {
+        let has_voted = votes.lock().contains(&epoch);
+        times.fetch_add(has_voted.into(), Relaxed);
+        async move { Ok(has_voted) }
+    }));
+    until("it has been told of their votes", || seen.load(Relaxed) > 2 || signer.outside.is("withheld"))
+        .await;
+    drop(cut);
+    until("the watch ends", || !signer.outside.is("watching")).await;
+    assert!(signer.outside.is("signing"));
+    drop(partner);
+    let alone_from = now(&spec) + 1;
+    until("it votes alone", || signer.outside.votes.lock().last() >= Some(&alone_from)).await;
+}
