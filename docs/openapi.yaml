@@ -335,7 +335,7 @@ paths:
           application/octet-stream: {}
       responses:
         "200":
-          description: The `dependent_root` is the epoch's shuffling seed.
+          description: The `dependent_root` is the epoch's shuffling seed. Once a chain of your own has corrected the node, it is a hash of that and any changes so far. There the header `Sealcast-Dependent-Root` always has that hash.
           content:
             application/json:
               schema:
@@ -358,7 +358,7 @@ paths:
           description: The chain's preferred value. While it has none, the reply is a 503.
           headers:
             Sealcast-Dependent-Root:
-              description: Beside a beacon chain, the `dependent_root` of the duties that go with this value. If yours came with another, fetch them again before you vote.
+              description: Beside a beacon chain, the `dependent_root` of the duties that go with this value. On a chain of your own, their header of this name. If yours came with another, fetch them again before you vote.
               schema: {type: string}
             Sealcast-Old-Block:
               description: Beside a beacon chain, `true` if the value's block is of an earlier slot. Another node may have a later one.
@@ -1167,7 +1167,7 @@ components:
             properties:
               index: {type: integer}
               reason:
-                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, overlap, spans_homes, over_quota, nothing_new, not_handed_over, not_held, not_saved]
+                enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, other_committees, overlap, spans_homes, over_quota, nothing_new, not_handed_over, not_held, not_saved]
               message: {type: string}
               resend:
                 description: |

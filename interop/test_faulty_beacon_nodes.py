@@ -2896,6 +2896,18 @@ def test_known_issue_756_a_vote_under_the_fork_that_a_slot_has_turned_to_is_coun
 
 
 @story
+def test_1278_a_vote_under_the_fork_that_a_slot_has_turned_to_is_not_called_false(rig):
+    first, spare, node = a_first_with_an_old_date(rig, keys="0-2")
+    rig.until(8)
+    value = wait_for("the votes", lambda: first.votes(8))[0]["data"]
+    spare.empty = set()
+    wait_for("the turn", lambda: usable(node)[1])
+    [failure] = node.post(SINGLES, [signed_vote(7, value)]).json()["failures"]
+    # A busy machine may be too late for the slot.
+    assert failure["reason"] in ("other_committees", "slot_over"), failure
+
+
+@story
 def test_756_a_slot_that_is_prepared_and_has_not_begun_follows_a_turn(rig):
     """Both nodes turn after the next slot is prepared and sealed. A busy machine may be too late for one slot, so it has eight."""
     [only] = rig.beacon_nodes("main")

@@ -19,4 +19,18 @@ All 1,233 distinct aggregates verified under the committees of that moment, by a
 
 **Wrong guesses.** We first stopped sending any stored quorum of an epoch that the node lacks. An existing test showed that a node which has lost only `data/chain` owes those. They are now withdrawn at a replacement.
 
-**What is left.** A remote signer reads an epoch's duties once, so its keys can lose the rest of a running epoch that is replaced. A slot that is prepared again calls new roster nodes only when the next is prepared.
+## The states of a slot
+
+At first a slot was replaced or not. That gave [wrong answers](bugs/1271-quorums-skipped-in-a-correction.md) between the two steps of a correction, when the node cannot tell yet.
+
+| state | aggregates and certificates | streams | votes | root |
+| --- | --- | --- | --- | --- |
+| current | served | go on | taken | given |
+| dropped: its epoch was taken back | 503 | wait | wait, then `too_early` | 503 |
+| replaced: it has other committees | 503 | go past it | `other_committees` | given |
+| unknown: the node lacks its epoch | only what this life has run | wait, if it holds votes | wait, then `too_early` | 503 |
+
+**What is left.**
+- An index that goes to another key still needs a restart of the node. Its ledger, links, sums of keys and validator sets all go by index.
+- A delayed post or `DELETE` cannot be told from a new one. To refuse an epoch that was replaced before would stop a chain that turns back, and to demand a nonce would stop released clients.
+- A node cannot know of a change that its client has missed. It shows only where peers were told otherwise.

@@ -179,6 +179,7 @@ class Client:
         with self.lock:
             slot = self.slot()
             if number not in self.chain.set_roots and number == self.chain.set_in(slot):
+                self.node.forget_all_but(self.chain.changes)
                 self.node.tell_epochs(slot, self.chain.changes)
                 self.chain.add_set_root(number, self.node.set_root(slot))
         return self.chain.set_roots.get(number)

@@ -167,6 +167,12 @@ class Network:
         self.start(group)
         self.expect_finality(f"after {share} {'lost its disks' if loses_disks else 'was killed'}")
 
+    def lose_blocks(self, number: int) -> None:
+        self.kill([number])
+        os.remove(f"{number}/disk/blocks")
+        self.start([number])
+        self.expect_finality("after a client lost its blocks")
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -191,6 +197,7 @@ def main() -> None:
             network.restart([0, 1])
             network.restart(list(network.running))
             network.restart([0, 1], loses_disks=True)
+            network.lose_blocks(5)
         print(f"PASSED: all operators agree on {len(network.final)} final blocks")
     finally:
         network.kill(list(network.running))

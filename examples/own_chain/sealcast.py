@@ -23,8 +23,8 @@ class Node:
         self.url = f"{url}/sealcast/v1"
         self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
 
-    def call(self, path: str, body: Json | None = None) -> Json:
-        request = Request(self.url + path, json.dumps(body).encode() if body else None, self.headers)
+    def call(self, path: str, body: Json | None = None, method: str | None = None) -> Json:
+        request = Request(self.url + path, json.dumps(body).encode() if body else None, self.headers, method=method)
         try:
             with HTTP.open(request, timeout=5) as reply:
                 return json.load(reply)
@@ -52,6 +52,11 @@ class Node:
         before = sum(other < epoch for other in changes)
         body = {"epoch": str(epoch), "seed": digest(epoch), "changes_before": str(before), **changes.get(epoch, {})}
         return self.call("/chain/epochs", body)["data"]
+
+    def forget_all_but(self, changes: dict[int, Json]) -> None:
+        """Drops the changes that it has after these, as when we have lost our disk and it has not."""
+        if int(self.call("/chain")["data"]["changes"]) > len(changes):
+            self.call(f"/chain/epochs/{max(changes, default=-1) + 1}", method="DELETE")
 
     def set_root(self, slot: int) -> str:
         return self.call(f"/validator_sets/{slot}")["data"]["set_root"]

@@ -10,7 +10,7 @@
 
 **Test.** `test_756_` in `interop/test_faulty_beacon_nodes.py`.
 
-**Cost.** Sealcast does not spread votes under the new fork in that slot. A client is told that they do not verify, though they are handed over.
+**Cost.** Sealcast does not spread votes under the new fork in that slot. They are handed over, and [their client is told so](1278-a-valid-vote-was-called-false.md).
 
 **Why the running slot cannot be mended.** A duty and value have one aggregate, which never loses a vote, and a value does not name its fork. So once a vote under the old fork is counted, one under the new can neither join that aggregate nor replace it.
 Peers that have not turned would also ban the node for it. `test_known_issue_756_` is expected to fail.

@@ -157,6 +157,11 @@ impl Validators {
         self.count == other.count && self.lifetimes == other.lifetimes
     }
 
+    /// Whether the two record the same operator for each validator.
+    pub fn are_run_as(&self, other: &Self) -> bool {
+        self.operators == other.operators
+    }
+
     /// The validators that vote in `epoch`, in order.
     pub fn active_in(&self, epoch: Epoch) -> Vec<ValidatorIndex> {
         let mut active = Vec::with_capacity(self.count as usize);

@@ -22,8 +22,8 @@ impl Handle {
             }
             standing => standing == Standing::Witnessed,
         };
-        if !was_in_touch || self.is_replaced(slot) || held.estranged.is_some() || !held.overlapping.is_empty()
-        {
+        let was_in_touch = was_in_touch && self.was_run_as_the_chain_says(slot);
+        if !was_in_touch || held.estranged.is_some() || !held.overlapping.is_empty() {
             return Coverage::Unknown;
         }
         held.unchecked.coverage

@@ -101,6 +101,13 @@ impl<S: Scheme> Keyring<S> {
         });
     }
 
+    /// Has the keys of these validators identified anew, and gives them. No plan may hold them afterwards.
+    pub(crate) fn forget(&mut self, validators: &[ValidatorIndex]) -> KeySet {
+        let places = Vec::from_iter(validators.iter().filter_map(|it| self.validators.remove(it)));
+        self.unidentified.extend(&places);
+        places.into_iter().filter_map(|place| self.ids.get(place)).collect()
+    }
+
     pub(crate) fn validators(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.validators.keys().copied().filter(|validator| !self.only_repeats(*validator))
     }

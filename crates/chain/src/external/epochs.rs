@@ -13,6 +13,9 @@ use super::log::Position;
 use super::update::EpochUpdate;
 use crate::{EpochInfo, Manifest, Upgrade};
 
+/// Of so many epochs that are no longer held, the digests are kept. They take about 5 MB at most.
+const MOST_AGED: usize = 1 << 16;
+
 pub(super) struct Epochs {
     pub(super) network_digest: Hash256,
     /// Registry and roster after the last change.
@@ -30,6 +33,8 @@ pub(super) struct Epochs {
     /// In order of epoch.
     pub(super) upgrades: Vec<Upgrade>,
     pub(super) held: BTreeMap<Epoch, Held>,
+    /// The digests of the epochs without changes that this life has let go for their age.
+    pub(super) aged: BTreeMap<Epoch, Hash256>,
 }
 
 pub(super) struct Held {
@@ -43,7 +48,7 @@ pub(super) struct Held {
 impl Epochs {
     /// `latest` is what the changes in `index` have led to.
     pub(super) fn new(network_digest: Hash256, latest: EpochInfo, index: Index) -> Self {
-        let (changes, end, before_change, moved_among, upgrades, held) = Default::default();
+        let (changes, end, before_change, moved_among, upgrades, held, aged) = Default::default();
         Self {
             network_digest,
             latest,
@@ -54,6 +59,7 @@ impl Epochs {
             moved_among,
             upgrades,
             held,
+            aged,
         }
     }
 
@@ -137,9 +143,21 @@ impl Epochs {
         self.held.range(..end).filter_map(|(_, held)| held.plain.clone()).collect()
     }
 
-    /// Whether an update that is no repeat contradicts its own epoch, or the later ones that were built without it.
-    pub(super) fn are_contradicted_by(&self, update: &EpochUpdate) -> bool {
-        self.held.contains_key(&update.epoch) || (update.has_changes() && self.last() >= Some(update.epoch))
+    /// Lets go of the epochs before this one.
+    pub(super) fn age_before(&mut self, oldest: Epoch) {
+        let plain = self.held.extract_if(..oldest, |_, _| true).filter(|(_, held)| held.plain.is_some());
+        self.aged.extend(plain.map(|(epoch, held)| (epoch, held.digest)));
+        while self.aged.len() > MOST_AGED {
+            self.aged.pop_first();
+        }
+        self.before_change.retain(|held, _| *held >= oldest);
+    }
+
+    /// Whether an update that is no repeat of a held epoch contradicts its own, or the later ones that were built without it.
+    pub(super) fn are_contradicted_by(&self, update: &EpochUpdate, digest: Hash256) -> bool {
+        self.held.contains_key(&update.epoch)
+            || self.aged.get(&update.epoch).is_some_and(|aged| *aged != digest)
+            || (update.has_changes() && self.last() >= Some(update.epoch))
     }
 
     /// What `update` builds on; none if it is a repeat, or too old to be held.
@@ -159,7 +177,7 @@ impl Epochs {
                 "changes_before is {}, and this node has {count} before it; send every epoch with changes, in order",
                 update.changes_before
             ),
-            Some(next) if change.is_some() || self.are_contradicted_by(update) => format!(
+            Some(next) if change.is_some() || self.are_contradicted_by(update, digest) => format!(
                 "epoch {epoch} differs from what this node was given, and to replace it would drop the changes of epoch \
                  {}; if those are wrong, DELETE /sealcast/v1/chain/epochs/{epoch} first",
                 next.epoch

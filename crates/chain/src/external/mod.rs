@@ -279,14 +279,20 @@ impl ExternalFeed {
             ));
         }
         let digest = update.digest();
-        let Some(before) = self.read().epochs.basis_for(update, digest, place)? else {
+        let basis = self.read().epochs.basis_for(update, digest, place)?;
+        let Some(before) = basis else {
+            // An old epoch before a change cannot be held again, and may still be where a correction begins.
+            let mut state = self.write();
+            if !update.has_changes() && !state.epochs.held.contains_key(&epoch) {
+                self.make_way(&mut state, update, digest, current);
+            }
             return Ok(place.changes_before);
         };
         if !update.has_changes() {
             let info = EpochInfo { seed: update.seed, ..before };
             let held = Held { info, digest, plain: Some(update.clone()) };
             let mut state = self.write();
-            state.make_way_for(update);
+            self.make_way(&mut state, update, digest, current);
             let State { epochs, unsaved_epochs, .. } = &mut *state;
             self.hold(epochs, epoch, held, current);
             unsaved_epochs.insert(epoch);
@@ -308,7 +314,7 @@ impl ExternalFeed {
         let mut end = self.read().epochs.end.clone();
         let record = end.encode(&change);
         let mut state = self.write();
-        state.make_way_for(update);
+        self.make_way(&mut state, update, digest, current);
         let State { epochs, unlogged, .. } = &mut *state;
         let keeps_last_node = refused.iter().any(|it| it.message == NO_NODE_LEFT);
         unlogged.push(Unlogged { epoch, record: Arc::new(record), keeps_last_node });
@@ -324,9 +330,7 @@ impl ExternalFeed {
         epochs.held.insert(epoch, held);
         // Our clock may be far ahead, so the chain must have passed an epoch too.
         let surely_begun = current.min(epoch.saturating_sub(EPOCHS_AHEAD));
-        let oldest = surely_begun.saturating_sub(self.epochs_behind());
-        epochs.held.retain(|held, _| *held >= oldest);
-        epochs.before_change.retain(|held, _| *held >= oldest);
+        epochs.age_before(surely_begun.saturating_sub(self.epochs_behind()));
     }
 
     /// A kept slot's aggregates mean nothing without its committees.

@@ -2,33 +2,70 @@
 //!
 //! An update that contradicts the held epochs replaces its own and drops all later ones, if those have no changes.
 //! Changes are dropped only [on request](ExternalFeed::forget_from), so a delayed post from before a correction cannot undo it.
+//!
+//! An epoch that the feed never had, or has forgotten, cannot be compared, and may be where a correction begins. The epochs
+//! that have ended since are then dropped too: at once if nobody asked for it, and else if the next post contradicts.
 
 use std::io;
+use std::ops::Range;
 use std::sync::PoisonError;
 
+use sha2::{Digest, Sha256};
 use tracing::warn;
+use tree_hash::Hash256;
 use types::Epoch;
 
 use super::files::Files;
 use super::log::Position;
-use super::{EpochUpdate, ExternalFeed, State};
+use super::{EPOCHS_AHEAD, EpochUpdate, ExternalFeed, State};
 
 impl State {
-    /// Drops the epochs that an update contradicts. None of them has changes.
-    pub(super) fn make_way_for(&mut self, update: &EpochUpdate) {
-        if self.epochs.are_contradicted_by(update) {
-            let dropped = self.epochs.held.split_off(&update.epoch).len();
+    /// Drops the epochs without changes among these, so that the chain is asked for them again.
+    fn drop_plain(&mut self, epochs: Range<Epoch>, because_of: Epoch) -> bool {
+        let Self { epochs: all, unsaved_epochs, .. } = self;
+        all.aged.retain(|it, _| !epochs.contains(it));
+        let dropped = all.held.extract_if(.., |it, held| epochs.contains(it) && held.plain.is_some()).count();
+        unsaved_epochs.retain(|it| all.held.contains_key(it));
+        if dropped > 0 {
             warn!(
-                epoch = update.epoch,
+                epoch = because_of,
                 dropped, "the chain replaces an epoch, and must send the later ones again"
             );
-            self.unsaved_epochs.retain(|it| *it < update.epoch);
-            self.replacements.count += 1;
         }
+        dropped > 0
     }
 }
 
 impl ExternalFeed {
+    /// Drops the epochs that an update which is no repeat shows to be wrong, or puts in doubt. None of them has changes.
+    pub(super) fn make_way(&self, state: &mut State, update: &EpochUpdate, digest: Hash256, current: Epoch) {
+        let (epoch, filled) = (update.epoch, state.replacements.filled.take());
+        if state.epochs.are_contradicted_by(update, digest) {
+            filled.inspect(|filled| _ = state.drop_plain(filled + 1..current.min(epoch), *filled));
+            state.drop_plain(epoch..Epoch::MAX, epoch);
+            state.replacements.count += 1;
+        } else if let Some(last) = state.epochs.last().filter(|last| *last > epoch)
+            && !state.epochs.aged.contains_key(&epoch)
+        {
+            // With some slack, since a client takes time to send what was listed as missing.
+            let oldest_asked_for = current.min(last).saturating_sub(self.epochs_behind() + 2 * EPOCHS_AHEAD);
+            if epoch >= oldest_asked_for {
+                state.replacements.filled = Some(filled.map_or(epoch, |it| it.min(epoch)));
+            } else if state.drop_plain(epoch + 1..current.min(last), epoch) {
+                state.replacements.count += 1;
+            }
+        }
+    }
+
+    /// A hash of all that decides a held epoch's duties and their keys. Before the first change, that is its seed.
+    pub fn duties_root(&self, epoch: Epoch) -> Option<Hash256> {
+        let epochs = &self.read().epochs;
+        let seed = epochs.held.get(&epoch)?.info.seed;
+        let changes = epochs.place(epoch.saturating_add(1)).ok()?.changes_before;
+        let hash = || Sha256::new().chain_update(seed).chain_update(epochs.boot_hash(changes)).finalize();
+        Some(if changes == 0 { seed } else { Hash256::new(hash().into()) })
+    }
+
     /// How often epochs have been replaced or dropped since it was opened. Read it before the epoch that it is to date.
     pub fn replacements(&self) -> u64 {
         self.read().replacements.count
@@ -72,7 +109,8 @@ impl ExternalFeed {
         let left = left.state.into_inner().unwrap_or_else(PoisonError::into_inner);
 
         let mut state = self.write();
-        let dropped = std::mem::replace(&mut state.epochs, left.epochs);
+        let mut dropped = std::mem::replace(&mut state.epochs, left.epochs);
+        state.epochs.aged.extend(dropped.aged.extract_if(..epoch, |_, _| true));
         (state.saved, state.in_snapshot) = (left.saved, left.in_snapshot);
         state.unsaved_epochs.clear();
         state.replacements.note_dropped(dropped.latest.clone());

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use types::ValidatorIndex;
+use types::{Epoch, ValidatorIndex};
 
 use super::error::FeedError;
 use crate::{EpochInfo, Registry, Roster};
@@ -13,6 +13,8 @@ use crate::{EpochInfo, Registry, Roster};
 pub(super) struct Replacements {
     pub(super) count: u64,
     pub(super) is_forgetting: bool,
+    /// The first of the gaps that the latest posts have filled, if they did nothing else.
+    pub(super) filled: Option<Epoch>,
     /// The longest registry and roster that have been dropped.
     registry: Option<Arc<Registry>>,
     roster: Arc<Roster>,

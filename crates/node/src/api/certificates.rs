@@ -69,7 +69,7 @@ pub(super) async fn validator_set(State(api): State<Api>, Number(slot): Number) 
     let slot = Slot(slot);
     check_reach(&api, api.spec().epoch_of(slot))?;
     wait_for_stakes(&api, slot).await?;
-    let source = api.node.source(slot).ok_or_else(|| unknown_stakes(slot))?;
+    let source = api.node.chains_source(slot).ok_or_else(|| unknown_stakes(slot))?;
     api.slow_read(move |api| {
         let set = api.node.set_of(&source.electorate(&api.node));
         Ok(data(json!({

@@ -29,7 +29,7 @@ const MAX_DUTIES_IN_LITTLE_ROOM: usize = 1 << 16;
 
 #[derive(Serialize)]
 struct Duties {
-    /// Changes if the duties do. The shuffling seed does just that.
+    /// Changes if the duties do. As a rule the shuffling seed does just that.
     dependent_root: Hash256,
     execution_optimistic: bool,
     data: Vec<Duty>,
@@ -84,6 +84,8 @@ pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body
     let api = if epoch < api.epoch().saturating_sub(1) { api.for_readers() } else { api.for_body(&body) };
     api.slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
+        // First, so that a correction meanwhile has them fetched again.
+        let (root, for_clients) = (api.node.root_of_duties(epoch), api.node.corrected_root(epoch));
         let (drawn, info) = (draw(api, epoch)?, api.epoch_info(epoch)?);
         // A reorg may have come between the two, and the reply names the block that decides them.
         let committees = info.committees.clone().unwrap_or(drawn);
@@ -109,9 +111,15 @@ pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body
             })
         };
         let data = indices.into_iter().filter_map(duty).collect();
-        Ok(Json(Duties { dependent_root: info.seed, execution_optimistic: false, data }).into_response())
+        let dependent_root = for_clients.unwrap_or(info.seed);
+        Ok((root_header(root), Json(Duties { dependent_root, execution_optimistic: false, data }))
+            .into_response())
     })
     .await
+}
+
+fn root_header(root: Option<Hash256>) -> AppendHeaders<Option<(&'static str, String)>> {
+    AppendHeaders(root.map(|root| (DEPENDENT_ROOT, root.to_string())))
 }
 
 /// Blocks are not ours, so nobody proposes or votes on a payload. Saying so keeps a stock client's log free of errors.
@@ -212,7 +220,7 @@ pub(super) async fn attestation_data(
         value.ok_or_else(|| ApiError::unavailable(format!("the chain has no head for slot {slot} yet")))?;
     // By this a signer apart knows, before it votes, whether its duties are still the chain's.
     let root = api.node.beacon_chain().and_then(|chain| chain.feed.dependent_root(value.target.epoch));
-    let root = AppendHeaders(root.map(|root| (DEPENDENT_ROOT, root.to_string())));
+    let root = root_header(root.or_else(|| api.node.root_of_duties(api.spec().epoch_of(slot))));
     // By this, that another of its nodes may have a later block.
     let is_old = api.node.beacon_chain().is_some_and(|chain| !chain.feed.has_block(slot));
     let is_old = AppendHeaders(is_old.then_some((OLD_BLOCK, "true")));

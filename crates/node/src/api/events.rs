@@ -256,8 +256,8 @@ fn heads(api: Api, form: HeadForm) -> Events {
 
 fn head_event(api: &Api, value: &AttestationData, form: HeadForm) -> Event {
     let epoch = api.spec().epoch_of(value.slot);
-    let [of_epoch, of_next] =
-        [epoch, epoch + 1].map(|epoch| json!(api.epoch_info(epoch).map_or(Hash256::ZERO, |info| info.seed)));
+    let root = |epoch| api.node.corrected_root(epoch).or_else(|| Some(api.epoch_info(epoch).ok()?.seed));
+    let [of_epoch, of_next] = [epoch, epoch + 1].map(|epoch| json!(root(epoch).unwrap_or(Hash256::ZERO)));
     let mut body = json!({
         "slot": quoted(value.slot),
         "block": value.beacon_block_root,

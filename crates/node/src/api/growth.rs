@@ -2,7 +2,8 @@
 //!
 //! However long the client stays away, it is told each duty that has grown since, as long as the node keeps the slot.
 //! If it comes back later than that, the stream ends, so that no gap passes unnoticed. A builder keeps the last
-//! event, so a duty that it was told is witnessed is told again if the slot ends unwitnessed.
+//! event, so a duty that it was told is witnessed is told again if the slot ends unwitnessed. What has grown in
+//! a slot whose epoch the chain has taken back is told if the slot becomes current again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use types::Slot;
 
 use super::state::Api;
 use crate::history::{Held, Standing};
+use crate::replaced::SlotState;
 use crate::{Aggregates, Busy, Handle};
 
 /// After each look at the aggregates a stream rests this long, so that a burst of growth is one event a duty.
@@ -55,6 +57,8 @@ struct Follower {
     ended: u64,
     /// Duties that have grown since they were last described.
     grown: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
+    /// Those of dropped and replaced slots.
+    set_aside: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
     /// Duties that a builder was told are witnessed before their slot had ended.
     claimed: BTreeMap<Slot, BTreeSet<CommitteeIndex>>,
     /// Those whose slot has ended otherwise. They are told again even if it is not served.
@@ -64,9 +68,17 @@ struct Follower {
 impl Follower {
     fn new(node: Handle, is_for_builders: bool) -> Self {
         let (ended, slot) = (node.0.history.lock().recorded(), node.current_slot().unwrap_or_default());
-        let (grown, claimed, taken_back) = Default::default();
-        let mut follower =
-            Self { receiver: node.growth(), node, is_for_builders, ended, grown, claimed, taken_back };
+        let (grown, set_aside, claimed, taken_back) = Default::default();
+        let mut follower = Self {
+            receiver: node.growth(),
+            node,
+            is_for_builders,
+            ended,
+            grown,
+            set_aside,
+            claimed,
+            taken_back,
+        };
         // Clocks differ, so the next slot can have votes before it begins here.
         [slot, slot + 1].into_iter().for_each(|slot| follower.note_every_duty(slot));
         follower
@@ -79,8 +91,15 @@ impl Follower {
             self.wait_for_growth().await?;
             for slot in Vec::from_iter(self.grown.keys().copied()) {
                 let committees = Vec::from_iter(self.grown[&slot].iter().copied());
+                let replacements = self.node.replacements();
+                if let SlotState::Dropped | SlotState::Replaced = self.node.slot_state(slot) {
+                    self.set_aside.entry(slot).or_default().extend(committees);
+                    self.grown.remove(&slot);
+                    continue;
+                }
                 let held = match self.node.held_of(slot, committees.clone()).await {
                     Err(Busy) => break,
+                    Ok(_) if self.node.replacements() != replacements => continue,
                     Ok(Some(Held { standing: Standing::CatchingUp, .. })) if self.is_for_builders => continue,
                     Ok(Some(Held { standing: Standing::Comparing, .. })) => continue,
                     Ok(None) if self.node.0.history.lock().has_dropped(slot) => return None,
@@ -127,9 +146,28 @@ impl Follower {
         });
     }
 
+    /// None if a slot is no longer kept whose epoch has never come again.
+    fn take_up_current(&mut self) -> Option<()> {
+        for (slot, mut committees) in std::mem::take(&mut self.set_aside) {
+            let is_kept = !self.node.0.history.lock().has_dropped(slot);
+            match self.node.slot_state(slot) {
+                SlotState::Current | SlotState::Unknown => {
+                    self.grown.entry(slot).or_default().append(&mut committees)
+                }
+                SlotState::Dropped | SlotState::Replaced if is_kept => {
+                    _ = self.set_aside.insert(slot, committees)
+                }
+                SlotState::Dropped => return None,
+                SlotState::Replaced => {}
+            }
+        }
+        Some(())
+    }
+
     async fn wait_for_growth(&mut self) -> Option<()> {
         loop {
             self.take_back_claims();
+            self.take_up_current()?;
             let ended = self.node.0.history.lock().recorded();
             if self.receiver.is_empty() {
                 self.ended = ended;
@@ -137,7 +175,8 @@ impl Follower {
                     return Some(());
                 }
             }
-            let patience = if self.claimed.is_empty() { Duration::MAX } else { LOOK_EVERY };
+            let patience =
+                if self.claimed.is_empty() && self.set_aside.is_empty() { Duration::MAX } else { LOOK_EVERY };
             let Ok(growth) = timeout(patience, self.receiver.recv()).await else { continue };
             match growth {
                 Ok((slot, committee)) => _ = self.grown.entry(slot).or_default().insert(committee),

@@ -22,6 +22,7 @@ use crate::health;
 use crate::history::{Best, Coverage, Held, Standing};
 use crate::inquiry::WIDEST_GAP;
 use crate::ledger::Place;
+use crate::replaced::SlotState;
 use crate::testimony::Testimony;
 use crate::voters::in_blocks;
 
@@ -308,7 +309,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         super::duties::check_length(indices.len())?;
         let (committees, registry) = (draw(api, epoch)?, api.epoch_info(epoch)?.registry);
         let is_counted = counted_in(api, &held, &committees);
-        let replaced = held.keys().find(|slot| api.node.is_replaced(**slot));
+        let replaced = held.keys().find(|slot| matches!(api.node.slot_state(**slot), SlotState::Dropped | SlotState::Replaced));
         // Its "no" is what lets a client start signing, so that must not be a guess.
         let has_voted = |validator| {
             if is_counted(validator) {
@@ -322,7 +323,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
             }
             if let Some(slot) = replaced {
                 return Err(ApiError::unavailable(format!(
-                    "this node ran slot {slot} with committees that the chain has replaced; ask another node, or about a \
+                    "this node ran slot {slot} with committees that the chain has taken back; ask another node, or about a \
                      later epoch"
                 )));
             }

@@ -98,7 +98,7 @@ impl Handle {
     /// Those who have a duty in a slot, as soon as the chain has given its epoch. A verifier needs their root.
     pub async fn validator_set_of(&self, slot: Slot) -> Result<Option<Arc<ValidatorSet>>, Busy> {
         self.wait_for_stakes(slot).await?;
-        let Some(source) = self.source(slot) else { return Ok(None) };
+        let Some(source) = self.chains_source(slot) else { return Ok(None) };
         self.on_thread(move |node| Some(node.set_of(&source.electorate(node)))).await
     }
 

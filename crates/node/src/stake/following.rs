@@ -47,19 +47,21 @@ impl Handle {
         from: Slot,
         threshold: Threshold,
     ) -> Result<Result<Quorum, Gap>, Busy> {
+        let mut awaited = None;
         while !self.has_stopped() {
             let look = async move |node: Handle| {
                 node.follow_from(node.current_slot().unwrap_or_default());
                 node.look_or_wait(from, threshold).await
             };
-            match self.in_task(look).await? {
+            let found = self.in_task(look).await?;
+            // After the look, which passes over the slots that are no longer kept.
+            if let Some(gap) = awaited.and_then(|slot| self.gap_from(slot)) {
+                return Ok(Err(gap));
+            }
+            match found {
                 Ok(quorum) => return Ok(Ok(quorum)),
                 Err(Halt::Gap(gap)) => return Ok(Err(gap)),
-                Err(Halt::Undecided(slot)) => {
-                    if let Some(gap) = self.gap_from(slot) {
-                        return Ok(Err(gap));
-                    }
-                }
+                Err(Halt::Undecided(slot)) => awaited = Some(slot),
             }
         }
         Err(Busy)

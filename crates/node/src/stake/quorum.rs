@@ -14,7 +14,7 @@ use super::tally::{Quorum, Tally};
 use crate::beacon_chain::BeaconChain;
 use crate::handle::{Busy, Handle};
 use crate::recent::KeptQuorum;
-use crate::replaced::as_root;
+use crate::replaced::{SlotState, as_root};
 
 /// By then a node that has started has heard its beacon nodes, and blocks have decided between their forks.
 const SLOTS_TO_SETTLE: u64 = 4;
@@ -107,13 +107,21 @@ impl Handle {
         !is_weighed && self.holds_votes(slot)
     }
 
-    /// Only those under the chain's committees and fork count.
+    /// Only those count that are under the chain's committees and fork, or may turn out to be.
     fn holds_votes(&self, slot: Slot) -> bool {
         let is_void = |chain: &BeaconChain| chain.has_other_committees(slot) || chain.has_other_fork(slot);
-        !self.is_replaced(slot) && !self.beacon_chain().is_some_and(is_void) && {
+        let awaits_epoch = match self.slot_state(slot) {
+            SlotState::Replaced => return false,
+            SlotState::Current => false,
+            SlotState::Dropped | SlotState::Unknown => true,
+        };
+        // What did not verify under an epoch that was taken back may do so under the next.
+        let may_verify = self.external_feed().is_some() && (awaits_epoch || !self.has_verified_earlier(slot));
+        !self.beacon_chain().is_some_and(is_void) && {
             let history = self.0.history.lock();
+            let earlier = if may_verify { history.stored(slot) } else { history.earlier(slot) };
             history.get(slot).is_some_and(|it| !it.aggregates.is_empty())
-                || history.earlier(slot).is_some_and(|it| !it.aggregates.is_empty())
+                || earlier.is_some_and(|it| !it.aggregates.is_empty())
         }
     }
 

@@ -8,7 +8,7 @@ use types::{Hash256, Slot};
 
 use super::source::committees_of;
 use crate::handle::Handle;
-use crate::replaced::{Dated, as_root};
+use crate::replaced::{Dated, SlotState, as_root};
 
 /// By committee: its members, and their stake if that is known.
 pub(crate) type Sizes = Arc<[(usize, Option<Stake>)]>;
@@ -26,8 +26,9 @@ impl Handle {
     /// None unless the node is sure that its aggregates are of the chain's committees. It asks a beacon node for no balances,
     /// since remote signers read aggregates in every slot.
     pub(crate) fn sizing(&self, slot: Slot) -> Option<Sizing> {
-        let Dated { info, replacements } =
-            self.dated_epoch(slot).filter(|it| !self.is_replaced(slot) && self.was_run_by(slot, &it.info))?;
+        let Dated { info, replacements } = self
+            .dated_epoch(slot)
+            .filter(|it| self.slot_state(slot) == SlotState::Current && self.was_run_by(slot, &it.info))?;
         let (stakes, decider) = match self.beacon_chain() {
             None => Some((info.registry.validators().stakes().clone(), as_root(replacements))),
             Some(chain) => chain.balances.held(&chain.feed, slot),

@@ -11,7 +11,7 @@ use types::Slot;
 use super::electorate::{Basis, Electorate};
 use crate::handle::{Busy, Handle};
 use crate::history::{Held, Standing};
-use crate::replaced::{Dated, as_root};
+use crate::replaced::{Dated, SlotState, as_root};
 
 /// How long a reader waits for a beacon node's effective balances, and how often it looks.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -53,19 +53,32 @@ pub(super) fn committees_of(node: &Handle, slot: Slot, info: &EpochInfo) -> Arc<
 impl Handle {
     /// None unless the node is sure of the slot's committees and stakes, and its aggregates are of those committees.
     pub(crate) fn source(&self, slot: Slot) -> Option<Source> {
-        let Dated { info, replacements } = self.dated_epoch(slot).filter(|_| !self.is_replaced(slot))?;
+        let fits =
+            |it: &Source| self.slot_state(slot) == SlotState::Current && self.was_run_by(slot, &it.info);
+        self.chains_source(slot).filter(fits)
+    }
+
+    /// The same whatever the node has run the slot with. It is of no use for weighing votes.
+    pub(crate) fn chains_source(&self, slot: Slot) -> Option<Source> {
+        let Dated { info, replacements } = self.dated_epoch(slot)?;
         let (stakes, decider) = match self.beacon_chain() {
             None => (info.registry.validators().stakes().clone(), as_root(replacements)),
-            Some(chain) => chain.balances.of(&chain.feed, slot).filter(|_| self.was_run_by(slot, &info))?,
+            Some(chain) => chain.balances.of(&chain.feed, slot).filter(|_| self.is_decided(slot, &info))?,
         };
         Some(Source { slot, basis: (info.seed, decider), info, stakes })
     }
 
     /// Whether no reorg of a beacon chain can have given the slot other committees than these, or than it was run with.
     pub(super) fn was_run_by(&self, slot: Slot, info: &EpochInfo) -> bool {
+        self.beacon_chain().is_none_or(|it| !it.may_be_reshuffled(slot)) && self.is_decided(slot, info)
+    }
+
+    /// Whether no reorg of a beacon chain can have given the slot other committees than these.
+    fn is_decided(&self, slot: Slot, info: &EpochInfo) -> bool {
         let epoch = self.chain().spec().epoch_of(slot);
-        self.beacon_chain()
-            .is_none_or(|it| !it.may_be_reshuffled(slot) && it.feed.dependent_root(epoch) == Some(info.seed))
+        self.beacon_chain().is_none_or(|it| {
+            !it.feed.awaits_committees(slot) && it.feed.dependent_root(epoch) == Some(info.seed)
+        })
     }
 
     /// Whether the chain may still tell the committees and stakes of a slot that has begun.

@@ -29,7 +29,7 @@ pub(super) const MEMBERSHIPS: &str = "/sealcast/v1/memberships";
 const OUTSTANDING: &str = "/sealcast/v1/beacon/outstanding";
 pub(super) const AGGREGATES: &str = "/eth/v2/validator/aggregate_and_proofs";
 pub(super) const SUBSCRIPTIONS: &str = "/eth/v1/validator/beacon_committee_subscriptions";
-/// The header in which a node beside a beacon chain says which block decides the duties that go with a value.
+/// The header in which a node says what decides the duties that go with a value: a block, or a hash of its own chain's epoch.
 pub const DEPENDENT_ROOT: &str = "sealcast-dependent-root";
 /// The header by which it says that the value's block is of an earlier slot.
 pub const OLD_BLOCK: &str = "sealcast-old-block";
@@ -67,6 +67,13 @@ pub(super) struct Places {
     /// The block that decides them all.
     pub decided_by: Option<Hash256>,
 }
+
+fn root_in(response: &Response) -> Option<Hash256> {
+    response.headers().get(DEPENDENT_ROOT)?.to_str().ok()?.parse().ok()
+}
+
+/// The key of each validator that has a duty, by the node.
+pub(super) type OnDuty = FxHashMap<ValidatorIndex, PublicKeyBytes>;
 
 /// Why one item of a list was refused.
 #[derive(Deserialize)]
@@ -275,7 +282,7 @@ impl Client {
     pub(super) async fn head(&self, slot: Slot) -> Result<Option<Head>> {
         let url = self.at(&format!("/eth/v1/validator/attestation_data?slot={slot}"));
         let response = self.call(self.http.get(url)).await?;
-        let root = response.headers().get(DEPENDENT_ROOT).and_then(|root| root.to_str().ok()?.parse().ok());
+        let root = root_in(&response);
         let is_old = response.headers().contains_key(OLD_BLOCK);
         let value = Self::data_in::<AttestationData>(response).await?.filter(|value| value.slot == slot);
         Ok(value.map(|value| Head { value, dependent_root: root, is_old }))
@@ -333,13 +340,14 @@ impl Client {
         slot: Slot,
         validators: &[ValidatorIndex],
         decided_by: Option<Hash256>,
-    ) -> Result<Option<Vec<(Slot, Duty)>>> {
+    ) -> Result<Option<(Vec<(Slot, Duty)>, OnDuty)>> {
         #[derive(Deserialize)]
         struct Home {
             validator_index: Quoted<ValidatorIndex>,
             home: Quoted<u32>,
         }
-        let Some(Places { listed, .. }) = self.places(spec.epoch_of(slot), validators, decided_by).await?
+        let Some((Places { listed, .. }, keys)) =
+            self.places_and_keys(spec.epoch_of(slot), validators, decided_by).await?
         else {
             return Ok(None);
         };
@@ -352,7 +360,7 @@ impl Client {
             homes.iter().map(|it| (it.validator_index.value, it.home.value)).collect();
         let at_home =
             |(slot, duty): (Slot, Duty)| Some((slot, Duty { home: *homes.get(&duty.validator)?, ..duty }));
-        Ok(Some(listed.into_iter().filter_map(at_home).collect()))
+        Ok(Some((listed.into_iter().filter_map(at_home).collect(), keys)))
     }
 
     /// The same with each home left at 0, which a node can give of past slots too.
@@ -360,8 +368,17 @@ impl Client {
         &self,
         epoch: Epoch,
         validators: &[ValidatorIndex],
-        mut decided_by: Option<Hash256>,
+        decided_by: Option<Hash256>,
     ) -> Result<Option<Places>> {
+        Ok(self.places_and_keys(epoch, validators, decided_by).await?.map(|(places, _)| places))
+    }
+
+    async fn places_and_keys(
+        &self,
+        epoch: Epoch,
+        validators: &[ValidatorIndex],
+        mut decided_by: Option<Hash256>,
+    ) -> Result<Option<(Places, OnDuty)>> {
         #[derive(Deserialize)]
         struct Reply {
             dependent_root: Option<Hash256>,
@@ -370,6 +387,7 @@ impl Client {
         }
         #[derive(Deserialize)]
         struct Listed {
+            pubkey: Option<PublicKeyBytes>,
             validator_index: Quoted<ValidatorIndex>,
             committee_index: Quoted<u32>,
             committee_length: Quoted<u32>,
@@ -382,9 +400,10 @@ impl Client {
         let mut listed = Vec::new();
         for some in ids.chunks(ASKED_AT_ONCE) {
             let response = self.call(self.http.post(self.at(&path)).json(some)).await?;
-            let is_ours = |reply: &Reply| decided_by.is_none() || reply.dependent_root == decided_by;
+            let root = root_in(&response);
+            let is_ours = |reply: &Reply| decided_by.is_none() || root.or(reply.dependent_root) == decided_by;
             let Some(reply) = Self::json_in(response).await?.filter(is_ours) else { return Ok(None) };
-            decided_by = reply.dependent_root;
+            decided_by = root.or(reply.dependent_root);
             listed.extend(reply.data);
         }
         let duty = |it: &Listed| Duty {
@@ -394,7 +413,8 @@ impl Client {
             committee_size: it.committee_length.value,
             home: 0,
         };
-        Ok(Some(Places { listed: listed.iter().map(|it| (it.slot, duty(it))).collect(), decided_by }))
+        let keys = listed.iter().filter_map(|it| Some((it.validator_index.value, it.pubkey?))).collect();
+        Ok(Some((Places { listed: listed.iter().map(|it| (it.slot, duty(it))).collect(), decided_by }, keys)))
     }
 
     /// The forks that the node has learnt from its beacon nodes.
@@ -438,7 +458,7 @@ impl Client {
         Ok(listed.map(|listed| listed.iter().map(members).collect()))
     }
 
-    /// The block that decides the committees of `epoch`.
+    /// The block that decides the committees of `epoch`, or a hash of what does on a chain of one's own.
     pub(super) async fn dependent_root(&self, epoch: Epoch) -> Result<Option<Hash256>> {
         #[derive(Deserialize)]
         struct Duties {
@@ -446,8 +466,10 @@ impl Client {
         }
         let request =
             self.http.post(self.at(&format!("/eth/v1/validator/duties/attester/{epoch}"))).json(&["0"]);
-        let body = Self::reply_in(self.call(request).await?).await?.and_then(Result::ok);
-        Ok(body.map(|body| serde_json::from_slice::<Duties>(&body)).transpose()?.map(|it| it.dependent_root))
+        let response = self.call(request).await?;
+        let (root, body) = (root_in(&response), Self::reply_in(response).await?.and_then(Result::ok));
+        let duties = body.map(|body| serde_json::from_slice::<Duties>(&body)).transpose()?;
+        Ok(duties.map(|it| root.unwrap_or(it.dependent_root)))
     }
 
     pub(super) async fn outstanding(

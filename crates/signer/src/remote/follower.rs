@@ -22,7 +22,7 @@ use types::{
     AttestationData, BatchAttestation, FeedKind, Hash256, Slot, Spec, ValidatorIndex, WireAttestation,
 };
 
-use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, SINGLES};
+use super::client::{BATCHES, Client, Head, MEMBERSHIPS, Notice, OnDuty, SINGLES};
 use super::gateway::{Gateways, Way};
 use super::host::{Duties, Knowledge, Parcel, Question};
 use super::metrics::Metrics;
@@ -338,11 +338,11 @@ impl Follower {
         let (key_changes, epoch) = (self.knowledge.key_changes(), self.spec.epoch_of(slot));
         // First, so that a reorg in between shows with the next head.
         let dependent_root = match self.spec.feed {
-            FeedKind::Beacon => match way.node.dependent_root(epoch).await? {
+            FeedKind::Beacon | FeedKind::External => match way.node.dependent_root(epoch).await? {
                 Some(root) if wanted.is_none_or(|wanted| wanted == root) => Some(root),
                 _ => return Ok(false),
             },
-            _ => None,
+            FeedKind::Development => None,
         };
         if self.knowledge.validators().is_empty() {
             if !self.look_up_keys().await? {
@@ -354,7 +354,10 @@ impl Follower {
         }
         let validators = self.knowledge.validators();
         let listed = way.node.duties(&self.spec, slot, &validators, dependent_root).await?;
-        let Some(listed) = listed else { return Ok(false) };
+        let Some((listed, on_duty)) = listed else { return Ok(false) };
+        if self.spec.feed == FeedKind::External && self.finds_other_indices(way, &on_duty).await {
+            return Ok(false);
+        }
         // A node that has an epoch's duties has heard of its fork.
         if self.spec.feed == FeedKind::Beacon {
             if !way.read_forks().await? {
@@ -368,6 +371,16 @@ impl Follower {
         );
         self.signer.wake();
         Ok(true)
+    }
+
+    /// A chain of one's own may take back a deposit, and give that key another index.
+    async fn finds_other_indices(&self, way: &Way, on_duty: &OnDuty) -> bool {
+        let doubted = self.knowledge.unconfirmed(on_duty);
+        !doubted.is_empty() && {
+            // Most have only left, or are yet to join, and the others must not wait for them.
+            let found = timeout(self.spec.slot_duration() / 8, way.node.indices(&doubted)).await;
+            self.knowledge.renumber(found.ok().and_then(Result::ok).flatten().unwrap_or_default(), on_duty)
+        }
     }
 
     /// Finds out which of the other keys have become validators. False if the node cannot say yet.

@@ -1,7 +1,7 @@
 //! What the nodes have told us, as the signer's thread reads it.
 
 use std::cmp::{Reverse, max_by_key};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,7 +17,7 @@ use types::{
     AttestationData, BatchAttestation, Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex, WireAttestation,
 };
 
-use super::client::Announcement;
+use super::client::{Announcement, OnDuty};
 use super::metrics::{Metrics, NO_HEAD};
 use crate::worker::Host;
 use crate::{
@@ -88,7 +88,9 @@ struct Known {
     indices: FxHashMap<PublicKeyBytes, Option<ValidatorIndex>>,
     /// How many of the keys have one.
     validators: usize,
-    /// How often the keys have changed.
+    /// The indices that have turned out not to be these keys', and that the signer has yet to forget.
+    outdated: Vec<ValidatorIndex>,
+    /// How often the keys, or their indices, have changed.
     key_changes: u64,
     /// Outdated ones serve until they are replaced.
     duties: BTreeMap<Epoch, Duties>,
@@ -109,6 +111,7 @@ impl Knowledge {
             heads: BTreeMap::new(),
             indices,
             validators: 0,
+            outdated: Vec::new(),
             key_changes: 0,
             duties: BTreeMap::new(),
             barred: None,
@@ -294,6 +297,44 @@ impl Knowledge {
         known.validators = known.indices.values().flatten().count();
     }
 
+    /// Our keys whose index these duties do not bear out.
+    pub(super) fn unconfirmed(&self, on_duty: &OnDuty) -> Vec<PublicKeyBytes> {
+        let is_unconfirmed = |key, index: Option<_>| index.is_some_and(|it| on_duty.get(&it) != Some(key));
+        self.lock()
+            .indices
+            .iter()
+            .filter(|(key, index)| is_unconfirmed(*key, **index))
+            .map(|it| *it.0)
+            .collect()
+    }
+
+    /// Follows a chain that has taken back deposits, by what was `found` of those keys. Returns whether any index has changed.
+    pub(super) fn renumber(&self, found: Vec<(PublicKeyBytes, ValidatorIndex)>, on_duty: &OnDuty) -> bool {
+        let (mut known, found, mut outdated) = (self.lock(), FxHashMap::from_iter(found), BTreeSet::new());
+        for (key, index) in &mut known.indices {
+            // A node that knows nothing of a key may only be behind.
+            let is_wrong = |held: &mut ValidatorIndex| {
+                found.get(key).is_some_and(|it| it != held) || on_duty.get(held).is_some_and(|it| it != key)
+            };
+            outdated.extend(index.take_if(is_wrong));
+        }
+        if outdated.is_empty() {
+            return false;
+        }
+        warn!(
+            keys = outdated.len(),
+            "the chain has taken back the indices of some keys; looking them up again"
+        );
+        known
+            .duties
+            .values_mut()
+            .for_each(|it| it.listed.retain(|(_, it)| !outdated.contains(&it.validator)));
+        known.validators -= outdated.len();
+        known.outdated.extend(outdated);
+        known.key_changes += 1;
+        true
+    }
+
     pub(super) fn validators(&self) -> Vec<ValidatorIndex> {
         self.lock().indices.values().flatten().copied().collect()
     }
@@ -362,7 +403,12 @@ impl Host for RemoteHost {
     }
 
     fn duties(&mut self, slot: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
-        let known = self.knowledge.lock();
+        let mut known = self.knowledge.lock();
+        // A plan signs by index what the record has allowed for a key, so the two must part in both at once.
+        let renumbered = signer.keyring.forget(&std::mem::take(&mut known.outdated));
+        if !renumbered.is_empty() {
+            signer.plans.values_mut().for_each(|plan| plan.remove(&renumbered));
+        }
         let duties = &known.duties.get(&signer.spec.epoch_of(slot))?.listed;
         signer.identify(|key| *known.indices.get(&key.into())?);
         Some(duties.iter().filter(|(at, _)| *at == slot).map(|(_, duty)| *duty).collect())

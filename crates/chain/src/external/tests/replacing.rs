@@ -134,3 +134,58 @@ fn a_disk_that_fails_drops_no_change_and_holds_up_no_epoch() {
     rig.give(&feed, 6, 1, json!({})).unwrap();
     assert_eq!((held(&feed), held(&rig.open())), (vec![5, 6], vec![5]));
 }
+
+/// Gives the epochs up to 200 with one seed, as they come.
+fn give_as_they_come(rig: &Rig, feed: &ExternalFeed, first: Epoch) -> Duration {
+    let start = |epoch| rig.network.spec.slot_start(Slot(epoch));
+    (first..=200).for_each(|epoch| feed.give_epoch(with_seed(epoch, 0, 1), start(epoch - 1)).unwrap());
+    start(199)
+}
+
+#[test]
+fn an_epoch_that_is_no_longer_held_replaces_the_later_ones_only_if_it_differs() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let now = give_as_they_come(&rig, &feed, 3);
+    feed.give_epoch(with_seed(10, 0, 1), now).unwrap();
+    assert_eq!((feed.missing_epochs(now), feed.replacements()), (vec![], 0));
+    feed.give_epoch(with_seed(20, 0, 2), now).unwrap();
+    assert_eq!(held(&feed), [10, 20]);
+    feed.give_epoch(with_seed(200, 0, 2), now).unwrap();
+    assert_eq!(feed.missing_epochs(now), Vec::from_iter(135..200));
+}
+
+#[test]
+fn an_old_epoch_that_differs_drops_no_change() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let now = give_as_they_come(&rig, &feed, 3);
+    feed.give_epoch(update(201, 0, json!({"exits": ["0"]})), now).unwrap();
+    assert!(feed.give_epoch(with_seed(20, 0, 2), now).unwrap_err().to_string().contains("DELETE"));
+}
+
+#[test]
+fn an_old_epoch_that_cannot_be_compared_has_the_ended_ones_sent_again_and_stops_no_vote() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let now = give_as_they_come(&rig, &feed, 3);
+    feed.save_recent().unwrap();
+    let feed = rig.open();
+    feed.give_epoch(with_seed(20, 0, 2), now).unwrap();
+    assert_eq!((held(&feed), feed.missing_epochs(now)), (vec![20, 199, 200], Vec::from_iter(135..199)));
+    feed.save_recent().unwrap();
+    assert_eq!(held(&rig.open()), [199, 200]);
+}
+
+#[test]
+fn a_correction_may_begin_with_an_epoch_that_the_node_never_had() {
+    for (running_seed, first_held) in [(1, 190), (2, 199)] {
+        let rig = Rig::new();
+        let feed = rig.open();
+        let now = give_as_they_come(&rig, &feed, 190);
+        for (epoch, seed) in [(180, 2), (199, running_seed), (200, running_seed)] {
+            feed.give_epoch(with_seed(epoch, 0, seed), now).unwrap();
+        }
+        assert_eq!(held(&feed), Vec::from_iter([180].into_iter().chain(first_held..=200)));
+    }
+}

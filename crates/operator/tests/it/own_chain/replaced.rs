@@ -1,5 +1,7 @@
 //! A chain corrects what it has told a node.
 
+mod midway;
+
 use std::path::PathBuf;
 
 use rustix::process::Signal;
@@ -55,7 +57,7 @@ fn a_node_that_missed_a_change_is_corrected_and_serves_nothing_of_the_wrong_comm
     assert_eq!((status, &reply["data"]["changes"]), (200, &json!("1")), "{reply}");
     assert_eq!(give(&net, 0, epoch, epoch, json!({})).0, 409, "a delayed post does not undo it");
     assert_eq!(statuses(&net, 0, wrong), [503; 3]);
-    tell_epochs(&net, &[0], Some(wrong), &truth);
+    (epoch..=wrong).for_each(|slot| tell_epochs(&net, &[0], Some(slot), &truth));
     assert_eq!(statuses(&net, 0, wrong), [503; 3]);
     for validator in ["3", "30", "40"] {
         let path = format!("/eth/v1/validator/liveness/{wrong}");
