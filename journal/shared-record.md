@@ -13,7 +13,7 @@ A signature leaves only for a decision that most members have shown to be commit
 No signer leads or holds a lease. A write that is delayed, repeated, or sent by a signer that was paused for an hour either still meets its condition, and is then as good as when it was judged, or does nothing. Every timeout only decides when to try again or to bar more.
 
 **2. A signer writes only to a store that has kept its writes since that signer's bar began.** This is the hard part. Signer B has seen state S. Signer A writes X and signs it. The store is restored to S. Now B may write Y, and nothing in the store can tell it not to: a counter, a chain of hashes, the cluster's id and the revision are all just as B remembers them.
-What a restore cannot keep is the members' processes, and so their TCP connections. A *contact* begins once most members have shown the same record. Another connection is trusted once most members have answered requests that were sent after the new one's first reply. Writes travel only on trusted connections, so B's Y is never sent. A member that outlives the others' restore may go on confirming writes, so a record is believed only once most have shown it ([bug 1166](bugs/1166-one-members-word-was-enough.md)). When one closes and leaves under half of the members trusted, the contact is over, and the next begins with the bar of a start, for all keys.
+What a restore cannot keep is the members' processes, and so their TCP connections. A *contact* begins once most members have shown the same record. Another connection is trusted once most members have answered requests that were sent after the new one's first reply. Writes travel only on trusted connections, so B's Y is never sent. A member that outlives the others' restore may go on confirming writes, so a record is believed only once most have shown it ([bug 1166](bugs/1166-one-members-word-was-enough.md)). When one closes and leaves no majority of the members trusted, the contact is over, and the next begins with the bar of a start, for all keys.
 Changes to a running store show in `head`. Deleting it changes its `create_revision`. Putting an old one back makes etcd's count of its writes differ from its own. Changing a row breaks its digest. Whoever finds one of these writes a new random *era* before it begins a contact, so that the others notice too.
 
 **3. So a lost decision is covered by a bar.** Take two decisions, the earlier one committed at time t. If the later one's writer has a contact from before t, the store kept the earlier one, and (1) applies. Otherwise that writer's bar began after t. The earlier decision was within the ceiling at t, so the bar covers its slot, and the floor for sources covers surrounding it.
@@ -26,7 +26,7 @@ Such an entry commits before the first linearizable read returns. So the slots' 
 **6. Keys that leave** are marked in the store before their history is read, so the history is final for every signer. A running signer remembers the mark, and all the history that it has seen, across a restore.
 A mark in the store always binds. One that is only remembered yields to a [later return](bugs/1165-an-import-was-undone.md), and only there do clocks have a say.
 
-**What is not covered:** two live clusters of which each signer reaches one; an HTTP proxy, which hides the end of a connection; one member put on an old disk, which breaks Raft; and members restored with their memory while a signer sent nothing. Only a quorum of signers could cover the last, and two signers have none to spare.
+**What is not covered:** two live clusters [that look alike](bugs/1251-two-clusters.md); a write that [an HTTP proxy](bugs/1252-a-proxy-hid-a-restore.md) holds across a restore; one member put on an old disk, which breaks Raft; and members restored with their memory while a signer sent nothing. Only a quorum of signers could cover the last, and two signers have none to spare.
 
 ## Options
 

@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::io;
 
-use rustls::CertificateError;
+use rustls::{AlertDescription, CertificateError};
 
 /// None unless TLS is why the request failed. `trust_with` is the setting that names the certificates to trust.
 pub fn tls_advice(error: &anyhow::Error, trust_with: &str) -> Option<String> {
@@ -33,6 +33,21 @@ pub fn tls_advice(error: &anyhow::Error, trust_with: &str) -> Option<String> {
         ),
         _ => format!("its certificate is not trusted; give it, or its authority's, with {trust_with}"),
     })
+}
+
+pub(crate) fn is_about_tls(error: &anyhow::Error) -> bool {
+    error.chain().find_map(of_tls).is_some()
+}
+
+/// Whether the server has turned down the client's certificate.
+pub(crate) fn is_refusal_of_ours(error: &anyhow::Error) -> bool {
+    use AlertDescription::{BadCertificate, CertificateExpired, CertificateRequired, UnknownCA};
+    matches!(
+        error.chain().find_map(of_tls),
+        Some(rustls::Error::AlertReceived(
+            BadCertificate | CertificateExpired | CertificateRequired | UnknownCA
+        ))
+    )
 }
 
 /// An `io::Error` does not list what it wraps among its sources.

@@ -11,6 +11,7 @@ mod events;
 mod line;
 mod names;
 mod pages;
+mod renewed;
 mod server;
 mod share;
 mod steps;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use reqwest::redirect::{Action, Attempt, Policy};
-use reqwest::{Certificate, ClientBuilder, StatusCode, Url};
+use reqwest::{ClientBuilder, StatusCode, Url};
 use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -31,8 +32,9 @@ pub use self::addresses::endpoint;
 pub use self::advice::tls_advice;
 pub use self::connections::Connection;
 pub use self::events::events;
-pub use self::line::{Line, connector};
+pub use self::line::{Line, is_cut_short};
 pub use self::pages::is_from_a_page;
+pub use self::renewed::Credentials;
 pub use self::server::{Server, Trust};
 pub use self::share::{Account, apart};
 pub use self::steps::step_by_step;
@@ -42,7 +44,7 @@ pub fn plain_client() -> ClientBuilder {
     builder().tls_certs_only([])
 }
 
-/// A client for `url`. Over HTTPS it trusts the certificates in `ca_file` alone, or else the machine's.
+/// A client for `url`. Over HTTPS it trusts the certificates in `ca_file` alone, which may be renewed, or else the machine's.
 pub fn client_for(url: &Url, ca_file: Option<&Path>) -> Result<ClientBuilder> {
     if url.scheme() != "https" {
         return Ok(plain_client());
@@ -50,9 +52,7 @@ pub fn client_for(url: &Url, ca_file: Option<&Path>) -> Result<ClientBuilder> {
     // Not even a redirect may lead to plain HTTP.
     let client = builder().https_only(true);
     let Some(file) = ca_file else { return Ok(client) };
-    let trusted: Result<Vec<_>, _> =
-        certificates(file)?.iter().map(|der| Certificate::from_der(der)).collect();
-    Ok(client.tls_certs_only(trusted?))
+    Ok(client.tls_backend_preconfigured(renewed::trusting(file)?.with_no_client_auth()))
 }
 
 /// The server's end, from PEM files: a certificate followed by its chain, and its key.

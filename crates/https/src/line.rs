@@ -1,7 +1,6 @@
 //! One HTTP connection that is never opened again, for a client that must know that two replies came from one process.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::io::{self, ErrorKind};
 
 use anyhow::{Context, Result, anyhow};
 use http_body_util::{BodyExt, Full, Limited};
@@ -12,30 +11,15 @@ use hyper::header::{CONTENT_TYPE, HOST};
 use hyper_util::rt::TokioIo;
 use reqwest::{StatusCode, Url};
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
-use crate::{certificates, key_mismatch, private_key, provider};
-
-/// A client's end, from PEM files: whom it trusts, its own certificate followed by its chain, and its key.
-pub fn connector(ca_file: &Path, certificate_file: &Path, key_file: &Path) -> Result<TlsConnector> {
-    let mut trusted = RootCertStore::empty();
-    for certificate in certificates(ca_file)? {
-        trusted.add(certificate).with_context(|| format!("certificate file {}", ca_file.display()))?;
-    }
-    let config = ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(trusted)
-        .with_client_auth_cert(certificates(certificate_file)?, private_key(key_file)?);
-    Ok(Arc::new(config.with_context(|| key_mismatch(certificate_file, key_file))?).into())
-}
-
 /// See the [module](self). Dropping it closes the connection.
 pub struct Line {
     authority: String,
+    has_tls: bool,
     sender: SendRequest<Full<Bytes>>,
     connection: JoinSet<hyper::Result<()>>,
 }
@@ -48,18 +32,24 @@ impl Line {
         let authority = format!("{host}:{port}");
         let stream = TcpStream::connect(&authority).await?;
         stream.set_nodelay(true)?;
-        let Some(tls) = tls else { return Self::over(stream, authority).await };
+        let Some(tls) = tls else { return Self::over(stream, authority, false).await };
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned())?;
-        Self::over(tls.connect(name, stream).await?, authority).await
+        Self::over(tls.connect(name, stream).await?, authority, true).await
     }
 
     async fn over(
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         authority: String,
+        has_tls: bool,
     ) -> Result<Self> {
         let ((sender, work), mut connection) = (handshake(TokioIo::new(stream)).await?, JoinSet::new());
         connection.spawn(work);
-        Ok(Line { authority, sender, connection })
+        Ok(Line { authority, has_tls, sender, connection })
+    }
+
+    /// Whether it was opened with a connector.
+    pub fn has_tls(&self) -> bool {
+        self.has_tls
     }
 
     /// Posts JSON with one more header, and reads a reply of up to `limit` bytes. After an error the line is of no use.
@@ -75,7 +65,11 @@ impl Line {
         if self.sender.ready().await.is_err() {
             return Err(self.closed().await);
         }
-        let (head, body) = self.sender.send_request(request).await?.into_parts();
+        let (head, body) = match self.sender.send_request(request).await {
+            // The connection knows why it was not even sent.
+            Err(error) if error.is_canceled() => return Err(self.closed().await),
+            reply => reply?.into_parts(),
+        };
         let body = Limited::new(body, limit).collect().await.map_err(|error| anyhow!(error))?;
         Ok((head.status, body.to_bytes()))
     }
@@ -84,7 +78,16 @@ impl Line {
     pub async fn closed(&mut self) -> anyhow::Error {
         match self.connection.join_next().await {
             Some(Ok(Err(error))) => error.into(),
-            _ => anyhow!("it closed the connection"),
+            _ => io::Error::new(ErrorKind::UnexpectedEof, "it closed the connection").into(),
         }
     }
+}
+
+/// Whether a request failed because the other end closed the connection on it.
+pub fn is_cut_short(error: &anyhow::Error) -> bool {
+    let kinds = [ErrorKind::UnexpectedEof, ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
+    error.chain().any(|cause| {
+        cause.downcast_ref::<io::Error>().is_some_and(|it| kinds.contains(&it.kind()))
+            || cause.downcast_ref().is_some_and(hyper::Error::is_incomplete_message)
+    })
 }

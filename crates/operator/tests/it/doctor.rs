@@ -33,6 +33,20 @@ fn it_fails_a_data_folder_or_an_address_with_which_no_key_would_vote() {
 }
 
 #[test]
+fn it_takes_a_remote_signers_settings() {
+    let ((desk, _), member) = (Desk::new(), free_address());
+    let line =
+        format!("signer --interop-keys 0 --shared-record http://{member} --token-file lost --print-config");
+    desk.write("signer.toml", desk.command(&line).output().unwrap().stdout);
+    let report = desk.command("doctor --config signer.toml").output().unwrap();
+    assert_eq!(report.status.code(), Some(1));
+    assert_says(
+        &String::from_utf8(report.stdout).unwrap(),
+        &[&format!("{member}: Connection refused"), "token file"],
+    );
+}
+
+#[test]
 fn it_fails_if_keys_that_sign_would_be_retired_after_a_restart() {
     let mut net = Testnet::new(Shape { nodes: 1, ..Shape::default() });
     with_keystores(&mut net, 0..1);

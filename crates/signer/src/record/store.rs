@@ -21,9 +21,7 @@ pub enum RecordError {
     #[error("cannot use {0}: {1}. Check the disk's free space and the folder's permissions")]
     Disk(PathBuf, String),
     /// A shared record's store has no quorum in reach, or refuses. That may pass.
-    #[error(
-        "cannot use the shared signing record ({0}). Check that most of its members run, and can be reached"
-    )]
+    #[error("cannot use the shared signing record: {0}")]
     Store(String),
     /// This slot's decision was in a shared record when the signer made contact with that, so it may have been revived.
     #[error("the decision for slot {0} is older than this signer's contact with the shared record")]

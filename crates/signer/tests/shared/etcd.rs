@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpListener;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -57,6 +58,29 @@ impl Etcd {
     pub(crate) fn start(&mut self) {
         self.spawn();
         self.wait();
+    }
+
+    /// On an empty disk, with one more flag.
+    pub(crate) fn begin_again(&mut self, flag: &str) {
+        self.stop();
+        self.on_disk("rm -r data");
+        self.arguments += &format!(" {flag}");
+        self.start();
+    }
+
+    /// Starts it again with TLS, by the files `ca.pem`, `member.pem` and `member.key`. It does not wait.
+    pub(crate) fn secure(&mut self) {
+        self.stop();
+        let url = self.url.replace("http:", "https:");
+        self.arguments = self.arguments.replace(&self.url, &url)
+            + " --client-cert-auth --trusted-ca-file ca.pem --cert-file member.pem --key-file member.key";
+        self.url = url;
+        self.spawn();
+    }
+
+    /// One beside its folder `data`.
+    pub(crate) fn file(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
     }
 
     fn spawn(&mut self) {

@@ -5,7 +5,9 @@
 #![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
 
 mod etcd;
+mod members;
 mod mixed;
+mod proxy;
 mod rig;
 mod running;
 mod watch;

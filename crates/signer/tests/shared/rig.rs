@@ -54,6 +54,10 @@ pub(crate) fn settle(signer: &mut Sharer) {
     signer.vote(&[], &AttestationData::default());
 }
 
+fn urls(members: &[Etcd]) -> Vec<&str> {
+    members.iter().map(|it| it.url.as_str()).collect()
+}
+
 impl Rig {
     pub(crate) fn on(feed: FeedKind) -> Self {
         let spec = Spec { genesis_time: 1000, slots_per_epoch: 1, feed, ..Spec::larchmont() };
@@ -61,11 +65,9 @@ impl Rig {
         Rig { spec, observer: None, dir: TempDir::new().unwrap(), now_ms }
     }
 
-    fn place(&self, members: &[Etcd]) -> (PathBuf, SharedStore) {
-        let settings = SharedRecord {
-            urls: members.iter().map(|it| it.url.clone()).collect(),
-            ..SharedRecord::default()
-        };
+    fn place(&self, urls: &[&str]) -> (PathBuf, SharedStore) {
+        let settings =
+            SharedRecord { urls: urls.iter().map(|it| (*it).into()).collect(), ..SharedRecord::default() };
         let store = settings.connect(self.spec.genesis_validators_root).unwrap().unwrap();
         (self.dir.path().join(rand::random::<u64>().to_string()), store)
     }
@@ -75,7 +77,11 @@ impl Rig {
     }
 
     pub(crate) fn try_record(&self, members: &[Etcd]) -> Result<Record, RecordError> {
-        let (folder, store) = self.place(members);
+        self.record_at(&urls(members))
+    }
+
+    pub(crate) fn record_at(&self, urls: &[&str]) -> Result<Record, RecordError> {
+        let (folder, store) = self.place(urls);
         Record::open_in(&folder, self.spec.genesis_validators_root, Some(store))
     }
 
@@ -84,7 +90,11 @@ impl Rig {
     }
 
     pub(crate) fn start_on(&self, members: &[Etcd], order: impl Iterator<Item = u32>) -> Sharer {
-        let (now, (folder, store)) = (self.now_ms.clone(), self.place(members));
+        self.start_at(&urls(members), order)
+    }
+
+    pub(crate) fn start_at(&self, urls: &[&str], order: impl Iterator<Item = u32>) -> Sharer {
+        let (now, (folder, store)) = (self.now_ms.clone(), self.place(urls));
         let clock: Clock = Arc::new(move || Duration::from_millis(now.load(Relaxed)));
         let options = Options {
             clock: clock.clone(),

@@ -2,12 +2,13 @@
 
 use std::io::ErrorKind;
 use std::net::UdpSocket;
+use std::path::Path;
 
 use anyhow::{Result, anyhow};
 use chain::{Network, PeerId};
 use node::{Config, identity};
 use signer::keys::{Surveyed, retired_at_a_start, survey};
-use signer::{NO_PLACE_FIX, NotePlaces};
+use signer::{NO_PLACE_FIX, NotePlaces, Settings, remote};
 
 use super::api::Survey;
 use super::finding::Finding;
@@ -32,9 +33,6 @@ impl Files {
     /// Settings that are not from a file say nothing of the node's feed.
     pub(super) fn read(config: &Config, is_from_file: bool) -> (Self, Vec<Finding>) {
         let mut findings = Vec::new();
-        let broken = |error: anyhow::Error| {
-            Finding::fail(format!("{error:#}"), "mend that before the node's next start")
-        };
         let mut note = |what: Result<String>| findings.push(what.map_or_else(broken, Finding::ok));
         let (mut network, mut identity) = (None, None);
         note(node::load_network(&config.network).and_then(|loaded| {
@@ -55,7 +53,7 @@ impl Files {
         for path in
             [&api.token_file, &api.chain_token_file, &signer.keymanager_token_file].into_iter().flatten()
         {
-            note(signer::read_token(path).map(|_| format!("{} holds a token", path.display())));
+            note(token_in(path));
         }
         match (&api.certificate_file, &api.key_file) {
             (Some(certificate), Some(key)) => note(
@@ -65,34 +63,59 @@ impl Files {
             (None, None) => {}
             _ => note(Err(anyhow!("HTTPS needs both certificate_file and key_file"))),
         }
-        let (mut keys, mut keystores) = (Some(signer.interop_keys.count()), None);
-        if let Some(dir) = &signer.keystores {
-            let (surveyed, name) = (survey(dir, signer, &config.data_dir), dir.display());
-            keystores = surveyed.as_ref().ok().copied();
-            keys = keys.zip(keystores).map(|(fixed, stored)| fixed + stored.keys);
-            match surveyed {
-                Ok(Surveyed { keystores, untried: 0, .. }) => {
-                    note(Ok(format!("the {keystores} keystores in {name} open")))
-                }
-                Ok(Surveyed { keystores, untried, .. }) => findings.push(Finding::skipped(format!(
-                    "{untried} of the {keystores} keystores in {name} are well formed, but were not opened"
-                ))),
-                Err(error) => note(Err(error.into())),
-            }
-            if !NotePlaces::of(dir).can_outlive(&config.data_dir) {
-                findings.push(no_place_for_the_note("a signer"));
-            }
-        }
-        let chain = network.as_ref().filter(|_| signer.has_keys()).map(|it| it.spec.genesis_validators_root);
-        let retired = chain.map_or(Ok(0), |chain| retired_at_a_start(signer, &config.data_dir, chain));
-        let retired = retired.map_err(|error| findings.push(broken(error.into()))).unwrap_or(0);
+        let mut files = Self { network, identity, keys: None, keystores: None, retired: 0 };
+        findings.extend(files.read_keys(signer, &config.data_dir));
         for mut address in config.listen.into_iter().chain([api.listen]) {
             address.set_port(0);
             if UdpSocket::bind(address).is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable) {
                 findings.push(broken(anyhow!("{} is no address of this machine to listen on", address.ip())));
             }
         }
-        (Self { network, identity, keys: keys.filter(|_| signer.has_keys()), keystores, retired }, findings)
+        (files, findings)
+    }
+
+    /// The same for a remote signer.
+    pub(super) fn of_signer(config: &remote::Config) -> (Self, Vec<Finding>) {
+        let (mut network, signer) = (None, &config.signer);
+        let loaded = node::load_network(&config.network).map(|it| network = Some(it));
+        let mut tried = vec![loaded.map(|()| format!("{} can be used", config.network.display()))];
+        tried.extend(signer.check().err().map(Err));
+        tried.extend(
+            [&config.token_file, &signer.keymanager_token_file].into_iter().flatten().map(|it| token_in(it)),
+        );
+        tried.extend(config.ca_file.iter().map(|file| {
+            https::first_certificate(file).map(|_| format!("{} holds certificates", file.display()))
+        }));
+        let mut findings = Vec::from_iter(tried.into_iter().map(|it| it.map_or_else(broken, Finding::ok)));
+        let mut files = Self { network, identity: None, keys: None, keystores: None, retired: 0 };
+        findings.extend(files.read_keys(signer, &config.data_dir));
+        (files, findings)
+    }
+
+    fn read_keys(&mut self, signer: &Settings, data_dir: &Path) -> Vec<Finding> {
+        let (mut findings, mut keys) = (Vec::new(), Some(signer.interop_keys.count()));
+        if let Some(dir) = &signer.keystores {
+            let (surveyed, name) = (survey(dir, signer, data_dir), dir.display());
+            self.keystores = surveyed.as_ref().ok().copied();
+            keys = keys.zip(self.keystores).map(|(fixed, stored)| fixed + stored.keys);
+            findings.push(match surveyed {
+                Ok(Surveyed { keystores, untried: 0, .. }) => {
+                    Finding::ok(format!("the {keystores} keystores in {name} open"))
+                }
+                Ok(Surveyed { keystores, untried, .. }) => Finding::skipped(format!(
+                    "{untried} of the {keystores} keystores in {name} are well formed, but were not opened"
+                )),
+                Err(error) => broken(error.into()),
+            });
+            if !NotePlaces::of(dir).can_outlive(data_dir) {
+                findings.push(no_place_for_the_note("a signer"));
+            }
+        }
+        let chain = self.chain().filter(|_| signer.has_keys());
+        let retired = chain.map_or(Ok(0), |chain| retired_at_a_start(signer, data_dir, chain));
+        self.retired = retired.map_err(|error| findings.push(broken(error.into()))).unwrap_or(0);
+        self.keys = keys.filter(|_| signer.has_keys());
+        findings
     }
 
     pub(super) fn compare_with(&self, running: &Survey) -> Vec<Finding> {
@@ -153,6 +176,14 @@ impl Files {
         }
         findings
     }
+}
+
+fn broken(error: anyhow::Error) -> Finding {
+    Finding::fail(format!("{error:#}"), "mend that before the next start")
+}
+
+fn token_in(file: &Path) -> Result<String> {
+    signer::read_token(file).map(|_| format!("{} holds a token", file.display()))
 }
 
 fn no_place_for_the_note(who: &str) -> Finding {

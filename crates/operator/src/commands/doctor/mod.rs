@@ -16,21 +16,22 @@ mod strain;
 mod tokens;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use node::Config;
 use reqwest::Url;
+use signer::remote;
 
 use self::api::{Node, Survey};
 use self::files::Files;
 use self::finding::{Finding, Level};
 
-/// Give it the settings that the node has.
+/// Give it the settings that the node or the remote signer has.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The node's settings file
+    /// The settings file of a node, or of a remote signer
     #[arg(long, short, value_name = "FILE")]
     config: Option<PathBuf>,
     /// The network file [default: network.toml]
@@ -54,6 +55,53 @@ pub struct Args {
 }
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
+    let checks = match args.config.clone().filter(|file| is_a_signers(file)) {
+        Some(file) => check_signer(&file, args)?,
+        None => check_node(args)?,
+    };
+    for (subject, findings) in &checks {
+        findings.iter().for_each(|finding| finding.print(subject));
+    }
+    let has_failed = checks.iter().flat_map(|(_, findings)| findings).any(|it| it.level == Level::Fail);
+    Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Each subject's findings.
+type Checks = Vec<(&'static str, Vec<Finding>)>;
+
+/// Whether these settings have one that only a remote signer takes, and none of a node's tables.
+fn is_a_signers(file: &Path) -> bool {
+    signer::read_settings::<toml::Table>(file, |_| Vec::new()).is_ok_and(|settings| {
+        let has = |name| settings.contains_key(name);
+        ["nodes", "fail_over", "token_file", "ca_file", "metrics"].into_iter().any(has)
+            && !has("api")
+            && !has("identity")
+    })
+}
+
+fn check_signer(file: &Path, args: Args) -> Result<Checks> {
+    ensure!(
+        args.identity.is_none() && args.api.is_none() && args.peer.is_empty() && args.ca_file.is_none(),
+        "{} has a remote signer's settings; --identity, --api, --peer and --ca-file are for a node",
+        file.display()
+    );
+    let mut config = remote::Config::load(file)?;
+    config.network = args.network.unwrap_or(config.network);
+    config.data_dir = args.data_dir.unwrap_or(config.data_dir);
+    let (files, on_files) = Files::of_signer(&config);
+    let on_record = files.chain().map(|chain| shared_record::check(&config.signer, &config.data_dir, chain));
+    Ok(vec![
+        ("files", on_files),
+        ("disk", disk::check(&config.data_dir, files.chain())),
+        ("record", on_record.unwrap_or_default()),
+        (
+            "node",
+            vec![Finding::skipped("a remote signer's nodes are not checked; give each one's own settings")],
+        ),
+    ])
+}
+
+fn check_node(args: Args) -> Result<Checks> {
     let mut config = args.config.as_deref().map(Config::load).transpose()?.unwrap_or_default();
     config.network = args.network.unwrap_or(config.network);
     config.data_dir = args.data_dir.unwrap_or(config.data_dir);
@@ -69,11 +117,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let checks = runtime.block_on(examine(&config, args.config.is_some(), own, keymanager, peers));
     runtime.shutdown_background();
-    for (subject, findings) in &checks {
-        findings.iter().for_each(|finding| finding.print(subject));
-    }
-    let has_failed = checks.iter().flat_map(|(_, findings)| findings).any(|it| it.level == Level::Fail);
-    Ok(if has_failed { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    Ok(checks)
 }
 
 async fn examine(
@@ -82,13 +126,13 @@ async fn examine(
     own: Node,
     keymanager: Option<Node>,
     peers: Vec<Node>,
-) -> Vec<(&'static str, Vec<Finding>)> {
+) -> Checks {
     let (files, on_files) = Files::read(config, is_from_file);
     let (on_disk, own) = (disk::check(&config.data_dir, files.chain()), own.survey().await);
     let on_disk = if own.is_ok() { disk::beside_a_running_node(config, on_disk) } else { on_disk };
     let mut checks = vec![("files", on_files), ("disk", on_disk)];
     if let Some(chain) = files.chain().filter(|_| is_from_file && config.signer.has_keys()) {
-        checks.push(("record", shared_record::check(config, chain)));
+        checks.push(("record", shared_record::check(&config.signer, &config.data_dir, chain)));
     }
     let own = match own {
         Ok(own) => own,

@@ -1,7 +1,7 @@
 //! Where a shared record is, and how a signer shows who it is there.
 
 use std::net::IpAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::Url;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use types::Hash256;
 
 use super::health::SharedStore;
-use super::link::Link;
+use super::link::{Examination, KnownCluster, Link, Purpose};
 
 /// The `[signer.shared_record]` table of a settings file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +59,12 @@ impl SharedRecord {
     pub fn check(&self) -> Result<Vec<Url>> {
         let urls =
             (1..).zip(&self.urls).map(|(number, url)| parse(number, url)).collect::<Result<Vec<_>>>()?;
+        for (number, url) in (1..).zip(&urls) {
+            ensure!(
+                !urls[..number - 1].contains(url),
+                "address {number} of --shared-record repeats an earlier one; list each member once"
+            );
+        }
         let with_tls = urls.iter().filter(|url| url.scheme() == "https").count();
         ensure!(
             with_tls == 0 || with_tls == urls.len(),
@@ -78,15 +84,45 @@ impl SharedRecord {
         Ok(urls)
     }
 
-    /// Begins to connect, and waits for nothing. None if the record is not shared.
+    /// Begins to connect, to whichever cluster is there. It waits for nothing. None if the record is not shared.
     pub fn connect(&self, genesis_validators_root: Hash256) -> Result<Option<SharedStore>> {
+        Ok(self.link(genesis_validators_root, KnownCluster::default(), Purpose::Sign)?.map(SharedStore::new))
+    }
+
+    /// The same for the signer with these folders, which keep it to one cluster. It waits a moment for the members, and
+    /// fails if they show that it can never sign.
+    pub fn connect_from(
+        &self,
+        genesis_validators_root: Hash256,
+        data_dir: &Path,
+        keystores: Option<&Path>,
+    ) -> Result<Option<SharedStore>> {
+        let link =
+            self.link(genesis_validators_root, KnownCluster::of(data_dir, keystores), Purpose::Sign)?;
+        link.iter().try_for_each(Link::check_fit)?;
+        Ok(link.map(SharedStore::new))
+    }
+
+    /// Says what a signer with these folders would find. It writes nothing, and waits up to a few seconds.
+    pub fn examine(
+        &self,
+        genesis_validators_root: Hash256,
+        data_dir: &Path,
+        keystores: Option<&Path>,
+    ) -> Result<Option<Examination>> {
+        let link =
+            self.link(genesis_validators_root, KnownCluster::of(data_dir, keystores), Purpose::Examine)?;
+        Ok(link.as_ref().map(Link::examine))
+    }
+
+    fn link(&self, network: Hash256, cluster: KnownCluster, purpose: Purpose) -> Result<Option<Link>> {
         let urls = self.check()?;
         let tls = match (&self.ca_file, &self.cert_file, &self.key_file) {
-            (Some(ca), Some(certificate), Some(key)) => Some(https::connector(ca, certificate, key)?),
+            (Some(ca), Some(certificate), Some(key)) => Some(https::Credentials::read(ca, certificate, key)?),
             _ => None,
         };
-        let folder = format!("sealcast/{genesis_validators_root}/");
-        Ok((!urls.is_empty()).then(|| Link::start(urls, tls, &folder).map(SharedStore::new)).transpose()?)
+        let folder = format!("sealcast/{network}/");
+        Ok((!urls.is_empty()).then(|| Link::start(urls, tls, &folder, cluster, purpose)).transpose()?)
     }
 }
 
@@ -107,6 +143,7 @@ mod tests {
             ("http://127.0.0.1:1,https://me:secret@store:2379", "address 2 "),
             ("https://store/?key=secret", "only a host and a port"),
             ("me:secret@store", "must be like"),
+            ("http://127.0.0.1:1,http://127.0.0.1:2,http://127.0.0.1:1/", "address 3 "),
             ("https://store", "needs --shared-record-ca-file"),
             ("https://store,http://127.0.0.1", "mixes"),
         ] {

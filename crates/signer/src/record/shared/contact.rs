@@ -7,15 +7,14 @@
 //! A *contact* begins once most members have shown the same record, and trusts their connections. Another is trusted once
 //! most members have answered later requests on trusted ones, since it then led to a live member of the old store. Only trusted
 //! connections carry writes, and a record is believed only once most members have shown that very one on them. The contact
-//! ends with any reply that does not continue the record, and when a trusted connection closes and leaves under half.
+//! ends with any reply that does not continue the record, and when a trusted connection closes and leaves no majority.
+//!
+//! Each connection is to one process of a different member, which the link sees to.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::snapshot::Snapshot;
-
-/// A contact ends if a new connection has had so many replies, and the trusted ones have not borne it out.
-const REPLIES_UNBACKED: u32 = 10;
 
 /// When a request was sent, in the order of this process's events.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +44,8 @@ pub(super) struct Contact {
     /// The latest that any has.
     claimed: Option<Arc<Snapshot>>,
     trusted: BTreeMap<usize, Answer>,
-    /// The others that have had replies: when the first came, and how many.
-    waiting: BTreeMap<usize, (Moment, u32)>,
+    /// The others that have had replies: when the first came.
+    waiting: BTreeMap<usize, Moment>,
 }
 
 impl Contact {
@@ -75,7 +74,7 @@ impl Contact {
     /// Whether this member's reply is needed to believe a record, or to trust another.
     pub(super) fn awaits(&self, member: usize) -> bool {
         self.claimed.as_ref().is_some_and(|claimed| match self.trusted.get(&member) {
-            Some(last) => !last.shows(claimed) || self.waiting.values().any(|(first, _)| last.sent < *first),
+            Some(last) => !last.shows(claimed) || self.waiting.values().any(|first| last.sent < *first),
             None => self.newest.is_none(),
         })
     }
@@ -119,24 +118,33 @@ impl Contact {
                 self.newest = Some(seen);
             }
             let backed_until = self.backed_until();
-            let backed = self.waiting.extract_if(.., |_, (first, _)| *first < backed_until);
+            let backed = self.waiting.extract_if(.., |_, first| *first < backed_until);
             self.trusted.extend(backed.map(|(member, _)| (member, Answer::default())));
         } else {
             let now = self.now();
-            let (_, replies) = self.waiting.entry(member).or_insert((now, 0));
-            *replies += 1;
-            if *replies > REPLIES_UNBACKED {
-                self.end();
-            }
+            self.waiting.entry(member).or_insert(now);
         }
     }
 
     /// This member's connection has closed.
     pub(super) fn lose(&mut self, member: usize) {
         self.waiting.remove(&member);
-        if self.trusted.remove(&member).is_some() && 2 * self.trusted.len() < self.members {
+        if self.trusted.remove(&member).is_some() && !self.has_majority() {
             self.end();
         }
+    }
+
+    /// The store now has so many members.
+    pub(super) fn resize(&mut self, members: usize) {
+        self.members = members;
+        if self.newest.is_some() && !self.has_majority() {
+            self.end();
+        }
+    }
+
+    /// Without one, no new connection can come to be trusted.
+    fn has_majority(&self) -> bool {
+        2 * self.trusted.len() > self.members
     }
 
     fn end(&mut self) {
@@ -188,7 +196,17 @@ mod tests {
         answer(&mut contact, 1, &base);
         [0, 2].into_iter().for_each(|member| contact.hear(member, sent, &base, Some(base.clone())));
         assert!(!contact.trusts(1));
-        (0..REPLIES_UNBACKED).for_each(|_| answer(&mut contact, 1, &base));
+        // Nor do any number of its own, while the trusted ones are slow. The contact ends when one of those closes.
+        (0..1000).for_each(|_| answer(&mut contact, 1, &base));
+        assert!(!contact.trusts(1) && contact.newest().is_some());
+        contact.lose(0);
+        assert!(contact.newest().is_none());
+    }
+
+    #[test]
+    fn a_contact_ends_when_its_connections_are_no_majority_of_a_store_that_has_grown() {
+        let (mut contact, _) = begun();
+        contact.resize(4);
         assert!(contact.newest().is_none());
     }
 

@@ -1,24 +1,29 @@
 //! The few calls that the record makes to one etcd member, in the JSON of its HTTP gateway.
 
+mod causes;
+
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, bail};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use https::Line;
 use reqwest::StatusCode;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use serde_utils::quoted_u64;
+
+pub(super) use self::causes::FULL;
 
 /// A request that went to a dead leader is never answered. The member gives it up after this, and the connection is free again.
 const TRY_FOR: Duration = Duration::from_millis(250);
 /// It gets a millisecond more for so many bytes.
 const BYTES_PER_MILLISECOND: usize = 1000;
-/// The same for a read of the whole record.
-const READ_ALL_FOR: Duration = Duration::from_secs(3);
+/// The same for a request that no other member could do instead.
+const PATIENT_FOR: Duration = Duration::from_secs(3);
 /// A member that has not even given up by then is gone. They are counted one by one, so that a pause of ours is not its fault.
 const SECONDS_OF_SILENCE: u32 = 15;
 /// Several times the record of a million keys.
@@ -36,11 +41,26 @@ pub(super) struct Reply {
     responses: Vec<Response>,
 }
 
-#[derive(Default, Deserialize)]
+/// A reply of any kind.
+pub(super) trait Answer: DeserializeOwned {
+    fn header(&self) -> Header;
+}
+
+impl Answer for Reply {
+    fn header(&self) -> Header {
+        self.header
+    }
+}
+
+#[derive(Clone, Copy, Default, Deserialize)]
 #[serde(default)]
 pub(super) struct Header {
     #[serde(with = "quoted_u64")]
     pub cluster_id: u64,
+    #[serde(with = "quoted_u64")]
+    pub member_id: u64,
+    #[serde(with = "quoted_u64")]
+    pub raft_term: u64,
     #[serde(with = "quoted_u64")]
     pub revision: u64,
 }
@@ -156,41 +176,51 @@ impl Request {
     }
 
     pub(super) fn read_all(folder: &str) -> Self {
-        Request { limit: READ_ALL_FOR, ..Self::transaction(&[], &[read(folder, 0)], &[]) }
+        Self::transaction(&[], &[read(folder, 0)], &[]).patient()
+    }
+
+    /// The same, with time enough for a slow member.
+    pub(super) fn patient(self) -> Self {
+        Request { limit: PATIENT_FOR, ..self }
     }
 
     /// Has etcd forget the values that were replaced before this revision. It keeps them all until it is told.
     pub(super) fn compact(revision: u64) -> Self {
-        Self::new("/v3/kv/compaction", &json!({"revision": revision.to_string()}))
+        Self::new("/v3/kv/compaction", &json!({"revision": revision.to_string()})).patient()
+    }
+
+    pub(super) fn status() -> Self {
+        Self::new("/v3/maintenance/status", &json!({}))
+    }
+
+    pub(super) fn members() -> Self {
+        Self::new("/v3/cluster/member/list", &json!({}))
+    }
+
+    /// Its reply is Prometheus's text.
+    pub(super) fn metrics() -> Self {
+        Self::new("/metrics", &json!({}))
     }
 
     /// After the outer error, the line is of no use.
-    pub(super) async fn send(&self, line: &mut Line) -> Result<Result<Reply, Declined>> {
+    pub(super) async fn send<T: Answer>(&self, line: &mut Line) -> Result<Result<T, Declined>> {
+        let (status, body) = self.exchange(line).await?;
+        if !status.is_success() {
+            return causes::declined(status, &body, line.has_tls()).map(Err);
+        }
+        let answer = serde_json::from_slice::<T>(&body).ok().filter(|it| it.header().member_id != 0);
+        answer.map(Ok).with_context(|| causes::not_etcd(status, &body))
+    }
+
+    pub(super) async fn exchange(&self, line: &mut Line) -> Result<(StatusCode, Bytes)> {
         let limit = format!("{}m", self.limit.as_millis());
         let mut posting =
             pin!(line.post(self.path, ("grpc-timeout", &limit), self.json.clone(), MAX_REPLY_BYTES));
         for _ in 0..SECONDS_OF_SILENCE {
             if let Ok(answer) = tokio::time::timeout(Duration::from_secs(1), &mut posting).await {
-                let (status, body) = answer?;
-                return interpret(status, &body);
+                return answer;
             }
         }
         bail!("it has not answered for {SECONDS_OF_SILENCE} s")
     }
-}
-
-fn interpret(status: StatusCode, body: &[u8]) -> Result<Result<Reply, Declined>> {
-    #[derive(Deserialize)]
-    struct Failure {
-        message: String,
-    }
-    let is_not_etcd = || anyhow!("it answers {status}, and not as etcd 3.4 or later does on its client port");
-    if status.is_success() {
-        let reply = serde_json::from_slice::<Reply>(body).ok().filter(|it| it.header.revision > 0);
-        return reply.map(Ok).with_context(is_not_etcd);
-    }
-    let Failure { message } = serde_json::from_slice(body).map_err(|_| is_not_etcd())?;
-    let is_late = [StatusCode::REQUEST_TIMEOUT, StatusCode::GATEWAY_TIMEOUT].contains(&status);
-    let why = if is_late { "it has no leader, or is too slow".into() } else { message };
-    Ok(Err(Declined { why, is_final: status.is_client_error() && !is_late }))
 }

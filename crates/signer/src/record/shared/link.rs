@@ -3,30 +3,29 @@
 //! A write is conditional, so sending it twice does no harm. It goes to whichever member is free, and to another if that
 //! has not answered soon. Its times decide only how long a vote waits.
 
-use std::convert::Infallible;
+mod cluster;
+mod member;
+mod roll;
+mod session;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use futures::future::join_all;
-use https::{Line, TlsConnector};
+use https::Credentials;
 use parking_lot::{Condvar, Mutex};
 use reqwest::Url;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, sleep_until, timeout};
-use tracing::{info, warn};
 
+pub(super) use self::cluster::KnownCluster;
+use self::roll::Roll;
 use super::contact::Contact;
-use super::etcd::{Declined, Request};
-use super::snapshot::{Found, Snapshot, Write};
+use super::snapshot::{Snapshot, Write};
 use crate::RecordError;
 use crate::cores::raise_priority;
 
-/// How often each member is asked for news.
-const LOOK_EVERY: Duration = Duration::from_millis(200);
-/// The same for one that has just failed, which gets no write until it answers.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
-const RECONNECT_EVERY: Duration = Duration::from_millis(100);
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// Several times what a healthy member takes.
 const NEXT_MEMBER_AFTER: Duration = Duration::from_millis(40);
@@ -36,6 +35,24 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 const LEAST_WAIT: Duration = Duration::from_millis(50);
 const COMPACT_EVERY_WRITES: u64 = 64;
 const SILENT: &str = "it has not answered in time";
+
+/// What a link is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Sign,
+    /// It only tries the members, and writes neither to the store nor to a file.
+    Examine,
+}
+
+/// The state of a shared record's store.
+pub struct Examination {
+    /// Each member's address, and why it can take no write.
+    pub members: Vec<(String, Option<String>)>,
+    /// Whether enough of them can.
+    pub has_majority: bool,
+    /// What else may stop it later, each with its cure.
+    pub warnings: Vec<String>,
+}
 
 struct Pending {
     base: Arc<Snapshot>,
@@ -49,15 +66,20 @@ struct State {
     pending: Option<Pending>,
     /// When most members had last answered on trusted connections.
     answered_at: Instant,
-    /// Why each member's last request failed.
-    failures: Vec<Option<String>>,
-    /// Why the store refused a write, until the record changes.
+    roll: Roll,
+    cluster: KnownCluster,
+    /// Why the store refused a write, until the record changes or an alarm ends.
     refusal: Option<String>,
+    /// The record's count of writes when etcd was last told to compact.
+    compacted_at: u64,
+    /// The members that have shown the record to a link that only examines them.
+    examined: BTreeSet<usize>,
 }
 
 struct Members {
     urls: Vec<Url>,
-    tls: Option<TlsConnector>,
+    tls: Option<Credentials>,
+    purpose: Purpose,
     folder: Arc<str>,
     state: Mutex<State>,
     has_changed: Condvar,
@@ -73,24 +95,57 @@ pub(super) struct Link {
 
 impl Link {
     /// It waits for nothing. The record's keys begin with `folder`.
-    pub(super) fn start(urls: Vec<Url>, tls: Option<TlsConnector>, folder: &str) -> std::io::Result<Self> {
+    pub(super) fn start(
+        urls: Vec<Url>,
+        tls: Option<Credentials>,
+        folder: &str,
+        cluster: KnownCluster,
+        purpose: Purpose,
+    ) -> std::io::Result<Self> {
         let state = Mutex::new(State {
             contact: Contact::among(urls.len()),
             pending: None,
             answered_at: Instant::now(),
-            failures: vec![None; urls.len()],
+            roll: Roll::of(urls.iter().map(|url| url.origin().ascii_serialization()).collect()),
+            cluster,
             refusal: None,
+            compacted_at: 0,
+            examined: BTreeSet::new(),
         });
         let (has_changed, has_work) = Default::default();
-        let members = Arc::new(Members { urls, tls, folder: folder.into(), state, has_changed, has_work });
+        let members =
+            Arc::new(Members { urls, tls, purpose, folder: folder.into(), state, has_changed, has_work });
         let ((running, dropped), own) = (oneshot::channel(), members.clone());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::Builder::new().name("shared record".into()).spawn(move || {
             raise_priority();
             let connections = join_all((0..own.urls.len()).map(|member| own.keep_connected(member)));
-            runtime.block_on(futures::future::select(dropped, connections));
+            runtime.block_on(async {
+                tokio::select! {
+                    _ = dropped => {}
+                    _ = connections => {}
+                    never = own.warn_of_expiry() => match never {},
+                }
+            });
         })?;
         Ok(Link { members, _running: running.into() })
+    }
+
+    /// Waits a moment for the members, and fails if they show that no majority can ever be used.
+    pub(super) fn check_fit(&self) -> Result<()> {
+        let mut state = self.members.state.lock();
+        self.members.has_changed.wait_while_for(&mut state, |it| !it.roll.is_called(), CONNECT_WITHIN);
+        ensure!(!state.roll.is_hopeless(), state.failure());
+        Ok(())
+    }
+
+    pub(super) fn examine(&self) -> Examination {
+        self.await_members();
+        let state = self.members.state.lock();
+        let members = Vec::from_iter(state.list());
+        let has_majority = 2 * members.iter().filter(|it| it.1.is_none()).count() > state.roll.size();
+        let warnings = state.roll.omission().into_iter().chain(self.members.expiry()).collect();
+        Examination { members, has_majority, warnings }
     }
 
     /// None between two contacts.
@@ -103,24 +158,24 @@ impl Link {
         let mut state = self.members.state.lock();
         let until = state.answered_at + PATIENCE;
         self.members.has_changed.wait_while_until(&mut state, |it| it.contact.newest().is_none(), until);
-        state.contact.newest().map(drop).ok_or_else(|| self.members.failure(&state))
+        state.contact.newest().map(drop).ok_or_else(|| state.failure())
     }
 
     /// Why no write can be made now.
     pub(super) fn trouble(&self) -> Option<RecordError> {
         let state = self.members.state.lock();
         let is_silent = state.contact.newest().is_none() || state.answered_at.elapsed() > PATIENCE;
-        (is_silent || state.refusal.is_some()).then(|| self.members.failure(&state))
+        (is_silent || state.refusal().is_some()).then(|| state.failure())
     }
 
     /// Each member's address, and why it can take no write.
     pub(super) fn members(&self) -> Vec<(String, Option<String>)> {
-        self.members.list(&self.members.state.lock()).collect()
+        self.members.state.lock().list().collect()
     }
 
     /// Waits a moment for them all.
     pub(super) fn await_members(&self) {
-        let is_any_down = |state: &mut State| self.members.list(state).any(|(_, failure)| failure.is_some());
+        let is_any_down = |state: &mut State| state.list().any(|(_, failure)| failure.is_some());
         self.members.has_changed.wait_while_for(&mut self.members.state.lock(), is_any_down, PATIENCE);
     }
 
@@ -146,25 +201,23 @@ impl Link {
         has_changed.wait_while_until(&mut state, is_open, until);
         let sent_at = state.pending.take().and_then(|it| it.sent_at);
         let took = sent_at.map_or(Duration::ZERO, |at| state.answered_at.saturating_duration_since(at));
-        news(&state).map(|newest| (newest, took)).ok_or_else(|| self.members.failure(&state))
+        news(&state).map(|newest| (newest, took)).ok_or_else(|| state.failure())
     }
-}
-
-fn name(url: &Url) -> String {
-    url.origin().ascii_serialization()
 }
 
 /// What a member's connection does next.
 enum Task {
     ReadAll { contact: u64 },
     Ask(Arc<Snapshot>, Option<Arc<Write>>),
+    Report,
+    Compact { revision: u64 },
     WaitUntil(Instant),
 }
 
 impl State {
-    fn task(&mut self, member: usize, look_at: Instant) -> Task {
+    fn task(&mut self, member: usize, look_at: Instant, report_at: Instant) -> Task {
         let now = Instant::now();
-        let is_well = self.failures[member].is_none();
+        let is_well = self.roll.failure(member).is_none();
         let is_able = is_well && self.contact.trusts(member);
         let is_current = |it: &&mut Pending| {
             it.base.contact == self.contact.number()
@@ -179,134 +232,46 @@ impl State {
             }
             wake_at = wake_at.min(due);
         }
+        let is_awaited = is_well && self.contact.awaits(member);
+        let is_idle = !is_awaited && (self.pending.is_none() || !is_able);
+        let period = |writes| writes / COMPACT_EVERY_WRITES;
+        match self.contact.newest() {
+            Some(newest) if is_idle && is_able && period(newest.writes()) != period(self.compacted_at) => {
+                self.compacted_at = newest.writes();
+                return Task::Compact { revision: newest.revision.saturating_sub(COMPACT_EVERY_WRITES / 2) };
+            }
+            _ if is_idle && now >= report_at => return Task::Report,
+            _ => {}
+        }
         match self.contact.claimed() {
-            _ if now < look_at && !(is_well && self.contact.awaits(member)) => Task::WaitUntil(wake_at),
+            _ if now < look_at && !is_awaited => Task::WaitUntil(wake_at),
             Some(claimed) => Task::Ask(claimed.clone(), None),
             None => Task::ReadAll { contact: self.contact.number() },
         }
     }
-}
 
-impl Members {
-    fn list(&self, state: &State) -> impl Iterator<Item = (String, Option<String>)> {
-        self.urls.iter().zip(&state.failures).enumerate().map(|(member, (url, failure))| {
-            (name(url), failure.clone().or_else(|| (!state.contact.trusts(member)).then(|| SILENT.into())))
+    /// Why the store takes no write, though it answers.
+    fn refusal(&self) -> Option<&str> {
+        self.roll.alarm().or(self.refusal.as_deref())
+    }
+
+    fn list(&self) -> impl Iterator<Item = (String, Option<String>)> {
+        self.roll.addresses.iter().enumerate().map(|(member, address)| {
+            let has_answered = self.contact.trusts(member) || self.examined.contains(&member);
+            let failure = self.roll.failure(member).or((!has_answered).then_some(SILENT));
+            (address.clone(), failure.or(self.refusal()).map(Into::into))
         })
     }
 
-    fn failure(&self, state: &State) -> RecordError {
+    fn failure(&self) -> RecordError {
+        if let Some(refusal) = self.refusal() {
+            return RecordError::Store(refusal.into());
+        }
+        let unless_failed = if self.contact.newest().is_some() { SILENT } else { "it answers" };
         let of_each = self
-            .list(state)
-            .map(|(name, failure)| format!("{name}: {}", failure.as_deref().unwrap_or(SILENT)));
-        RecordError::Store(state.refusal.clone().unwrap_or_else(|| Vec::from_iter(of_each).join("; ")))
-    }
-
-    async fn keep_connected(&self, member: usize) -> Infallible {
-        loop {
-            let Err(error) = self.session(member).await;
-            let advice = https::tls_advice(&error, "--shared-record-ca-file").map(|it| format!(": {it}"));
-            self.state.lock().contact.lose(member);
-            self.note(member, Some(format!("{}{}", error.root_cause(), advice.unwrap_or_default())));
-            sleep(RECONNECT_EVERY).await;
-        }
-    }
-
-    /// Takes note of how a member's request went.
-    fn note(&self, member: usize, failure: Option<String>) {
-        let before = std::mem::replace(&mut self.state.lock().failures[member], failure.clone());
-        self.has_changed.notify_all();
-        let member = name(&self.urls[member]);
-        match (before, failure) {
-            (None, Some(error)) => {
-                warn!(member, error, "cannot use this member of the shared record's store")
-            }
-            (Some(_), None) => info!(member, "this member of the shared record's store answers again"),
-            _ => {}
-        }
-    }
-
-    async fn session(&self, member: usize) -> Result<Infallible> {
-        let opening = timeout(CONNECT_WITHIN, Line::open(&self.urls[member], self.tls.as_ref()));
-        let (mut line, mut look_at) =
-            (opening.await.ok().context("it takes no connection")??, Instant::now());
-        loop {
-            let has_work = self.has_work.notified();
-            let task = self.state.lock().task(member, look_at);
-            let outcome = match task {
-                Task::WaitUntil(time) => tokio::select! {
-                    error = line.closed() => return Err(error),
-                    () = has_work => continue,
-                    () = sleep_until(time.into()) => continue,
-                },
-                Task::ReadAll { contact } => self.read_all(member, &mut line, contact).await?,
-                Task::Ask(base, write) => self.ask(member, &mut line, base, write).await?,
-            };
-            let is_settled = outcome.is_ok() && self.state.lock().contact.newest().is_some();
-            look_at = Instant::now() + if is_settled { LOOK_EVERY } else { LOOK_AGAIN_AFTER };
-            self.note(member, outcome.err().map(|it| it.why));
-        }
-    }
-
-    async fn read_all(&self, member: usize, line: &mut Line, contact: u64) -> Result<Result<(), Declined>> {
-        let reply = match Request::read_all(&self.folder).send(line).await? {
-            Ok(reply) => reply,
-            Err(declined) => return Ok(Err(declined)),
-        };
-        match Snapshot::find(&self.folder, contact, reply) {
-            Found::Sound(whole) => {
-                let mut state = self.state.lock();
-                state.contact.begin(member, whole);
-                (state.answered_at, state.refusal) = (Instant::now(), None);
-                self.has_work.notify_waiters();
-                Ok(Ok(()))
-            }
-            Found::Unsound(begin_era) => Ok(begin_era.send(line).await?.map(drop)),
-            Found::Newer(format) => {
-                anyhow::bail!("a newer Sealcast has written the record, in format {format}; run that release")
-            }
-        }
-    }
-
-    async fn ask(
-        &self,
-        member: usize,
-        line: &mut Line,
-        base: Arc<Snapshot>,
-        write: Option<Arc<Write>>,
-    ) -> Result<Result<(), Declined>> {
-        let sent = self.state.lock().contact.now();
-        let request = write.as_ref().map_or_else(|| base.look(), |it| it.request.clone());
-        let reply = match (request.send(line).await?, &write) {
-            (Ok(reply), _) => reply,
-            (Err(Declined { why, is_final: true }), Some(write)) => {
-                let mut state = self.state.lock();
-                state.pending.take_if(|it| Arc::ptr_eq(&it.write, write));
-                state.refusal = Some(format!("the store refuses to write: {why}"));
-                return Ok(Ok(()));
-            }
-            (Err(declined), _) => return Ok(Err(declined)),
-        };
-        let is_due = write.is_some() && reply.succeeded && base.writes().is_multiple_of(COMPACT_EVERY_WRITES);
-        let seen = base.after(write.as_deref(), reply);
-        {
-            let mut state = self.state.lock();
-            if seen.as_ref().is_some_and(|it| !Arc::ptr_eq(it, &base)) {
-                state.refusal = None;
-            }
-            let backed_until = state.contact.backed_until();
-            state.contact.hear(member, sent, &base, seen);
-            if state.contact.backed_until() > backed_until {
-                state.answered_at = Instant::now();
-            }
-            if (0..self.urls.len()).any(|other| state.contact.awaits(other)) {
-                self.has_work.notify_waiters();
-            }
-        }
-        if is_due {
-            self.has_changed.notify_all();
-            // If it is declined, the next one does its work.
-            let _ = Request::compact(base.revision).send(line).await?;
-        }
-        Ok(Ok(()))
+            .list()
+            .map(|(name, failure)| format!("{name}: {}", failure.as_deref().unwrap_or(unless_failed)));
+        let causes = Vec::from_iter(self.roll.omission().into_iter().chain(of_each));
+        RecordError::Store(format!("most of its members are needed. {}", causes.join(". ")))
     }
 }
