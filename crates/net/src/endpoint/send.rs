@@ -226,6 +226,18 @@ impl Endpoint {
         self.config.inbound_port && self.is_on_roster()
     }
 
+    /// Seals a question on the time at once, past the pacer. The caller must look for its answer.
+    pub(crate) fn write_question(
+        &mut self,
+        now: Now,
+        to: NodeId,
+        at: SocketAddr,
+        nonce: crate::packet::Nonce,
+        datagrams: &mut Batch<SocketAddr>,
+    ) {
+        self.write(now, Outgoing::TimeQuestion { to, nonce, only_at: Some(at) }, datagrams);
+    }
+
     /// `None` if the peer cannot be reached.
     fn write(&mut self, now: Now, outgoing: Outgoing, datagrams: &mut Batch<SocketAddr>) -> Option<()> {
         let own = &self.config.identity;

@@ -333,6 +333,15 @@ impl Endpoint {
         self.peers.get(self.peers.find(key)?)?.address
     }
 
+    /// The other roster nodes that have an address.
+    pub(crate) fn other_nodes(&self) -> impl Iterator<Item = (NodeId, SocketAddr)> {
+        let own = self.config.identity.public();
+        self.peers
+            .all()
+            .filter(move |(_, it)| it.key != own)
+            .filter_map(|(peer, it)| peer.node().zip(it.address))
+    }
+
     /// The roster node whose packets go there.
     pub(crate) fn node_at(&self, address: SocketAddr) -> Option<NodeId> {
         self.peers.all().filter(|(_, entry)| entry.route() == Some(address)).find_map(|(peer, _)| peer.node())

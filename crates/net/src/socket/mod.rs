@@ -6,6 +6,7 @@
 //! Under a runtime that does the sleeping, call [`Socket::flush`] and [`Socket::read`] in its place: at
 //! [`Socket::next_due`], and when the [`Outlet`] is readable, unless the socket [is holding off](Socket::is_holding_off).
 
+mod panel;
 mod resolver;
 mod roster;
 mod sources;
@@ -22,6 +23,7 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use rustc_hash::FxHashMap;
 use types::{Credential, NodeId, ValidatorIndex};
 
+use self::panel::Panel;
 pub use self::resolver::Family;
 use self::resolver::Resolver;
 pub use self::udp::Outlet;
@@ -120,6 +122,7 @@ pub struct Socket {
     /// What names had resolved to before a restart, until there is a roster.
     recalled: FxHashMap<String, SocketAddr>,
     resolver: Resolver,
+    panel: Panel,
     datagrams: Batch<SocketAddr>,
     last_read: Duration,
     /// While we hold off, when to read again.
@@ -137,6 +140,7 @@ impl Socket {
             endpoint: Endpoint::new(now, config, &rand::random()),
             resolver: Resolver::start(&[], udp.local())?,
             udp,
+            panel: Panel::default(),
             former: None,
             former_due: Duration::ZERO,
             options,
@@ -216,6 +220,7 @@ impl Socket {
     /// Sends all that the pacer allows.
     pub fn flush(&mut self) {
         self.take_resolved();
+        self.try_sources();
         let now = self.now();
         self.datagrams.clear();
         self.endpoint.transmit(now, &mut self.datagrams);
@@ -268,7 +273,7 @@ impl Socket {
             self.last_read = now.steady;
         }
         self.options.shaper.incoming(now.steady, &mut self.datagrams);
-        for (from, datagram) in self.datagrams.iter() {
+        for (from, datagram) in self.datagrams.iter().filter(|(_, datagram)| !self.panel.takes(datagram)) {
             let dropped = self.endpoint.counters().all_dropped();
             self.endpoint.receive(now, from, datagram, payloads);
             if self.endpoint.counters().all_dropped() > dropped {
@@ -379,8 +384,8 @@ impl Socket {
     /// When to flush and read, if nothing else happens.
     pub fn next_due(&self) -> Option<Instant> {
         let former = self.former.as_ref().map(|_| self.former_due);
-        let timers =
-            [self.endpoint.next_due(self.now()), self.options.shaper.next_due(), self.read_from, former];
+        let (endpoint, shaper) = (self.endpoint.next_due(self.now()), self.options.shaper.next_due());
+        let timers = [endpoint, shaper, self.read_from, former, self.panel.next_round];
         timers.into_iter().flatten().chain(self.udp.sieve.next_due()).min().map(|due| self.started + due)
     }
 

@@ -1,7 +1,8 @@
 //! Which of the host's addresses a datagram leaves from, on a socket that is bound to all of them.
 //!
 //! The system would take the one that it prefers, and NATs and firewalls drop an answer from an address that was not
-//! called. So a caller is answered from the address that it called, and all else leaves from the roster's.
+//! called. So a caller is answered from the address that it called, and all else leaves from the roster's,
+//! [while that works](super::panel).
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
@@ -20,6 +21,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(4);
 pub(super) struct Sources {
     listed: Option<IpAddr>,
     refused_until: Option<Instant>,
+    pub(super) prefers_systems: bool,
     /// Which address each has called, and when.
     callers: HashMap<SocketAddr, (IpAddr, Instant)>,
     /// Until then, some caller needs another address than the roster's.
@@ -27,7 +29,16 @@ pub(super) struct Sources {
     next_sweep: Option<Instant>,
 }
 
+/// Whether a datagram can go from the one to the other.
+pub(super) fn suits(source: IpAddr, to: SocketAddr) -> bool {
+    source.is_ipv4() == to.is_ipv4() && source.is_loopback() == to.ip().is_loopback()
+}
+
 impl Sources {
+    pub(super) fn listed(&self) -> Option<IpAddr> {
+        self.listed
+    }
+
     pub(super) fn set_listed(&mut self, listed: Option<IpAddr>) {
         if std::mem::replace(&mut self.listed, listed) != listed {
             self.refused_until = None;
@@ -55,10 +66,11 @@ impl Sources {
     /// `None` leaves it to the system.
     pub(super) fn choose(&self, now: Instant, to: SocketAddr) -> Option<IpAddr> {
         let lasts = |until: Option<Instant>| until.is_some_and(|until| now < until);
-        let called = lasts(self.differs_until).then(|| self.callers.get(&to)).flatten();
-        let suits = |it: &IpAddr| it.is_ipv4() == to.is_ipv4() && it.is_loopback() == to.ip().is_loopback();
-        (called.filter(|(_, at)| now < *at + LEASE).map(|(local, _)| *local))
-            .or(self.listed.filter(|it| suits(it) && !lasts(self.refused_until)))
+        let called =
+            (self.prefers_systems || lasts(self.differs_until)).then(|| self.callers.get(&to)).flatten();
+        (called.filter(|(_, at)| now < *at + LEASE).map(|(local, _)| *local)).or(self
+            .listed
+            .filter(|it| suits(*it, to) && !self.prefers_systems && !lasts(self.refused_until)))
     }
 
     /// The system will not send from this address: it belongs to a NAT, or has been taken away.

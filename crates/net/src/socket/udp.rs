@@ -101,6 +101,16 @@ impl Udp {
         self.outlet.0.state.lock().sources.set_listed(listed.filter(|_| self.local().ip().is_unspecified()));
     }
 
+    /// That address, unless the socket is bound to one.
+    pub(super) fn listed(&self) -> Option<IpAddr> {
+        self.outlet.0.state.lock().sources.listed()
+    }
+
+    /// Says whether to leave the roster's address alone.
+    pub(super) fn prefer_systems_source(&self, prefers_systems: bool) {
+        self.outlet.0.state.lock().sources.prefers_systems = prefers_systems;
+    }
+
     /// Some of the addresses that the system has refused to send to since the last call, and why.
     pub(super) fn take_refusals(&self) -> Vec<(SocketAddr, Errno)> {
         std::mem::take(&mut self.outlet.0.state.lock().refusals)
@@ -189,6 +199,12 @@ impl Outlet {
             rest = &mut rest[done..];
         }
         refused
+    }
+
+    /// Sends them from this source or not at all.
+    pub(super) fn try_from(&self, source: Option<IpAddr>, datagrams: &Batch<SocketAddr>) {
+        let parcels = Vec::from_iter(datagrams.iter().map(|(to, bytes)| (source, to, [IoSlice::new(bytes)])));
+        _ = self.send_from(&self.0.socket, source, &parcels);
     }
 
     /// Returns how many were sent, or else why the first was not.

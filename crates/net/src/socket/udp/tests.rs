@@ -125,3 +125,41 @@ fn routers_may_fragment_what_is_sent() {
         }
     });
 }
+
+#[test]
+fn a_node_leaves_a_listed_address_that_its_host_keeps_and_its_peer_cannot_reach() {
+    use types::NodeId;
+
+    use crate::{Config, Constants, Contact, Identity, Options, Peer, Priority, Socket};
+
+    // Rules are looked at before the host's own addresses only once those have been moved back.
+    let script = format!("{SEVERAL_ADDRESSES}; ip rule add priority 9 lookup local; ip rule del priority 0");
+    in_namespace(&script, || {
+        let identity = |node: u32| Identity::from_secret(&[node as u8; 32]);
+        let bind = |(node, address): (u32, &str)| {
+            let config = Config::new(identity(node), Constants::new([("name", "test")]).unwrap());
+            Socket::bind(address.parse().unwrap(), config, Options::default()).unwrap()
+        };
+        let mut sockets = [(0, "0.0.0.0:9000"), (1, "192.0.2.1:9001")].map(bind);
+        let roster = [(0, "192.0.2.2:9000"), (1, "192.0.2.1:9001")].map(|(node, address)| Contact {
+            node: NodeId(node),
+            key: identity(node).public(),
+            address: Some(address.into()),
+        });
+        sockets.iter_mut().for_each(|it| it.set_roster(&roster).unwrap());
+        let mut hears_its_peer = |word: &[u8]| {
+            let (start, mut payloads) = (Instant::now(), Batch::default());
+            while !payloads.iter().any(|(_, heard)| heard == word) {
+                assert!(start.elapsed() < Duration::from_secs(20), "the node hears nothing");
+                for node in [1, 0] {
+                    let (socket, to) = (&mut sockets[node as usize], Peer::Node(NodeId(1 - node)));
+                    _ = socket.send(to, word, Priority::Normal, Duration::from_secs(1));
+                    socket.wait(Duration::from_millis(10), &mut payloads).unwrap();
+                }
+            }
+        };
+        hears_its_peer(b"before");
+        shell("ip rule add priority 1 to 192.0.2.2 ipproto udp blackhole");
+        hears_its_peer(b"after");
+    });
+}
