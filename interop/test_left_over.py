@@ -181,6 +181,61 @@ def test_1023_so_are_a_remote_signers(rig):
     assert_batches_go_as_singles_if_their_aggregates_fail(rig, is_remote=True)
 
 
+def stop(rig, name):
+    rig.started[name].terminate()
+    assert rig.started[name].wait() == 0
+
+
+@story
+def test_1293_a_clean_stop_hands_over_the_singles_that_were_waiting(rig):
+    only, node = beside_a_peer(rig)
+    slot = confirmed_in_time(rig, node, only, count=3)
+    stop(rig, "a")
+    assert voters(only, slot) == only.members(slot)[:3]
+
+
+def counted_in_a_running_slot(rig, node):
+    """Gives a slot in whose first two thirds the node holds all votes."""
+
+    def has_all(slot):
+        held = node.get(f"/sealcast/v1/aggregates/{slot}")
+        return held.ok and [it["aggregation_bits"] for it in held.json()["data"]] == ["0xff01"]
+
+    rig.until(5)
+    return wait_for("a slot's votes", lambda: has_all(slot := int(rig.now())) and rig.now() < slot + 0.6 and slot)
+
+
+def assert_a_clean_stop_hands_over_batched_votes(rig, is_remote):
+    [only] = rig.beacon_nodes("main")
+    only.fault = refusing(AGGREGATES)
+    node = rig.node(only, keys=None) if is_remote else rig.node(only, more=["--batches"])
+    if is_remote:
+        rig.signer(node, flags=["--batches"])
+    slot = counted_in_a_running_slot(rig, node)
+    stop(rig, "signer" if is_remote else "a")
+    wait_for("the votes", lambda: voters(only, slot) == only.members(slot), seconds=4 * SECONDS)
+
+
+@story
+def test_1293_and_a_signers_batched_votes(rig):
+    assert_a_clean_stop_hands_over_batched_votes(rig, is_remote=False)
+
+
+@story
+def test_1293_and_a_remote_signers(rig):
+    assert_a_clean_stop_hands_over_batched_votes(rig, is_remote=True)
+
+
+@story
+def test_1295_a_remote_signers_votes_go_through_its_second_node_if_the_firsts_beacon_node_takes_none(rig):
+    failing, well = rig.beacon_nodes("main", "main")
+    failing.fault, well.fault = refusing(SINGLES, AGGREGATES), refusing(AGGREGATES)
+    rig.network(well, "ab")
+    rig.signer(rig.node(failing, keys=None), rig.node(well, name="b", keys=None), flags=["--batches"])
+    rig.until(7)
+    wait_for("the votes", lambda: all(voters(well, it) == well.members(it) for it in (5, 6)), seconds=4 * SECONDS)
+
+
 @story
 def test_1025_a_vote_is_not_denied_once_its_block_is_an_orphan(rig):
     [only] = rig.beacon_nodes("main")

@@ -7,8 +7,8 @@ use protocol::SlotView;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use crate::Handle;
 use crate::ledger::OwnVote;
+use crate::{Handle, hand_over};
 
 /// Longer than from one wave of late votes to the next in a slot of 12 s, and shorter than supervisors wait.
 /// In a longer slot the wait is up to a third of it and a second, which is more than lies between two waves.
@@ -29,12 +29,13 @@ pub(crate) async fn hand_on_votes(node: &Handle) {
     tokio::join!(to_peers(node, longest_wait), to_beacon_nodes(node, longest_wait));
 }
 
-/// Waits for the votes and aggregates that no beacon node has taken yet.
+/// Hands over the votes that were waiting for an aggregator or a block, and waits for all that no beacon node has taken yet.
 async fn to_beacon_nodes(node: &Handle, longest_wait: Duration) {
     let Some(chain) = node.beacon_chain() else { return };
     let handed_over = async {
         // The signer's last votes may be with a task that has not begun.
         sleep(LOOK_EVERY).await;
+        hand_over::all_that_wait(node, chain).await;
         chain.pool.offer_backlogs().await;
         while chain.pool.is_handing_over() {
             sleep(LOOK_EVERY).await;

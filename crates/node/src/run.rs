@@ -209,6 +209,9 @@ async fn serve(
         }
         _ = told_to_stop => Ok(()),
     };
+    if let Some(signing) = signing.as_ref().filter(|_| outcome.is_ok()) {
+        signing.hand_over_last_votes(&handle).await;
+    }
     drop(signing);
     if outcome.is_ok() && gives_receipts {
         crate::leave::hand_on_votes(&handle).await;

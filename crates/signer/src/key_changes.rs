@@ -127,6 +127,7 @@ impl<S: Scheme> Signer<S> {
     pub fn remove_keys(&mut self, keys: &[PublicKeyBytes]) -> Result<Interchange, RemovalError> {
         self.load()?;
         self.unrecorded(&self.ids_of(keys))?;
+        self.keep_last_votes(&self.ids_of(keys));
         self.record.set_left(keys, true)?;
         // That may have shown a shared record to be another one.
         self.catch_up();
@@ -156,6 +157,7 @@ impl<S: Scheme> Signer<S> {
     pub(crate) fn drop_keys(&mut self, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
         let leaving = self.ids_of(keys);
         let held = &leaving & self.keyring.ids();
+        self.keep_last_votes(&held);
         self.plans.values_mut().for_each(|plan| plan.remove(&leaving));
         self.keyring.remove(&leaving);
         self.shared -= &leaving;

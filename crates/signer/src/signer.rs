@@ -10,6 +10,7 @@ use ssz::Encode;
 use types::{AttestationData, FeedKind, SingleAttestation, Slot, Spec, ValidatorIndex, WireAttestation};
 
 use crate::arrivals::Arrivals;
+use crate::handing_over::owed::{Parting, first_open};
 use crate::horizon::{Basis, Horizon};
 use crate::keyring::Keyring;
 use crate::last_vote::Scribe;
@@ -89,6 +90,7 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) last_noted: [Option<LastVote>; 2],
     /// Whether a beacon chain has been offered the last life's votes again.
     pub(crate) has_repeated: bool,
+    pub(crate) parting: Parting<S::Signature>,
     /// The last epoch's slots whose aggregates a beacon chain has taken. Their plans may be gone.
     pub(crate) aggregated: Vec<Slot>,
     /// Whether keys have come or gone since the host was last told.
@@ -150,6 +152,7 @@ impl<S: Scheme> Signer<S> {
             scribe: None,
             last_noted: Default::default(),
             has_repeated: false,
+            parting: Parting::default(),
             aggregated: Vec::new(),
             keys_changed: false,
             is_feed_silent: false,
@@ -319,9 +322,10 @@ impl<S: Scheme> Signer<S> {
                 let spared = Vec::from_iter(cast.map(|(slot, _)| *slot).take(room));
                 let repeats = self.repeats_in(slot);
                 insert(&mut self.plans, slot, &spared, || Plan::new(&duties, &self.keyring, &repeats));
-                // A beacon chain may be owed an epoch's votes.
-                let owed = if self.spec.feed == FeedKind::Beacon { self.spec.slots_per_epoch } else { 0 };
-                self.record.prune(self.horizon.current().unwrap_or(Slot(0)).saturating_sub(owed));
+                // A beacon chain may be owed every vote that its blocks still take.
+                let (now, is_owed) =
+                    (self.horizon.current().unwrap_or(Slot(0)), self.spec.feed == FeedKind::Beacon);
+                self.record.prune(if is_owed { first_open(&self.spec, now) } else { now });
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use futures::future::join_all;
 use signer::{Outstanding, hand_over_due};
 use tokio::time::{sleep, timeout};
 use types::{AttestationData, Hash256, SingleAttestation, Slot, ValidatorIndex};
@@ -63,14 +64,35 @@ async fn hand_over(node: &Handle, chain: &BeaconChain, now: Slot) {
     let last_left_over = read_blocks(chain, *oldest, now).await;
     for (slot, mut rest) in waiting.into_iter().rev().filter(|(slot, _)| Some(*slot) <= last_left_over) {
         rest.retain(|it| it.attester_index.try_into().is_ok_and(|voter| !chain.dues.has(slot, voter)));
-        while let Some(value) = rest.first().map(|it| it.data.clone()) {
-            let singles = Vec::from_iter(rest.extract_if(.., |it| it.data == value));
-            if chain.fits(&value).await.is_ok_and(|fits| fits) {
-                let (node, sending) = (node.clone(), chain.hand_over(&singles));
-                tokio::spawn(async move { note_outcome(node, sending, &singles).await });
+        for singles in by_value(rest) {
+            if chain.fits(&singles[0].data).await.is_ok_and(|fits| fits) {
+                offer(node, chain, singles);
             }
         }
     }
+}
+
+/// For a node that is about to stop, and cannot wait to see which of them the next block holds.
+pub(crate) async fn all_that_wait(node: &Handle, chain: &BeaconChain) {
+    let each = by_value(chain.dues.waiting(Slot(u64::MAX))).into_iter().map(async |singles| {
+        if chain.fits_in_time(&singles[0].data).await {
+            offer(node, chain, singles);
+        }
+    });
+    join_all(each).await;
+}
+
+fn by_value(mut singles: Vec<SingleAttestation>) -> Vec<Vec<SingleAttestation>> {
+    let mut lots = Vec::new();
+    while let Some(value) = singles.first().map(|it| it.data.clone()) {
+        lots.push(Vec::from_iter(singles.extract_if(.., |it| it.data == value)));
+    }
+    lots
+}
+
+fn offer(node: &Handle, chain: &BeaconChain, singles: Vec<SingleAttestation>) {
+    let (node, sending) = (node.clone(), chain.hand_over(&singles));
+    tokio::spawn(async move { note_outcome(node, sending, &singles).await });
 }
 
 /// Notes the votes from the slot `oldest` on that blocks hold. Gives the last slot whose others are left over.

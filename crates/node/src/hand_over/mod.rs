@@ -11,5 +11,5 @@ mod reached;
 
 pub(crate) use self::at_once::{Seats, note_outcome};
 pub(crate) use self::dues::Dues;
-pub(crate) use self::left_over::{outstanding, restore, run};
+pub(crate) use self::left_over::{all_that_wait, outstanding, restore, run};
 pub(crate) use self::reached::{note_block, note_published};

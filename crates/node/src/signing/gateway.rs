@@ -20,11 +20,20 @@ pub(super) struct NodeGateway {
 impl NodeGateway {
     /// Runs the signer's aggregators.
     pub(super) async fn serve(self, signer: Mailbox) -> Infallible {
+        self.aggregator(&signer, &self.clock()).run().await
+    }
+
+    pub(super) async fn hand_over_last_votes(self, signer: &Mailbox) {
+        self.aggregator(signer, &self.clock()).hand_over_last_votes().await;
+    }
+
+    fn clock(&self) -> signer::Clock {
         let clock = self.node.clock().clone();
-        let clock: signer::Clock = Arc::new(move || clock.unix_time());
-        Aggregator { gateway: &self, signer: &signer, spec: self.node.chain().spec(), clock: &clock }
-            .run()
-            .await
+        Arc::new(move || clock.unix_time())
+    }
+
+    fn aggregator<'a>(&'a self, signer: &'a Mailbox, clock: &'a signer::Clock) -> Aggregator<'a, Self> {
+        Aggregator { gateway: self, signer, spec: self.node.chain().spec(), clock }
     }
 }
 

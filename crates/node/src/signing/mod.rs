@@ -134,6 +134,13 @@ impl Signing {
         SignerHandle(self.service.mailbox().clone())
     }
 
+    /// Before an orderly stop, gives a beacon chain the votes that it may lack. Nobody else can take a batch apart.
+    pub(crate) async fn hand_over_last_votes(&self, node: &Handle) {
+        if let Some(chain) = node.beacon_chain().cloned() {
+            NodeGateway { node: node.clone(), chain }.hand_over_last_votes(self.service.mailbox()).await;
+        }
+    }
+
     /// Resolves only if its record will not do, or with none if its thread has crashed.
     pub(crate) async fn failed(&mut self) -> Option<RecordError> {
         let _ = (&mut self.ended).await;

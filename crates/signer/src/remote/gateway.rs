@@ -228,9 +228,27 @@ impl<'a> Gateways<'a> {
             }
         }
     }
+
+    /// Asks all at once. Once one has answered, it waits only briefly for the others.
+    async fn ask_all<T, F: Future<Output = Result<T>>>(
+        &self,
+        question: impl Fn(&'a Client) -> F,
+    ) -> Vec<Result<T>> {
+        let (mut open, mut replies) =
+            (FuturesUnordered::from_iter(self.in_order().into_iter().map(question)), Vec::new());
+        while !replies.iter().any(Result::is_ok)
+            && let Some(reply) = open.next().await
+        {
+            replies.push(reply);
+        }
+        replies.extend(
+            open.take_until(sleep(self.spec.slot_duration() / WATCH_DIVISOR)).collect::<Vec<_>>().await,
+        );
+        replies
+    }
 }
 
-impl Gateway for Gateways<'_> {
+impl<'a> Gateway for Gateways<'a> {
     fn is_preferred(&self) -> bool {
         !self.connected[..self.rank].iter().any(|earlier| earlier.load(Relaxed))
     }
@@ -275,15 +293,23 @@ impl Gateway for Gateways<'_> {
         voters: &[ValidatorIndex],
         seated_by: Option<Hash256>,
     ) -> Result<Outstanding> {
-        self.ask(|node| node.outstanding(data, voters, seated_by)).await
+        let first = self.ask(|node| node.outstanding(data, voters, seated_by)).await?;
+        // That node is still offering the rest to its beacon nodes, which may never take them.
+        let is_stuck = |it: &Outstanding| it.fits && !it.is_settled && it.lacking.is_empty();
+        if !is_stuck(&first) || self.ways.len() == 1 {
+            return Ok(first);
+        }
+        let mut others = self.ask_all(|node| node.outstanding(data, voters, seated_by)).await;
+        others.retain(|it| it.as_ref().is_ok_and(|it| it.fits && !is_stuck(it)));
+        Ok(others.into_iter().flatten().max_by_key(|it| it.is_settled).unwrap_or(first))
     }
 
+    /// Through all. A node lists late votes as failures, whether or not a beacon node takes them.
     async fn hand_over(&self, singles: &[SingleAttestation]) -> Result<()> {
-        // A node lists late votes as failures, and hands them over all the same.
-        self.ask(
-            |node| async move { node.submit(SINGLES, singles).await?.map(drop).context("the node is busy") },
-        )
-        .await
+        let post = |node: &'a Client| async move {
+            node.submit(SINGLES, singles).await?.map(drop).context("the node is busy")
+        };
+        self.ask_all(post).await.into_iter().reduce(Result::or).context("no node is connected")?
     }
 
     async fn publish(&self, slot: Slot, aggregates: &[SignedAggregateAndProof]) -> Result<()> {

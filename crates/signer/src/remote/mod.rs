@@ -42,7 +42,7 @@ pub use self::activation::not_yet_active;
 use self::client::Client;
 pub use self::client::{BLIND, DEPENDENT_ROOT, FROM_SIGNER, OLD_BLOCK};
 use self::follower::Follower;
-use self::gateway::Way;
+use self::gateway::{Gateways, Way};
 use self::host::{Knowledge, RemoteHost};
 use self::lookout::Nodes;
 use self::metrics::Metrics;
@@ -53,7 +53,7 @@ use crate::service::Service;
 use crate::settings::listen_on;
 use crate::signing_api::SigningApi;
 use crate::worker::{Routine, Script};
-use crate::{Bls, Clock, FileStore, Mount, Observer, Options, Settings, Signer, record_dir};
+use crate::{Aggregator, Bls, Clock, FileStore, Mount, Observer, Options, Settings, Signer, record_dir};
 
 /// A slot takes a few parcels, and one more for each batch that is split.
 const OUTBOX: usize = 1024;
@@ -230,7 +230,10 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         followers.spawn(follower.run(outbox));
     }
     let note = witness::keep_note(knowledge.clone(), monotonic, record_dir(&config.data_dir));
-    let is_sending = move || knowledge.is_sending(spec.slot_at(clock()));
+    let is_sending = {
+        let (spec, clock) = (spec.clone(), clock.clone());
+        move || knowledge.is_sending(spec.slot_at(clock()))
+    };
     tokio::select! {
         () = shutdown => {}
         never = note => match never {},
@@ -239,6 +242,12 @@ async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>)
         Some(()) = OptionFuture::from(metrics_port.map(|port| metrics.serve(port))) => bail!(Crashed("metrics")),
         _ = ended => return Err(service.why_it_ended().map_or(Crashed("thread").into(), Into::into)),
         _ = followers.join_next() => bail!(Crashed("link to a node")),
+    }
+    if spec.feed == FeedKind::Beacon {
+        let gateway = Gateways { ways: &gateways, connected: &connected, rank: 0, spec: &spec };
+        Aggregator { gateway: &gateway, signer: service.mailbox(), spec: &spec, clock: &clock }
+            .hand_over_last_votes()
+            .await;
     }
     // The links go on, since `outboxes` is still open. Votes that are signed, also by the step in hand, are nowhere else.
     spawn_blocking(move || drop(service)).await?;

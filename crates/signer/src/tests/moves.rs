@@ -282,6 +282,42 @@ fn on_a_beacon_chain_a_removal_waits_for_batched_votes_to_be_published() {
     assert!(!signer.removal_is_costly(&names(&ALL[..1])));
 }
 
+#[test]
+fn on_a_beacon_chain_a_removed_keys_vote_can_be_handed_over_until_the_chain_has_it() {
+    let (rig, slot) = (Rig::on(FeedKind::Beacon, 1), Slot(5));
+    let mut signer = rig.sealed_for(slot);
+    let duties = Vec::from_iter(rig.cast(&mut signer, slot, &[]).iter().flat_map(|it| it.voters().to_vec()));
+    let handed = |signer: &mut Signer| {
+        let mut singles = signer.singles_to_hand_over(&rig.value(slot, 0), duties.clone(), true);
+        singles.sort_by_key(|it| it.attester_index);
+        singles
+    };
+    let before = handed(&mut signer);
+    signer.remove_keys(&names(&ALL[..2])).unwrap();
+    signer.drop_keys(&names(&ALL[2..]));
+    assert_eq!(signer.all_voters(slot).unwrap(), [(rig.value(slot, 0), ALL.to_vec())]);
+    assert_eq!((before.len(), handed(&mut signer)), (ALL.len(), before));
+    signer.parting.settle(slot, Slot(0));
+    assert_eq!(handed(&mut signer), []);
+}
+
+#[test]
+fn on_a_beacon_chain_the_record_holds_a_vote_until_the_next_epoch_ends() {
+    let rig = Rig::on(FeedKind::Beacon, 32);
+    let mut signer = rig.start();
+    for slot in (32..192).map(Slot) {
+        rig.enter(&mut signer, slot);
+        if slot.0 % 32 == 0 {
+            rig.cast(&mut signer, slot, &[]);
+        }
+        let oldest = Slot(slot.0 / 32 * 32 - 32);
+        assert!(
+            oldest < Slot(64) || !signer.recorded(oldest).unwrap().is_empty(),
+            "{oldest} is gone in {slot}"
+        );
+    }
+}
+
 /// A life that has heard of its clock's slot, and watches for all its keys.
 fn watching(rig: &Rig, slot: Slot) -> Signer {
     let (store, keys) = (FileStore::lock(rig.dir.path()).unwrap(), ALL.map(key).to_vec());

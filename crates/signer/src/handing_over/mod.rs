@@ -3,20 +3,30 @@
 //! In every slot the signer asks its node which of its votes the chain lacks, and gives it those as singles, batched or not.
 //! After a start, or a turn of the schedule of forks, it does not wait for that. It *repeats* the last epoch at once: the
 //! aggregates, and the votes that were singles. Nothing new is signed either way.
+//! Nor does it wait when it stops, and keys that leave [leave their votes behind](parting).
+
+pub(crate) mod owed;
+mod parting;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tracing::debug;
+use futures::future::join_all;
+use tokio::time::timeout;
+use tracing::{debug, warn};
 use types::{AttestationData, Slot, Spec, ValidatorIndex};
 
+use self::owed::first_open;
 use crate::Duty;
 use crate::aggregator::{Aggregator, Gateway, Seats, Since};
 
 /// Votes that are signed again in one turn of the signer's thread, which takes about 50 ms.
 const AT_ONCE: usize = 256;
+
+/// A stop waits this long for its last votes to be handed over, or for half a slot if that is less.
+const LONGEST_STOP: Duration = Duration::from_secs(3);
 
 /// When earlier slots' votes are looked for. The slot's block has come, and neither its votes nor its aggregates wait.
 pub fn hand_over_due(spec: &Spec, slot: Slot) -> Duration {
@@ -47,7 +57,7 @@ impl<G: Gateway> Aggregator<'_, G> {
             tokio::time::sleep(spec.slot_duration() / 8).await;
             let (present, edition) = (self.present(), forks.edition());
             let epoch = spec.epoch_of(present);
-            let open = spec.first_slot(epoch.saturating_sub(1)).through(present);
+            let open = first_open(spec, present).through(present);
             let next = |slot: Slot| match agenda.get(&slot) {
                 Some(Next::Repeat) if !self.is_recent(slot) => Next::AskIn(present),
                 next => next.copied().unwrap_or(Next::AskIn(slot + 1)),
@@ -62,6 +72,7 @@ impl<G: Gateway> Aggregator<'_, G> {
                 if (epoch.saturating_sub(1)..=epoch).any(|it| forks.has_turned_since(unchecked.edition, it)) {
                     repeating = Some(edition);
                     agenda.extend(repeats());
+                    _ = self.signer.run(|signer| signer.parting.unsettle());
                 } else {
                     unchecked.edition = edition;
                 }
@@ -82,12 +93,16 @@ impl<G: Gateway> Aggregator<'_, G> {
                 (self.repeat(slot, is_void).await, next)
             }
             Next::AskIn(later) if hand_over_due(self.spec, later) <= (self.clock)() => {
-                (self.hand_over_lacking(slot).await, Next::AskIn(self.present() + 1))
+                (self.hand_over_lacking(slot, false).await, Next::AskIn(self.present() + 1))
             }
             _ => return next,
         };
         match outcome {
-            Ok(true) => Next::Nothing,
+            Ok(true) => {
+                let open = first_open(self.spec, self.present());
+                _ = self.signer.run(move |signer| signer.parting.settle(slot, open));
+                Next::Nothing
+            }
             Ok(false) => Next::AskIn(self.present() + 1),
             Err(_) => after_failure,
         }
@@ -98,13 +113,32 @@ impl<G: Gateway> Aggregator<'_, G> {
         votes.context("the signer does not know its validators yet")
     }
 
-    /// Returns whether the chain had them all.
-    async fn hand_over_lacking(&self, slot: Slot) -> Result<bool> {
+    /// The same, with the votes of keys that have left.
+    async fn owed(&self, slot: Slot) -> Result<Vec<(AttestationData, Vec<ValidatorIndex>)>> {
+        let votes = self.signer.ask(move |signer| signer.all_voters(slot)).await?;
+        votes.context("the signer does not know its validators yet")
+    }
+
+    /// For a signer that is about to stop: hands over every vote that the chain may lack, the running slot's too.
+    pub async fn hand_over_last_votes(&self) {
+        let present = self.present();
+        let each =
+            first_open(self.spec, present).through(present).map(|slot| self.hand_over_lacking(slot, true));
+        let newest_first = join_all(Vec::from_iter(each).into_iter().rev());
+        if timeout(LONGEST_STOP.min(self.spec.slot_duration() / 2), newest_first).await.is_err() {
+            warn!(
+                "stopping with votes that the chain may lack; a start before the next epoch ends sends them"
+            );
+        }
+    }
+
+    /// Returns whether the chain had them all. Unless it `is_last`, they first have their chance of the next block.
+    async fn hand_over_lacking(&self, slot: Slot, is_last: bool) -> Result<bool> {
         let mut is_settled = true;
-        for (data, voters) in self.recorded(slot).await? {
+        for (data, voters) in self.owed(slot).await? {
             let votes = self.gateway.outstanding(&data, &voters, None).await?;
             is_settled &= votes.is_settled;
-            if votes.is_due && !votes.lacking.is_empty() {
+            if (votes.is_due || is_last && votes.fits) && !votes.lacking.is_empty() {
                 let Seats { duties, decided_by } = self.gateway.duties(slot, &votes.lacking).await?;
                 if self.gateway.outstanding(&data, &[], decided_by).await?.fits {
                     self.hand_over(&data, &duties, true).await?;
@@ -118,7 +152,7 @@ impl<G: Gateway> Aggregator<'_, G> {
     async fn repeat(&self, slot: Slot, is_void: bool) -> Result<bool> {
         let mut is_settled = true;
         let (mut seats, mut singles) = (Vec::new(), Vec::new());
-        for (data, voters) in self.recorded(slot).await? {
+        for (data, voters) in self.owed(slot).await? {
             let Seats { mut duties, decided_by } = self.gateway.duties(slot, &voters).await?;
             let mut votes = self.gateway.outstanding(&data, &voters, decided_by).await?;
             is_settled &= votes.is_settled;
@@ -140,7 +174,8 @@ impl<G: Gateway> Aggregator<'_, G> {
     async fn hand_over(&self, data: &AttestationData, duties: &[Duty], with_batched: bool) -> Result<()> {
         for duties in duties.chunks(AT_ONCE) {
             let (duties, data) = (duties.to_vec(), data.clone());
-            let singles = self.signer.ask(move |it| it.recorded_singles(&data, duties, with_batched)).await?;
+            let singles =
+                self.signer.ask(move |it| it.singles_to_hand_over(&data, duties, with_batched)).await?;
             if !singles.is_empty() {
                 self.gateway.hand_over(&singles).await?;
             }
