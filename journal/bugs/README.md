@@ -73,6 +73,7 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 1160 to 1169 | the shared record; 1162 to 1164 and 1166 are risks of slashing |
 | 1230 to 1249 | the watch, a signer's health, and signers with no proof of the time; most are risks of slashing |
 | 1270 to 1289 | corrections of epochs, and stated homes |
+| 1290 to 1309 | what callers can make a node hold, votes that were never handed over, and a dead source address |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.
 [no-fix](no-fix.md) has the cases in which no protocol can keep the delivery promise, those in which no node can know the answer, and those in which no signer can safely vote.

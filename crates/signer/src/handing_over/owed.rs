@@ -9,10 +9,12 @@ pub(crate) fn first_open(spec: &Spec, present: Slot) -> Slot {
     spec.first_slot(spec.epoch_of(present).saturating_sub(1))
 }
 
+type Signatures<P> = BTreeMap<ValidatorIndex, P>;
+
 pub(crate) struct Parting<P> {
     /// The slots of which the chain has all our votes.
     pub(super) settled: BTreeSet<Slot>,
-    pub(super) votes: BTreeMap<Slot, Vec<(AttestationData, BTreeMap<ValidatorIndex, P>)>>,
+    pub(super) votes: BTreeMap<Slot, Vec<(AttestationData, Signatures<P>)>>,
 }
 
 impl<P> Default for Parting<P> {
@@ -42,7 +44,7 @@ impl<P> Parting<P> {
         self.votes.get(&data.slot)?.iter().find(|(value, _)| value == data)?.1.get(&voter)
     }
 
-    pub(super) fn of(&mut self, data: &AttestationData) -> &mut BTreeMap<ValidatorIndex, P> {
+    pub(super) fn of(&mut self, data: &AttestationData) -> &mut Signatures<P> {
         let values = self.votes.entry(data.slot).or_default();
         let at = values.iter().position(|(value, _)| value == data).unwrap_or_else(|| {
             values.push((data.clone(), BTreeMap::new()));
