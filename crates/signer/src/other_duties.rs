@@ -87,8 +87,21 @@ impl<S: Scheme> Signer<S> {
         key: &PublicKeyBytes,
         root: Hash256,
     ) -> Result<S::Signature, Refusal> {
+        self.load()?;
+        self.catch_up();
         let key = self.held(key)?;
         self.keyring.sign_root(key, root).ok_or(Refusal::UnknownValidator)
+    }
+
+    /// The same for an exit. That cannot be undone, so it is signed only if the key is sure not to have left.
+    pub fn sign_exit(&mut self, key: &PublicKeyBytes, root: Hash256) -> Result<S::Signature, Refusal> {
+        self.bring_up_to_date()?;
+        self.sign_unslashable(key, root)
+    }
+
+    /// The keys that a validator client may ask it to sign with.
+    pub fn offered_keys(&self) -> Vec<PublicKeyBytes> {
+        self.public_keys().map(S::name).filter(|key| !self.record.has_left(key)).collect()
     }
 
     /// The same for a message of `slot` that makes beacon nodes call the key live, which must not pass for a lost vote.
@@ -144,6 +157,7 @@ impl<S: Scheme> Signer<S> {
 
     fn held(&mut self, key: &PublicKeyBytes) -> Result<KeyId, Refusal> {
         self.load()?;
-        self.record.id_of(key).filter(|key| self.keyring.holds(*key)).ok_or(Refusal::UnknownValidator)
+        let key = self.record.id_of(key).filter(|key| self.keyring.holds(*key));
+        key.ok_or(Refusal::UnknownValidator).and_then(|key| self.record.may_sign(key).map(|()| key))
     }
 }

@@ -12,9 +12,9 @@ use chain::stated::{Statement, Unsigned};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
+use crate::Signer;
 use crate::drop_box::DropBox;
 use crate::service::Mailbox;
-use crate::{RecordError, Signer};
 
 const REQUEST_FILE: &str = "state-home";
 
@@ -47,15 +47,6 @@ impl Signer {
             left_out: held.saturating_sub(keys.len()),
         })
     }
-
-    /// For a signature that is in no record and binds for good. Only a write shows that our copy of a shared one is current.
-    pub(crate) fn learn_who_has_left(&mut self) -> Result<(), RecordError> {
-        if !self.record.is_shared() {
-            return Ok(());
-        }
-        self.load()?;
-        self.agreed(|signer| signer.record.sync())
-    }
 }
 
 /// Has the signer that runs on `data_dir` sign this.
@@ -85,7 +76,7 @@ impl Inbox {
         loop {
             let request = self.0.next().await;
             let sign = move |signer: &mut Signer| {
-                signer.learn_who_has_left().map_err(|error| error.to_string())?;
+                signer.bring_up_to_date().map_err(|error| error.to_string())?;
                 signer.state_home(&serde_json::from_slice(&request).map_err(|error| error.to_string())?)
             };
             let answer = signer.ask(sign).await.unwrap_or_else(|busy| Err(busy.to_string()));

@@ -1,6 +1,7 @@
 //! `sealcast keys`: keystores, deposits and signing history. No secret is ever a flag or printed.
 
 mod begin_record;
+mod export;
 mod folder;
 mod history;
 mod import;
@@ -144,21 +145,8 @@ enum Action {
     ExportHistory {
         #[command(flatten)]
         history: History,
-        /// The signer's keystores. They are covered even if the record does not know them
-        #[arg(long, value_name = "DIR", default_value = "keystores")]
-        keystores: PathBuf,
-        /// Vouch that the disk is current, so that the keys can go on voting on a chain that is not justifying
-        // Off by default. Keys that move then go on voting on a chain that is not justifying; that gain was not
-        // measured. It is off because a vouch for an old disk risks slashing, and only the operator can know. Give it
-        // on such a chain, if this disk was never restored or rolled back. See `journal/beside-a-beacon-node.md`.
-        #[arg(long)]
-        vouch: bool,
-        /// Export though the record knows only other keys, since all these keystores came after it was last used
-        // Off by default. It lets keys leave an old record without a start; nothing was measured. It is off because the
-        // keystores are more likely another signer's, and the export would retire the wrong keys. Give it if you are sure
-        // that they are this signer's. See `journal/bugs/1043-an-export-with-other-keystores.md`.
-        #[arg(long)]
-        new_keystores: bool,
+        #[command(flatten)]
+        flags: export::Flags,
     },
     /// Add an EIP-3076 file to a stopped signer's record, with NAME.seals.json if that is beside it, and keep it with the keys
     ImportHistory {
@@ -214,9 +202,7 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
             write_new(&file, &keys.iter().map(|key| Deposit::new(key.secret())).collect::<Vec<_>>())?;
             println!("wrote {} deposits to {}", keys.len(), file.display());
         }
-        Action::ExportHistory { history, keystores, vouch, new_keystores } => {
-            history.export(&keystores, vouch, new_keystores)?
-        }
+        Action::ExportHistory { history, flags } => history.export(&flags)?,
         Action::BeginRecord(args) => begin_record::run(args)?,
         Action::StateHome(args) => state_home::run(args)?,
         Action::ConfirmTime { data_dir } => confirm_time(&data_dir)?,

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use chain::disk::folder_of;
+use types::PublicKeyBytes;
 
 use super::files;
 use crate::keystore::Keystore;
@@ -19,6 +20,10 @@ pub(super) fn id_of(keystore: &Keystore) -> String {
 
 pub(super) fn mark_of(dir: &Path, keystore: &Keystore) -> PathBuf {
     dir.join(format!("{MARK}{}", id_of(keystore)))
+}
+
+pub(crate) fn has_a_mark(dir: &Path, key: &PublicKeyBytes) -> bool {
+    dir.join(format!("{MARK}{key}")).exists()
 }
 
 pub(super) fn is_a_mark(path: &Path) -> bool {

@@ -149,6 +149,23 @@ impl Retirement {
         Retirement { has_moved: false, ..this }
     }
 
+    /// What follows `earlier` if the key has left a shared record in this slot and epoch, by no export that it tells of.
+    pub(super) fn elsewhere(
+        earlier: Option<Self>,
+        folder: &DataFolder,
+        left_in: Option<(Slot, Epoch)>,
+    ) -> Self {
+        let (block, target) = left_in.unzip();
+        let mut this = match earlier {
+            Some(it) if !it.has_moved && it.end().1 >= block => return it,
+            earlier => earlier.unwrap_or_default(),
+        };
+        this.from.insert(folder.path.clone());
+        let details = this.details.take().unwrap_or_default();
+        let details = Details { block, export: None, arrivals: Vec::new(), left_earlier: true, ..details };
+        Retirement { target, has_moved: false, details: Some(details), ..this }
+    }
+
     pub(super) fn bars(&self, folder: &DataFolder) -> bool {
         let Some(Details { arrivals, .. }) = &self.details else {
             return !self.has_moved || self.from.contains(&folder.path);

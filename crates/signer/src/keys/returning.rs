@@ -16,6 +16,9 @@ pub enum Stop {
     /// By an export that an earlier release has noted only by this target.
     #[strum(to_string = "it has left with an export")]
     ExportUntil(Option<Epoch>),
+    /// At some signer of its shared record, at this Unix time in milliseconds.
+    #[strum(to_string = "it has left the shared record")]
+    Left(u64),
     /// By its keystore's name.
     #[strum(to_string = "its keystore was deleted or set aside")]
     SetAside,
@@ -41,7 +44,7 @@ pub fn carried_along(
 
 /// What a history file shows of one of the importing signer's keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Shown {
+pub(crate) enum Shown {
     /// The key is not retired here, so the file may have been brought for it.
     InUse,
     /// The key is not retired here, and had left the file's signer.
@@ -70,7 +73,7 @@ pub struct Returns {
 }
 
 impl Returns {
-    pub(super) fn of(keys: &[(PublicKeyBytes, Shown)]) -> Self {
+    pub(crate) fn of(keys: &[(PublicKeyBytes, Shown)]) -> Self {
         use Shown::{Early, InUse, InUseAndLeft, Left, Older, Stopped, Unclear};
         let those =
             |kinds: &[Shown]| Vec::from_iter(keys.iter().filter(|it| kinds.contains(&it.1)).map(|it| it.0));

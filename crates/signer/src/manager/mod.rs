@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use chain::Registry;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Mutex;
-use types::Spec;
+use types::{PublicKeyBytes, Spec};
 
 use self::api::Server;
 pub(crate) use self::api::{Error, bad_request};
@@ -50,6 +50,8 @@ pub struct KeyManager {
     keystores: Option<PathBuf>,
     last_votes: Vec<LastVote>,
     data_dir: PathBuf,
+    /// If the record is shared.
+    shared: Option<RecordKind>,
     note_unwritable: Gauge,
     server: Option<Server>,
     watch: Watch,
@@ -76,14 +78,14 @@ impl KeyManager {
             .map(|dir| open_folder(dir, settings, data_dir))
             .transpose()?
             .unzip();
-        if !settings.shared_record.urls.is_empty() {
-            RecordKind::of(data_dir, settings.keystores.as_deref()).mark_shared()?;
-        }
+        let kind = RecordKind::of(data_dir, settings.keystores.as_deref()).on(spec);
+        let shared = (!settings.shared_record.urls.is_empty()).then_some(kind);
+        shared.iter().try_for_each(|kind| kind.mark_shared(&names_in(folder.as_ref())))?;
         let watch = Watch { spec: spec.clone(), clock, epochs: settings.watch_epochs };
         let (mut beside_record, mut data_folder) =
             (KeptHistory::read(&record_dir(data_dir))?, DataFolder::at(data_dir)?);
         if let Some(folder) = &mut folder {
-            let stored = Vec::from_iter(folder.opened().iter().map(|it| it.key.name()));
+            let stored = names_in(Some(folder));
             folder.history.follow(&mut data_folder);
             folder.history.reconcile_for_a_start(&mut beside_record, &stored, &data_folder);
             // The keystores may be read-only, and the data folder full.
@@ -102,7 +104,7 @@ impl KeyManager {
         }
         let keystores = folder.is_some().then(|| dir.to_owned());
         let last_votes = folder.iter().flat_map(|folder| {
-            let stored = folder.opened().iter().map(|it| it.key.name()).collect();
+            let stored = names_in(Some(folder));
             [LastVote::read(dir, spec), LastVote::left_behind(dir, spec, stored)].concat()
         });
         let last_votes = last_votes.collect();
@@ -127,6 +129,7 @@ impl KeyManager {
                 vouches,
                 homes: stating::Inbox::open(&data_dir)?,
                 data_dir,
+                shared,
             },
             lock.flatten(),
         ))
@@ -147,8 +150,11 @@ impl KeyManager {
         self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
     }
 
-    /// Has the signer heed the votes that are noted for the keystores, and note its own.
-    pub fn share_notes(&self, signer: Signer) -> std::io::Result<Signer> {
+    /// Has the signer heed the votes and the leavings that are noted for its keys, and note its own.
+    pub fn share_notes(&self, mut signer: Signer) -> std::io::Result<Signer> {
+        if let Some(kind) = &self.shared {
+            signer.record.remember(kind.notes(&signer.spec)).map_err(std::io::Error::other)?;
+        }
         let scribe = |keystores| Scribe::start(keystores, self.data_dir.clone(), self.note_unwritable());
         Ok(signer
             .after(self.last_votes.clone())
@@ -182,6 +188,7 @@ impl KeyManager {
             serve,
             copy_history(&keys, &signer),
             hold_folder(&keys, &signer),
+            follow_moves(&keys, &signer, self.shared),
             self.watch.keep(&keys, &signer, &lookout),
             self.homes.serve(&signer),
             self.vouches.serve(&signer, || async { keys.lock().await.watched(|_| true) }, &lookout)
@@ -215,6 +222,29 @@ async fn hold_folder(keys: &Arc<Mutex<HeldKeys>>, signer: &Mailbox) {
         crate::beat::next_beat(LOOK_AT_FOLDER_EVERY).await;
         let _ = aside(keys, signer, HeldKeys::hold_folder).await;
     }
+}
+
+/// With a shared record, heeds keys that leave or come back even while nothing is signed, and marks those that are posted.
+async fn follow_moves(keys: &Mutex<HeldKeys>, signer: &Mailbox, shared: Option<RecordKind>) {
+    let Some(kind) = shared.map(Arc::new) else { return };
+    let digest = keys.lock().await.digest();
+    let mut marked = digest.get();
+    loop {
+        crate::beat::next_beat(LOOK_AT_FOLDER_EVERY).await;
+        if signer.look(|it| it.record.has_moves_due(|| it.keyring.ids())).await.unwrap_or(false) {
+            // After a failure they are still due.
+            let _ = signer.ask(|it| it.agreed(|it| it.record.write_due_moves(&it.keyring.ids()))).await;
+        }
+        if marked != digest.get() {
+            marked = digest.get();
+            let (kind, names) = (kind.clone(), names_in(keys.lock().await.folder()));
+            let _ = tokio::task::spawn_blocking(move || kind.list(&names)).await;
+        }
+    }
+}
+
+fn names_in(folder: Option<&Folder>) -> Vec<PublicKeyBytes> {
+    folder.into_iter().flat_map(Folder::opened).map(|it| it.key.name()).collect()
 }
 
 /// Does work that may wait for the disk or for the signer.

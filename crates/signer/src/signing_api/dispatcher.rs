@@ -73,7 +73,7 @@ impl Dispatcher {
 
     pub(super) async fn keys(&self) -> Result<Vec<PublicKeyBytes>, Busy> {
         let _place = self.others.acquire().await;
-        self.signer.ask(|signer| signer.public_keys().map(PublicKeyBytes::from).collect()).await
+        self.signer.ask(|signer| signer.offered_keys()).await
     }
 
     pub(super) async fn sign(&self, key: PublicKeyBytes, request: Request) -> Result<Answer, Busy> {
@@ -95,6 +95,9 @@ impl Dispatcher {
         }
         let _place = lane.acquire().await;
         match request.subject {
+            Subject::Unslashable if request.kind == Kind::VoluntaryExit => {
+                self.signer.ask(move |signer| signer.sign_exit(&key, root)).await
+            }
             Subject::Unslashable => self.signer.ask(move |signer| signer.sign_unslashable(&key, root)).await,
             Subject::PayloadVote(slot) => {
                 self.signer.ask(move |signer| signer.sign_noted(&key, slot, root)).await

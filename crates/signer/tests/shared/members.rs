@@ -21,7 +21,7 @@ fn at(urls: &[&str]) -> SharedRecord {
 fn write(settings: &SharedRecord, data_dir: &Path, keystores: Option<&Path>) -> anyhow::Result<()> {
     let store = settings.connect_from(CHAIN, data_dir, keystores)?;
     Record::open_in(&record_dir(data_dir), CHAIN, store)?.begin(&[key(0)])?;
-    RecordKind::of(data_dir, keystores).mark_shared()
+    RecordKind::of(data_dir, keystores).mark_shared(&[])
 }
 
 fn await_fault(settings: &SharedRecord, words: &str) {

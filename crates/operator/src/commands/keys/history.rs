@@ -1,37 +1,33 @@
-//! `sealcast keys export-history` and `import-history`, for a signer that has stopped.
+//! `sealcast keys import-history`, for a signer that has stopped, and what it shares with `export-history`.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use chain::Network;
 use serde::de::DeserializeOwned;
 use signer::interchange::{Interchange, SealInterchange};
-use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, deleted_in, keystores_in};
-use signer::{LastVote, RECORD_FILE, Record, RecordKind, record_dir};
+use signer::keys::{DataFolder, KeptHistory, KeystoresLock, Returns, keystores_in};
+use signer::{RECORD_FILE, Record, RecordKind, record_dir};
 use types::{PublicKeyBytes, Spec};
 
 use super::shared_record::SharedFlags;
-use super::unfinished::{self, Export, UnderWay};
-use crate::commands::files::draft;
 
 const A_HISTORY: &str = "an EIP-3076 interchange file, which each client's own command exports from its slashing-protection database";
-const MAY_HAVE_STOPPED: &str =
-    "nothing is exported, but the keys may have stopped in every signer; export again";
 
 #[derive(clap::Args)]
 pub(super) struct History {
     /// The EIP-3076 file, such as history.json
-    file: PathBuf,
+    pub(super) file: PathBuf,
     /// The network file
     #[arg(long, value_name = "FILE", default_value = "network.toml")]
-    network: PathBuf,
+    pub(super) network: PathBuf,
     /// The data folder of the node or signer [default: data]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     #[command(flatten)]
-    shared: SharedFlags,
+    pub(super) shared: SharedFlags,
 }
 
 pub(super) fn nothing_to_vouch_for(data_dir: &Path) -> String {
@@ -55,19 +51,6 @@ pub(super) fn latest_time(data_dir: &Path) -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().ok().max(node::known_time::noted(data_dir)).unwrap_or_default()
 }
 
-/// The same, unless the two are far apart. An export binds for good, and either may be the wrong one.
-fn time_of_export(data_dir: &Path) -> Result<Duration> {
-    let latest = latest_time(data_dir);
-    let ahead = latest.saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?).as_secs();
-    ensure!(
-        ahead <= 60,
-        "this machine's clock is {ahead} s behind the time that its peers, or `sealcast keys confirm-time`, last gave; set \
-         the clock. Only if it is surely right, remove the files named known-time under {}, and try again",
-        data_dir.display()
-    );
-    Ok(latest)
-}
-
 /// The public keys that a folder's keystores state. It needs no password.
 pub(super) fn stated_keys(keystores: &Path) -> Result<Vec<PublicKeyBytes>> {
     let mut held = Vec::new();
@@ -83,222 +66,33 @@ pub(super) fn stated_keys(keystores: &Path) -> Result<Vec<PublicKeyBytes>> {
     Ok(held)
 }
 
-/// With another signer's keystores, an export would retire those, and leave the record's own free to sign on another disk.
-fn ensure_belong_together(
-    record: &Record,
-    held: &[PublicKeyBytes],
-    keystores: &Path,
-    data_dir: &Path,
-) -> Result<()> {
-    let known = HashSet::<_>::from_iter(record.export().data.iter().map(|it| it.pubkey));
-    let is_any_known = held.iter().chain(&deleted_in(keystores)).any(|key| known.contains(key));
-    ensure!(
-        known.is_empty() || held.is_empty() || is_any_known,
-        "{} has none of the keys that the record in {} knows; give one signer's --keystores and --data-dir. If the record \
-         is from before all these keys came, add --new-keystores",
-        keystores.display(),
-        data_dir.display()
-    );
-    Ok(())
-}
-
 impl History {
-    fn data_dir(&self) -> &Path {
+    pub(super) fn data_dir(&self) -> &Path {
         self.data_dir.as_deref().unwrap_or(Path::new("data"))
     }
 
-    fn has_record(&self) -> bool {
+    pub(super) fn has_record(&self) -> bool {
         record_dir(self.data_dir()).join(RECORD_FILE).exists()
     }
 
-    fn seals_file(&self) -> PathBuf {
+    pub(super) fn seals_file(&self) -> PathBuf {
         self.file.with_extension("seals.json")
     }
 
     /// The record that takes an import. A local one that is there goes into a shared one first.
-    fn record_to_import_into(&self, keystores: Option<&Path>) -> Result<(Record, Spec)> {
-        let spec = Network::load(&self.network)?.spec;
+    pub(super) fn record_to_import_into(&self, keystores: Option<&Path>, spec: &Spec) -> Result<Record> {
         if !(self.shared.is_given() && self.has_record()) {
-            return Ok((self.shared.open(self.data_dir(), keystores, &spec)?, spec));
+            return self.shared.open(self.data_dir(), keystores, spec);
         }
         let local = Record::open(&record_dir(self.data_dir()), spec.genesis_validators_root)?.export();
-        let mut record = self.shared.open_either(self.data_dir(), &spec)?;
+        let mut record = self.shared.open_either(self.data_dir(), keystores, spec)?;
         record.import(&local, None)?;
-        Ok((record, spec))
+        Ok(record)
     }
 
     /// Which keys have left the data folder, whatever their keystores say. The record's lock covers it.
-    fn beside_record(&self) -> Result<KeptHistory> {
+    pub(super) fn beside_record(&self) -> Result<KeptHistory> {
         Ok(KeptHistory::read(&record_dir(self.data_dir()))?)
-    }
-
-    pub(super) fn export(&self, keystores: &Path, is_vouched: bool, are_new: bool) -> Result<()> {
-        let kind = RecordKind::of(self.data_dir(), Some(keystores));
-        kind.check(self.shared.is_given())?;
-        if !self.has_record() && !self.shared.is_given() {
-            bail!("{} holds no signing record; give the signer's --data-dir", self.data_dir().display());
-        }
-        let spec = Network::load(&self.network)?.spec;
-        let mut record = self.shared.open_either(self.data_dir(), &spec)?;
-        ensure!(
-            keystores.exists(),
-            "there is no folder {}, and a record that is old knows no key that came since; give the signer's \
-             --keystores, or an empty folder if it had none",
-            keystores.display()
-        );
-        // The record's lock does not show that the keys have stopped: it may be an old copy.
-        let _lock = KeystoresLock::take(keystores, self.data_dir()).with_context(|| {
-            format!(
-                "these keys still sign, and {} is not their signer's --data-dir",
-                self.data_dir().display()
-            )
-        })?;
-        let held = stated_keys(keystores)?;
-        if !are_new {
-            ensure_belong_together(&record, &held, keystores, self.data_dir())?;
-        }
-        unfinished::clear(keystores, |killed| self.undo_export(killed, &spec, keystores))?;
-        let (mut kept, network) = (KeptHistory::read(keystores)?, spec.genesis_validators_root);
-        record.hold_to(kept.floors(network));
-        let known = HashSet::<_>::from_iter(record.export().data.iter().map(|it| it.pubkey));
-        let knows_some = held.iter().any(|key| known.contains(key));
-        // A record that is old or empty may lack even a key that has since been deleted.
-        let deleted = deleted_in(keystores).into_iter().filter(|key| !known.contains(key));
-        record.include(&Vec::from_iter(held.iter().copied().chain(deleted)));
-        ensure!(
-            !is_vouched || !record.has_only_imports(),
-            "the record in {} holds no vote but imported ones, so it cannot show that they are the last; give the \
-             next signer the file that was imported, or export without --vouch",
-            self.data_dir().display()
-        );
-        ensure!(!is_vouched || record.can_be_vouched_for(), nothing_to_vouch_for(self.data_dir()));
-        let noted = [LastVote::read(keystores, &spec), LastVote::left_behind(keystores, &spec, held.clone())];
-        let (now, noted) = (time_of_export(self.data_dir())?, noted.concat());
-        let (mut data_folder, mut beside_record) = (DataFolder::at(self.data_dir())?, self.beside_record()?);
-        kept.reconcile(&mut beside_record, &held, &data_folder);
-        let retired = HashSet::<PublicKeyBytes>::from_iter(kept.retired(network, &data_folder));
-        let signs_here = |key: &PublicKeyBytes| held.contains(key) && !retired.contains(key);
-        ensure!(
-            !is_vouched || !noted.iter().any(|it| it.belies(&record, &spec, signs_here)),
-            "the record in {} lacks the last vote of these keystores; give their signer's --data-dir, or export without --vouch",
-            self.data_dir().display()
-        );
-        // A shared record may hold other signers' keys, which stay.
-        let mut leaving = Vec::from_iter(held.iter().copied().chain(deleted_in(keystores)));
-        if leaving.is_empty() || !record.is_shared() {
-            leaving = record.export().data.iter().map(|it| it.pubkey).collect();
-        }
-        if record.is_shared() {
-            // Only an import brings the keys back, so a name that cannot be written must fail first.
-            [&self.file, &self.seals_file()].into_iter().try_for_each(|file| draft(file, &()).map(drop))?;
-            record.set_left(&leaving, true).context(MAY_HAVE_STOPPED)?;
-        }
-        let undone =
-            if record.is_shared() { MAY_HAVE_STOPPED } else { "nothing is exported, and no key is retired" };
-        // Other signers have gone on until now.
-        let now = now.max(time_of_export(self.data_dir()).context(undone)?);
-        let mut history = record.export_at(&spec, now, is_vouched);
-        let lost = noted.iter().filter_map(|note| Some((note, note.lost_in(&record, &spec)?)));
-        let mut ahead = Vec::from_iter(lost.filter(|(_, slots)| spec.slot_start(slots.start) > now));
-        ahead.sort_by_key(|(_, slots)| slots.end);
-        for (note, slots) in ahead {
-            let later = record.export_at(&spec, spec.slot_start(slots.end - 1), is_vouched).data;
-            let raised = history.data.iter_mut().zip(later).filter(|(it, _)| note.is_about(&it.pubkey));
-            raised.for_each(|(entry, later)| *entry = later);
-        }
-        let leaving = HashSet::<_>::from_iter(leaving);
-        history.data.retain(|it| leaving.contains(&it.pubkey));
-        ensure!(!history.data.is_empty(), "the record knows no key; give the signer's --keystores");
-        let (file, seals) = (self.file.display(), self.seals_file());
-        let (mut sealed, stored) = (record.export_seals(), HashSet::<&PublicKeyBytes>::from_iter(&held));
-        sealed.retain(|key| leaving.contains(key));
-        let floors = history.floors(None);
-        sealed.note_stopped(&floors, |key| stored.contains(key) && !retired.contains(key));
-        let ((drafted, publish), (_, publish_seals)) =
-            (draft(&self.file, &history).context(undone)?, draft(&seals, &sealed).context(undone)?);
-        let all = Vec::from_iter(history.data.iter().map(|it| it.pubkey));
-        let others = Vec::from_iter(all.iter().copied().filter(|key| !stored.contains(key)));
-        // Keys must be able to leave a full disk. The folder is then known by its path.
-        let stamp = data_folder.stamp().ok().and_then(|()| data_folder.last_stamp().cloned());
-        let gone = &retired | &beside_record.retired(network, &data_folder).into_iter().collect();
-        let (draft, stopped) =
-            (std::path::absolute(drafted)?, all.iter().copied().filter(|it| !gone.contains(it)).collect());
-        let _under_way = stamp.map(|stamp| UnderWay::note(keystores, &Export { draft, stamp, stopped }));
-        kept.set_apart(if held.is_empty() { &all } else { &held }, &data_folder);
-        [&held, &others].into_iter().for_each(|keys| beside_record.set_apart(keys, &data_folder));
-        let time = kept.next_time().max(beside_record.next_time());
-        let once_stored = [kept.once_stored(), held.clone()].concat();
-        for kept in [&mut kept, &mut beside_record] {
-            kept.retire(network, &all, &floors, &data_folder);
-            kept.hear(&all, time);
-            kept.note_stored(&once_stored);
-        }
-        let before = [KeptHistory::read(keystores)?, self.beside_record()?];
-        let noted = kept.save().and_then(|()| match beside_record.save() {
-            // Keystores of which the record knows some are its signer's, so their word is enough.
-            Err(error) if knows_some => {
-                eprintln!(
-                    "Cannot write {error}, so only the keystores say that these keys have left. Do not restore those \
-                     until a signer has started on both, with room on that disk."
-                );
-                Ok(())
-            }
-            saved => saved,
-        });
-        let done = noted
-            .context("cannot note that the keys have left")
-            .and_then(|()| publish())
-            .and_then(|()| publish_seals());
-        done.with_context(|| {
-            // A file that is there may be in use by now.
-            match !self.file.is_file() && before.into_iter().all(|it| it.put_back().is_ok()) {
-                true => undone,
-                false => {
-                    "the keys are retired, but their export is not whole; export again under another name"
-                }
-            }
-        })?;
-        println!("wrote the history of {} keys to {file} and {}", history.data.len(), seals.display());
-        if record.is_shared() {
-            eprintln!(
-                "These keys have stopped in every signer of the shared record. Stop those too, or delete the keys there."
-            );
-            kind.move_out()?;
-        }
-        if !held.is_empty() {
-            eprintln!(
-                "The keys in {} sign no more until this history, or a later one, is imported.",
-                keystores.display()
-            );
-        }
-        if let retired @ 1.. = retired.len() {
-            eprintln!(
-                "{retired} keys had left with an earlier export, and this file does not bring them back to this data folder."
-            );
-        }
-        let others = others.len();
-        if others > 0 {
-            eprintln!(
-                "{others} of them have no keystore in {}, and are covered until now too. They sign \
-                 no more on this data folder. If they run elsewhere by now, \
-                 an import of this file there bars them for this epoch, and on a chain that is not justifying until it \
-                 does. Take a key's entry out only if it has signed nothing here since its history last went there.",
-                keystores.display()
-            );
-        }
-        Ok(())
-    }
-
-    /// Takes back the keys that a `killed` export has stopped, unless another has been made from the data folder since.
-    fn undo_export(&self, killed: &Export, spec: &Spec, keystores: &Path) -> Result<()> {
-        let mut data_folder = DataFolder::at(self.data_dir())?;
-        ensure!(data_folder.last_stamp() == Some(&killed.stamp), "it was not the folder's last");
-        data_folder.stamp()?;
-        for mut kept in [KeptHistory::read(keystores)?, self.beside_record()?] {
-            kept.undo(spec.genesis_validators_root, &killed.stopped, &killed.stamp, &data_folder);
-            kept.save()?;
-        }
-        Ok(())
     }
 
     pub(super) fn import(&self, keystores: Option<&Path>) -> Result<()> {
@@ -316,7 +110,8 @@ impl History {
             ensure!(dir.is_dir(), "there is no folder {}; give the signer's --keystores", dir.display());
         }
         let keystores = keystores.or(usual);
-        let (mut record, spec) = self.record_to_import_into(keystores)?;
+        let spec = Network::load(&self.network)?.spec;
+        let mut record = self.record_to_import_into(keystores, &spec)?;
         let open = |dir| {
             let lock = KeystoresLock::take(dir, self.data_dir());
             let lock = lock.context("give the --keystores of the signer that this history is for")?;
@@ -329,7 +124,7 @@ impl History {
             .import(&history, seals.as_ref())
             .with_context(|| format!("cannot import {}", self.file.display()))?;
         if record.is_shared() {
-            RecordKind::of(self.data_dir(), keystores).move_in()?;
+            RecordKind::of(self.data_dir(), keystores).on(&spec).move_in()?;
         }
         let (floors, mut beside_record) = (history.floors(seals.as_ref()), self.beside_record()?);
         let mut data_folder = DataFolder::at(self.data_dir())?;
@@ -374,19 +169,27 @@ impl History {
         let named = history.data.iter().map(|it| it.pubkey);
         without_keystores.retired.extend(named.filter(|key| staying.contains(key) && barred.contains(key)));
         beside_record.save()?;
+        let taken_without = without_keystores.back.clone();
+        let mut returns = if folder.is_some() { returns } else { without_keystores };
         let mut place = format!(
             "{} record in {}",
             if is_new { "a new" } else { "the" },
             std::path::absolute(self.data_dir())?.display()
         );
         if record.is_shared() {
-            // Those that may sign here now may do so in every signer.
             let retired = folder.iter().flat_map(|(kept, ..)| kept.retired(network, &data_folder));
-            let (retired, stored) = (&barred | &retired.collect(), HashSet::<_>::from_iter(stored));
-            let may_sign =
-                |key: &PublicKeyBytes| !retired.contains(key) && (stored.is_empty() || stored.contains(key));
-            record
-                .set_left(&Vec::from_iter(history.data.iter().map(|it| it.pubkey).filter(may_sign)), false)?;
+            let (retired, stored) = (retired.chain(barred).collect(), HashSet::<_>::from_iter(stored));
+            let is_ours = |key: &PublicKeyBytes| stored.is_empty() || stored.contains(key);
+            returns.back.extend(taken_without.into_iter().filter(|_| stored.is_empty()));
+            returns =
+                record.take_back((&history, seals.as_ref()), (&spec, now), is_ours, (returns, &retired))?;
+            if let Some((kept, ..)) = &mut folder {
+                // The store has their history, so they sign on any data folder, as at the signers that get a copy.
+                let named = HashSet::<_>::from_iter(history.data.iter().map(|it| it.pubkey));
+                let signs = |key: &_| stored.contains(key) && !retired.contains(key) && !record.has_left(key);
+                kept.reinstate(|key| named.contains(key) && signs(key));
+                kept.save()?;
+            }
             place = "the shared record".into();
             if folder.is_none() {
                 reach = "a restore of the store can lose it".into();
@@ -397,7 +200,7 @@ impl History {
             "imported the history of {} keys, {with_seals} seals, into {place}; {reach}",
             history.data.len()
         );
-        tell_of(if folder.is_some() { returns } else { without_keystores })
+        tell_of(returns)
     }
 }
 

@@ -5,11 +5,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use signer::LastVote;
 use signer::keys::{
-    Foreign, Found, Incoming, KeptHistory, KeystoresLock, Stop, carried_along, lock_notes, set_aside_in,
+    Foreign, Found, Incoming, KeptHistory, KeystoresLock, SharedKeystores, Stop, carried_along, lock_notes,
+    set_aside_in,
 };
 use signer::keystore::{Keystore, Stretch};
-use signer::{LastVote, RecordKind};
 use types::PublicKeyBytes;
 
 use super::folder::Folder;
@@ -38,17 +39,31 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     let is_from_here = folders.iter().all(is_ours);
     let sources = folders.iter().copied().map(KeptHistory::read).collect::<Result<Vec<_>, _>>()?;
 
-    // A key that was deleted at such a signer has stopped in all.
-    let are_deleted = keys.iter().all(|it| it.stop == Some(Stop::SetAside));
-    let shared = folders.iter().find_map(|it| RecordKind::marker_of(it)).filter(|_| !are_deleted);
+    let keys_in = |dir: &Path| {
+        let is_there = |path: &PathBuf| {
+            path.canonicalize().into_iter().chain([path.clone()]).any(|it| chain::disk::folder_of(&it) == dir)
+        };
+        let stated = keystores.iter().filter(|(path, _)| is_there(path)).map(|(_, it)| it.public_key());
+        stated.filter(|key| key.is_none_or(|it| coming.contains(&it))).collect::<Option<Vec<_>>>()
+    };
+    let (names, here) = (Vec::from_iter(coming.iter().copied()), SharedKeystores::at(&folder.keystores));
+    let shared = Vec::from_iter(folders.iter().filter_map(|dir| {
+        let source = SharedKeystores::at(dir);
+        source.marker(Some(&names))?;
+        // A key that was deleted at such a signer has stopped in all.
+        let deleted = source.deleted();
+        let mut keys = keys_in(dir).unwrap_or_else(|| names.clone());
+        keys.retain(|key| !deleted.contains(key));
+        Some((source.marker(Some(&keys)).filter(|_| !keys.is_empty())?, source))
+    }));
 
     let (mut held, mut imported) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
     for (path, keystore) in folder.held()? {
         held.entry(keystore.public_key()).or_default().push((path, keystore));
     }
-    if let Some(marker) = &shared {
+    if let Some((marker, _)) = shared.first() {
         ensure!(
-            held.is_empty() || RecordKind::marker_of(&folder.keystores).is_some(),
+            held.is_empty() || here.marker(None).is_some(),
             "these keys have a shared signing record, as {} shows, and those in {} have not; start that signer with \
              --shared-record first, or move these out with `sealcast keys export-history --shared-record`",
             marker.display(),
@@ -60,7 +75,11 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
     let before = KeptHistory::read(&folder.keystores)?;
     // It may hold no lock, and must not pass for the return from an export that is made while it runs.
     let time = sources.iter().map(KeptHistory::next_time).fold(before.next_time(), Ord::max);
-    let stops = before.stops(deleted, &sources);
+    let mut stops = before.stops(deleted, &sources);
+    // What it remembers of a record that its keys have moved out of stops none.
+    for (key, stop) in here.marker(None).iter().flat_map(|_| here.left()) {
+        stops.entry(key).or_insert(stop);
+    }
     refuse_to_revive(&carried_along(keys.iter().map(|it| (it.key.public().into(), it.stop))))?;
     refuse_to_revive(&carried_along(coming.iter().map(|key| (*key, stops.get(key).copied()))))?;
     // A signer's own keystores are given to it only to bring them back.
@@ -69,11 +88,12 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         refuse_to_revive(&foreign.departed)?;
     }
     let (_lock, back) = bring_history(&folder.keystores, &sources, &coming)?;
-    let names = Vec::from_iter(coming.iter().copied());
     chain::disk::make_private_folder(&folder.keystores)
         .with_context(|| format!("cannot make folder {}", folder.keystores.display()))?;
-    shared.iter().try_for_each(|_| RecordKind::mark_keystores(&folder.keystores))?;
     let turn = lock_notes(&folder.keystores);
+    if !shared.is_empty() {
+        here.take_along(&Vec::from_iter(shared.iter().map(|(_, it)| it)), |key| coming.contains(key))?;
+    }
     LastVote::carry(folders.iter().copied().filter(|it| !is_ours(it)), &folder.keystores, &names)
         .with_context(|| format!("cannot note these keys' last votes in {}", folder.keystores.display()))?;
     drop(turn);
@@ -108,6 +128,12 @@ pub(super) fn import(from: &[PathBuf], folder: &Folder, old_passwords: Option<&P
         history.note_added(&names, time).and_then(|()| history.note_added(&back, history.next_time()));
     if is_a_return {
         noted?;
+    }
+    if let asked @ 1.. = here.ask_back(|key| coming.contains(key) && stops.contains_key(key))? {
+        eprintln!(
+            "{asked} keys had left a shared record. Once a signer starts on this folder with --shared-record, they sign again \
+             in all that have them. No signer with another record may have them."
+        );
     }
     eprintln!(
         "If these keys have signed before, stop that signer and run `sealcast keys import-history` with the new one's --data-dir."

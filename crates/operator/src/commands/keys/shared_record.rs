@@ -40,13 +40,20 @@ impl SharedFlags {
 
     /// Locks the data folder, and reads the shared record or else its own. Fails if the keys have the other kind.
     pub(super) fn open(&self, data_dir: &Path, keystores: Option<&Path>, spec: &Spec) -> Result<Record> {
-        RecordKind::of(data_dir, keystores).check(self.is_given())?;
-        self.open_either(data_dir, spec)
+        RecordKind::of(data_dir, keystores).on(spec).check(self.is_given())?;
+        self.open_either(data_dir, keystores, spec)
     }
 
-    pub(super) fn open_either(&self, data_dir: &Path, spec: &Spec) -> Result<Record> {
+    pub(super) fn open_either(
+        &self,
+        data_dir: &Path,
+        keystores: Option<&Path>,
+        spec: &Spec,
+    ) -> Result<Record> {
         let network = spec.genesis_validators_root;
-        let store = self.clone().over(SharedRecord::default()).connect(network)?;
-        Ok(Record::open_in(&record_dir(data_dir), network, store)?)
+        let store = self.clone().over(SharedRecord::default()).connect_from(network, data_dir, keystores)?;
+        let mut record = Record::open_in(&record_dir(data_dir), network, store)?;
+        record.remember(RecordKind::of(data_dir, keystores).notes(spec))?;
+        Ok(record)
     }
 }

@@ -12,6 +12,8 @@ use types::PublicKeyBytes;
 
 /// Beside the keystores. Without it, a killed export counts as whole.
 const NOTE: &str = ".sealcast-export";
+/// There too. Without it, the keys that a killed export has stopped count as having left at another signer.
+const STOPPING_NOTE: &str = ".sealcast-stopping";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Export {
@@ -37,6 +39,30 @@ impl UnderWay {
 impl Drop for UnderWay {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.0);
+    }
+}
+
+/// The times at which exports that have given out no file stopped keys in a shared record. Such keys have gone nowhere.
+pub(super) struct Stopping {
+    note: PathBuf,
+    pub times: Vec<u64>,
+}
+
+impl Stopping {
+    /// Adds one. That shows too that the keystores' folder can be written, so call it before any key is stopped.
+    pub(super) fn at(keystores: &Path, time: u64) -> Result<Self> {
+        let note = keystores.join(STOPPING_NOTE);
+        let earlier = fs::read(&note).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        let times = [earlier.unwrap_or_default(), vec![time]].concat();
+        chain::disk::write_atomically(&note, &serde_json::to_vec(&times)?).with_context(|| {
+            format!("cannot write to {}, so nothing is exported, and no key has stopped", keystores.display())
+        })?;
+        Ok(Stopping { note, times })
+    }
+
+    /// Call it once the file is out. If the note stays, the keys still count as retired by that export.
+    pub(super) fn end(self) {
+        let _ = fs::remove_file(self.note);
     }
 }
 

@@ -223,7 +223,7 @@ fn an_export_that_was_given_other_keystores_retires_the_signers_own_too() {
         [("1.json", "import-history 1.json"), ("2.json", "import keystores --password-file password")]
     {
         desk.age();
-        desk.run(&format!("keys export-history {file} --keystores empty"));
+        desk.run(&format!("keys export-history {file} --keystores empty --new-keystores"));
         assert!(!desk.signs_on("data"));
         desk.run(&format!("keys {back}"));
         assert!(desk.signs_on("data"), "{back}");
@@ -234,7 +234,7 @@ fn an_export_that_was_given_other_keystores_retires_the_signers_own_too() {
     desk.run("keys export-history 3.json");
     desk.run("keys import-history 3.json --data-dir new");
     desk.age();
-    desk.run("keys export-history 4.json --data-dir new --keystores empty");
+    desk.run("keys export-history 4.json --data-dir new --keystores empty --new-keystores");
     assert!(!desk.signs_on("new"));
 }
 
@@ -254,7 +254,7 @@ fn no_export_is_vouched_for_from_a_record_that_0_1_0_only_imported_into() {
     fs::create_dir(copy.path().join("keystores")).unwrap();
     let mut export = crate::support::sealcast();
     refuses(
-        export.current_dir(&copy).args(["keys", "export-history", "out.json", "--vouch"]),
+        export.current_dir(&copy).args(["keys", "export-history", "out.json", "--vouch", "--new-keystores"]),
         &["imported ones"],
     );
 }
@@ -314,7 +314,7 @@ fn a_passing_history_brings_no_key_back_without_its_seals() {
     fs::create_dir(desk.dir.path().join("empty")).unwrap();
     desk.run(&format!("keys import-history out.json {there}"));
     desk.age();
-    desk.run(&format!("keys export-history passing.json {there}"));
+    desk.run(&format!("keys export-history passing.json {there} --new-keystores"));
     desk.rename("passing.json", "alone.json");
     refuses(&mut desk.command("keys import-history alone.json"), &["do not sign here"]);
     assert!(!desk.signs_on("data"), "the key is back");

@@ -277,7 +277,10 @@ fn an_export_that_fails_retires_no_key_and_a_full_data_disk_fails_none_that_has_
     assert!(desk.signs_on("data"));
     fs::create_dir(desk.dir.path().join("empty")).unwrap();
     desk.while_read_only("data/signer", || {
-        refuses(&mut desk.command("keys export-history out.json --keystores empty"), &["no key is retired"]);
+        refuses(
+            &mut desk.command("keys export-history out.json --keystores empty --new-keystores"),
+            &["no key is retired"],
+        );
         desk.run("keys export-history out.json");
     });
     assert!(!desk.signs_on("data"));

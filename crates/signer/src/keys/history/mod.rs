@@ -30,8 +30,11 @@ pub const HISTORY_FILE: &str = "sealcast-history";
 pub(super) const GUARD_FILE: &str = ".needs-a-newer-sealcast.json";
 const GUARD_TEXT: &str =
     "\"Sealcast 0.1.0 must not use these keystores: it would ignore sealcast-history.\"\n";
-/// The latest. A file that tells of no export but an earlier release's is still written as version 1, which is the same.
-const VERSION: u64 = 2;
+/// Beside the history of keys that have a [shared record](crate::RecordKind).
+pub(crate) const MARKER_FILE: &str = ".sealcast-shared-record";
+/// The latest, which is for such keys alone, so that no release that would give them a second record can use their folders.
+/// Other files are written as version 2, or as version 1 if they tell of no export but an earlier release's. All are the same.
+const VERSION: u64 = 3;
 const DAMAGED: &str = "it is damaged, and without it these keys could sign below their imported history or after \
                        their export; restore it from a backup, or else move it away and import their history again";
 
@@ -46,6 +49,8 @@ pub struct KeptHistory {
     added: added::Added,
     /// The keys that have left the data folder of a starting signer, each with the time. It is not stored.
     left_folder: BTreeMap<[u8; 48], u64>,
+    /// Whether it is of keys that have a shared record.
+    is_shared: bool,
     /// Whether the file may lack a change.
     is_changed: bool,
 }
@@ -115,7 +120,7 @@ impl KeptHistory {
             Err(error) => Err(error.to_string()),
         };
         let keyed = |entry: Entry| ((entry.genesis_validators_root.0, entry.pubkey.0), entry);
-        let File { keys, exports, heard, .. } = file.map_err(blame(&path))?;
+        let File { version, keys, exports, heard, .. } = file.map_err(blame(&path))?;
         let heard = heard.into_iter().map(|(key, time)| (key.0, time)).collect();
         Ok(KeptHistory {
             path,
@@ -124,14 +129,25 @@ impl KeptHistory {
             heard,
             added: added::Added::read(dir),
             left_folder: BTreeMap::new(),
+            is_shared: version == VERSION,
             is_changed: false,
         })
+    }
+
+    pub(crate) fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    /// Saves it as that of keys with a shared record, or without. Remove their marker first.
+    pub(crate) fn set_shared(mut self, is_shared: bool) -> Result<(), KeyError> {
+        self.is_changed = std::mem::replace(&mut self.is_shared, is_shared) != is_shared;
+        self.save()
     }
 
     /// Puts the [`GUARD_FILE`] beside a history that binds any key. It works even if a power cut leaves it empty.
     pub(super) fn guard(&self) -> Result<(), KeyError> {
         let guard = self.path.with_file_name(GUARD_FILE);
-        if self.entries.is_empty() || guard.exists() {
+        if self.entries.is_empty() && !self.is_shared || guard.exists() {
             return Ok(());
         }
         std::fs::write(&guard, GUARD_TEXT).map_err(blame(&self.path))
@@ -140,6 +156,8 @@ impl KeptHistory {
     /// Makes every change durable. With none, it does nothing.
     pub fn save(&mut self) -> Result<(), KeyError> {
         if self.is_changed {
+            // The folder may have been marked since this was read.
+            self.is_shared |= self.path.with_file_name(MARKER_FILE).exists();
             self.guard()?;
             let json = serde_json::to_vec(&self.to_file());
             // It holds no secret, and the signer may run as another user than the command that wrote it.
@@ -168,8 +186,8 @@ impl KeptHistory {
         let is_plain = exports.is_empty()
             && heard.is_empty()
             && keys.iter().flat_map(|it| &it.exported).all(Retirement::is_of_version_1);
-        let file =
-            File { version: if is_plain { 1 } else { VERSION }, keys, exports, heard, ..File::default() };
+        let version = if self.is_shared { VERSION } else { 2 - u64::from(is_plain) };
+        let file = File { version, keys, exports, heard, ..File::default() };
         File { checksum: checksum(&file), ..file }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::time::SystemTime;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use types::{Epoch, Hash256, PublicKeyBytes, Spec};
+use types::{Epoch, Hash256, PublicKeyBytes, Slot, Spec};
 
 use super::{Entry, KeptHistory, digest};
 use crate::interchange::{Ending, Interchange, SealInterchange};
@@ -39,6 +39,18 @@ impl KeptHistory {
             self.exports.insert(digest);
             let retirement = &mut self.entry(network, *key).exported;
             *retirement = Some(Retirement::after(retirement.take(), folder, exported.of(key), digest));
+        }
+    }
+
+    /// Notes that these keys had left a shared record, each in its slot, so that no export from here counts as stopping them.
+    pub fn note_left(&mut self, spec: &Spec, keys: &[(PublicKeyBytes, Option<Slot>)], folder: &DataFolder) {
+        for (key, slot) in keys {
+            let retirement = &mut self.entry(spec.genesis_validators_root, *key).exported;
+            *retirement = Some(Retirement::elsewhere(
+                retirement.take(),
+                folder,
+                slot.map(|it| (it, spec.epoch_of(it))),
+            ));
         }
     }
 

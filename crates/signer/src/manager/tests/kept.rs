@@ -122,7 +122,7 @@ fn no_signer_starts_on_a_kept_history_that_is_damaged_or_newer() {
     for (text, words) in [
         (String::new(), "damaged"),
         (whole.replace(":1000", ":1"), "damaged"),
-        (whole.replace("\"version\":1", "\"version\":3"), "newer"),
+        (whole.replace("\"version\":1", "\"version\":4"), "newer"),
     ] {
         fs::write(&path, text).unwrap();
         assert!(machine.start("data").is_err_and(|error| error.to_string().contains(words)), "{words}");

@@ -30,7 +30,7 @@ use types::Slot;
 pub use self::address::SharedRecord;
 pub use self::health::SharedStore;
 use self::health::Standing;
-pub use self::kind::RecordKind;
+pub use self::kind::{RecordKind, SharedKeystores};
 use self::numbering::{KEYS, Numbering, rekey, renumber};
 pub(super) use self::replica::Replica;
 use self::replica::{MOVES, damaged};
@@ -134,6 +134,7 @@ impl Record {
             same => replica.applied = same,
         }
         self.replica = Some(replica);
+        self.note_moves();
         outcome
     }
 
@@ -233,6 +234,7 @@ impl Record {
         if let Some(written) = replica.applied.clone().filter(|_| moves.is_some()) {
             replica.new_moves = None;
             replica.take_moves(&written, false, &mut self.history).ok_or_else(damaged)?;
+            self.note_moves();
         }
         Ok(took)
     }

@@ -1,6 +1,6 @@
 //! Which keys have left a shared record. No I/O.
 //!
-//! A key has left if the store says so, or if the latest move that this signer has seen in any store was its leaving.
+//! A key has left if the store says so, or if the latest move that this signer has seen in any store, in any life, was its leaving.
 //! So a store that forgets lets no key sign again, and one that has forgotten can still be told that a key is back.
 //! Within one store each move is later than the last, whatever the clocks say. They only order moves of different stores.
 
@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::keys::moves::Word;
 use crate::record::{KeyId, KeySet};
 
 /// The last word on a key.
@@ -33,10 +34,52 @@ pub(super) struct KnownMoves {
     latest: Moves,
     /// The store's, with the leavings that it lacks.
     binding: Moves,
-    is_store_lacking: bool,
+    pub is_store_lacking: bool,
+    /// The keys that are known to have left at some time, and whether `latest` says more of them than the disk.
+    travelled: KeySet,
+    pub has_news: bool,
+    /// When a key's return was asked for. Any later move ends that.
+    asked: BTreeMap<KeyId, u64>,
 }
 
 impl KnownMoves {
+    /// Takes a word that an earlier life has noted. It counts from the next [`Self::take_in`].
+    pub(super) fn recall(&mut self, key: KeyId, Word { at, has_left }: Word) {
+        let latest = self.latest.entry(key).or_default();
+        if at > latest.at {
+            *latest = Move { count: has_left.into(), at };
+        }
+        self.travelled.insert(key);
+        // Some place may lack it.
+        self.has_news = true;
+    }
+
+    pub(super) fn unnoted(&self) -> Option<impl Iterator<Item = (KeyId, Word)>> {
+        let word = |key| self.latest.get(&key).map(|it| (key, Word { at: it.at, has_left: it.has_left() }));
+        self.has_news.then(|| self.travelled.iter().filter_map(word))
+    }
+
+    pub(super) fn ask_back(&mut self, key: KeyId, at: u64) {
+        self.asked.insert(key, at);
+    }
+
+    /// The keys that have left, and whose return has been asked for since.
+    pub(super) fn asked_back(&self) -> KeySet {
+        let is_due = |(key, at): &(&KeyId, &u64)| self.left_at(**key).is_some() && self.last_at(**key) < **at;
+        self.asked.iter().filter(is_due).map(|(key, _)| *key).collect()
+    }
+
+    /// The time of the key's last move in any store, or 0.
+    pub(super) fn last_at(&self, key: KeyId) -> u64 {
+        [&self.binding, &self.latest].iter().filter_map(|it| it.get(&key)).map(|it| it.at).fold(0, Ord::max)
+    }
+
+    /// That of its last leaving, if it has left.
+    pub(super) fn left_at(&self, key: KeyId) -> Option<u64> {
+        let leaving = |moves: &Moves| moves.get(&key).filter(|it| it.has_left()).map(|it| it.at);
+        leaving(&self.binding).max(leaving(&self.latest))
+    }
+
     /// Takes the store's row, and returns the keys that have come back, even if they have left again.
     pub(super) fn take_in(&mut self, stored: Moves, is_new_contact: bool) -> KeySet {
         for (key, new) in &stored {
@@ -44,6 +87,8 @@ impl KnownMoves {
             let latest = self.latest.entry(*key).or_default();
             if new.at > latest.at || is_fresh_leaving {
                 *latest = *new;
+                self.travelled.extend((new.count > 0).then_some(*key));
+                self.has_news |= self.travelled.contains(*key);
             }
         }
         let is_lacking = |key| stored.get(key).is_none_or(|it| !it.has_left());
@@ -77,7 +122,8 @@ impl KnownMoves {
         for key in keys {
             let last = moves.entry(key).or_default();
             last.count += u32::from(last.has_left() != has_left);
-            last.at = now.max(last.at.max(self.latest.get(&key).map_or(0, |it| it.at)) + 1);
+            let asked = self.asked.get(&key).copied().filter(|_| !has_left).unwrap_or(0);
+            last.at = now.max(asked).max(self.last_at(key).saturating_add(1));
         }
         moves
     }

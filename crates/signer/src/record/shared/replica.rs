@@ -10,6 +10,7 @@ use super::health::SharedStore;
 use super::moves::{KnownMoves, Moves};
 use super::numbering::{Numbering, rekey};
 use super::snapshot::Snapshot;
+use crate::keys::moves::MoveNotes;
 use crate::record::history::History;
 use crate::record::{KeySet, RecordError, Row};
 
@@ -25,6 +26,9 @@ pub(crate) struct Replica {
     pub(super) moves: KnownMoves,
     /// Their row, with the move that is being written.
     pub(super) new_moves: Option<Moves>,
+    /// Where they are kept for later lives, and whether the last write there failed.
+    pub(super) notes: Option<MoveNotes>,
+    pub(super) is_note_failing: bool,
     /// The slots' rows that were there when this contact began. A restore may have revived a write that had lost.
     pub(super) found: BTreeSet<Row>,
     /// The keys that may have signed anything until now, and that the signer has yet to bar.
@@ -42,6 +46,8 @@ impl Replica {
             numbering: Numbering::default(),
             moves: KnownMoves::default(),
             new_moves: None,
+            notes: None,
+            is_note_failing: false,
             found: BTreeSet::new(),
             arrived: KeySet::new(),
             is_overtaken: false,
