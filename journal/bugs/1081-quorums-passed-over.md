@@ -13,4 +13,4 @@ At votes that were never weighed the stream ends, with a comment that says how t
 
 **Test.** `test_1081_` in `interop/test_quorum_stream.py`.
 
-**Cost.** A reader that only reconnects to the same node, and never reads the comment, gets nothing until those slots are dropped. `Handle::next_quorum` still passes over them, as its manual now says.
+**Cost.** A reader that only reconnects to the same node, and never reads the comment, gets nothing until those slots are dropped. `Handle::next_quorum` [fails there too](1279-a-program-was-not-told-of-a-gap.md).

@@ -12,4 +12,4 @@
 
 **Cost.** `liveness` says of no key that it was idle in such a slot.
 
-**What is left.** The mark is stored as the slot ends, without its roster. So after a restart that slot is called witnessed again.
+**What is left.** A slot is stored without its roster. So its mark is taken back only by the life that ran it.

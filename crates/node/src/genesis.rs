@@ -27,7 +27,12 @@ pub(crate) struct Note {
     is_first: bool,
 }
 
-/// Fails if the folder has run under another genesis, unless the operator has accepted this one. None if it is noted already.
+/// Fails if the data folder has run under another genesis, unless the operator has accepted this one. It writes nothing.
+pub fn check_genesis(config: &Config, network: &Network) -> Result<()> {
+    check(config, network).map(drop)
+}
+
+/// The same, with the note that a start then writes. None if it is noted already.
 pub(crate) fn check(config: &Config, network: &Network) -> Result<Option<Note>> {
     let path = config.data_dir.join(format!("genesis-{:x}.json", network.spec.genesis_validators_root));
     let (ours, noted) = (of_genesis(network)?, std::fs::read(&path).unwrap_or_default());

@@ -18,6 +18,8 @@ pub struct Stated<'a> {
     pub node: Option<NodeId>,
     /// Otherwise the home is a row of this region.
     pub region: Option<&'a str>,
+    /// Whether it withdraws earlier statements. The home then goes by index.
+    pub is_withdrawal: bool,
     /// In ascending order. None is in another statement.
     pub validators: Vec<ValidatorIndex>,
 }
@@ -50,13 +52,23 @@ pub(crate) fn place(topology: &Topology, rows: &mut [Row], statements: &[Stated]
     for validator in statements.iter().flat_map(|it| &it.validators) {
         room[usize::from(rows[validator.index()])] += 1;
     }
+    let mut has_taken_any = vec![false; room.len()];
     for statement in statements {
-        let mut left = statement.validators.iter();
+        let mut left = statement.validators.clone();
+        // Those who return find their row as earlier statements have left it.
+        left.retain(|validator| {
+            let row = usize::from(rows[validator.index()]);
+            let stays = statement.is_withdrawal && (room[row] > 0 || !has_taken_any[row]);
+            room[row] -= isize::from(stays);
+            !stays
+        });
+        let mut left = left.iter();
         for row in statement.choices(topology) {
             let room = &mut room[usize::from(row)];
             for validator in left.by_ref().take((*room).max(0) as usize) {
                 rows[validator.index()] = row;
                 *room -= 1;
+                has_taken_any[usize::from(row)] = true;
             }
         }
     }
@@ -79,7 +91,7 @@ mod tests {
 
     fn stated(node: Option<u32>, region: &str, validators: Range<u32>) -> Stated<'_> {
         let validators = validators.map(ValidatorIndex).collect();
-        Stated { node: node.map(NodeId), region: Some(region), validators }
+        Stated { node: node.map(NodeId), region: Some(region), is_withdrawal: false, validators }
     }
 
     fn counts(homes: &Homes, validators: Range<u32>) -> [usize; 6] {
@@ -106,6 +118,36 @@ mod tests {
         assert_eq!(counts(&homes, 590..600), [10, 0, 0, 0, 0, 0]);
         assert_eq!(counts(&homes, 200..390), [90, 100, 0, 0, 0, 0]);
         assert_eq!(counts(&homes, 0..600).into_iter().max(), Some(200));
+    }
+
+    fn withdrawn(validators: Range<u32>) -> Stated<'static> {
+        Stated { region: None, is_withdrawal: true, ..stated(None, "", validators) }
+    }
+
+    #[test]
+    fn a_withdrawal_takes_no_room_from_an_earlier_statement() {
+        let homes = homes(vec![None; 600], &[stated(Some(0), "asia", 420..600), withdrawn(0..100)]);
+        assert_eq!(counts(&homes, 420..600), [180, 0, 0, 0, 0, 0]);
+        assert_eq!((counts(&homes, 0..100)[0], homes.group(ValidatorIndex(99))), (20, 0));
+    }
+
+    /// Release `a1767648` passes over withdrawals here.
+    #[test]
+    fn a_withdrawal_that_moved_nobody_leaves_the_homes_of_the_previous_release() {
+        let crowded = Vec::from_iter((0..600).map(|it| (it >= 300).then_some(NodeId(0))));
+        for (operators, first) in [(vec![None; 600], 200..300), (crowded, 200..210)] {
+            let [early, late] = [stated(Some(0), "asia", first), stated(Some(0), "asia", 100..200)];
+            let with = homes(operators.clone(), &[early.clone(), withdrawn(0..100), late.clone()]);
+            let without = homes(operators, &[early, late]);
+            let place = |homes: &Homes, it| (homes.home(it), homes.group(it));
+            assert!(ValidatorIndex::all(600).all(|it| place(&with, it) == place(&without, it)));
+        }
+    }
+
+    #[test]
+    fn validators_whose_operator_has_left_go_by_their_statement() {
+        let homes = homes(vec![Some(NodeId(99)); 600], &[stated(Some(1), "eu", 580..600)]);
+        assert_eq!(counts(&homes, 570..600), [0, 20, 0, 0, 0, 10]);
     }
 
     #[test]

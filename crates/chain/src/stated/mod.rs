@@ -18,6 +18,11 @@ pub use self::checked::Checked;
 pub use self::statement::{Home, Statement, Unsigned};
 use crate::Registry;
 
+/// Any sequence number up to this is taken. As a time in milliseconds, it is in the year 10889.
+const HIGHEST_FREE_SEQ: u64 = 1 << 48;
+/// A higher one may be so far above that of a statement which it replaces. So nobody can take the last, and pin a home.
+pub const LONGEST_STEP: u64 = 1 << 16;
+
 /// Each validator goes by the statement with the highest sequence number that names it, and of equals by the first. So an
 /// old one does nothing if it is published again. Gives the validators that go by each.
 fn shares(statements: &[&Statement]) -> Vec<RoaringBitmap> {
@@ -33,10 +38,27 @@ fn shares(statements: &[&Statement]) -> Vec<RoaringBitmap> {
 
 /// The homes that these true statements leave in force, in their order, and each one's validators.
 pub fn in_force<'a>(statements: &[&'a Statement]) -> Vec<(&'a Home, Vec<ValidatorIndex>)> {
+    latest(statements).into_iter().filter_map(|(home, validators)| Some((home?, validators))).collect()
+}
+
+/// The same with the withdrawals, which have no home.
+pub fn latest<'a>(statements: &[&'a Statement]) -> Vec<(Option<&'a Home>, Vec<ValidatorIndex>)> {
     let with_any = statements.iter().zip(shares(statements)).filter(|(_, share)| !share.is_empty());
-    with_any
-        .filter_map(|(it, share)| Some((it.home()?, share.iter().map(ValidatorIndex).collect())))
-        .collect()
+    with_any.map(|(it, share)| (it.home(), share.iter().map(ValidatorIndex).collect())).collect()
+}
+
+/// Refuses a sequence number that would leave too few for later statements.
+fn check_step(statement: Statement, held: &[&Statement]) -> Result<Statement, String> {
+    let is_followed = |it: &&Statement| {
+        it.seq() >= statement.seq() - LONGEST_STEP && !it.validators().is_disjoint(statement.validators())
+    };
+    if statement.seq() <= HIGHEST_FREE_SEQ || held.iter().any(is_followed) {
+        return Ok(statement);
+    }
+    Err(format!(
+        "its sequence number {} is far above its validators' last; sign again without `--after`",
+        statement.seq()
+    ))
 }
 
 /// Which of these lines are worth adding to the true statements that are `held`, and why each other is refused, by its place.
@@ -48,7 +70,7 @@ pub fn sift(
 ) -> (Vec<(usize, Statement)>, BTreeMap<usize, String>) {
     let (mut new, mut refused) = (Vec::<(usize, Statement)>::new(), BTreeMap::new());
     for (at, line) in lines.iter().enumerate() {
-        match line.as_ref().parse() {
+        match line.as_ref().parse().and_then(|it| check_step(it, held)) {
             Ok(statement) => new.push((at, statement)),
             Err(problem) => _ = refused.insert(at, problem),
         }

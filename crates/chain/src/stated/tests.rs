@@ -139,3 +139,33 @@ fn a_restart_keeps_the_verdicts_of_its_own_network_and_no_false_one_becomes_true
     network.registry.keys_digest.0[0] ^= 1;
     assert!(after_restart(&network).is_empty());
 }
+
+#[test]
+fn no_statement_can_take_a_number_that_leaves_none_for_the_next() {
+    let (mut held, line) =
+        (Vec::new(), |seq, validators| [statement(seq, Some("eu"), validators).to_string()]);
+    for seq in [HIGHEST_FREE_SEQ, HIGHEST_FREE_SEQ + LONGEST_STEP, HIGHEST_FREE_SEQ + LONGEST_STEP + 1] {
+        let so_far = Vec::from_iter(&held);
+        assert!(refusals(&line(u64::MAX, 0..4), &so_far)[&0].contains("far above"));
+        assert!(refusals(&line(HIGHEST_FREE_SEQ + 1, 4..8), &so_far)[&0].contains("far above"));
+        assert!(refusals(&line(seq, 0..4), &so_far).is_empty());
+        held.push(statement(seq, Some("eu"), 0..4));
+    }
+}
+
+#[test]
+fn a_start_waits_for_few_statements_and_checks_many_afterwards() {
+    let (network, registry) = network();
+    let all =
+        Vec::from_iter([forgery(0, 0..2)].into_iter().chain((1..600).map(|it| statement(it, None, 0..1))));
+    for (count, presumed) in [(10, 0), (600, 1)] {
+        let (checked, statements) = (Checked::new(&network), &all[..count]);
+        checked.presume(statements, &registry);
+        assert_eq!(checked.true_among(statements, &registry).len(), count - 1 + presumed);
+        while checked.check_presumed(&registry) {}
+        assert_eq!(
+            (checked.true_among(statements, &registry).len(), checked.disproved()),
+            (count - 1, presumed)
+        );
+    }
+}

@@ -15,7 +15,7 @@ use types::{Epoch, Hash256, Slot};
 
 use self::state::{Likeness, Prepared};
 use crate::Handle;
-use crate::history::{Held, Standing, room};
+use crate::history::{Ended, Held, Standing, room};
 
 /// How what this life has run of a slot stands to the chain's epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,18 +165,40 @@ impl Handle {
             _ = done.await;
             self.withdraw_orphans().await;
             self.announce_returned();
+            self.take_back_stored_marks().await;
+        }
+    }
+
+    /// The prepared slots for which `take` is true.
+    fn slots_where(&self, take: fn(&mut Prepared, Option<Likeness>) -> bool) -> Vec<Slot> {
+        let mut slots = Vec::from_iter(self.0.replaced.prepared.lock().iter().map(|it| it.slot));
+        slots.retain(|slot| self.compare(*slot, take) == Some(true));
+        slots
+    }
+
+    /// A later life can tell that a slot was run with other committees, but not with other homes or nodes.
+    async fn take_back_stored_marks(&self) {
+        let has_other_homes = |prepared: &mut Prepared, likeness| {
+            likeness == Some(Likeness::OtherHomes) && !std::mem::replace(&mut prepared.is_unmarked, true)
+        };
+        let slots = self.slots_where(has_other_homes);
+        for &slot in &slots {
+            let held = self.0.history.lock().get(slot);
+            if let Some(Held { aggregates, standing: Standing::Witnessed, .. }) = held {
+                self.recent().keep_slot(slot, Ended { aggregates, committees: None, is_witnessed: false });
+            }
+        }
+        if !slots.is_empty() {
+            self.recent().aggregates_written().await;
         }
     }
 
     /// A follower of [growth](Self::growth) may have found nothing in a slot that is current again.
     fn announce_returned(&self) {
-        let withheld = Vec::from_iter(
-            self.0.replaced.prepared.lock().iter().filter(|it| it.was_withheld).map(|it| it.slot),
-        );
         let has_returned = |prepared: &mut Prepared, likeness| {
             likeness > Some(Likeness::OtherCommittees) && std::mem::take(&mut prepared.was_withheld)
         };
-        for slot in withheld.into_iter().filter(|slot| self.compare(*slot, has_returned) == Some(true)) {
+        for slot in self.slots_where(has_returned) {
             let committees = 0..self.chain().spec().committees_per_slot as CommitteeIndex;
             committees.for_each(|committee| _ = self.0.growth.send((slot, committee)));
         }

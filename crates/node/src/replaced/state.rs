@@ -44,12 +44,22 @@ pub(super) struct Prepared {
     pub(super) drawn_at: u64,
     /// Whether a reader has been refused its votes since they were last announced.
     pub(super) was_withheld: bool,
+    /// Whether the disk has been told that it was not witnessed.
+    pub(super) is_unmarked: bool,
 }
 
 impl Prepared {
     pub(super) fn new(slot: Slot, under: EpochInfo, replacements: u64) -> Self {
         let (compared_at, drawn_at) = (replacements, replacements);
-        Self { slot, under, likeness: Likeness::Same, compared_at, drawn_at, was_withheld: false }
+        Self {
+            slot,
+            under,
+            likeness: Likeness::Same,
+            compared_at,
+            drawn_at,
+            was_withheld: false,
+            is_unmarked: false,
+        }
     }
 }
 

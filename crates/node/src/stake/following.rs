@@ -21,6 +21,22 @@ const LOOKS_WITH_NO_READER: u32 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Gap(pub(crate) Slot);
 
+/// Why [`Handle::next_quorum`] gives none.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum NoQuorum {
+    /// The node has stopped.
+    #[error(transparent)]
+    Stopped(#[from] Busy),
+    /// It cannot say whether some slots had one.
+    #[error(
+        "this node cannot say which slots up to {last} had a quorum; ask another, or go on after that slot"
+    )]
+    Gap {
+        /// The last of them.
+        last: Slot,
+    },
+}
+
 /// Why a look has given no quorum.
 #[derive(Debug)]
 pub(super) enum Halt {
@@ -30,18 +46,13 @@ pub(super) enum Halt {
 }
 
 impl Handle {
-    /// Waits for a quorum in `from` or a later slot, and gives the earliest that the node keeps and can weigh. To be told of
-    /// each once, go on from the slot after it. Fails only once the node has stopped.
-    pub async fn next_quorum(&self, mut from: Slot) -> Result<Quorum, Busy> {
-        loop {
-            match self.quorum_in_turn(from, Threshold::TWO_THIRDS).await? {
-                Ok(quorum) => return Ok(quorum),
-                Err(Gap(last)) => from = last + 1,
-            }
-        }
+    /// Waits for a quorum in `from` or a later slot, and gives the earliest that the node keeps. To be told of each once, go on
+    /// from the slot after it. It fails at a slot that can be weighed no more, or that was dropped while it was being waited for.
+    pub async fn next_quorum(&self, from: Slot) -> Result<Quorum, NoQuorum> {
+        self.quorum_in_turn(from, Threshold::TWO_THIRDS).await?.map_err(|Gap(last)| NoQuorum::Gap { last })
     }
 
-    /// The same at any threshold, but it stops at a slot that can be weighed no more, or that was dropped while it was being waited for.
+    /// The same at any threshold.
     pub(crate) async fn quorum_in_turn(
         &self,
         from: Slot,

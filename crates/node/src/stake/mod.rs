@@ -19,5 +19,6 @@ pub use certificates::Certificates;
 pub(crate) use certificates::Votes;
 pub(crate) use electorate::Basis;
 pub(crate) use following::Gap;
+pub use following::NoQuorum;
 pub(crate) use sizes::{Sizes, SizesKey};
 pub use tally::Quorum;

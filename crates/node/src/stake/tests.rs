@@ -217,3 +217,13 @@ async fn a_threshold_is_met_with_its_share_and_does_not_change_what_other_reader
     hold(&node, slot, Standing::Final, &[votes(&node, slot, 0, 0..64)]);
     assert_eq!([at("1/1").await, at("2/3").await], [Some(186), Some(155)]);
 }
+
+#[tokio::test]
+async fn a_program_is_told_of_a_slot_that_was_never_decided() {
+    let (_folder, node, _requests) = Handle::with_requests(|network| network.spec.slot_ms = 10);
+    // It never reads its disk, so the slots up to this one stay open until they are no longer kept.
+    let from = node.current_slot().unwrap() + 30;
+    node.0.history.lock().began_in = from;
+    let found = tokio::time::timeout(std::time::Duration::from_secs(60), node.next_quorum(from)).await;
+    assert!(matches!(found, Ok(Err(crate::NoQuorum::Gap { last })) if last >= from), "{found:?}");
+}

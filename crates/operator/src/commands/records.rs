@@ -125,7 +125,8 @@ fn admit_homes(
             return Some("it names validators that the key table lacks; give --beacon-node".into());
         }
         let home = statement.home()?;
-        if statement.validators().iter().all(|it| recorded.operator(it.into()).is_some()) {
+        let is_listed = |node| edit.roster.get(node).is_some_and(|it| it.active);
+        if statement.validators().iter().all(|it| recorded.operator(it.into()).is_some_and(is_listed)) {
             return Some("the file records its validators' operator, and that decides their home".into());
         }
         check_place(home, &edit.roster).err()
@@ -135,8 +136,8 @@ fn admit_homes(
     );
     let (places, lines): (Vec<_>, Vec<&str>) =
         lines.iter().enumerate().filter(|it| !refused.contains_key(&it.0)).unzip();
-    // Only those that a new one could lose to are worth checking.
-    let oldest = parsed.iter().flatten().map(Statement::seq).min();
+    // Only those that a new one could lose to, or follow, are worth checking.
+    let oldest = parsed.iter().flatten().map(|it| it.seq().saturating_sub(stated::LONGEST_STEP)).min();
     let rivals = edit.roster.statements().iter().filter(|it| Some(it.seq()) >= oldest);
     let held = Checked::new(&edit.network).true_among(rivals, &registry);
     let (taken, bad) = stated::sift(&lines, &held, &registry, spec);

@@ -210,3 +210,35 @@ fn homes_change_under_load_while_mergers_are_killed_paused_wiped_or_told_late_an
         assert_eq!(net.wait_for_votes(node, slot, ALL), slot, "node {node}");
     }
 }
+
+#[test]
+fn the_validators_of_a_node_that_has_left_can_state_a_home_but_not_pin_it() {
+    let net = Testnet::new(Shape::default());
+    let line = |seq| {
+        let unsigned = Unsigned { seq, home: Some(Home::default()) };
+        unsigned
+            .sign(&net.network.spec, &[(ValidatorIndex(47), &SecretKey::interop(47))])
+            .unwrap()
+            .to_string()
+    };
+    refuses(&mut admit_command(&net, &line(1), "--from-epoch +100"), &["records its validators' operator"]);
+    let leaver = net.network.roster.nodes()[2].peer_id;
+    edit(&net, "remove-node", &format!("{leaver} --leave-validators --from-epoch +100"));
+    refuses(&mut admit_command(&net, &line(u64::MAX), "--from-epoch +200"), &["far above"]);
+    assert!(admit_command(&net, &line(1), "--from-epoch +200").status().unwrap().success());
+}
+
+#[test]
+fn a_forgery_among_more_statements_than_a_start_waits_for_is_soon_passed_over() {
+    let mut net = by_index(Shape::default());
+    let signed = |seq, validator: u32| {
+        let unsigned = Unsigned { seq, home: Some(Home { node: None, region: Some("west".into()) }) };
+        unsigned.sign(&net.network.spec, &[(ValidatorIndex(validator), &SecretKey::interop(0))]).unwrap()
+    };
+    let lines = (1..600).map(|seq| signed(seq, 0)).chain([signed(1, 1)]).collect();
+    net.network.changes.push(RosterChange { homes: lines, ..RosterChange::default() });
+    net.network.save(&net.configs[0].network).unwrap();
+    net.start(0);
+    wait_for("the verdict", || net.logged(0, "stated homes are false").pop());
+    assert_eq!(homes(&net, 0, net.slot() + 3, [0, 1]), [1, 0]);
+}

@@ -370,6 +370,8 @@ fn a_node_that_has_run_starts_on_an_edited_genesis_only_once_that_is_accepted() 
     net.network.save(&net.configs[0].network).unwrap();
     refuses(net.command(0).args(["--accept-genesis", "00"]), &["registry.stake"]);
     let refusal = refuses(&mut net.command(0), &["registry.stake", "--accept-genesis"]);
+    let (code, report) = crate::own_votes::doctor(&net, 0, None);
+    assert!(code == 1 && report.contains("its genesis differs in registry.stake"), "{report}");
     let digest = refusal.rsplit("--accept-genesis ").next().unwrap()[..16].to_owned();
     let mut accepting = net.command(0);
     accepting.args(["--accept-genesis", &digest]);

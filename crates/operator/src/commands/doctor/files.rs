@@ -36,7 +36,9 @@ impl Files {
         let mut note = |what: Result<String>| findings.push(what.map_or_else(broken, Finding::ok));
         let (mut network, mut identity) = (None, None);
         note(node::load_network(&config.network).and_then(|loaded| {
-            let validators = network.insert(loaded).open_registry()?.count();
+            let network = network.insert(loaded);
+            let validators = network.open_registry()?.count();
+            node::check_genesis(config, network)?;
             Ok(format!("{} and its table of {validators} keys can be used", config.network.display()))
         }));
         if let Some(path) = &config.identity {

@@ -117,12 +117,16 @@ fn a_slot_that_ran_without_one_of_the_chains_nodes_is_not_witnessed() {
     let mut net = fed_from_outside(Shape { nodes: 1, ..Shape::default() });
     net.start(0);
     tell(&net, &[0], None, &[]);
-    let is_witnessed = |slot| read(&net, &format!("aggregates/{slot}"))["witnessed"] == true;
-    let slot = run_until(&net, &[&[]], |slot| held(&net, 0, slot) == Some(48) && is_witnessed(slot));
+    let is_witnessed = |net: &Testnet, slot| read(net, &format!("aggregates/{slot}"))["witnessed"] == true;
+    let slot = run_until(&net, &[&[]], |slot| held(&net, 0, slot) == Some(48) && is_witnessed(&net, slot));
     let peer_id = node::identity::peer_id(&node::identity::Identity::generate());
     let joined = json!({"nodes": [{"peer_id": peer_id, "address": "/ip4/127.0.0.1/udp/1"}]});
     assert_eq!(give(&net, 0, slot, slot, joined).0, 200);
-    assert_eq!((held(&net, 0, slot), is_witnessed(slot)), (Some(48), false));
+    assert_eq!((held(&net, 0, slot), is_witnessed(&net, slot)), (Some(48), false));
+    net.stop(0, Signal::TERM);
+    net.start(0);
+    wait_for("the stored slot", || (held(&net, 0, slot) == Some(48)).then_some(()));
+    assert!(!is_witnessed(&net, slot));
 }
 
 #[test]
