@@ -6,7 +6,7 @@
 
 **Cause.** Seals and memberships are most of a batch's work, and come before its vote. Once they took a whole slot, the vote was too late, and the signer began on the next slot's seals.
 
-**Fix.** After two sealed slots in a row have ended before their votes, it sends singles for eight, which leave as they are signed. Then it tries one batch.
+**Fix.** After two sealed slots in a row have ended before their votes, it sends singles for eight, which leave as they are signed. Then it tries one batch. [Bug 1320](1320-a-stall-made-signers-do-more.md) limited that to small groups.
 
 **Test.** `a_signer_whose_batches_leave_no_time_for_its_votes_sends_singles_and_later_batches_again`.
 
