@@ -5,7 +5,7 @@
 **How it showed.** The chain stopped justifying, the signers waited for a vouch, and only `doctor` and the metrics said so.
 
 **Fix.** The state is `not signing`, with the reason, if in the last slot in which the signer had votes it cast none, and waits for the chain or the operator: for a vouch, the time, a right clock or its disk. The ordinary bar after a start does not count.
-It goes by what happened, so with long epochs and few keys it can be an epoch late either way.
+It went by what happened, so with long epochs and few keys it could be an epoch late either way, until [bug 1233](1233-ready-while-no-key-could-sign.md).
 
 **Test.** `a_signer_that_missed_genesis_...` in `launch.rs`.
 

@@ -20,4 +20,4 @@
 
 **Cost.** Two small reads for each path that the machine has had. Two networks with the same keys and the same second of genesis now see each other's notes, so CI gives each test a state folder.
 
-**What is left.** A note names one key. Keystores that move without the keys of both notes, or to another machine or user, have none unless `keys import` moves them.
+**What is left.** Since [bug 1235](1235-the-note-was-old-or-hidden.md) any key finds the note. Keystores that move to another machine or user have none unless `keys import` moves them.

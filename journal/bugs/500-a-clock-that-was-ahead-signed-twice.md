@@ -44,5 +44,5 @@ So is [a note beside the keystores](833-only-the-record-knew-the-last-vote.md), 
 | option | why not |
 | --- | --- |
 | In a tie, take the later time | One fast node of three would silence both others after each restart |
-| Make a roster of one wait for `confirm-time` | Each reboot of a healthy network would need its operator. It now does so [on an emptied disk](1041-the-unit-turned-the-note-off.md) |
-| Give peers the margin of 500 ms always | A peer 70 ms fast would bar a slot that is owed. So a gap of up to 250 ms is left if our clock and the peers' have all fallen behind since the last life, ours by 250 to 750 ms |
+| Make a roster of one wait for `confirm-time` | Each reboot of a healthy network would need its operator. It now does so [on an emptied disk](1041-the-unit-turned-the-note-off.md), and [after a reboot](1234-a-restored-lone-signer-believed-its-clock.md) |
+| Give peers the margin of 500 ms always | A peer 70 ms fast would bar a slot that is owed. So a gap of up to 250 ms is left if our clock and the peers' have all fallen behind since the last life, ours by 250 to 750 ms. [Since taken](1236-three-gaps-in-the-bar.md) |

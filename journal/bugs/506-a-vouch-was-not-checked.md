@@ -19,4 +19,4 @@ That refused a true one (measured), since a key is also named when an old vote o
 
 **Still open.** A vouch is taken if neither a node nor [the keystores](833-only-the-record-knew-the-last-vote.md) can show a later vote, as the test `known_issue_506_` shows. [Bug 730](730-a-client-hid-a-lost-vote.md) mended the cases in which one could.
 Nothing closes it. A current disk, and an old one whose later votes no living node has seen, look the same, and a vouch exists to let the first vote.
-Nor does anything correct a slow clock in an export if the signer has not run since the boot, and neither its record nor its keystores have the later vote (`known_issue_506_an_export_...`). That disk and clock are also those of a signer whose last life never was.
+An export after a reboot [now needs a word on the time](1234-a-restored-lone-signer-believed-its-clock.md). It still ends too early if a later life had a fast clock, and neither the record nor the keystores have its vote (`known_issue_506_an_export_...`). That disk and clock are also those of a signer whose last life never was.

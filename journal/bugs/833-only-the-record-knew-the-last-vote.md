@@ -19,6 +19,6 @@ With right clocks, or a current record, the note bars no slot.
 
 **Attacked** by a model that had not written it, on real processes. At first the noted key had to be in the old record, so one that came after the backup refused no vouch. That is mended (`a_vouch_is_refused_if_the_noted_vote_...`).
 
-**What is left.** Development keys, and a machine that is lost or restored whole. Read-only keystores [have a note elsewhere](1041-the-unit-turned-the-note-off.md). [`keys import` takes the note along](900-an-import-dropped-the-last-vote.md). The note is not synced, so after a power cut it can be half a minute old. The expected failures of those three bugs still show the rest.
+**What is left.** Development keys, and a machine that is lost or restored whole. Read-only keystores [have a note elsewhere](1041-the-unit-turned-the-note-off.md). [`keys import` takes the note along](900-an-import-dropped-the-last-vote.md). The note [is now synced](1235-the-note-was-old-or-hidden.md). The expected failures of those three bugs still show the rest.
 
 **Not taken.** To sync the note before each vote would put a second disk in every vote's way, and let a failure of that disk silence the signer.

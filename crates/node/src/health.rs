@@ -8,7 +8,6 @@ use types::Slot;
 
 use crate::Handle;
 use crate::inquiry::WIDEST_GAP;
-use crate::ledger::Stage;
 use crate::upgrade::outdated;
 
 /// A chain that has given no value for this many slots has stopped, as far as this node can tell.
@@ -47,36 +46,10 @@ pub(crate) fn takes_votes(node: &Handle) -> bool {
     node.pulse().is_some_and(|pulse| hands_over(node) || pulse.is_in_touch) && stoppage(node, false).is_none()
 }
 
-/// Why its own signer cast none of its latest votes, if that lasts until the chain or the operator does something.
+/// Why no key of its own signer can vote, if that lasts until the chain or the operator does something.
 /// Other signers can vote here all the same.
 pub(crate) fn signer_stopped(node: &Handle) -> Option<Refusal> {
-    use Refusal::{AheadOfPeers, BarredForLong, Disk, Left, NeedsVouch, SharedRecord, TimeUnconfirmed};
-    for (_, record) in node.0.ledger.ended().into_iter().rev() {
-        let mut lasting = None;
-        for vote in record.votes.values().filter(|vote| vote.is_signers) {
-            match vote.stage {
-                Stage::Due => {}
-                Stage::NotSigned(why) => {
-                    let lasts = matches!(
-                        *why,
-                        NeedsVouch { .. }
-                            | TimeUnconfirmed
-                            | AheadOfPeers
-                            | BarredForLong { .. }
-                            | Disk(_)
-                            | Left
-                            | SharedRecord(_)
-                    );
-                    lasting = lasting.or(lasts.then_some(why));
-                }
-                _ => return None,
-            }
-        }
-        if let Some(why) = lasting {
-            return Some(Refusal::clone(&why));
-        }
-    }
-    None
+    node.0.ledger.signer_stopped.lock().clone()
 }
 
 /// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot. All by which it is

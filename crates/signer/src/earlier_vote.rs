@@ -5,7 +5,9 @@ use std::ops::Range;
 use types::{PublicKeyBytes, Slot};
 
 use crate::horizon::Horizon;
-use crate::last_vote::{Scribe, genesis_of};
+use crate::known_time::BootTime;
+use crate::last_vote::genesis_of;
+use crate::scribe::{Entry, Scribe};
 use crate::{Key, LastVote, Scheme, Signer};
 
 impl<S: Scheme> Signer<S> {
@@ -19,17 +21,31 @@ impl<S: Scheme> Signer<S> {
     pub(crate) fn heed_earlier_vote(&mut self) {
         let own = Vec::from_iter(self.lost().into_iter().filter(|(note, _)| note.came_with.is_none()));
         for (note, lost) in &own {
-            self.gaps[usize::from(note.is_other)] = Some(lost.start);
+            let gap = &mut self.gaps[usize::from(note.is_other)];
+            *gap = Some(lost.start).max(*gap);
         }
         if let Some((_, lost)) = own.into_iter().max_by_key(|(_, slots)| slots.start) {
             self.horizon = self.horizon_after(lost);
         }
-        if self.has_lost_its_record() {
+        if let Some(why) = self.doubt_of_the_clock() {
             tracing::warn!(
-                "these keystores have voted, and the signing record holds none of their votes; on a roster of one they \
-                 sign nothing until you have checked the clock and run `sealcast keys confirm-time`"
+                "{why}; on a roster of one these keystores sign nothing until you have checked the clock and run \
+                 `sealcast keys confirm-time`"
             );
             self.horizon.distrust_own_clock();
+        }
+    }
+
+    /// Why it may have an old or empty record and a clock that hides that. Only a first start and a restart are free of it.
+    fn doubt_of_the_clock(&self) -> Option<&'static str> {
+        let scribe = self.scribe.as_ref();
+        if self.has_lost_its_record() {
+            Some("the signing record holds none of the votes that were noted")
+        } else if scribe.is_some_and(|it| it.last_boot.doubts((self.clock)())) {
+            Some("the machine has rebooted since the last vote, or its clock was put back")
+        } else {
+            (scribe.is_some_and(|it| !it.has_place) && self.record.own_voters().is_empty())
+                .then_some("the signing record holds no vote, and no note could show that it has lost any")
         }
     }
 
@@ -86,10 +102,12 @@ impl<S: Scheme> Signer<S> {
 
     /// Its last durable vote, or else block or seal, if that is later than what the start found.
     pub(crate) fn last_signed(&self, is_other: bool) -> Option<LastVote> {
+        // A shared record has other signers' keys too.
+        let among = self.scribe.as_ref().filter(|_| self.record.is_shared()).map(|it| &it.keys.1);
         let (slot, key) = if is_other {
-            self.record.last_durable_block_or_seal()?
+            self.record.last_durable_block_or_seal(among)?
         } else {
-            self.record.last_durable_vote()?
+            self.record.last_durable_vote(among)?
         };
         let mut found =
             self.earlier_votes.iter().filter(|it| it.is_other == is_other && it.came_with.is_none());
@@ -106,11 +124,23 @@ impl<S: Scheme> Signer<S> {
 
     /// Passes on what has become durable since the last call. It waits for nothing.
     pub(crate) fn note_last_signed(&mut self) {
-        let Some(scribe) = &self.scribe else { return };
+        let Some((as_of, keys)) = self.scribe.as_mut().map(|it| &mut it.keys) else { return };
+        let latest = [self.record.last_durable_vote(None), self.record.last_durable_block_or_seal(None)];
+        let latest = latest.map(|it| it.map(|(slot, _)| slot));
+        if std::mem::replace(as_of, latest) != latest {
+            *keys |= self.keyring.ids();
+        }
         let now = [false, true].map(|is_other| self.last_signed(is_other));
+        let Some(scribe) = &mut self.scribe else { return };
         for (new, old) in now.into_iter().zip(&mut self.last_noted) {
             if let Some(new) = new.filter(|new| old.as_ref() != Some(new)) {
-                scribe.write(old.insert(new).clone());
+                let new_keys = &scribe.keys.1 - &scribe.listed;
+                scribe.listed |= &new_keys;
+                scribe.write(Entry {
+                    note: old.insert(new).clone(),
+                    new_keys: new_keys.iter().filter_map(|key| self.record.name_of(key)).collect(),
+                    booted_at: self.horizon.has_caught_up().then(|| BootTime::by_own_clock((self.clock)())),
+                });
             }
         }
     }

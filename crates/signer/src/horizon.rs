@@ -263,11 +263,8 @@ impl Horizon {
         let clock = (self.clock)();
 
         let feeds = self.bounds.iter().map(|it| at.unix_time(it.time.saturating_add(LEAD), it.asked_at));
-        // An earlier life kept within `LEAD` of its peers. Where they take the place of our clock, they need its margin.
-        let margin =
-            |time: Duration| if time.saturating_sub(clock) > CLOCK_MARGIN { CLOCK_MARGIN } else { LEAD };
-        let peers =
-            self.peers.iter().map(|it| it.latest.at(at)).map(|time| time.saturating_add(margin(time)));
+        // An earlier life kept within `LEAD` of its peers, and theirs may have fallen behind since, as ours may.
+        let peers = self.peers.iter().map(|it| it.latest.at(at).saturating_add(CLOCK_MARGIN));
         let latest = feeds.chain(peers).fold(clock.saturating_add(CLOCK_MARGIN), Duration::max);
 
         let unbegun = self.begun_by_feed.filter(|_| self.has_caught_up());
@@ -409,7 +406,8 @@ impl Horizon {
 
     /// Whether one lot can have the keys of both.
     pub(crate) fn begins_as(&self, other: &Horizon) -> bool {
-        self.first_slot == other.first_slot && self.lost == other.lost
+        (self.first_slot, &self.lost) == (other.first_slot, &other.lost)
+            && (self.resumes_at, self.source_before) == (other.resumes_at, other.source_before)
     }
 
     /// Whether the keys of an `earlier` horizon would lose nothing by going by this one.

@@ -155,6 +155,10 @@ impl<S: Scheme> Signer<S> {
 
     /// Signs no more with these keys. Returns those that it had.
     pub(crate) fn drop_keys(&mut self, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
+        if let Some(held) = self.keyring.remove_unnumbered(keys) {
+            self.keys_changed |= !held.is_empty();
+            return held;
+        }
         let leaving = self.ids_of(keys);
         let held = &leaving & self.keyring.ids();
         self.keep_last_votes(&held);

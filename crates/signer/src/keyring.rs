@@ -2,7 +2,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::watch;
-use types::{Hash256, ValidatorIndex};
+use types::{Hash256, PublicKeyBytes, ValidatorIndex};
 
 use crate::record::{KeyId, KeySet, Record};
 use crate::{Key, Scheme};
@@ -57,6 +57,17 @@ impl<S: Scheme> Keyring<S> {
                 self.ids.push(id);
             }
         }
+    }
+
+    /// Removes these keys and returns those that it had, unless the record has been read and they have numbers.
+    pub(crate) fn remove_unnumbered(&mut self, leaving: &[PublicKeyBytes]) -> Option<Vec<PublicKeyBytes>> {
+        (self.ids.len() < self.keys.len()).then(|| {
+            let leaving = FxHashSet::from_iter(leaving);
+            let had =
+                self.keys.extract_if(.., |key| leaving.contains(&key.name())).map(|key| key.name()).collect();
+            (self.validators, self.unidentified) = (FxHashMap::default(), (0..self.keys.len()).collect());
+            had
+        })
     }
 
     /// The record must have been read.

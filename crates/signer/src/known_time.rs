@@ -11,7 +11,11 @@ use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::{CLOCK_MARGIN, record_dir};
+
 const FILE: &str = "known-time";
+/// Beside the record. See [`LastBoot`].
+const LAST_BOOT_FILE: &str = "signed-in-boot";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// How often to see whether the note is still right.
 pub const LOOK_EVERY: Duration = crate::beat::BEAT;
@@ -59,15 +63,67 @@ impl BootTime {
 
     /// By the note in `folder`, if that is of this boot.
     pub fn read(folder: &Path) -> Option<Self> {
-        let note: Note = serde_json::from_slice(&std::fs::read(folder.join(FILE)).ok()?).ok()?;
+        Self::parse(&std::fs::read(folder.join(FILE)).ok()?)
+    }
+
+    fn parse(note: &[u8]) -> Option<Self> {
+        let note: Note = serde_json::from_slice(note).ok()?;
         (note.boot_id == boot_id().ok()?).then_some(note.booted_at)
     }
 
     /// It is not synced, since it is worth nothing after a power cut.
     pub fn write(self, folder: &Path) -> Result<()> {
-        let (file, note) =
-            (folder.join(FILE), serde_json::to_vec(&Note { boot_id: boot_id()?, booted_at: self })?);
-        std::fs::write(&file, note).with_context(|| format!("cannot write {}", file.display()))
+        let file = folder.join(FILE);
+        std::fs::write(&file, self.note()?).with_context(|| format!("cannot write {}", file.display()))
+    }
+
+    fn note(self) -> Result<Vec<u8>> {
+        Ok(serde_json::to_vec(&Note { boot_id: boot_id()?, booted_at: self })?)
+    }
+}
+
+/// The boot in which keystores last signed with a data folder. It is kept beside the record, so a backup has it too.
+///
+/// A record that has come through a reboot may be a restored one, and the clock as old. Within a boot, the kernel's count
+/// shows whether the clock has been put back.
+#[derive(Clone, Copy)]
+pub enum LastBoot {
+    /// None is noted.
+    Never,
+    /// This one, which began then by the signer's clock.
+    This(BootTime),
+    /// Another, or that of another machine.
+    Earlier,
+}
+
+impl LastBoot {
+    /// As it is noted in a node's or a signer's data folder.
+    pub fn of(data_dir: &Path) -> Self {
+        match std::fs::read(record_dir(data_dir).join(LAST_BOOT_FILE)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Self::Never,
+            note => note.ok().and_then(|it| BootTime::parse(&it)).map_or(Self::Earlier, Self::This),
+        }
+    }
+
+    /// Whether a clock that shows `now` may be behind slots that were signed for, unless somebody confirms it.
+    pub fn doubts(self, now: Duration) -> bool {
+        match self {
+            Self::Never => false,
+            Self::This(booted_at) => booted_at.now() > now.saturating_add(CLOCK_MARGIN),
+            Self::Earlier => true,
+        }
+    }
+
+    /// Durably notes this boot, unless that is done. After a failure it is as before.
+    pub(crate) fn renew(&mut self, data_dir: &Path, booted_at: BootTime) {
+        let folder = record_dir(data_dir);
+        let write =
+            || anyhow::Ok(chain::disk::write_atomically(&folder.join(LAST_BOOT_FILE), &booted_at.note()?)?);
+        let written = if let Self::This(written) = *self { Some(written) } else { None };
+        // A folder that has been moved must not be made anew.
+        if booted_at.differs_from(written) && folder.is_dir() && write().is_ok() {
+            *self = Self::This(booted_at);
+        }
     }
 }
 

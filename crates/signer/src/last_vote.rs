@@ -2,31 +2,27 @@
 //! empty. Its last block or seal is noted in the same way, since that may be much later.
 //!
 //! The horizon needs no such proof while any source of the time is right, nor a vouch that is true. This is for the rest.
-//! So no vote waits for the note, it is never synced, and its absence shows nothing.
+//! So no vote waits for the note. It is synced just after, on [another thread](crate::scribe).
 
 use std::cmp::Reverse;
-use std::fs::OpenOptions;
+use std::fs::{File, OpenOptions};
 use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Duration;
 
-use chain::disk::{Draft, sync_folder};
-use prometheus_client::metrics::gauge::Gauge;
+use chain::disk::{Draft, sync_above, sync_folder};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes, Slot, Spec};
 
 use crate::note_places::LAST_VOTE_FILE;
-use crate::{NO_PLACE_FIX, NotePlaces, Record};
+use crate::{NotePlaces, Record};
 
 pub(crate) const LAST_OTHER_FILE: &str = ".sealcast-last-block-or-seal";
 /// The notes of the folders that keystores were imported from. They are apart, since a running signer writes over its own.
 pub(crate) const CARRIED_FILE: &str = ".sealcast-earlier-votes";
 /// All notes are padded to this, so that one write replaces the last.
 const LENGTH: usize = 384;
-const LAST_WRITE_WITHIN: Duration = Duration::from_secs(1);
 
 /// A signer's last vote, as it is noted beside its keystores.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,9 +57,9 @@ fn notes_at(place: &Path) -> Vec<LastVote> {
 
 fn noted_in(keystores: &Path) -> impl Iterator<Item = LastVote> {
     let mut own = Vec::from_iter(NotePlaces::of(keystores).all().flat_map(notes_at));
-    // A place that can no longer be written, or was restored, has an earlier one.
+    // A place that can no longer be written, or was restored, has an earlier one. Another key's may be of other keystores.
     own.sort_by_key(|it| (it.is_other, it.genesis, Reverse(it.slot)));
-    own.dedup_by_key(|it| (it.is_other, it.genesis));
+    own.dedup_by_key(|it| (it.is_other, it.genesis, it.key));
     own.into_iter().chain(carried_to(keystores))
 }
 
@@ -83,10 +79,13 @@ impl LastVote {
         keys.sort_by_key(|key| key.0);
         let is_ours = |note: &Self| keys.binary_search_by_key(&note.key.0, |it| it.0).is_ok();
         let places = NotePlaces::of(keystores);
-        let of_network = places.others().map(|place| {
-            Vec::from_iter(notes_at(&place).into_iter().filter(|it| it.genesis == genesis_of(spec)))
+        let found = places.others().flat_map(|place| {
+            let notes =
+                Vec::from_iter(notes_at(&place).into_iter().filter(|it| it.genesis == genesis_of(spec)));
+            let counts =
+                notes.iter().any(is_ours) || !notes.is_empty() && NotePlaces::lists_any(&place, &keys);
+            notes.into_iter().filter(move |_| counts)
         });
-        let found = of_network.filter(|notes| notes.iter().any(is_ours)).flatten();
         found.map(|note| Self { came_with: Some(keys.clone()), ..note }).collect()
     }
 
@@ -152,52 +151,20 @@ impl LastVote {
         Some(slot..spec.first_slot(spec.epoch_of(slot)).saturating_add(2 * spec.slots_per_epoch))
     }
 
-    fn write(&self, place: &Path) -> std::io::Result<()> {
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(place.join(if self.is_other { LAST_OTHER_FILE } else { LAST_VOTE_FILE }))?;
+    fn file_in(&self, place: &Path) -> PathBuf {
+        place.join(if self.is_other { LAST_OTHER_FILE } else { LAST_VOTE_FILE })
+    }
+
+    pub(crate) fn write(&self, place: &Path) -> std::io::Result<()> {
+        let mut file =
+            OpenOptions::new().write(true).create(true).truncate(false).open(self.file_in(place))?;
         file.write_all(format!("{:LENGTH$}\n", serde_json::to_string(self)?).as_bytes())
     }
-}
 
-/// Writes notes on a thread of its own. When it is dropped it waits a moment for the last.
-pub(crate) struct Scribe {
-    notes: Option<Sender<LastVote>>,
-    has_ended: Receiver<()>,
-}
-
-impl Scribe {
-    /// `is_unwritable` is 1 while no note would outlive `data_dir`.
-    pub(crate) fn start(keystores: &Path, data_dir: PathBuf, is_unwritable: Gauge) -> std::io::Result<Self> {
-        let places = NotePlaces::of(keystores);
-        let report = move |has_place: bool| {
-            if is_unwritable.set((!has_place).into()) == 0 && !has_place {
-                tracing::warn!(
-                    "the last vote can be noted nowhere outside the data folder, so if that is lost, a wrong clock can \
-                     cause a double vote; {NO_PLACE_FIX}"
-                );
-            }
-        };
-        report(places.can_outlive(&data_dir));
-        let ((notes, to_write), (running, has_ended)) = (channel::<LastVote>(), channel());
-        std::thread::Builder::new().name("last vote".into()).spawn(move || {
-            to_write.iter().for_each(|note| report(places.write(&data_dir, |place| note.write(place))));
-            drop(running);
-        })?;
-        Ok(Scribe { notes: Some(notes), has_ended })
-    }
-
-    pub(crate) fn write(&self, note: LastVote) {
-        let _ = self.notes.as_ref().map(|notes| notes.send(note).is_ok());
-    }
-}
-
-impl Drop for Scribe {
-    fn drop(&mut self) {
-        self.notes = None;
-        let _ = self.has_ended.recv_timeout(LAST_WRITE_WITHIN);
+    /// With `may_be_new`, the file's name is made durable too.
+    pub(crate) fn sync(&self, place: &Path, may_be_new: bool) -> std::io::Result<()> {
+        File::open(self.file_in(place))?.sync_data()?;
+        if may_be_new { sync_folder(place).and_then(|()| sync_above(place)) } else { Ok(()) }
     }
 }
 

@@ -2,16 +2,21 @@
 //!
 //! They are of use only where they outlive the record. Keystores may be read-only, or be restored from a backup, so the notes go
 //! both beside them and into a folder of their own. The keystores' path names that, so every command finds it without a flag.
-//! Keystores that have moved find it among the [others](NotePlaces::others), by the key that a note names.
+//! Keystores that have moved find it among the [others](NotePlaces::others), by a list of all keys that have signed at its path.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use chain::disk::write_atomically;
 use rustix::fs::{Access, access};
+use types::PublicKeyBytes;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) const LAST_VOTE_FILE: &str = ".sealcast-last-vote";
+/// The last bytes of each key that has signed at a path, in order. A chance match only bars more.
+const KEYS_FILE: &str = "keys";
+type Tail = [u8; 8];
 /// The systemd units make it. It is used only if it exists.
 const OF_THE_SERVICE: &str = "/var/lib/sealcast-notes";
 
@@ -58,6 +63,24 @@ impl NotePlaces {
         entries.map(|it| it.path()).filter(|it| !self.own.contains(it))
     }
 
+    /// Whether one of those has the notes of a signer that has had any of these keys.
+    pub(crate) fn lists_any(place: &Path, keys: &[PublicKeyBytes]) -> bool {
+        let listed = listed_at(place);
+        keys.iter().any(|key| listed.contains(&tail_of(key)))
+    }
+
+    /// Durably adds keys to the lists, and says whether all that could be written have them.
+    pub(crate) fn list(&self, keys: &[PublicKeyBytes]) -> bool {
+        let fails = |place: &&PathBuf| {
+            let (mut listed, file) = (listed_at(place), place.join(KEYS_FILE));
+            let new = keys.iter().filter(|key| listed.insert(tail_of(key))).count();
+            new > 0
+                && can_write(&file)
+                && write_atomically(&file, Vec::from_iter(listed).as_flattened()).is_err()
+        };
+        self.own.iter().filter(fails).count() == 0
+    }
+
     /// Whether this process could write a note that is not lost together with `data_dir`. It changes nothing.
     pub fn can_outlive(&self, data_dir: &Path) -> bool {
         let data_dir = resolved(data_dir);
@@ -70,6 +93,14 @@ impl NotePlaces {
         let data_dir = resolved(data_dir);
         self.all().filter(|place| write(place).is_ok() && !place.starts_with(&data_dir)).count() > 0
     }
+}
+
+fn tail_of(key: &PublicKeyBytes) -> Tail {
+    key.0.last_chunk().copied().unwrap_or_default()
+}
+
+fn listed_at(place: &Path) -> BTreeSet<Tail> {
+    std::fs::read(place.join(KEYS_FILE)).unwrap_or_default().as_chunks().0.iter().copied().collect()
 }
 
 fn resolved(path: &Path) -> PathBuf {

@@ -24,8 +24,8 @@ pub enum Refusal {
     NotYet,
     /// Nothing shows that the clock and the chain are not both behind, as on a restored machine.
     #[error(
-        "too few roster peers have told the node the time since its machine booted, or it has none and the record is \
-         lost, so the signer cannot tell which slots are over; let it reach half of them, or check the clock and run `sealcast keys confirm-time` on the node's data folder"
+        "too few roster peers have told the node the time since its machine booted, or it has none and the record may \
+         be old or lost, so the signer cannot tell which slots are over; let it reach half of them, or check the clock and run `sealcast keys confirm-time` on the node's data folder"
     )]
     TimeUnconfirmed,
     /// Clock and chain may both be ahead. A later life with the right time would not know to bar the slot.
@@ -56,6 +56,14 @@ pub enum Refusal {
         "the signer is still watching for the key elsewhere, and its node has yet to say that the last epoch was quiet"
     )]
     Watching,
+    /// Only health gives it.
+    #[error(
+        "some keys are withheld: they were seen elsewhere, were exported, or could not be stored; the log says which, and what to do"
+    )]
+    Withheld,
+    /// Only health gives it.
+    #[error("this signer has no keys; import some")]
+    NoKeys,
     /// The slot has been pruned from the record.
     #[error("the slot is older than the signing record keeps")]
     TooOld,
@@ -113,6 +121,22 @@ impl Refusal {
             Refusal::Barred { first } if first > usual => Refusal::BarredForLong { first },
             _ => self.clone(),
         }
+    }
+
+    /// Whether it holds for every vote until the chain or the operator does something.
+    pub(crate) fn lasts(&self) -> bool {
+        use Refusal::*;
+        matches!(
+            self,
+            NeedsVouch { .. }
+                | TimeUnconfirmed
+                | AheadOfPeers
+                | BarredForLong { .. }
+                | Disk(_)
+                | Left
+                | SharedRecord(_)
+                | Withheld
+        )
     }
 
     /// A short name, such as `double_vote`.

@@ -1,16 +1,10 @@
 //! What a signer does differently when others [share its record](crate::SharedRecord).
 
-use std::time::Duration;
-
 use ssz::Decode;
 use types::{AttestationData, Slot};
 
-use crate::horizon::Basis;
 use crate::record::{KeySet, TRIES};
-use crate::{RecordError, Refusal, Scheme, SharedStore, Signer};
-
-/// A signer that has had no head for so long cannot be counted on.
-const STANDING_FOR_SLOTS: u32 = 2;
+use crate::{RecordError, Scheme, SharedStore, Signer};
 
 impl<S: Scheme> Signer<S> {
     /// Has an [unread](Signer::unread) signer keep its record in this store, if there is one.
@@ -31,7 +25,7 @@ impl<S: Scheme> Signer<S> {
             self.note_contact();
             let arrived = self.record.take_arrived();
             if !arrived.is_empty() && !arrived.is_disjoint(&self.keyring.ids()) {
-                self.record.note_standing(None, Duration::ZERO);
+                self.record.note_standing(None);
             }
             self.bar_anew(arrived);
         }
@@ -41,23 +35,6 @@ impl<S: Scheme> Signer<S> {
     pub(crate) fn bring_up_to_date(&mut self) -> Result<(), RecordError> {
         self.load()?;
         self.agreed(|signer| signer.record.prove_current())
-    }
-
-    /// Notes for its health whether it could have decided this vote by itself.
-    pub(crate) fn note_standing(&mut self, data: &AttestationData) {
-        if !self.record.is_shared() {
-            return;
-        }
-        let (held, source) = (self.keyring.ids(), data.source.epoch);
-        let unvouched = &held - &self.vouched;
-        let lots = self.arrivals.lots().chain([(&held, &mut self.horizon)]);
-        let bars = lots.filter(|(lot, _)| !lot.is_disjoint(&held)).filter_map(|(lot, horizon)| {
-            let bar = horizon.bars_vote(data.slot, source, Basis::OwnFeed);
-            bar.or(horizon.bars_source(source).filter(|_| !data.is_own() && !lot.is_disjoint(&unvouched)))
-        });
-        let bar = bars.last().map(|why| why.as_reported(&self.spec, data.slot));
-        let bar = self.record.have_all_left(&held).then_some(Refusal::Left).or(bar);
-        self.record.note_standing(bar, STANDING_FOR_SLOTS * self.spec.slot_duration());
     }
 
     /// Does a step, and again for as long as another signer writes first. It must not be called within one.

@@ -13,9 +13,9 @@ use crate::arrivals::Arrivals;
 use crate::handing_over::owed::{Parting, first_open};
 use crate::horizon::{Basis, Horizon};
 use crate::keyring::Keyring;
-use crate::last_vote::Scribe;
 use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
+use crate::scribe::Scribe;
 use crate::selection::SelectionProofs;
 use crate::watched::Watched;
 use crate::{

@@ -11,11 +11,14 @@ use roaring::MultiOps;
 use types::{Epoch, FeedKind, PublicKeyBytes, Slot};
 
 use crate::record::KeySet;
+use crate::standing::Withheld;
 use crate::{Key, RecordError, Scheme, Signer};
 
 /// What the signer remembers for the watch.
 #[derive(Default)]
 pub(crate) struct Watched {
+    /// None for a signer with no manager.
+    pub withheld: Option<Withheld>,
     /// The keys that have passed and not voted, by the first epoch about which there is no answer. They sign in none after it.
     passed: BTreeMap<Epoch, KeySet>,
     /// Those that were refused for that, by epoch. They wait for no later answer, or slow ones could keep them silent for good.

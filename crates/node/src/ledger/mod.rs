@@ -54,6 +54,8 @@ pub(crate) struct Ledger {
     signers: Mutex<Vec<ValidatorIndex>>,
     /// Those that it is watching for elsewhere. Locked before `slots`.
     watched: Mutex<FxHashSet<ValidatorIndex>>,
+    /// Why none of its keys could vote when it last tried, if that lasts.
+    pub(crate) signer_stopped: Mutex<Option<signer::Refusal>>,
 }
 
 impl Ledger {

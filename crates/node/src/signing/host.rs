@@ -300,6 +300,11 @@ impl Host for NodeHost {
         }
     }
 
+    fn stands(&mut self, stoppage: impl FnOnce() -> Option<Refusal>) {
+        let why = stoppage();
+        *self.node.0.ledger.signer_stopped.lock() = why;
+    }
+
     fn missed(&mut self, slot: Slot, votes: u64) {
         self.node.metrics().own_votes_left_out.inc_by(votes);
         report::own_votes_left_out(slot, votes, &Fate::SignerLate);

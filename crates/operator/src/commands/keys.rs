@@ -231,10 +231,15 @@ fn list(dir: &Path, network: Option<&Path>) -> Result<()> {
 }
 
 fn confirm_time(data_dir: &Path) -> Result<()> {
-    super::data_dir::ensure_is_a_nodes(data_dir)?;
+    let taker = match super::data_dir::ensure_is_a_nodes(data_dir) {
+        Ok(()) => "the node on",
+        // A remote signer takes only its nodes' word, and those may be gone for good.
+        Err(_) if export::needs_the_time(data_dir) => "only an export from",
+        Err(error) => return Err(error),
+    };
     node::known_time::confirm(data_dir, node::Clock::default().unix_time())?;
     println!(
-        "the node on {} takes this machine's clock to be right now",
+        "{taker} {} takes this machine's clock to be right now",
         std::path::absolute(data_dir)?.display()
     );
     Ok(())

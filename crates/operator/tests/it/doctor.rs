@@ -92,6 +92,8 @@ fn it_fails_if_the_running_signer_can_note_its_last_vote_only_in_the_data_folder
     with_keystores(&mut net, 0..1);
     // Permissions would not stop root.
     std::fs::create_dir(net.path("keystores/.sealcast-last-vote")).unwrap();
+    // With no place for the note, a first start looks like a lost record.
+    node::known_time::confirm(&net.path("data-0"), crate::support::unix_time()).unwrap();
     for (state, fails) in [("data-0/state", true), ("state", false)] {
         let mut command = net.command(0);
         command.env("XDG_STATE_HOME", net.path(state));

@@ -353,6 +353,43 @@ fn on_a_roster_of_one_keystores_that_have_voted_wait_for_the_time_on_an_empty_di
 }
 
 #[test]
+fn after_a_reboot_keystores_need_the_operators_word_to_vote_or_leave_only_if_they_have_no_peer() {
+    for nodes in [1, 2] {
+        let (mut net, votes) = (network_of(nodes), &Votes::default());
+        let remote = &keystores(&mut net);
+        (1..nodes as usize).for_each(|peer| start_peer(&mut net, peer));
+        let life = Life { net: &net, votes, remote, head: 0, slots_behind: 0 };
+        let boots = ["node-0", "remote-0"].map(|it| signer::record_dir(&net.path(it)).join("signed-in-boot"));
+        run(&life, |_| boots.iter().all(|it| it.exists()));
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+        let times = boots.iter().map(|it| it.with_file_name("known-time"));
+        for file in times.chain(boots.clone()).chain([net.path("node-0/known-time")]).filter(|it| it.exists())
+        {
+            fs::write(&file, fs::read_to_string(&file).unwrap().replace(boot.trim(), "another")).unwrap();
+        }
+        refuses(&mut export(&net, remote), &["rebooted", "keys confirm-time"]);
+        let confirm = |folder| {
+            let mut command = sealcast();
+            assert!(
+                command
+                    .args(["keys", "confirm-time", "--data-dir"])
+                    .arg(net.path(folder))
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        };
+        if nodes == 1 {
+            (0..2).for_each(|_| life.waits_for_the_time());
+            confirm("node-0");
+            confirm("remote-0");
+        }
+        life.votes_in(2);
+        assert!(exported_target(&net, remote) + 60 > net.slot());
+    }
+}
+
+#[test]
 fn keystores_that_cannot_keep_the_note_vote_once_after_a_fast_clock_and_a_lost_disk() {
     let (mut net, votes) = (network_of(1), &Votes::default());
     let remote = &keystores(&mut net);

@@ -103,6 +103,7 @@ pub(super) struct HeldKeys {
     digest: Gauge,
     /// The keys that are being watched for.
     sponsors: watch::Sender<Vec<Key>>,
+    withheld: watch::Sender<Vec<PublicKeyBytes>>,
     /// Whether another folder has taken the place of ours, and is not ours to use.
     is_displaced: bool,
 }
@@ -151,6 +152,7 @@ impl HeldKeys {
             counts: KeyCounts::default(),
             digest: Gauge::default(),
             sponsors: watch::Sender::default(),
+            withheld: watch::Sender::default(),
             is_displaced: false,
         };
         keys.count();
@@ -167,6 +169,10 @@ impl HeldKeys {
 
     pub(super) fn lend_watched(&self) -> watch::Receiver<Vec<Key>> {
         self.sponsors.subscribe()
+    }
+
+    pub(super) fn lend_withheld(&self) -> watch::Receiver<Vec<PublicKeyBytes>> {
+        self.withheld.subscribe()
     }
 
     pub(super) fn folder(&self) -> Option<&Folder> {
@@ -429,6 +435,8 @@ impl HeldKeys {
             if let State::Watching { key, .. } = &held.state { Some(Key::clone(key)) } else { None }
         };
         self.sponsors.send_replace(self.held.values().filter_map(watched).collect());
+        let withheld = self.held.iter().filter(|(_, held)| matches!(held.state, State::Withheld));
+        self.withheld.send_replace(withheld.map(|(key, _)| PublicKeyBytes(*key)).collect());
         self.digest.set(digest(self.folder.iter().flat_map(Folder::opened).map(|it| it.key.name())));
     }
 }

@@ -26,8 +26,8 @@ use self::watch::Watch;
 use crate::keys::{
     CACHE_FILE, DataFolder, Folder, HISTORY_FILE, KeptHistory, KeystoresLock, blame, keeps_only_history,
 };
-use crate::last_vote::Scribe;
 pub use crate::lookout::{Blind, LOOK_BACK_FOR, LOOK_FOR, Lookout, Seen, Sign, Signs};
+use crate::scribe::Scribe;
 use crate::service::Mailbox;
 use crate::vouch::Inbox;
 use crate::{Clock, Floors, Key, LastVote, RecordKind, Settings, Signer, record_dir, stating};
@@ -150,11 +150,12 @@ impl KeyManager {
         self.keys.floors().iter().chain(self.fixed_floors.iter()).collect()
     }
 
-    /// Has the signer heed the votes and the leavings that are noted for its keys, and note its own.
+    /// Has the signer heed the votes and the leavings that are noted for its keys, and note its own. It also learns which keys are withheld.
     pub fn share_notes(&self, mut signer: Signer) -> std::io::Result<Signer> {
         if let Some(kind) = &self.shared {
             signer.record.remember(kind.notes(&signer.spec)).map_err(std::io::Error::other)?;
         }
+        signer.watched.withheld = Some(self.keys.lend_withheld());
         let scribe = |keystores| Scribe::start(keystores, self.data_dir.clone(), self.note_unwritable());
         Ok(signer
             .after(self.last_votes.clone())

@@ -269,28 +269,38 @@ impl Record {
         self.history.votes.get(&slot).into_iter().flatten().map(|votes| (&votes.value[..], &votes.keys))
     }
 
-    /// The last slot whose votes are on the disk, and a key that cast one.
-    pub(crate) fn last_durable_vote(&self) -> Option<(Slot, PublicKeyBytes)> {
-        let slot = *self.history.votes.keys().rfind(|slot| !self.unsynced.contains(&Row::Votes(**slot)))?;
-        Some((slot, self.name_of(self.votes(slot).find_map(|(_, keys)| keys.min())?)?))
+    /// The last slot in which a vote is on the disk, and a key that cast one. It looks at all keys, or `among` these.
+    pub(crate) fn last_durable_vote(&self, among: Option<&KeySet>) -> Option<(Slot, PublicKeyBytes)> {
+        let mut durable =
+            self.history.votes.iter().rev().filter(|(slot, _)| !self.unsynced.contains(&Row::Votes(**slot)));
+        let (slot, key) = durable.find_map(|(slot, values)| {
+            Some((*slot, values.iter().find_map(|it| first_of(&it.keys, among))?))
+        })?;
+        Some((slot, self.name_of(key)?))
     }
 
-    /// The last slot in which a block or a seal was signed that is on the disk, and a key that signed one.
-    pub(crate) fn last_durable_block_or_seal(&self) -> Option<(Slot, PublicKeyBytes)> {
-        let block =
-            self.history.blocks.iter().rfind(|(slot, _)| !self.unsynced.contains(&Row::Blocks(**slot)));
-        let block = block.and_then(|(slot, keys)| Some((*slot, *keys.keys().next()?)));
-        let seal = self.history.seals.iter().rfind(|(slot, _)| !self.unsynced.contains(&Row::Seals(**slot)));
-        let seal = seal.and_then(|(slot, it)| {
-            Some((slot.saturating_sub(1), it.by_batcher.values().find_map(KeySet::min)?))
-        });
+    /// The same for a block or a seal, by the slot in which it was signed.
+    pub(crate) fn last_durable_block_or_seal(
+        &self,
+        among: Option<&KeySet>,
+    ) -> Option<(Slot, PublicKeyBytes)> {
+        let mut blocks = self
+            .history
+            .blocks
+            .iter()
+            .rev()
+            .filter(|(slot, _)| !self.unsynced.contains(&Row::Blocks(**slot)));
+        let block = blocks.find_map(|(slot, keys)| Some((*slot, first_of(&keys.keys().collect(), among)?)));
+        let mut seals =
+            self.history.seals.iter().rev().filter(|(slot, _)| !self.unsynced.contains(&Row::Seals(**slot)));
+        let seal = seals.find_map(|(slot, it)| Some((slot.saturating_sub(1), first_of(&it.all, among)?)));
         let (slot, key) = block.max(seal)?;
         Some((slot, self.name_of(key)?))
     }
 
     /// Whether it reaches as far as a block or a seal that the key signed in this slot.
     pub(crate) fn has_block_or_seal_since(&self, key: KeyId, slot: Slot) -> bool {
-        self.last_durable_block_or_seal().map(|(last, _)| last).max(self.history.highest_block(key))
+        self.last_durable_block_or_seal(None).map(|(last, _)| last).max(self.history.highest_block(key))
             >= Some(slot)
     }
 
@@ -413,4 +423,8 @@ impl Record {
             rows: rows.into_iter().map(|row| (row, encode(row))).collect(),
         }
     }
+}
+
+fn first_of(keys: &KeySet, among: Option<&KeySet>) -> Option<KeyId> {
+    among.map_or_else(|| keys.min(), |among| (keys & among).min())
 }

@@ -1,12 +1,13 @@
-//! The epochs in which keys have signed something other than a vote for which a beacon node calls them live.
+//! In which epochs keys have been used: for a vote, or for something else for which a beacon node calls them live.
 //!
-//! It bars no signature. Without an entry, a key's sign of life only passes for a vote that the record lacks.
+//! An entry of the second kind bars no signature. Without one, a key's sign of life only passes for a vote that the record lacks.
 
 use roaring::MultiOps;
 use types::{Epoch, Slot, Spec};
 
 use super::history::History;
-use super::{KeyId, KeySet, Record, Row};
+use super::{KeyId, KeySet, Record, Row, Span, Verdict};
+use crate::Refusal;
 
 /// Beacon nodes tell who was live in the last two or three.
 const EPOCHS_KEPT: usize = 32;
@@ -52,6 +53,30 @@ impl Record {
         let pruned =
             marks.votes.iter().filter(|(span, _)| epoch <= span.target && Some(span.target) <= last_pruned);
         recent.union() | (pruned.map(|(_, keys)| keys).union() - only_imported)
+    }
+
+    /// Judges each key's next vote: this one, or for those that have voted in its epoch, the like in the next.
+    pub(crate) fn judge_next_votes(
+        &self,
+        spec: &Spec,
+        slot: Slot,
+        span: Span,
+        value: &[u8],
+        keys: &KeySet,
+    ) -> Verdict {
+        let voted = keys & self.cast_since(spec, span.target);
+        let mut verdict = self.history.judge_vote(slot, span, value, &(keys - &voted));
+        let next = Span { target: span.target.saturating_add(1), ..span };
+        let later = self.history.judge_vote(spec.first_slot(next.target), next, value, &voted);
+        verdict.new |= later.new;
+        for (why, keys) in later.refused {
+            match why {
+                // A signer whose clock is a little ahead has cast that one too.
+                Refusal::DoubleVote => verdict.new |= keys,
+                why => verdict.refused.push((why, keys)),
+            }
+        }
+        verdict
     }
 
     /// The keys with a vote for this target or a later one, imported ones included.

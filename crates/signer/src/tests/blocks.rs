@@ -380,6 +380,6 @@ fn confirm_time(rig: &Rig, signer: &mut Signer) {
     signer.hear_peers(Some(&[rig.true_peers()]));
 }
 
-fn scribe(rig: &Rig, keystores: &std::path::Path) -> Option<last_vote::Scribe> {
-    Some(last_vote::Scribe::start(keystores, rig.dir.path().into(), Default::default()).unwrap())
+fn scribe(rig: &Rig, keystores: &std::path::Path) -> Option<scribe::Scribe> {
+    Some(scribe::Scribe::start(keystores, rig.dir.path().into(), Default::default()).unwrap())
 }

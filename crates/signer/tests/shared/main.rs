@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used, reason = "a test that cannot be set up should stop")]
 
 mod etcd;
+mod health;
 mod members;
 mod mixed;
 mod proxy;

@@ -101,6 +101,7 @@ pub(crate) struct Running {
     pub outside: Outside,
     pub service: Service,
     pub clock_error_ms: Arc<AtomicI64>,
+    store: Option<SharedStore>,
     manager: Option<KeyManager>,
     _dir: TempDir,
 }
@@ -124,12 +125,16 @@ impl Running {
         let outside = Outside { counts: manager.counts(), votes: Arc::default() };
         let node = Node(spec.clone(), outside.clone());
         let service = Service::start(signer, Routine { batches: false, script: None }, |_| node).unwrap();
-        Running { outside, service, clock_error_ms, manager: Some(manager), _dir: dir }
+        Running { outside, service, clock_error_ms, store, manager: Some(manager), _dir: dir }
     }
 
     /// Has its manager work from now on.
     pub(crate) fn watch_by(&mut self, lookout: impl Lookout + 'static) {
         tokio::spawn(self.manager.take().unwrap().run(self.service.mailbox().clone(), lookout));
+    }
+
+    pub(crate) fn hindrance(&self) -> Option<&'static str> {
+        self.store.as_ref()?.hindrance().map(|why| why.label())
     }
 
     /// Imports a history whose last vote is in this epoch.

@@ -13,7 +13,7 @@ use crate::etcd::Etcd;
 use crate::running::{Outside, Running, network, now, until, way_to};
 
 /// A node that says so whether the key has voted in an epoch.
-struct Says<F>(F);
+pub(crate) struct Says<F>(pub F);
 
 impl<F: Fn(Epoch) -> A + Send + Sync, A: Future<Output = Result<bool>> + Send> Lookout for Says<F> {
     async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {

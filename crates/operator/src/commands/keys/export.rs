@@ -41,8 +41,21 @@ pub(super) struct Flags {
     interop_keys: Option<InteropKeys>,
 }
 
+/// Whether the record may be a restored one and the clock as old. A signer with no peer would wait then too.
+pub(super) fn needs_the_time(data_dir: &Path) -> bool {
+    let is_in_doubt = signer::known_time::LastBoot::of(data_dir).doubts(latest_time(data_dir));
+    is_in_doubt && node::known_time::noted(data_dir).is_none()
+}
+
 /// The [`latest_time`], unless the two are far apart. An export binds for good, and either may be the wrong one.
 fn time_of_export(data_dir: &Path) -> Result<Duration> {
+    ensure!(
+        !needs_the_time(data_dir),
+        "this machine has rebooted since these keys last signed, or its clock was put back, and nobody has told it the \
+         time since, so the history could end too early; check the clock, run `sealcast keys confirm-time --data-dir {}`, \
+         and try again",
+        data_dir.display()
+    );
     let latest = latest_time(data_dir);
     let ahead = latest.saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?).as_secs();
     ensure!(

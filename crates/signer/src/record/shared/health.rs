@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
@@ -12,31 +11,20 @@ use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::link::Link;
 use crate::record::Row;
+use crate::standing::Standing;
 use crate::{Record, RecordError, Refusal};
 
 /// A way to a shared record, for a signer and for whoever reports its health. As a collector, it gives the metrics.
 #[derive(Clone)]
 pub struct SharedStore {
     pub(super) link: Link,
-    standing: Arc<Mutex<Option<Standing>>>,
-}
-
-/// Why the signer could not have decided its last slot by itself.
-#[derive(Clone)]
-pub(super) struct Standing {
-    pub(super) bar: Option<Refusal>,
-    pub(super) good_until: Instant,
-    /// The word ends with this contact, since the next one bars the signer.
-    pub(super) contact: u64,
+    /// With the number of its contact. The word ends with that, since the next one bars the signer.
+    standing: Arc<Mutex<Option<(u64, Standing)>>>,
 }
 
 impl SharedStore {
     pub(super) fn new(link: Link) -> Self {
         SharedStore { link, standing: Arc::default() }
-    }
-
-    pub(super) fn note(&self, standing: Option<Standing>) {
-        *self.standing.lock() = standing;
     }
 
     /// Each member's address, and why it can take no write. It waits up to a few seconds for all to answer.
@@ -49,9 +37,8 @@ impl SharedStore {
     pub fn hindrance(&self) -> Option<Refusal> {
         self.link.trouble().map(Refusal::from).or_else(|| {
             let (standing, contact) = (self.standing.lock().clone(), self.link.newest().map(|it| it.contact));
-            let standing =
-                standing.filter(|it| Some(it.contact) == contact && Instant::now() < it.good_until);
-            standing.map_or(Some(Refusal::NotYet), |it| it.bar)
+            let standing = standing.filter(|(of, it)| Some(*of) == contact && it.holds());
+            standing.map_or(Some(Refusal::NotYet), |(_, it)| it.bar)
         })
     }
 }
@@ -60,6 +47,22 @@ impl Record {
     /// The number of the contact from which its copy of a shared record is.
     pub(crate) fn contact(&self) -> Option<u64> {
         Some(self.replica.as_ref()?.applied.as_ref()?.contact)
+    }
+
+    /// Tells its health what bars the signer, going by the record as it was last read. With none, nothing is known.
+    pub(crate) fn note_standing(&self, standing: Option<Standing>) {
+        if let Some(replica) = &self.replica {
+            *replica.store.standing.lock() = self.contact().zip(standing);
+        }
+    }
+
+    /// Fails if a write would. A disk is tried only if its last write has failed.
+    pub(crate) fn try_writing(&mut self) -> Result<(), RecordError> {
+        match &self.replica {
+            Some(replica) => replica.store.link.trouble().map_or(Ok(()), Err),
+            None if self.has_failed => self.sync(),
+            None => Ok(()),
+        }
     }
 
     /// Fails unless its copy of a shared record is the store's present one. That takes a write, which changes nothing.

@@ -33,11 +33,6 @@ impl Record {
         self.id_of(key).is_some_and(|key| self.left().contains(key))
     }
 
-    /// False if there are no keys.
-    pub(crate) fn have_all_left(&self, keys: &KeySet) -> bool {
-        !keys.is_empty() && keys.is_subset(self.left())
-    }
-
     fn moves(&self) -> Option<&KnownMoves> {
         self.replica.as_ref().map(|it| &it.moves)
     }

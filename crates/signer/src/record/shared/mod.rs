@@ -22,14 +22,13 @@ mod snapshot;
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tracing::{error, info, warn};
 use types::Slot;
 
 pub use self::address::SharedRecord;
 pub use self::health::SharedStore;
-use self::health::Standing;
 pub use self::kind::{RecordKind, SharedKeystores};
 use self::numbering::{KEYS, Numbering, rekey, renumber};
 pub(super) use self::replica::Replica;
@@ -37,7 +36,6 @@ use self::replica::{MOVES, damaged};
 use self::snapshot::{SLOTS, Snapshot, slot_folder};
 use super::history::{History, Marks};
 use super::{KeyId, KeySet, Record, RecordError, Row};
-use crate::Refusal;
 
 /// How often a step is tried. Each time that it is overtaken, another signer's has been done.
 pub(crate) const TRIES: usize = 64;
@@ -89,13 +87,6 @@ impl Record {
     /// Whether other signers may write it too.
     pub fn is_shared(&self) -> bool {
         self.replica.is_some()
-    }
-
-    /// Tells its health what bars the signer, going by the record as it was last read.
-    pub(crate) fn note_standing(&self, bar: Option<Refusal>, good_for: Duration) {
-        let Some(Replica { store, applied, .. }) = &self.replica else { return };
-        let good_until = Instant::now() + good_for;
-        store.note(applied.as_ref().map(|it| Standing { bar, good_until, contact: it.contact }));
     }
 
     /// Makes a record that has not been read a copy of this store's. Its own store then only holds the folder.
