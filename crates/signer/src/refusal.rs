@@ -102,7 +102,8 @@ pub enum Refusal {
     },
     /// It was deleted or exported at a signer of the same record.
     #[error(
-        "the key has left the shared record; delete it here too, or import it again at any of its signers"
+        "the key has left the shared record; delete it here too, or once no other signer has it, post it again, \
+         or give its keystore alone to `sealcast keys import` and restart this signer"
     )]
     Left,
     /// The shared record's store cannot be reached or written.

@@ -1,6 +1,6 @@
 //! Writing, removing and setting aside files of secrets, so that a crash leaves each whole or absent.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 use std::{fs, io};
@@ -15,6 +15,14 @@ pub(super) fn replace(path: &Path, content: &[u8]) -> io::Result<()> {
 /// The same for one that others may read too.
 pub(super) fn replace_readable(path: &Path, content: &[u8]) -> io::Result<()> {
     replace_with_mode(path, content, 0o644)
+}
+
+/// The same whatever the umask, and for a file that several may write. It is for what a command leaves to a signer of another user.
+pub(super) fn share(path: &Path, content: &[u8]) -> io::Result<()> {
+    let draft = Draft::new(path, 0o644)?;
+    // Some file systems have no permissions.
+    let _ = fs::set_permissions(draft.location(), fs::Permissions::from_mode(0o644));
+    draft.with(content)?.replace(sync_folder)
 }
 
 fn replace_with_mode(path: &Path, content: &[u8], mode: u32) -> io::Result<()> {

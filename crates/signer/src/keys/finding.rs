@@ -13,7 +13,7 @@ use super::error::{KeyError, blame};
 use super::history::{ADDED_FILE, GUARD_FILE, HISTORY_FILE, MARKER_FILE};
 use super::lock::NOTES_LOCK_FILE;
 use super::marks::{DELETED, is_a_mark, is_deleted};
-use super::moves::{MOVES_FILE, RETURNS_FILE};
+use super::moves::{CLUSTER_FILE, MOVES_FILE, RETURNS_FILE};
 use crate::keystore::Keystore;
 use crate::last_vote::{CARRIED_FILE, LAST_OTHER_FILE};
 use crate::note_places::LAST_VOTE_FILE;
@@ -114,7 +114,7 @@ fn other_than_a_keystore(json: &Value) -> Option<&'static str> {
 pub(super) fn is_a_signers_note(path: &Path) -> bool {
     [HISTORY_FILE, GUARD_FILE, ADDED_FILE, LAST_VOTE_FILE, LAST_OTHER_FILE, CARRIED_FILE, NOTES_LOCK_FILE]
         .iter()
-        .chain(&[MARKER_FILE, MOVES_FILE, RETURNS_FILE])
+        .chain(&[MARKER_FILE, CLUSTER_FILE, MOVES_FILE, RETURNS_FILE])
         .any(|name| path.ends_with(name))
         || is_a_mark(path)
 }

@@ -22,7 +22,7 @@ pub(super) fn mark_of(dir: &Path, keystore: &Keystore) -> PathBuf {
     dir.join(format!("{MARK}{}", id_of(keystore)))
 }
 
-pub(crate) fn has_a_mark(dir: &Path, key: &PublicKeyBytes) -> bool {
+pub(super) fn has_a_mark(dir: &Path, key: &PublicKeyBytes) -> bool {
     dir.join(format!("{MARK}{key}")).exists()
 }
 

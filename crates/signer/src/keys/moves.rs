@@ -8,13 +8,14 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use chain::disk::{Draft, sync_folder};
 use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes};
 
 pub(crate) const MOVES_FILE: &str = ".sealcast-moves";
-/// Beside the keystores, the returns that `keys import` has asked for.
+/// The returns that were asked for, by `keys import` or by a post to a signer with a watch.
 pub(crate) const RETURNS_FILE: &str = ".sealcast-returns";
+/// Which etcd cluster has the record.
+pub(crate) const CLUSTER_FILE: &str = ".sealcast-store-cluster";
 
 /// A network's root and time.
 pub(crate) type Genesis = (Hash256, u64);
@@ -97,7 +98,7 @@ impl Words {
         all.iter().for_each(|(genesis, key, word)| lots.entry((genesis, word)).or_default().push(key));
         let lots =
             Vec::from_iter(lots.into_iter().map(|((genesis, word), keys)| Lot { genesis, word, keys }));
-        Draft::new(file, 0o644)?.with(&serde_json::to_vec(&lots)?)?.replace(sync_folder)
+        super::files::share(file, &serde_json::to_vec(&lots)?)
     }
 }
 
@@ -110,8 +111,8 @@ pub struct MoveNotes {
 
 impl MoveNotes {
     /// Keystores may be read-only, so only the record's folder must take them.
-    pub(crate) fn write(&self, words: &Words) -> io::Result<()> {
-        let outcomes = Vec::from_iter(self.places.iter().map(|it| words.write_into(&it.join(MOVES_FILE))));
+    pub(crate) fn write(&self, words: &Words, name: &str) -> io::Result<()> {
+        let outcomes = Vec::from_iter(self.places.iter().map(|it| words.write_into(&it.join(name))));
         outcomes.into_iter().next().unwrap_or(Ok(()))
     }
 }

@@ -241,12 +241,12 @@ impl HeldKeys {
 
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
         folder.sync()?;
-        let (mut stored, mut posted) = (BTreeMap::new(), Vec::new());
+        let (mut stored, mut posted) = (BTreeMap::new(), Vec::<Key>::new());
         let mut store = |newcomer: Newcomer| {
             let (key, derivation_path) = (newcomer.key.clone(), newcomer.keystore.path());
             let name = key.name().0;
             if self.held.get(&name).is_some_and(|held| !held.is_in_doubt) || stored.contains_key(&name) {
-                posted.extend((!stored.contains_key(&name)).then_some(key.name()));
+                posted.extend((!stored.contains_key(&name)).then_some(key));
                 return Ok(Status::Duplicate);
             }
             match folder.add(newcomer) {
@@ -277,16 +277,30 @@ impl HeldKeys {
             imported.for_each(|status| *status = Status::Error(may_stay(&error)));
         }
         // Only now, since they then sign in every signer of a shared record, and must not after a reply of `error`.
-        posted.extend(stored.keys().copied().map(PublicKeyBytes));
-        let taken_back =
-            between_votes(signer, posted.len(), move |signer| signer.record.set_left(&posted, false));
+        let names =
+            Vec::from_iter(posted.iter().map(Key::name).chain(stored.keys().copied().map(PublicKeyBytes)));
+        let watch_from = watch_from();
+        let taken_back = between_votes(signer, names.len(), move |signer| {
+            if watch_from.is_none() || !signer.record.is_shared() {
+                return signer.record.set_left(&names, false).map(|()| Vec::new());
+            }
+            // One that has left may be signing elsewhere, though its keystore has stayed here.
+            signer.bring_up_to_date()?;
+            posted.retain(|key| signer.record.has_left(&key.name()));
+            signer.drop_keys(&Vec::from_iter(posted.iter().map(Key::name)));
+            signer.record.ask_back(&names).map(|()| posted)
+        });
+        for key in taken_back.iter().flatten().flatten() {
+            let state = admit(key.clone(), watch_from, &mut Vec::new());
+            self.held.entry(key.name().0).and_modify(|held| held.state = state);
+        }
         if let Ok(Err(error)) = taken_back {
             let taken = statuses.iter_mut().filter(|it| matches!(it, Status::Imported | Status::Duplicate));
             taken.for_each(|status| *status = Status::Error(may_have_left(&error)));
         }
         if !stored.is_empty() {
             info!(keys = stored.len(), "imported keys");
-            let (watch_from, mut ready) = (watch_from(), Vec::new());
+            let mut ready = Vec::new();
             for (name, (key, derivation_path)) in stored {
                 let state = admit(key, watch_from, &mut ready);
                 self.held.insert(name, Held { state, is_fixed: false, is_in_doubt: false, derivation_path });

@@ -47,13 +47,11 @@ pub(super) fn run(args: Args) -> Result<()> {
         let asking =
             signer::remote::not_yet_active(&args.node, token, args.ca_file.as_deref(), &spec, &keys, clock);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(asking).with_context(|| {
-            format!(
-                "genesis has passed, so a record is begun only for keys that a node shows not to be active yet, \
-                 and --node {} cannot tell",
-                args.node
-            )
-        })?
+        // Not its address, which may hold a password.
+        runtime.block_on(asking).context(
+            "genesis has passed, so a record is begun only for keys that a node shows not to be active yet, \
+             and the --node cannot tell",
+        )?
     };
     ensure!(
         !new.is_empty(),

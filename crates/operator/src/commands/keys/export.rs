@@ -118,6 +118,13 @@ impl History {
         })?;
         let held = stated_keys(keystores)?;
         if !new_keystores {
+            // Another network's record is an empty one, in which no key would stop.
+            ensure!(
+                !record.is_shared() || kind.names_network() || held.is_empty() || record.knows_any(&held),
+                "the shared record of this network knows none of the keys in {}; check --network and --shared-record. \
+                 Only if its store has been emptied, add --new-keystores",
+                keystores.display()
+            );
             ensure_belong_together(&record, &held, keystores, self.data_dir())?;
         }
         // One that has come to another signer of a shared record is that one's.

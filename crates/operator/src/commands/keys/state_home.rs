@@ -48,7 +48,7 @@ pub(super) fn run(args: Args) -> Result<()> {
          for good that they have one operator."
     );
     if left_out > 0 {
-        eprintln!("{left_out} keys do not vote here yet, and are left out; run this again once they do.");
+        eprintln!("{left_out} keys do not vote here, and are left out; run this again if they come to.");
     }
     Ok(())
 }

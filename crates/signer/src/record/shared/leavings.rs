@@ -12,7 +12,7 @@ use super::moves::KnownMoves;
 use super::replica::{MOVES, damaged};
 use super::snapshot::Snapshot;
 use crate::interchange::{Ending, Interchange, SealInterchange};
-use crate::keys::moves::{MOVES_FILE, MoveNotes, RETURNS_FILE, Words, now};
+use crate::keys::moves::{MOVES_FILE, MoveNotes, RETURNS_FILE, Word, Words, now};
 use crate::keys::{Returns, Shown};
 use crate::record::{KeyId, KeySet, Record, RecordError};
 use crate::{CLOCK_MARGIN, Refusal};
@@ -52,6 +52,11 @@ impl Record {
         !self.has_left(key) && self.last_move(key) > 0
     }
 
+    /// Whether it has ever been told of one of these keys.
+    pub fn knows_any(&self, keys: &[PublicKeyBytes]) -> bool {
+        keys.iter().any(|key| self.id_of(key).is_some())
+    }
+
     fn last_move(&self, key: &PublicKeyBytes) -> u64 {
         self.moves().zip(self.id_of(key)).map_or(0, |(moves, key)| moves.last_at(key))
     }
@@ -66,6 +71,21 @@ impl Record {
     pub fn set_left(&mut self, keys: &[PublicKeyBytes], has_left: bool) -> Result<(), RecordError> {
         // Even if the store says so already. Our copy may be old, and another signer may remember otherwise.
         self.write_moves(has_left, now(), |record| keys.iter().filter_map(|key| record.id_of(key)).collect())
+    }
+
+    /// As [`Self::set_left`] for keys that are back, but one that has left stays so until this signer holds it: after its watch.
+    pub(crate) fn ask_back(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
+        let (away, others): (Vec<_>, Vec<_>) = keys.iter().partition(|key| self.has_left(key));
+        let (word, ids) = (Word { at: self.next_move_at(&away), has_left: false }, &self.ids);
+        if let Some(replica) = self.replica.as_mut().filter(|_| !away.is_empty()) {
+            away.iter().for_each(|key| replica.moves.ask_back(ids[key], word.at));
+            if let Some(notes) = &replica.notes {
+                let asked = away.iter().map(|key| (notes.genesis, *key, word)).collect();
+                let written = notes.write(&asked, RETURNS_FILE);
+                written.map_err(|error| RecordError::Disk(notes.places[0].clone(), error.to_string()))?;
+            }
+        }
+        self.set_left(&others, false)
     }
 
     /// Stops those of these keys that have not left yet, `at` a [time](Self::next_move_at) that tells them from those that had.
@@ -175,7 +195,7 @@ impl Record {
         let Some(replica) = &mut self.replica else { return };
         let Some((notes, unnoted)) = replica.notes.as_ref().zip(replica.moves.unnoted()) else { return };
         let words = unnoted.map(|(key, word)| (notes.genesis, self.keys[key as usize], word)).collect();
-        match notes.write(&words) {
+        match notes.write(&words, MOVES_FILE) {
             Ok(()) => (replica.moves.has_news, replica.is_note_failing) = (false, false),
             Err(_) if std::mem::replace(&mut replica.is_note_failing, true) => {}
             Err(error) => tracing::warn!(

@@ -12,9 +12,8 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::member::Report;
+use crate::keys::moves::CLUSTER_FILE;
 use crate::{RecordKind, record_dir};
-
-const CLUSTER_FILE: &str = ".sealcast-store-cluster";
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Cluster {
