@@ -22,7 +22,7 @@ In the node:
 - A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there, and a short one gets only a warning. Under Gloas a beacon node is called slow only after a quarter of a slot.
 - With a third of the roster behind NAT, guests may witness no slot.
 - Release 0.1.0 signs with retired development keys. Those wait for `import-history` if a data folder that was moved is then lost.
-- An export with an empty folder as `--keystores` is known only to the data folder, until a start or a history command meets both. `export-history` refuses a torn copy of a record.
+- `export-history` refuses a torn copy of a record.
 - Homes by index count exited validators, so on a real chain the rows would be uneven.
 
 In the checks:

@@ -8,4 +8,4 @@
 
 **Test.** `an_export_with_another_signers_keystores_...`. The older tests of such an export now give the flag, since earlier releases have made them.
 
-**What is left.** A folder with no keystore is still taken, because that is how development keys are exported, and the record does not know which kind a key is.
+A folder with no keystore is [refused too](1203-an-export-stopped-the-wrong-keys.md), but for development keys.
