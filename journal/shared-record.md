@@ -21,7 +21,7 @@ Changes to a running store show in `head`. Deleting it changes its `create_revis
 **4. A barred signer may sign what is decided during its contact, but not what it found there.** By (3) no two *committed* decisions conflict, so I first thought that any could be signed. That is wrong. A leader that is cut off holds Y in its log, uncommitted. The others elect a leader and commit X, which is signed. Restore all three disks to a moment in between, let the old leader win, and Y is committed after all.
 Such an entry commits before the first linearizable read returns. So the slots' rows that a contact's first read finds are never signed by that signer. They lie within its bar anyway. The cost: a lone signer that crashes between its write and its sending does not repeat that slot's votes, as it would from a file.
 
-**5. Pruning** raises the watermark `first_slot`, folds old votes and blocks into marks, and deletes their rows, all in one write. Nothing is signed below the watermark. Every 64th write is followed by a compaction, since etcd keeps all old values until it is told.
+**5. Pruning** raises the watermark `first_slot`, folds old votes and blocks into marks, and deletes their rows, all in one write. Nothing is signed below the watermark. Long rows are [in pages](store-pages.md). Every 64th write is followed by a compaction, since etcd keeps all old values until it is told.
 
 **6. Keys that leave** are marked in the store before their history is read, so the history is final for every signer. A running signer remembers the mark, and all the history that it has seen, across a restore.
 A mark in the store always binds. One that is only remembered yields to a [later return](bugs/1165-an-import-was-undone.md), and only there do clocks have a say.

@@ -12,4 +12,4 @@
 
 **Found with it.** When a contact ended, imported marks were compared with each other, which took 0.6 s of the signer's thread for 20,000 different ones (measured). They are now only added (`keeping_imported_marks_as_floors_...`).
 
-**What is left.** The marks are one row, of about 7 bytes a key (calculated). Near 200,000 keys it outgrows etcd's default limit.
+The marks were still one row, which became [bug 1256](1256-the-record-outgrew-a-request.md).

@@ -73,6 +73,7 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 1160 to 1169 | the shared record; 1162 to 1164 and 1166 are risks of slashing |
 | 1200 to 1229 | keys that have left a shared record, and its marker; most are risks of slashing |
 | 1230 to 1249 | the watch, a signer's health, and signers with no proof of the time; most are risks of slashing |
+| 1250 to 1269 | the shared record's store: who it is, its size and its faults; 1250 to 1252 are risks of slashing |
 | 1270 to 1289 | corrections of epochs, and stated homes |
 | 1290 to 1309 | what callers can make a node hold, votes that were never handed over, and a dead source address |
 

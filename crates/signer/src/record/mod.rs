@@ -6,7 +6,7 @@
 //! with the next step: so a signer recovers by itself when a full disk has room again.
 //!
 //! The record holds [`WINDOW`] slots or up to twice that in full, and high-water marks for all before. After a gap in
-//! time it holds more for a while, in case the clock comes back.
+//! time it holds [a little more](thinning) for a while, in case the clock comes back.
 
 mod blocks;
 #[cfg(any(test, feature = "faulty-disk"))]
@@ -21,6 +21,7 @@ mod quick_open;
 mod rows;
 mod shared;
 mod store;
+mod thinning;
 mod uses;
 mod value_bytes;
 
@@ -331,7 +332,8 @@ impl Record {
 
     /// Drops old slots, a window at a time. The next sync carries the change.
     pub(crate) fn prune(&mut self, now: Slot) {
-        let now = self.history.believed(now);
+        let (latest, now) = (now, self.history.believed(now));
+        self.thin(now, latest);
         if now >= self.history.marks.first_slot.saturating_add(2 * WINDOW) {
             self.history.prune(now - WINDOW);
             self.unsynced.retain(|row| row.slot().is_none_or(|slot| slot >= now - WINDOW));

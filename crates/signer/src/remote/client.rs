@@ -19,6 +19,7 @@ use types::{
 };
 
 use super::status::{ROUGH_SLOT, Status};
+use super::token::Token;
 use crate::credentials::{Holder, Need};
 use crate::lookout::{Blind, Signs};
 use crate::{CommitteeAggregate, Duty, Membership, Outstanding};
@@ -145,14 +146,14 @@ impl From<&Membership> for Announcement {
 pub(super) struct Client {
     pub url: Url,
     http: reqwest::Client,
-    token: Option<String>,
+    token: Token,
     timeout: Duration,
 }
 
 impl Client {
     pub(super) fn new(
         url: &str,
-        token: Option<String>,
+        token: impl Into<Token>,
         ca_file: Option<&Path>,
         timeout: Duration,
     ) -> Result<Self> {
@@ -165,7 +166,7 @@ impl Client {
         let http = http.with_context(|| {
             format!("cannot make a client for {url}; name the certificates to trust with --ca-file")
         })?;
-        Ok(Client { url, http, token, timeout })
+        Ok(Client { url, http, token: token.into(), timeout })
     }
 
     fn at(&self, path: &str) -> Url {
@@ -174,11 +175,18 @@ impl Client {
 
     /// Reads carry the token too, since a node keeps room for those who have it.
     fn with_token(&self, request: RequestBuilder) -> RequestBuilder {
-        self.token.iter().fold(request.header(FROM_SIGNER, "true"), RequestBuilder::bearer_auth)
+        self.token
+            .current()
+            .into_iter()
+            .fold(request.header(FROM_SIGNER, "true"), RequestBuilder::bearer_auth)
     }
 
     async fn call(&self, request: RequestBuilder) -> Result<Response> {
-        Ok(self.with_token(request).timeout(self.timeout).send().await?)
+        let response = self.with_token(request).timeout(self.timeout).send().await?;
+        if response.status() == StatusCode::UNAUTHORIZED {
+            self.token.renew();
+        }
+        Ok(response)
     }
 
     async fn reply_in(response: Response) -> Result<Option<Result<Vec<u8>, ErrorReply>>> {

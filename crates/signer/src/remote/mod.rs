@@ -17,6 +17,7 @@ mod lookout;
 mod metrics;
 mod sitting_out;
 mod status;
+mod token;
 mod witness;
 
 use std::net::SocketAddr;
@@ -27,7 +28,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use chain::Network;
 use futures::FutureExt;
 use futures::future::OptionFuture;
@@ -47,6 +48,7 @@ use self::host::{Knowledge, RemoteHost};
 use self::lookout::Nodes;
 use self::metrics::Metrics;
 pub use self::status::{PEERS_LIMIT, PEERS_TIME, ROUGH_SLOT, TIME_BOUNDS, time_headers};
+use self::token::Token;
 use self::witness::Witnesses;
 use crate::manager::KeyManager;
 use crate::service::Service;
@@ -120,11 +122,6 @@ impl Config {
     pub fn to_toml(&self) -> Result<String> {
         Ok(toml::to_string(self)?)
     }
-
-    fn token(&self) -> Result<Option<String>> {
-        let read = |path| text::read(path).with_context(|| format!("token file {}", Path::display(path)));
-        Ok(self.token_file.as_deref().map(read).transpose()?.map(|token| token.trim().into()))
-    }
 }
 
 /// A bug has ended a part of the signer. Nothing durable is lost, and starting again is safe.
@@ -154,9 +151,16 @@ pub async fn run(config: &Config, hooks: Hooks, shutdown: impl Future<Output = (
 async fn vote(config: &Config, hooks: Hooks, shutdown: impl Future<Output = ()>) -> Result<()> {
     ensure!(config.signer.has_keys(), "there are no keys to vote with: give --keystores and --password-file");
     ensure!(!config.nodes.is_empty(), "there is no node to vote through: give --node");
-    let (spec, token) = (Network::load(&config.network)?.spec, config.token()?);
+    let spec = Network::load(&config.network)?.spec;
     let slot_length = spec.slot_duration();
-    let connect = |url: &String| Client::new(url, token.clone(), config.ca_file.as_deref(), slot_length);
+    let connect = |url: &String| {
+        Client::new(
+            url,
+            Token::in_file(config.token_file.as_deref())?,
+            config.ca_file.as_deref(),
+            slot_length,
+        )
+    };
     let nodes = config.nodes.iter().map(connect).collect::<Result<Vec<_>>>()?;
     let uses_tls = nodes.iter().any(|node| node.url.scheme() == "https");
     ensure!(uses_tls || config.ca_file.is_none(), "--ca-file is set, but no --node begins with https://");

@@ -189,6 +189,25 @@ fn the_record_is_pruned_again_once_a_gap_has_lasted() {
     assert_eq!(signer.record.votes(Slot(1260)).count(), 0);
 }
 
+#[test]
+fn until_a_gap_has_lasted_only_the_last_slots_after_it_are_kept_in_full() {
+    let rig = Rig::new();
+    let mut signer = rig.start();
+    for slot in (1..10).chain(1000..1100).map(Slot) {
+        rig.enter(&mut signer, slot);
+        signer.cast(&rig.value(slot, 0), &[], drop);
+        signer.preseal(slot + 1).unwrap();
+    }
+    drop(signer);
+    let mut signer = rig.start_in(Slot(1101), 0);
+    let in_full = |slots: std::ops::Range<u64>| {
+        slots.filter(|it| signer.record.seals(Slot(*it), 0).next().is_some()).count()
+    };
+    assert_eq!((in_full(2..11), in_full(1000..1080), in_full(1085..1101)), (9, 0, 16));
+    let another = signer.seal(&ALL[..1], Slot(1010), 0, ALL[3]);
+    assert_eq!(refusal(another), Some(Refusal::DoubleSeal));
+}
+
 /// It looks the same as in [`a_true_first_report_bars_for_good`], where to sign would be to vote twice.
 #[test]
 #[should_panic(expected = "it is barred until it restarts")]

@@ -11,6 +11,7 @@ mod mixed;
 mod proxy;
 mod rig;
 mod running;
+mod sizes;
 mod watch;
 
 use bls::{SecretKey, Signature};

@@ -5,7 +5,6 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use parking_lot::RwLock;
 
@@ -18,8 +17,6 @@ pub(crate) struct Proxy {
 pub(crate) struct Shared {
     /// Where requests go. They wait while it is locked.
     pub member: RwLock<String>,
-    /// Each reply is kept back for so long.
-    pub delay: RwLock<Duration>,
     /// The bytes of the longest request or reply so far.
     pub longest: AtomicUsize,
 }
@@ -61,7 +58,6 @@ impl Shared {
             }
             let (head, content) = reply.split_once("\r\n\r\n").ok_or(io::ErrorKind::UnexpectedEof)?;
             self.longest.fetch_max(body.len().max(content.len()), Relaxed);
-            std::thread::sleep(*self.delay.read());
             let (status, length) = (&head[9..12], content.len());
             client.write_all(
                 format!("HTTP/1.1 {status} -\r\ncontent-length: {length}\r\n\r\n{content}").as_bytes(),

@@ -159,7 +159,7 @@ mod tests {
     /// One that members 0 and 2 of three have begun.
     fn begun() -> (Contact, Arc<Snapshot>) {
         let mut contact = Contact::among(3);
-        contact.begin(0, Snapshot::blank());
+        contact.begin(0, Snapshot::default());
         let base = contact.claimed().unwrap().clone();
         assert!(contact.newest().is_none() && contact.awaits(2));
         answer(&mut contact, 2, &base);
@@ -216,7 +216,7 @@ mod tests {
         let sent = contact.now();
         contact.hear(1, sent, &base, None);
         answer(&mut contact, 0, &base);
-        contact.begin(2, Snapshot::blank());
+        contact.begin(2, Snapshot::default());
         assert!(contact.claimed().is_none() && contact.newest().is_none() && !contact.trusts(0));
     }
 

@@ -26,11 +26,10 @@ const BYTES_PER_MILLISECOND: usize = 1000;
 const PATIENT_FOR: Duration = Duration::from_secs(3);
 /// A member that has not even given up by then is gone. They are counted one by one, so that a pause of ours is not its fault.
 const SECONDS_OF_SILENCE: u32 = 15;
-/// Several times the record of a million keys.
-const MAX_REPLY_BYTES: usize = 1 << 30;
-/// By default etcd takes 128 steps and 1.5 MiB in one request.
-const MOST_ROWS: usize = 100;
-const MOST_BYTES: usize = 1 << 20;
+/// Many times the longest reply, even of a record whose rows are not paged yet.
+const MAX_REPLY_BYTES: usize = 1 << 28;
+/// Up to 2 MiB of rows and pages. The gateway of an early 3.4 gives no reply of over 4.
+pub(super) const ROWS_AT_ONCE: usize = 32;
 
 /// The gateway leaves out every field that is zero, false or empty.
 #[derive(Default, Deserialize)]
@@ -75,6 +74,7 @@ struct Response {
 #[serde(default)]
 struct Range {
     kvs: Vec<Pair>,
+    more: bool,
 }
 
 /// A key, its value, and what etcd has counted of it.
@@ -103,6 +103,17 @@ fn base64(bytes: impl AsRef<[u8]>) -> String {
 }
 
 impl Reply {
+    /// The last key that it has, if its read stopped short.
+    pub(super) fn stopped_at(&self) -> Option<&[u8]> {
+        let range = &self.responses.last()?.response_range;
+        range.kvs.last().filter(|_| range.more).map(|it| &it.key[..])
+    }
+
+    /// Adds the reply to [`Request::read_on`].
+    pub(super) fn extend(&mut self, next: Reply) {
+        self.responses.extend(next.responses);
+    }
+
     pub(super) fn pairs(self) -> impl Iterator<Item = Pair> {
         self.responses.into_iter().flat_map(|it| it.response_range.kvs)
     }
@@ -125,27 +136,17 @@ pub(super) fn delete(from: &str, before: &str) -> Value {
     json!({"request_delete_range": {"key": base64(from), "range_end": base64(before)}})
 }
 
-/// Reads the keys under `folder`, which ends in a slash, that were written after a revision. The read is linearizable.
-pub(super) fn read(folder: &str, after: u64) -> Value {
-    let end = format!("{}0", folder.trim_end_matches('/'));
-    let since = (after + 1).to_string();
-    json!({"request_range": {"key": base64(folder), "range_end": base64(end), "min_mod_revision": since}})
+/// Deletes one key.
+pub(super) fn remove(key: &str) -> Value {
+    json!({"request_delete_range": {"key": base64(key)}})
 }
 
-/// Cuts named rows into as few writes as etcd takes, in their order.
-pub(super) fn in_parts(rows: Vec<(String, Vec<u8>)>) -> Vec<Vec<(String, Vec<u8>)>> {
-    let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
-    for row in rows {
-        bytes += row.1.len();
-        match parts.last_mut().filter(|part| part.len() < MOST_ROWS && bytes <= MOST_BYTES) {
-            Some(part) => part.push(row),
-            None => {
-                bytes = row.1.len();
-                parts.push(vec![row]);
-            }
-        }
-    }
-    parts
+/// Reads the first keys under `folder`, which ends in a slash, that were written after a revision. The read is linearizable.
+pub(super) fn read(folder: &str, after: u64, most: usize) -> Value {
+    let end = format!("{}0", folder.trim_end_matches('/'));
+    // With a filter, etcd goes through the whole folder.
+    let since = if after == 0 { 0 } else { after + 1 }.to_string();
+    json!({"request_range": {"key": base64(folder), "range_end": base64(end), "min_mod_revision": since, "limit": most}})
 }
 
 /// A request, ready for any member.
@@ -175,8 +176,21 @@ impl Request {
         Self::new("/v3/kv/txn", &json!({"compare": conditions, "success": then, "failure": otherwise}))
     }
 
-    pub(super) fn read_all(folder: &str) -> Self {
-        Self::transaction(&[], &[read(folder, 0)], &[]).patient()
+    /// Begins a read of all that is under `folder`.
+    pub(super) fn read_first(folder: &str) -> Self {
+        Self::transaction(&[], &[read(folder, 0, 1)], &[]).patient()
+    }
+
+    /// Goes on with a [`read`] that has stopped at the key `last`, as the store was at `revision`.
+    pub(super) fn read_on(folder: &str, after: u64, most: usize, last: &[u8], revision: u64) -> Self {
+        let mut step = read(folder, after, most);
+        step["request_range"]["key"] = base64([last, &[0]].concat()).into();
+        step["request_range"]["revision"] = revision.to_string().into();
+        Self::transaction(&[], &[step], &[]).patient()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.json.len()
     }
 
     /// The same, with time enough for a slow member.

@@ -29,10 +29,14 @@ use crate::cores::raise_priority;
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// Several times what a healthy member takes.
 const NEXT_MEMBER_AFTER: Duration = Duration::from_millis(40);
+/// It gets a millisecond more for so many bytes, since each copy enters the members' logs.
+const BYTES_PER_MILLISECOND: usize = 5000;
 /// A write waits until the store has been silent for this long, which covers an election at etcd's default timeout.
 const PATIENCE: Duration = Duration::from_millis(2500);
 /// And for this long in any case, since the silence may have been a pause of our own.
 const LEAST_WAIT: Duration = Duration::from_millis(50);
+/// A start waits no longer for a record that is still being read.
+const LONGEST_READ: Duration = Duration::from_secs(20);
 const COMPACT_EVERY_WRITES: u64 = 64;
 const SILENT: &str = "it has not answered in time";
 
@@ -66,6 +70,8 @@ struct State {
     pending: Option<Pending>,
     /// When most members had last answered on trusted connections.
     answered_at: Instant,
+    /// When a long read last got further.
+    read_at: Instant,
     roll: Roll,
     cluster: KnownCluster,
     /// Why the store refused a write, until the record changes or an alarm ends.
@@ -106,6 +112,7 @@ impl Link {
             contact: Contact::among(urls.len()),
             pending: None,
             answered_at: Instant::now(),
+            read_at: Instant::now(),
             roll: Roll::of(urls.iter().map(|url| url.origin().ascii_serialization()).collect()),
             cluster,
             refusal: None,
@@ -156,8 +163,15 @@ impl Link {
     /// Waits a moment for a contact, unless the store has long been silent.
     pub(super) fn await_contact(&self) -> Result<(), RecordError> {
         let mut state = self.members.state.lock();
-        let until = state.answered_at + PATIENCE;
-        self.members.has_changed.wait_while_until(&mut state, |it| it.contact.newest().is_none(), until);
+        let until = |state: &State| {
+            (state.answered_at.max(state.read_at) + PATIENCE).min(state.answered_at + LONGEST_READ)
+        };
+        while let time = until(&state)
+            && Instant::now() < time
+            && state.contact.newest().is_none()
+        {
+            self.members.has_changed.wait_until(&mut state, time);
+        }
         state.contact.newest().map(drop).ok_or_else(|| state.failure())
     }
 
@@ -225,7 +239,9 @@ impl State {
         };
         let mut wake_at = look_at;
         if let Some(pending) = self.pending.as_mut().filter(|_| is_able).filter(is_current) {
-            let due = pending.sent_at.map_or(now, |at| at + NEXT_MEMBER_AFTER);
+            let for_its_bytes =
+                Duration::from_millis((pending.write.request.len() / BYTES_PER_MILLISECOND) as u64);
+            let due = pending.sent_at.map_or(now, |at| at + NEXT_MEMBER_AFTER + for_its_bytes);
             if due <= now {
                 pending.sent_at = Some(now);
                 return Task::Ask(pending.base.clone(), Some(pending.write.clone()));

@@ -30,7 +30,7 @@ use types::Slot;
 pub use self::address::SharedRecord;
 pub use self::health::SharedStore;
 pub use self::kind::{RecordKind, SharedKeystores};
-use self::numbering::{KEYS, Numbering, rekey, renumber};
+use self::numbering::{KEYS, Numbering, pack, rekey, renumber, unpack};
 pub(super) use self::replica::Replica;
 use self::replica::{MOVES, damaged};
 use self::snapshot::{SLOTS, Snapshot, slot_folder};
@@ -111,7 +111,8 @@ impl Record {
     pub(crate) fn catch_up(&mut self) -> Result<(), RecordError> {
         let Some(mut replica) = self.replica.take() else { return Ok(()) };
         let (before, mut outcome) = (replica.applied.take(), Ok(()));
-        let has_claims = take(&mut self.has_failed) || self.unsynced.iter().any(|row| row.slot().is_some());
+        let is_claim = |row: &Row| row.slot().is_some() && !self.history.is_thinned(*row);
+        let has_claims = take(&mut self.has_failed) || self.unsynced.iter().any(is_claim);
         replica.is_overtaken = false;
         match replica.store.link.newest().or(before.clone()) {
             Some(newest) if has_claims || before.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &newest)) => {
@@ -189,7 +190,7 @@ impl Record {
         for &row in rows {
             self.history.forget_row(row);
             if let Some(stored) = name_of(row).and_then(|name| snapshot.rows.get(&name)) {
-                let ours = renumber(row, &stored.bytes, &|key| replica.numbering.ours(key))?;
+                let ours = renumber(row, &unpack(row, &stored.bytes)?, &|key| replica.numbering.ours(key))?;
                 self.history.read_row(row, &ours).ok()?;
             }
         }
@@ -211,7 +212,8 @@ impl Record {
         }
         let (number, mut rows) = (|key| replica.numbering.theirs(key), Vec::new());
         for (row, name) in self.unsynced.iter().filter_map(|row| Some((*row, name_of(*row)?))) {
-            rows.push((name, renumber(row, &self.history.write_row(row), &number).ok_or_else(damaged)?));
+            let plain = renumber(row, &self.history.write_row(row), &number).ok_or_else(damaged)?;
+            rows.push((name, if replica.stays_plain() { plain } else { pack(row, plain) }));
         }
         let moves = replica.new_moves.clone().or_else(|| replica.moves.to_restore());
         if let Some(mut moves) = moves.clone() {
@@ -219,9 +221,7 @@ impl Record {
             rows.push((MOVES.into(), postcard::to_stdvec(&moves).expect("rows are plain data")));
         }
         // The marks are in the first part, and so in one write with the pruning that they stand for.
-        for part in etcd::in_parts(rows) {
-            took = replica.write(part, self.history.marks.first_slot, meanwhile)?;
-        }
+        took = took.max(replica.write(rows, self.history.marks.first_slot, meanwhile)?);
         if let Some(written) = replica.applied.clone().filter(|_| moves.is_some()) {
             replica.new_moves = None;
             replica.take_moves(&written, false, &mut self.history).ok_or_else(damaged)?;
@@ -238,6 +238,16 @@ impl Record {
     /// The keys that the signer must now bar as after a start. No signature is released until they are taken.
     pub(crate) fn take_arrived(&mut self) -> KeySet {
         self.replica.as_mut().map(|it| take(&mut it.arrived)).unwrap_or_default()
+    }
+
+    /// As [`Self::agreed`], for a step that only adds refusals. It may come after any decision, so it is not done again for one.
+    pub(super) fn agreed_on_own_rows<T>(&mut self, step: impl FnMut(&mut Self) -> T) -> T {
+        self.replica.iter_mut().for_each(|it| it.minds_only_own_rows = true);
+        let outcome = self.agreed(step);
+        self.replica.iter_mut().for_each(|it| it.minds_only_own_rows = false);
+        // A record that cannot be read takes no write.
+        let _ = self.catch_up();
+        outcome
     }
 
     /// Does a step that signs nothing, again if it is overtaken.

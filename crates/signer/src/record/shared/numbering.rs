@@ -3,12 +3,15 @@
 //! A life numbers its keys once. The store's list is in the order in which any signer brought them, and begins again if
 //! the store is emptied. So rows are renumbered on their way in and out.
 
+mod packing;
+
 use std::collections::BTreeMap;
 use std::mem::take;
 
 use rustc_hash::FxHashMap;
 use types::PublicKeyBytes;
 
+pub(super) use self::packing::{pack, unpack};
 use super::snapshot::Rows;
 use crate::record::history::History;
 use crate::record::{KeyId, KeySet, Row};
@@ -102,6 +105,7 @@ pub(super) fn renumber(row: Row, bytes: &[u8], number: &dyn Fn(KeyId) -> Option<
     memberships
         .values_mut()
         .try_for_each(|row| rekey(row, |(key, committee)| Some((number(key)?, committee))))?;
+    memberships.values_mut().flat_map(|row| row.values_mut()).for_each(|it| _ = it.positions.optimize());
     Some(part.write_row(row))
 }
 

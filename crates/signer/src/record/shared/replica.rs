@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use types::Slot;
 
+use super::TRIES;
 use super::health::SharedStore;
 use super::moves::{KnownMoves, Moves};
 use super::numbering::{Numbering, rekey};
-use super::snapshot::Snapshot;
+use super::snapshot::{Change, Snapshot};
 use crate::keys::moves::MoveNotes;
 use crate::record::history::History;
 use crate::record::{KeySet, RecordError, Row};
@@ -34,6 +35,8 @@ pub(crate) struct Replica {
     /// The keys that may have signed anything until now, and that the signer has yet to bar.
     pub(super) arrived: KeySet,
     pub(super) is_overtaken: bool,
+    /// Whether the step in hand is overtaken only by a write of the very rows that it changes, or of the moves.
+    pub(super) minds_only_own_rows: bool,
     /// Whether the store is known to have lost something in this life.
     pub(super) has_lost: bool,
 }
@@ -51,6 +54,7 @@ impl Replica {
             found: BTreeSet::new(),
             arrived: KeySet::new(),
             is_overtaken: false,
+            minds_only_own_rows: false,
             has_lost: false,
         }
     }
@@ -76,21 +80,50 @@ impl Replica {
         RecordError::Store("other signers keep writing first".into())
     }
 
-    /// Writes these rows if the store is as it was applied.
+    pub(super) fn stays_plain(&self) -> bool {
+        self.applied.as_ref().is_none_or(|it| it.stays_plain())
+    }
+
+    /// Writes these rows if the store is as it was applied. Only an import has too many to be replaced all at once.
     pub(super) fn write(
         &mut self,
         rows: Vec<(String, Vec<u8>)>,
         first_slot: Slot,
         meanwhile: &mut dyn FnMut() -> bool,
     ) -> Result<Duration, RecordError> {
-        let base = self.applied.clone().ok_or_else(|| self.store.link.trouble().unwrap_or_else(damaged))?;
-        let write = Arc::new(base.write(rows, first_slot));
-        let (newest, took) = self.store.link.write(&base, write.clone(), meanwhile)?;
-        if !newest.is_made_by(&write) {
-            return Err(self.overtaken());
+        let parts = Change::in_parts(rows, self.stays_plain());
+        parts.iter().try_fold(Duration::ZERO, |_, part| self.write_part(part, first_slot, meanwhile))
+    }
+
+    fn write_part(
+        &mut self,
+        change: &Change,
+        first_slot: Slot,
+        meanwhile: &mut dyn FnMut() -> bool,
+    ) -> Result<Duration, RecordError> {
+        let applied =
+            self.applied.clone().ok_or_else(|| self.store.link.trouble().unwrap_or_else(damaged))?;
+        let (mut base, mut passed_over) = (applied.clone(), 0);
+        loop {
+            let write = Arc::new(base.write(change, first_slot));
+            let took;
+            (base, took) = self.store.link.write(&base, write.clone(), meanwhile)?;
+            if !base.is_made_by(&write) {
+                passed_over += 1;
+                let is_alike = applied.is_alike(&base, change.names().chain([MOVES]), first_slot);
+                if !(self.minds_only_own_rows && is_alike && passed_over < TRIES) {
+                    return Err(self.overtaken());
+                }
+            } else if write.is_last {
+                // The history has yet to take in the writes that were passed over.
+                self.applied = Some(if passed_over == 0 {
+                    base
+                } else {
+                    applied.with_rows_of(&base, change.names()).into()
+                });
+                return Ok(took);
+            }
         }
-        self.applied = Some(newest);
-        Ok(took)
     }
 
     pub(super) fn take_moves(

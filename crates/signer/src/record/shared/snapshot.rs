@@ -2,18 +2,31 @@
 //!
 //! Every write also replaces the *head*, and only if that is still the one that its writer saw. So the writes form one
 //! sequence. The head counts them and has a digest of all rows, by which any other change to the store shows.
+//!
+//! In format 1 every row is plain. The first write of a row that is [in pages](pages) or packed makes it format 2.
 
-use std::collections::BTreeMap;
+mod pages;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use types::Slot;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(super) use self::pages::{Change, NOT_PLAIN};
+use self::pages::{MOST_STEPS, PAGES, Pages, SPARE, Spare, page_name};
 use super::etcd::{self, Pair, Reply, Request};
 
-/// The format that this release writes, and the latest that it reads.
-const FORMAT: u64 = 1;
+/// The latest format that this release reads.
+const FORMAT: u64 = 2;
+/// A record of format 1 that is in use stays so for this many writes of a contact, if it can: over two hours, at 4 s.
+/// A signer that knows no other stops at the change, and by then this one is past its bar.
+const WRITES_TO_STAY_PLAIN: u64 = 4096;
+/// Pages that were written ahead are kept for so many writes.
+const WRITES_TO_KEEP_PAGES: u64 = 256;
+/// A reply to a look or a write has no more, unless it is asked for the rest.
+const ROWS_OF_NEWS: usize = 8;
 const HEAD: &str = "head";
 pub(super) const SLOTS: &str = "slots/";
 
@@ -22,7 +35,7 @@ pub(super) fn slot_folder(slot: Slot) -> String {
     format!("{SLOTS}{:020}/", slot.0)
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Head {
     format: u64,
     /// Drawn by whoever found the store empty, or changed by something other than a signer.
@@ -63,20 +76,17 @@ fn prune(rows: &mut Rows, first_slot: u64) {
     rows.retain(|name, _| !name.starts_with(SLOTS) || *name >= first);
 }
 
-/// Adds a reply's rows, and returns its head.
-fn take_in(rows: &mut Rows, folder: &str, reply: Reply) -> Option<Pair> {
-    let mut head = None;
-    for pair in reply.pairs() {
-        match String::from_utf8_lossy(pair.key.get(folder.len()..).unwrap_or_default()).into_owned() {
-            name if name == HEAD => head = Some(pair),
-            name => insert(rows, name, pair.value),
-        }
+/// The lowest that has all these rows' forms.
+fn format_of(stored: &Rows) -> u64 {
+    if stored.iter().any(|(name, row)| name == SPARE || row.bytes.starts_with(&NOT_PLAIN)) {
+        FORMAT
+    } else {
+        1
     }
-    head
 }
 
 /// See the [module](self).
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Snapshot {
     /// Which unbroken stretch of contact with the store it is from. Only this process counts them.
     pub contact: u64,
@@ -86,6 +96,12 @@ pub(super) struct Snapshot {
     created: u64,
     pub revision: u64,
     head: Head,
+    /// The count of writes until which its rows should stay plain.
+    plain_until: u64,
+    /// The rows as the store has them, which the digest is of. A page needs none, since its name is its hash.
+    stored: Rows,
+    pages: Pages,
+    /// The rows with their pages joined. One that lacks a page is left as it is stored, which nobody can read.
     pub rows: Rows,
 }
 
@@ -101,6 +117,8 @@ pub(super) enum Found {
 /// A write, and the record that it would make.
 pub(super) struct Write {
     pub request: Request,
+    /// False if it only writes pages ahead.
+    pub is_last: bool,
     outcome: Snapshot,
 }
 
@@ -110,66 +128,149 @@ impl Snapshot {
         struct Versioned {
             format: u64,
         }
-        let (cluster, mut rows) = (reply.header.cluster_id, Rows::new());
+        let mut whole =
+            Snapshot { contact, folder: folder.clone(), cluster: reply.header.cluster_id, ..Self::default() };
         let Pair { value, create_revision: created, mod_revision: revision, version, .. } =
-            take_in(&mut rows, folder, reply).unwrap_or_default();
+            whole.take_in(reply).unwrap_or_default();
         if let Ok(Versioned { format }) = serde_json::from_slice(&value)
             && format > FORMAT
         {
             return Found::Newer(format);
         }
-        let (digest, key) = (digest(&rows), format!("{folder}{HEAD}"));
+        let (digest, key) = (digest(&whole.stored), format!("{folder}{HEAD}"));
         match serde_json::from_slice::<Head>(&value) {
             Ok(head) if (head.writes, head.digest) == (version, digest) && head.to_bytes() == value => {
-                Found::Sound(Snapshot {
-                    contact,
-                    folder: folder.clone(),
-                    cluster,
-                    created,
-                    revision,
-                    head,
-                    rows,
-                })
+                let is_in_use = whole.stored.keys().any(|name| name.starts_with(SLOTS));
+                let plain_until = if is_in_use { head.writes + WRITES_TO_STAY_PLAIN } else { 0 };
+                whole.join_pages(&Self::default());
+                Found::Sound(Snapshot { created, revision, head, plain_until, ..whole })
             }
             _ => {
-                let head =
-                    Head { format: FORMAT, era: rand::random(), writes: version + 1, first_slot: 0, digest };
+                let head = Head {
+                    format: format_of(&whole.stored),
+                    era: rand::random(),
+                    writes: version + 1,
+                    first_slot: 0,
+                    digest,
+                };
                 let put = etcd::put(&key, &head.to_bytes());
                 Found::Unsound(Request::transaction(&[etcd::was_written_at(&key, revision)], &[put], &[]))
             }
         }
     }
 
-    /// Does `then` if this is still the record, and otherwise reads what has changed.
-    fn if_current(&self, then: &[serde_json::Value]) -> Request {
+    /// Adds a reply's rows and pages, and returns its head.
+    fn take_in(&mut self, reply: Reply) -> Option<Pair> {
+        let mut head = None;
+        for pair in reply.pairs() {
+            match String::from_utf8_lossy(pair.key.get(self.folder.len()..).unwrap_or_default()).into_owned()
+            {
+                name if name == HEAD => head = Some(pair),
+                name if name.starts_with(PAGES) => self.pages.extend([pages::page(&pair.value)]),
+                name => insert(&mut self.stored, name, pair.value),
+            }
+        }
+        head
+    }
+
+    /// Makes `rows` from what is stored. False if a row that has changed since `earlier` lacks a page.
+    fn join_pages(&mut self, earlier: &Snapshot) -> bool {
+        let mut is_whole = true;
+        let mut joined = |name: &String, row: &Arc<Content>| {
+            let Some(hashes) = pages::listed(&row.bytes) else { return Some(row.clone()) };
+            if earlier.stored.get(name) == Some(row) {
+                return earlier.rows.get(name).cloned();
+            }
+            let bytes = pages::join(hashes, &self.pages);
+            is_whole &= bytes.is_some();
+            Some(Arc::new(Content { hash: row.hash, bytes: bytes? }))
+        };
+        let stored = self.stored.iter().filter(|(name, _)| *name != SPARE);
+        self.rows = stored
+            .map(|(name, row)| (name.clone(), joined(name, row).unwrap_or_else(|| row.clone())))
+            .collect();
+        is_whole
+    }
+
+    fn pages_in_use(&self) -> BTreeSet<u128> {
+        self.stored.values().filter_map(|row| pages::listed(&row.bytes)).flatten().collect()
+    }
+
+    fn spare(&self) -> Spare {
+        self.stored.get(SPARE).and_then(|row| postcard::from_bytes(&row.bytes).ok()).unwrap_or_default()
+    }
+
+    /// Whether rows should be written so that a release that knows only format 1 can go on.
+    pub(super) fn stays_plain(&self) -> bool {
+        self.head.format == 1 && self.head.writes < self.plain_until
+    }
+
+    /// Does `then` if this is still the record, and otherwise reads the first of the rows that have changed.
+    fn if_current(&self, then: &[serde_json::Value], rows: usize) -> Request {
         let key = format!("{}{HEAD}", self.folder);
         let conditions =
             [etcd::was_written_at(&key, self.revision), etcd::has_value(&key, &self.head.to_bytes())];
-        Request::transaction(&conditions, then, &[etcd::read(&self.folder, self.revision)])
+        Request::transaction(&conditions, then, &[etcd::read(&self.folder, self.revision, rows)])
     }
 
-    pub(super) fn look(&self) -> Request {
-        self.if_current(&[])
+    /// A patient one suits a slow member, and rows of any length.
+    pub(super) fn look(&self, is_patient: bool) -> Request {
+        if is_patient { self.if_current(&[], 1).patient() } else { self.if_current(&[], ROWS_OF_NEWS) }
     }
 
-    /// Replaces these rows, and deletes those of the slots before `first_slot`.
-    pub(super) fn write(&self, rows: Vec<(String, Vec<u8>)>, first_slot: Slot) -> Write {
+    /// The next write towards this change. The last one replaces its rows, and deletes those of the slots before `first_slot`.
+    pub(super) fn write(&self, change: &Change, first_slot: Slot) -> Write {
         let (mut outcome, mut steps, folder) = (self.clone(), Vec::new(), &self.folder);
-        for (name, bytes) in rows {
-            steps.push(etcd::put(&format!("{folder}{name}"), &bytes));
-            insert(&mut outcome.rows, name, bytes);
+        let (new_pages, is_last) = change.next_pages(&self.pages);
+        for hash in new_pages {
+            steps.push(etcd::put(&format!("{folder}{}", page_name(hash)), &change.pages[&hash]));
+            outcome.pages.insert(hash, change.pages[&hash].clone());
         }
-        if first_slot.0 > self.head.first_slot {
+        for (name, bytes) in change.rows.iter().filter(|_| is_last) {
+            steps.extend(outcome.put(name, bytes));
+        }
+        if is_last && first_slot.0 > self.head.first_slot {
             steps.push(etcd::delete(
                 &format!("{folder}{SLOTS}"),
                 &format!("{folder}{}", slot_folder(first_slot)),
             ));
-            prune(&mut outcome.rows, first_slot.0);
+            prune(&mut outcome.stored, first_slot.0);
             outcome.head.first_slot = first_slot.0;
         }
-        (outcome.head.writes, outcome.head.digest) = (self.head.writes + 1, digest(&outcome.rows));
+        steps.extend(outcome.sweep(change, MOST_STEPS - steps.len()));
+        outcome.join_pages(self);
+        outcome.head.format = self.head.format.max(format_of(&outcome.stored));
+        (outcome.head.writes, outcome.head.digest) = (self.head.writes + 1, digest(&outcome.stored));
         steps.push(etcd::put(&format!("{folder}{HEAD}"), &outcome.head.to_bytes()));
-        Write { request: self.if_current(&steps), outcome }
+        Write { request: self.if_current(&steps, ROWS_OF_NEWS), is_last, outcome }
+    }
+
+    /// Stores a row, and returns the step for that unless it is so already.
+    fn put(&mut self, name: &str, bytes: &[u8]) -> Option<serde_json::Value> {
+        self.stored.get(name).is_none_or(|old| old.bytes != bytes).then(|| {
+            insert(&mut self.stored, name.into(), bytes.into());
+            etcd::put(&format!("{}{name}", self.folder), bytes)
+        })
+    }
+
+    /// Deletes up to `most` pages that are not needed, now or for this change, and lists the rest as spare.
+    fn sweep(&mut self, change: &Change, most: usize) -> Vec<serde_json::Value> {
+        let (in_use, before, now) = (self.pages_in_use(), self.spare(), self.head.writes);
+        let due = |hash| match change.pages.contains_key(hash) {
+            true => now + WRITES_TO_KEEP_PAGES,
+            false => before.get(hash).copied().unwrap_or(0),
+        };
+        let mut spare =
+            Spare::from_iter(self.pages.keys().filter(|it| !in_use.contains(it)).map(|it| (*it, due(it))));
+        let mut steps = Vec::new();
+        for (hash, _) in spare.extract_if(.., |_, due| *due <= now).take(most) {
+            self.pages.remove(&hash);
+            steps.push(etcd::remove(&format!("{}{}", self.folder, page_name(hash))));
+        }
+        if spare != before {
+            steps.extend(self.put(SPARE, &postcard::to_stdvec(&spare).expect("it is plain data")));
+        }
+        steps
     }
 
     /// The record by the reply to a look or a `write` of this one's. None if that does not continue it.
@@ -183,37 +284,46 @@ impl Snapshot {
             return Some(write.map_or_else(|| self.clone(), |write| Arc::new(written(write))));
         }
         let mut next = Snapshot::clone(self);
-        let pair = take_in(&mut next.rows, &self.folder, reply)?;
+        let pair = next.take_in(reply)?;
         next.head = serde_json::from_slice(&pair.value).ok()?;
         (next.created, next.revision) = (pair.create_revision, pair.mod_revision);
-        prune(&mut next.rows, next.head.first_slot);
-        let is_sound = (next.head.writes, next.head.digest) == (pair.version, digest(&next.rows));
+        prune(&mut next.stored, next.head.first_slot);
+        let (in_use, spare) = (next.pages_in_use(), next.spare());
+        next.pages.retain(|hash, _| in_use.contains(hash) || spare.contains_key(hash));
+        let is_sound = (next.head.writes, next.head.digest) == (pair.version, digest(&next.stored))
+            && next.head.format <= FORMAT
+            && next.join_pages(self);
         (is_sound && next.head.writes > self.head.writes && next.may_follow(self)).then(|| Arc::new(next))
     }
 
     /// False if it surely lacks something of the `earlier` one. True shows little: another signer's writes may be lost.
     pub(super) fn may_follow(&self, earlier: &Snapshot) -> bool {
-        let identity = |it: &Snapshot| (it.cluster, it.created, it.head.era, it.head.format);
+        let identity = |it: &Snapshot| (it.cluster, it.created, it.head.era);
         identity(self) == identity(earlier) && (self.writes() > earlier.writes() || self.head == earlier.head)
     }
 
     #[cfg(test)]
-    pub(super) fn blank() -> Self {
-        let head = Head { format: FORMAT, era: 0, writes: 1, first_slot: 0, digest: 0 };
-        Snapshot {
-            contact: 0,
-            folder: "/".into(),
-            cluster: 1,
-            created: 1,
-            revision: 1,
-            head,
-            rows: Rows::new(),
-        }
+    pub(super) fn with_row(&self, byte: u8) -> Arc<Self> {
+        self.write(&Change::in_parts(vec![("row".into(), vec![byte])], false)[0], Slot(0)).outcome.into()
     }
 
-    #[cfg(test)]
-    pub(super) fn with_row(&self, byte: u8) -> Arc<Self> {
-        self.write(vec![("row".into(), vec![byte])], Slot(0)).outcome.into()
+    /// Whether a write of these rows that was judged by them alone holds as well for the `later` record. None that prunes does.
+    pub(super) fn is_alike<'a>(
+        &self,
+        later: &Snapshot,
+        mut names: impl Iterator<Item = &'a str>,
+        first_slot: Slot,
+    ) -> bool {
+        (self.contact, self.head.first_slot) == (later.contact, later.head.first_slot)
+            && first_slot.0 <= self.head.first_slot
+            && names.all(|name| self.rows.get(name) == later.rows.get(name))
+    }
+
+    /// This record with those rows of a `later` one. The store has passed it, so no write is ever made of it.
+    pub(super) fn with_rows_of<'a>(&self, later: &Snapshot, names: impl Iterator<Item = &'a str>) -> Self {
+        let mut mixed = self.clone();
+        mixed.rows.extend(names.filter_map(|name| Some((name.into(), later.rows.get(name)?.clone()))));
+        mixed
     }
 
     pub(super) fn is_same_as(&self, other: &Snapshot) -> bool {
@@ -226,6 +336,6 @@ impl Snapshot {
 
     /// Whether it is just what this write would make, whichever signer made it.
     pub(super) fn is_made_by(&self, Write { outcome, .. }: &Write) -> bool {
-        (self.contact, self.head) == (outcome.contact, outcome.head) && self.rows == outcome.rows
+        (self.contact, self.head) == (outcome.contact, outcome.head) && self.stored == outcome.stored
     }
 }

@@ -10,7 +10,7 @@ use reqwest::Url;
 use tokio::time::{sleep, sleep_until, timeout};
 use tracing::warn;
 
-use super::super::etcd::{Declined, Request};
+use super::super::etcd::{Declined, ROWS_AT_ONCE, Reply, Request};
 use super::super::snapshot::{Found, Snapshot, Write};
 use super::member::{Member, Unfit};
 use super::{CONNECT_WITHIN, Members, Purpose, State, Task};
@@ -22,6 +22,8 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 /// And for its alarms and its list of members.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);
+/// After so many failures in a row, a look is patient.
+const PATIENT_AFTER: u32 = 8;
 const WARN_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 impl Members {
@@ -87,6 +89,7 @@ impl Members {
             sleep(RECONNECT_EVERY).await;
         }
         let (mut look_at, mut report_at) = (Instant::now(), Instant::now() + REPORT_EVERY);
+        let mut failures = 0;
         loop {
             let has_work = self.has_work.notified();
             let task = self.state.lock().task(member, look_at, report_at);
@@ -107,8 +110,11 @@ impl Members {
                     continue;
                 }
                 Task::ReadAll { contact } => self.read_all(member, &mut connection, contact).await?,
-                Task::Ask(base, write) => self.ask(member, &mut connection, base, write).await?,
+                Task::Ask(base, write) => {
+                    self.ask(member, &mut connection, base, write, failures == PATIENT_AFTER).await?
+                }
             };
+            failures = if outcome.is_ok() { 0 } else { failures % PATIENT_AFTER + 1 };
             let is_settled = outcome.is_ok() && self.state.lock().contact.newest().is_some();
             look_at = Instant::now() + if is_settled { LOOK_EVERY } else { LOOK_AGAIN_AFTER };
             self.note(member, outcome.err().map(|it| it.why));
@@ -138,13 +144,38 @@ impl Members {
             .inspect_err(|_| contact.lose(member))
     }
 
+    /// Asks, and goes on with a read of the rows that were written `after` a revision until the reply has them all.
+    async fn ask_in_full(
+        &self,
+        connection: &mut Member,
+        request: &Request,
+        after: u64,
+    ) -> Result<Result<Reply, Declined>> {
+        let (mut reply, mut most) = match connection.ask(request).await? {
+            Ok(reply) => (reply, ROWS_AT_ONCE),
+            declined => return Ok(declined),
+        };
+        while let Some(last) = reply.stopped_at().filter(|_| self.purpose == Purpose::Sign) {
+            match connection
+                .ask(&Request::read_on(&self.folder, after, most, last, reply.header.revision))
+                .await?
+            {
+                Ok(next) => reply.extend(next),
+                Err(_) if most > 1 => most = most.div_ceil(6),
+                Err(Declined { why, .. }) => return Ok(Err(Declined { why, is_final: false })),
+            }
+            self.state.lock().read_at = Instant::now();
+        }
+        Ok(Ok(reply))
+    }
+
     async fn read_all(
         &self,
         member: usize,
         connection: &mut Member,
         contact: u64,
     ) -> Result<Result<(), Declined>> {
-        let reply = match connection.ask(&Request::read_all(&self.folder)).await? {
+        let reply = match self.ask_in_full(connection, &Request::read_first(&self.folder), 0).await? {
             Ok(reply) => reply,
             Err(declined) => return Ok(Err(declined)),
         };
@@ -176,10 +207,11 @@ impl Members {
         connection: &mut Member,
         base: Arc<Snapshot>,
         write: Option<Arc<Write>>,
+        is_patient: bool,
     ) -> Result<Result<(), Declined>> {
         let sent = self.state.lock().contact.now();
-        let request = write.as_ref().map_or_else(|| base.look(), |it| it.request.clone());
-        let reply = match (connection.ask(&request).await?, &write) {
+        let request = write.as_ref().map_or_else(|| base.look(is_patient), |it| it.request.clone());
+        let reply = match (self.ask_in_full(connection, &request, base.revision).await?, &write) {
             (Ok(reply), _) => reply,
             (Err(Declined { why, is_final: true }), Some(write)) => {
                 let mut state = self.state.lock();
