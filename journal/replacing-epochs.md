@@ -31,6 +31,6 @@ At first a slot was replaced or not. That gave [wrong answers](bugs/1271-quorums
 | unknown: the node lacks its epoch | only what this life has run | wait, if it holds votes | wait, then `too_early` | 503 |
 
 **What is left.**
-- An index that goes to another key still needs a restart of the node. Its ledger, links, sums of keys and validator sets all go by index.
-- A delayed post or `DELETE` cannot be told from a new one. To refuse an epoch that was replaced before would stop a chain that turns back, and to demand a nonce would stop released clients.
+- An index that goes to another key [still needs a restart of the node](bugs/1286-an-index-keeps-its-key.md).
+- A delayed post or `DELETE` [cannot be told from a new one](bugs/1285-a-delayed-post-undoes-a-correction.md).
 - A node cannot know of a change that its client has missed. It shows only where peers were told otherwise.

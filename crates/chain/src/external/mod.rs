@@ -204,14 +204,16 @@ impl ExternalFeed {
         Ok(before)
     }
 
-    /// The epochs that it lacks, from the oldest of which a node keeps slots up to the latest that it has.
+    /// The epochs that it lacks, from the oldest of which a node keeps slots up to the latest that it has; and those that a
+    /// delayed post may have replaced.
     pub fn missing_epochs(&self, now: Duration) -> Vec<Epoch> {
-        let epochs = &self.read().epochs;
+        let State { epochs, replacements, .. } = &*self.read();
+        let is_missing =
+            |epoch: &Epoch| !epochs.held.contains_key(epoch) || replacements.disputed.contains(epoch);
         let last = epochs.last().unwrap_or(0);
         let current = self.epoch_at(now).max(last.saturating_sub(EPOCHS_AHEAD));
-        (current.saturating_sub(self.epochs_behind())..last)
-            .filter(|it| !epochs.held.contains_key(it))
-            .collect()
+        let lacking = (current.saturating_sub(self.epochs_behind())..last).filter(is_missing);
+        lacking.chain(replacements.disputed.get(&last).copied()).collect()
     }
 
     /// The epochs that it has taken, and that a restart may lose, in order.
@@ -283,6 +285,7 @@ impl ExternalFeed {
         let Some(before) = basis else {
             // An old epoch before a change cannot be held again, and may still be where a correction begins.
             let mut state = self.write();
+            state.replacements.disputed.remove(&epoch);
             if !update.has_changes() && !state.epochs.held.contains_key(&epoch) {
                 self.make_way(&mut state, update, digest, current);
             }

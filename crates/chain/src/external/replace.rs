@@ -17,9 +17,18 @@ use types::Epoch;
 
 use super::files::Files;
 use super::log::Position;
+use super::replacements::Replacements;
 use super::{EPOCHS_AHEAD, EpochUpdate, ExternalFeed, State};
 
 impl State {
+    /// Call it before the epochs from this one on are dropped.
+    fn note_correction(&mut self, epoch: Epoch, may_be_delayed: bool) {
+        let Replacements { corrected, disputed, .. } = &mut self.replacements;
+        disputed.retain(|it| *it < epoch && self.epochs.held.contains_key(it));
+        disputed.extend(Some(epoch).filter(|it| may_be_delayed && corrected.contains(it)));
+        *corrected = epoch..self.epochs.last().unwrap_or(epoch).saturating_add(EPOCHS_AHEAD + 1);
+    }
+
     /// Drops the epochs without changes among these, so that the chain is asked for them again.
     fn drop_plain(&mut self, epochs: Range<Epoch>, because_of: Epoch) -> bool {
         let Self { epochs: all, unsaved_epochs, .. } = self;
@@ -41,6 +50,7 @@ impl ExternalFeed {
     pub(super) fn make_way(&self, state: &mut State, update: &EpochUpdate, digest: Hash256, current: Epoch) {
         let (epoch, filled) = (update.epoch, state.replacements.filled.take());
         if state.epochs.are_contradicted_by(update, digest) {
+            state.note_correction(epoch, !update.has_changes());
             filled.inspect(|filled| _ = state.drop_plain(filled + 1..current.min(epoch), *filled));
             state.drop_plain(epoch..Epoch::MAX, epoch);
             state.replacements.count += 1;
@@ -109,6 +119,7 @@ impl ExternalFeed {
         let left = left.state.into_inner().unwrap_or_else(PoisonError::into_inner);
 
         let mut state = self.write();
+        state.note_correction(epoch, false);
         let mut dropped = std::mem::replace(&mut state.epochs, left.epochs);
         state.epochs.aged.extend(dropped.aged.extract_if(..epoch, |_, _| true));
         (state.saved, state.in_snapshot) = (left.saved, left.in_snapshot);

@@ -2,6 +2,8 @@
 //!
 //! While the process runs, a validator's index keeps its key and a node's number its identity. Signers and links rely on that.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use types::{Epoch, ValidatorIndex};
@@ -15,6 +17,10 @@ pub(super) struct Replacements {
     pub(super) is_forgetting: bool,
     /// The first of the gaps that the latest posts have filled, if they did nothing else.
     pub(super) filled: Option<Epoch>,
+    /// The epochs that a post from before the last correction could be about.
+    pub(super) corrected: Range<Epoch>,
+    /// Those of them that were replaced once more, perhaps by such a post. The chain is asked for them until it repeats itself.
+    pub(super) disputed: BTreeSet<Epoch>,
     /// The longest registry and roster that have been dropped.
     registry: Option<Arc<Registry>>,
     roster: Arc<Roster>,
@@ -41,7 +47,7 @@ impl Replacements {
             return Ok(());
         };
         Err(FeedError::Conflict(format!(
-            "{problem} in a change that was dropped; restart this node and its signers, and send the epoch again"
+            "{problem} in a change that was dropped; restart this node, and send the epoch again"
         )))
     }
 

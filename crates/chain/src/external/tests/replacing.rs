@@ -189,3 +189,45 @@ fn a_correction_may_begin_with_an_epoch_that_the_node_never_had() {
         assert_eq!(held(&feed), Vec::from_iter([180].into_iter().chain(first_held..=200)));
     }
 }
+
+/// Epoch 6 has been corrected, and a copy of a wrong post of it has then arrived.
+fn after_a_delayed_post(rig: &Rig) -> ExternalFeed {
+    let feed = rig.open();
+    for (epoch, seed) in (0..=7).map(|it| (it, 1)).chain([(5, 2), (6, 2), (7, 2)]) {
+        feed.give_epoch(with_seed(epoch, 0, seed), rig.now()).unwrap();
+    }
+    assert!(feed.missing_epochs(rig.now()).is_empty());
+    _ = feed.give_epoch(with_seed(6, 0, 1), rig.now());
+    feed
+}
+
+#[test]
+fn a_client_that_sends_what_is_missing_mends_what_a_delayed_post_has_replaced() {
+    let rig = Rig::new();
+    let feed = after_a_delayed_post(&rig);
+    for _ in 0..2 {
+        assert_eq!(feed.missing_epochs(rig.now()), [6]);
+        feed.give_epoch(with_seed(6, 0, 2), rig.now()).unwrap();
+    }
+    assert_eq!(
+        (feed.missing_epochs(rig.now()), feed.epoch(6).unwrap().seed),
+        (vec![], Hash256::repeat_byte(2))
+    );
+}
+
+#[test]
+#[should_panic(expected = "a delayed post has undone a correction")]
+fn known_issue_1285_a_delayed_post_replaces_nothing() {
+    let seed = after_a_delayed_post(&Rig::new()).epoch(6).unwrap().seed;
+    assert_eq!(seed, Hash256::repeat_byte(2), "a delayed post has undone a correction");
+}
+
+#[test]
+#[should_panic(expected = "restart this node")]
+fn known_issue_1286_an_index_goes_to_another_key_with_no_restart() {
+    let rig = Rig::new();
+    let feed = rig.open();
+    rig.give(&feed, 5, 0, deposit(4)).unwrap();
+    feed.forget_from(5).unwrap();
+    rig.give(&feed, 5, 0, deposit(5)).unwrap();
+}
