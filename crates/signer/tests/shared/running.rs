@@ -103,7 +103,7 @@ pub(crate) struct Running {
     pub clock_error_ms: Arc<AtomicI64>,
     store: Option<SharedStore>,
     manager: Option<KeyManager>,
-    _dir: TempDir,
+    pub dir: TempDir,
 }
 
 impl Running {
@@ -125,7 +125,7 @@ impl Running {
         let outside = Outside { counts: manager.counts(), votes: Arc::default() };
         let node = Node(spec.clone(), outside.clone());
         let service = Service::start(signer, Routine { batches: false, script: None }, |_| node).unwrap();
-        Running { outside, service, clock_error_ms, store, manager: Some(manager), _dir: dir }
+        Running { outside, service, clock_error_ms, store, manager: Some(manager), dir }
     }
 
     /// Has its manager work from now on.

@@ -1,4 +1,4 @@
-//! The watch for keys that vote elsewhere, with each kind of record.
+//! The watch for keys that vote elsewhere, and the check of a vouch, with each kind of record.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, anyhow, ensure};
 use sealcast_signer::manager::{Blind, Lookout};
+use sealcast_signer::vouch::{Unchecked, give};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use types::{Epoch, PublicKeyBytes};
 
@@ -159,4 +161,41 @@ async fn a_partners_votes_are_not_anothers_while_the_store_is_out_of_reach() {
     drop(partner);
     let alone_from = now(&spec) + 1;
     until("it votes alone", || signer.outside.votes.lock().last() >= Some(&alone_from)).await;
+}
+
+/// How many keys a vouch covers, or why it is refused.
+async fn vouch(signer: &Running) -> Result<u64, String> {
+    let dir = signer.dir.path().to_owned();
+    let answer = spawn_blocking(move || give(&dir, Unchecked::Refuse)).await.unwrap();
+    answer.map(|it| it.covered).map_err(|error| error.to_string())
+}
+
+#[tokio::test]
+async fn a_vouch_is_refused_only_for_a_vote_that_the_record_lacks() {
+    let (etcd, spec) = (Etcd::new(), network());
+    for store in [None, etcd.as_ref().map(|it| &it.url[..])] {
+        // It waits in its watch, so its record ends with the import.
+        let (mut signer, last) = (Running::start(&spec, store, 1000, 0), now(&spec) - 3);
+        signer.import_mark(&spec, last).await;
+        let voted_in = Arc::new(AtomicU64::new(last));
+        let seen = voted_in.clone();
+        signer.watch_by(Says(move |epoch| std::future::ready(Ok(epoch == seen.load(Relaxed)))));
+        assert_eq!(vouch(&signer).await, Ok(1));
+        voted_in.store(last + 2, Relaxed);
+        assert!(vouch(&signer).await.is_err_and(|why| why.contains("the record lacks that vote")));
+    }
+}
+
+#[tokio::test]
+#[allow(clippy::await_holding_lock, reason = "other threads wait for it")]
+async fn a_vouch_is_not_judged_by_a_copy_that_lacks_a_partners_votes() {
+    let (Some(etcd), spec) = (Etcd::new(), network()) else { return };
+    let (partner, (way, cut)) = (Running::start(&spec, Some(&etcd.url), 0, 0), way_to(&etcd.url));
+    let (mut signer, votes) = (Running::start(&spec, Some(&way), 0, 0), partner.outside.votes.clone());
+    signer.watch_by(Says(move |epoch| std::future::ready(Ok(votes.lock().contains(&epoch)))));
+    until("it votes", || signer.outside.has_voted()).await;
+    let (_cut, cut_in) = (cut.write(), now(&spec));
+    until("the partner votes on", || partner.outside.votes.lock().last() > Some(&(cut_in + 2))).await;
+    let why = vouch(&signer).await.unwrap_err();
+    assert!(why.contains("shared signing record") && !why.contains("lacks that vote"), "{why}");
 }
