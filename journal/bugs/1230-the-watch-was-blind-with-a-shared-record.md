@@ -7,7 +7,7 @@ And a signer that was cut off from its store for 4 s took its partner's votes fo
 
 **Cause.** The keys that a node had seen were turned into the record's numbers, and those with none were dropped. An imported mark counted as a partner's vote. And the copy in memory was believed, however old.
 
-**Fix.** `watched.rs` begins with the names that were seen, and takes away only those that have signed with this very record. If any is left, the signer first proves its copy current, by a conditional write that changes nothing.
+**Fix.** `watched/judging.rs` begins with the names that were seen, and takes away only those that have signed with this very record. If any is left, the signer first proves its copy current, by a conditional write that changes nothing.
 The answer is "unknown" if that fails, if the contact with the store is younger than the epoch, or if an import may have replaced a true vote's mark. That begins the watch again, and raises no alarm.
 
 **Elsewhere.** With a local record too, a key that had passed and waited behind an imported mark was no longer watched for. A vouch could be refused for a partner's vote that the copy lacked, and got no answer if the record could not be read. All are mended.

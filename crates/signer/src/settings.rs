@@ -1,5 +1,7 @@
 //! What an operator sets for a signer, whether it runs inside a node or apart.
 
+mod folders;
+
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -8,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{FeedKind, Spec};
 
+pub use self::folders::record_dir;
 use crate::worker::Routine;
 use crate::{ANNOUNCE_UP_TO, InteropKeys, Options, SharedRecord};
 
@@ -124,11 +127,6 @@ pub(crate) fn listen_on(address: SocketAddr, flag: &str) -> anyhow::Result<tokio
         tokio::net::TcpListener::from_std(listener)
     };
     bind().with_context(|| format!("cannot listen on {address}; set another with {flag}"))
-}
-
-/// The record's folder inside a data folder. Node and signer agree on it, so its lock keeps them apart.
-pub fn record_dir(data_dir: &Path) -> PathBuf {
-    data_dir.join("signer")
 }
 
 impl Settings {

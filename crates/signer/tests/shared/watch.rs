@@ -67,7 +67,7 @@ const SLOW: Start = Start { slots_ahead: -50, mark_ahead: None };
 
 #[tokio::test]
 async fn a_key_that_votes_elsewhere_is_withheld_though_the_record_does_not_know_it() {
-    assert!(!votes(Start::default(), async |_, _, _| Ok(true)).await);
+    assert!(!votes(Start::default(), async |_, _, signer: Outside| Ok(signer.is("watching"))).await);
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! Whether a signer of a shared record could carry on alone. It may be signing what another decides, and hide that it cannot.
 
+mod asking;
+
 use std::fmt;
 use std::sync::Arc;
 
@@ -10,16 +12,17 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 
 use super::link::Link;
-use crate::record::Row;
-use crate::standing::Standing;
-use crate::{Record, RecordError, Refusal};
+use crate::Refusal;
+
+/// Says what bars the signer by its last trial, for as long as that holds.
+type Bar = Box<dyn Fn() -> Option<Refusal> + Send>;
 
 /// A way to a shared record, for a signer and for whoever reports its health. As a collector, it gives the metrics.
 #[derive(Clone)]
 pub struct SharedStore {
     pub(super) link: Link,
     /// With the number of its contact. The word ends with that, since the next one bars the signer.
-    standing: Arc<Mutex<Option<(u64, Standing)>>>,
+    standing: Arc<Mutex<Option<(u64, Bar)>>>,
 }
 
 impl SharedStore {
@@ -36,42 +39,10 @@ impl SharedStore {
     /// Why its signer would not vote if the others stopped now.
     pub fn hindrance(&self) -> Option<Refusal> {
         self.link.trouble().map(Refusal::from).or_else(|| {
-            let (standing, contact) = (self.standing.lock().clone(), self.link.newest().map(|it| it.contact));
-            let standing = standing.filter(|(of, it)| Some(*of) == contact && it.holds());
-            standing.map_or(Some(Refusal::NotYet), |(_, it)| it.bar)
+            let (contact, standing) = (self.link.newest().map(|it| it.contact), self.standing.lock());
+            let standing = standing.as_ref().filter(|(of, _)| Some(*of) == contact);
+            standing.map_or(Some(Refusal::NotYet), |(_, bar)| bar())
         })
-    }
-}
-
-impl Record {
-    /// The number of the contact from which its copy of a shared record is.
-    pub(crate) fn contact(&self) -> Option<u64> {
-        Some(self.replica.as_ref()?.applied.as_ref()?.contact)
-    }
-
-    /// Tells its health what bars the signer, going by the record as it was last read. With none, nothing is known.
-    pub(crate) fn note_standing(&self, standing: Option<Standing>) {
-        if let Some(replica) = &self.replica {
-            *replica.store.standing.lock() = self.contact().zip(standing);
-        }
-    }
-
-    /// Fails if a write would. A disk is tried only if its last write has failed.
-    pub(crate) fn try_writing(&mut self) -> Result<(), RecordError> {
-        match &self.replica {
-            Some(replica) => replica.store.link.trouble().map_or(Ok(()), Err),
-            None if self.has_failed => self.sync(),
-            None => Ok(()),
-        }
-    }
-
-    /// Fails unless its copy of a shared record is the store's present one. That takes a write, which changes nothing.
-    pub(crate) fn prove_current(&mut self) -> Result<(), RecordError> {
-        if !self.is_shared() {
-            return Ok(());
-        }
-        self.unsynced.insert(Row::Uses);
-        self.sync()
     }
 }
 
