@@ -237,6 +237,20 @@ def test_1295_a_remote_signers_votes_go_through_its_second_node_if_the_firsts_be
 
 
 @story
+def test_1296_a_late_vote_that_a_sealcast_fallback_has_handed_over_is_not_posted_again(rig):
+    first, other = rig.beacon_nodes("main", "main")
+    first.fault = refusing(SINGLES)
+    rig.network(first, "ab")
+    node = rig.node(first, rig.node(other, name="b", keys=None), keys=None)
+    rig.until(5)
+    wait_for("the fallback", lambda: usable(node) == [True, True])
+    node.post(SINGLES, [signed_vote(first.members(4)[0], first.value(4))])
+    wait_for("the vote", lambda: other.votes(4))
+    rig.until(rig.now() + 3)
+    assert len(other.votes(4)) == 1
+
+
+@story
 def test_1025_a_vote_is_not_denied_once_its_block_is_an_orphan(rig):
     [only] = rig.beacon_nodes("main")
     only.fault = calling_live(lambda *_: False)

@@ -25,6 +25,7 @@ use types::{Attestation, AttestationData, Epoch, Hash256, PublicKeyBytes, Slot, 
 
 use crate::constants::{Constants, Genesis};
 use crate::post::{Post, REGISTRATIONS};
+use crate::read_ahead::ReadAhead;
 use crate::refusal::Refused;
 use crate::secrets::Secrets;
 use crate::via::{FROM_NODE, Via};
@@ -41,8 +42,6 @@ const MAX_EVENT_BYTES: usize = 1 << 20;
 const VALIDATORS_AT_ONCE: u32 = 5000;
 /// About 12 MB a reply.
 const DUTIES_AT_ONCE: u32 = 50_000;
-/// Of a reply for another program. It holds any block with its blobs. The rest is passed on as it comes.
-const READ_AHEAD_BYTES: usize = 32 << 20;
 
 #[derive(Deserialize)]
 struct Data<T> {
@@ -139,6 +138,7 @@ pub struct BeaconNode {
     url: Url,
     http: reqwest::Client,
     secrets: Secrets,
+    read_ahead: ReadAhead,
     /// Our id, and those in its last reply. See [`FROM_NODE`].
     pub(crate) asker: u64,
     upstream: Arc<Mutex<Vec<u64>>>,
@@ -184,7 +184,15 @@ impl BeaconNode {
             );
         }
         let secrets = Secrets::of(&url, credentials.unwrap_or_default());
-        Ok(Self { url, http, secrets, asker: 0, upstream: Arc::default(), timeout })
+        Ok(Self {
+            url,
+            http,
+            secrets,
+            read_ahead: ReadAhead::default(),
+            asker: 0,
+            upstream: Arc::default(),
+            timeout,
+        })
     }
 
     pub(crate) fn upstream(&self) -> Vec<u64> {
@@ -431,7 +439,12 @@ impl BeaconNode {
         let request = self.request(Method::POST, post.path).headers(post.headers.clone());
         // No vote waits for this, and late in an epoch's last slot a beacon node is busy with the next epoch.
         let timeout = self.timeout * if post.path == REGISTRATIONS { REGISTRATION_TIMEOUTS } else { 3 };
-        let body = self.send(request.body(body).timeout(timeout)).await?;
+        let body = match self.send(request.body(body).timeout(timeout)).await {
+            Err(error) if error.downcast_ref::<Refused>().is_some_and(|it| it.are_all_handed_over) => {
+                return Ok(());
+            }
+            reply => reply?,
+        };
         // A proxy's page and a JSON-RPC server's error may come with a 200.
         let is_error =
             serde_json::from_slice(&body).is_ok_and(|it: serde_json::Value| !it["error"].is_null());
@@ -470,17 +483,17 @@ impl BeaconNode {
             let body = self.secrets.blank_events(response.bytes_stream().map_err(unnamed).boxed());
             return Ok(Reply { status, headers, body });
         }
-        let mut start = in_time(read_beyond(&mut response, READ_AHEAD_BYTES)).await?;
+        let mut start = in_time(async { self.read_ahead.read(&mut response).await.map_err(unnamed) }).await?;
         let is_text =
             !status.is_success() || kind.is_none_or(|it| !it.starts_with(b"application/octet-stream"));
-        let is_whole = start.len() <= READ_AHEAD_BYTES;
-        if !status.is_success() {
-            start = self.secrets.blank(&String::from_utf8_lossy(&start)).into();
+        let is_whole = start.is_whole;
+        if is_whole && !status.is_success() {
+            start.bytes = self.secrets.blank(&String::from_utf8_lossy(&start.bytes)).into();
         } else if is_text
             && is_whole
-            && let Some(text) = str::from_utf8(&start).ok().filter(|it| self.secrets.are_in(it))
+            && let Some(text) = str::from_utf8(&start.bytes).ok().filter(|it| self.secrets.are_in(it))
         {
-            start = self.secrets.blank_success(text).into();
+            start.bytes = self.secrets.blank_success(text).into();
         }
         let rest = futures::stream::try_unfold(response, |mut response| async {
             let chunk = in_time(async { response.chunk().await.map_err(unnamed) }).await?;
@@ -490,7 +503,11 @@ impl BeaconNode {
         Ok(Reply {
             status,
             headers,
-            body: if is_text && !is_whole { self.secrets.blank_long(body) } else { body },
+            body: if is_text && !is_whole {
+                self.secrets.blank_long(body, status.is_success())
+            } else {
+                body
+            },
         })
     }
 

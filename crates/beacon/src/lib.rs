@@ -31,6 +31,7 @@ mod lots;
 mod older_votes;
 mod pool;
 mod post;
+mod read_ahead;
 mod refusal;
 mod reports;
 mod secrets;

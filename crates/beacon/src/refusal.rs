@@ -16,6 +16,8 @@ pub(crate) struct Refused {
     message: String,
     /// The items of a posted list that it names, each with its reason. If there are any, it has taken the others.
     pub items: BTreeMap<usize, String>,
+    /// Whether it is a Sealcast node that has handed over all that it names, though it could not count them.
+    pub are_all_handed_over: bool,
 }
 
 impl Refused {
@@ -31,8 +33,10 @@ impl Refused {
         let listed = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
         // The standard says only of a 400 that the rest was taken.
         let listed = listed["failures"].as_array().filter(|_| status == StatusCode::BAD_REQUEST);
-        let items = listed.and_then(|listed| listed.iter().map(item).collect()).unwrap_or_default();
-        Self { status, message: shown(&String::from_utf8_lossy(body)), items }
+        let lost = || listed.into_iter().flatten().filter(|it| it["handed_over"] != true);
+        let are_all_handed_over = listed.is_some_and(|it| !it.is_empty()) && lost().next().is_none();
+        let items = lost().map(item).collect::<Option<_>>().unwrap_or_default();
+        Self { status, message: shown(&String::from_utf8_lossy(body)), items, are_all_handed_over }
     }
 
     /// Those of a list of `count` that it has not taken, each with its reason.

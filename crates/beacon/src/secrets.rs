@@ -77,9 +77,9 @@ impl Secrets {
         self.blank_beside_data(&format!("{{{}}}", Vec::from_iter(members.into_iter().map(member)).join(",")))
     }
 
-    /// The same for one that is too long to be held.
-    pub(crate) fn blank_long(&self, body: Body) -> Body {
-        self.blank_pieces(body, b'"', Self::blank_beside_data)
+    /// The same for a reply that is too long to be held.
+    pub(crate) fn blank_long(&self, body: Body, is_success: bool) -> Body {
+        self.blank_pieces(body, b'"', if is_success { Self::blank_beside_data } else { Self::blank })
     }
 
     /// The same for a stream of events, whose comments are free text.

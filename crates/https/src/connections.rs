@@ -15,7 +15,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -183,6 +183,13 @@ impl Connections {
     /// Where trusted requests have come from.
     pub(crate) fn known(&self) -> Vec<IpAddr> {
         self.table.lock().known.clone().into()
+    }
+
+    /// Whether it is this machine's own address, or one that a trusted request has come from.
+    pub(crate) fn may_be_a_writers(&self, from: IpAddr) -> bool {
+        let is_own =
+            [Ipv4Addr::LOCALHOST.into(), IpAddr::from(Ipv6Addr::LOCALHOST)].contains(&from.to_canonical());
+        is_own || self.table.lock().known.contains(&Connection::apart(from).address())
     }
 
     /// Waits until a newcomer can be given a place. Meanwhile later ones are in the kernel's queue.

@@ -4,11 +4,14 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use net::Sieve;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 /// What a connection counts as in the [`Sieve`]. So all addresses may open 625 a second, and beyond that each 64.
 const COST: u64 = 16;
+/// What the kernel holds for a client that does not read. By default that is megabytes, which count against a container's memory.
+const UNSENT: u32 = 64 << 10;
 
 pub(crate) struct Door {
     listener: TcpListener,
@@ -42,6 +45,7 @@ impl Door {
                 Sieve::lift(&socket);
                 // Fails only if the client has gone already.
                 _ = socket.set_nodelay(true);
+                _ = SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT);
                 return (socket, from.ip());
             }
         }

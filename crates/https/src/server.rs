@@ -10,26 +10,28 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::header::CONNECTION;
+use axum::http::header::{CONNECTION, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderValue, Request, StatusCode};
-use axum::response::IntoResponse;
-use futures::FutureExt;
+use axum::response::{IntoResponse, Response};
+use futures::{FutureExt, future};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connections::{Connection, Connections, Place};
 use crate::door::Door;
+use crate::idle::IdleTimer;
+use crate::lobby::Lobby;
 use crate::share::{Account, Order, Share};
 use crate::steps::step_by_step;
 
@@ -38,9 +40,15 @@ use crate::steps::step_by_step;
 const IDLE_TIMEOUT: Duration = Duration::from_millis(126_700);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// What a connection buffers each way. It holds the longest URL that there can be, and some headers.
-const CONNECTION_BUFFER: usize = 72 << 10;
+pub(crate) const CONNECTION_BUFFER: usize = 72 << 10;
+/// A request with a longer address and headers has made its connection's buffer grow, and so ends the connection.
+const LONG_HEAD: usize = 16 << 10;
+/// How many such are worked on at once, among strangers' and among the others.
+const LONG_HEADS: usize = 64;
 /// A listener's strangers get no more than this part of the files that the process may open.
 const FILES_DIVISOR: u64 = 8;
+/// Connections that may wait in the [`Lobby`], if the limit on files allows.
+const LOBBY: u64 = 4096;
 /// Nobody can tell whose a connection is before its first request, so reading that is free. It takes two or three steps.
 const STEPS_TO_A_REQUEST: u64 = 6;
 
@@ -94,13 +102,14 @@ impl Server {
         to_finish: &'static [&'static str],
     ) {
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
+        http.timer(IdleTimer).header_read_timeout(IDLE_TIMEOUT).max_buf_size(CONNECTION_BUFFER);
         let [for_trusted, for_strangers] = [for_trusted, for_strangers].map(TowerToHyperService::new);
         let site = Arc::new(Site {
             http,
             tls: self.tls,
             handshakes: Mutex::new(()),
             strangers_handshakes: Share::new(Order::Newest),
+            long_heads: [LONG_HEADS; 2].map(|places| Semaphore::new(places).into()),
             is_trusted,
             for_trusted,
             for_strangers,
@@ -109,10 +118,24 @@ impl Server {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let mut connections = Connections::new((files / FILES_DIVISOR).clamp(1, self.places as u64) as usize);
         let (mut door, share) = (Door::new(self.listener), Share::new(Order::Oldest));
+        let mut lobby = Lobby::new((files / FILES_DIVISOR).clamp(1, LOBBY) as usize, IDLE_TIMEOUT);
         loop {
             // Else newcomers could turn out a connection while it waits in that line.
             drop(site.handshakes.lock().await);
-            let (socket, from) = door.accept(|| connections.known()).await;
+            let (socket, from) = tokio::select! {
+                biased;
+                caller = lobby.next() => caller,
+                (socket, from) = door.accept(|| connections.known()) => {
+                    if site.tls.is_some() || !connections.may_be_a_writers(from) {
+                        (socket, from)
+                    } else {
+                        lobby.seat(socket, from);
+                        // Lets its predecessor close before the next of a flood is taken.
+                        yield_now().await;
+                        continue;
+                    }
+                }
+            };
             connections.room().await;
             let serve = |place: Place| {
                 let account = share.of(place.connection.address());
@@ -131,6 +154,7 @@ struct Site<T> {
     /// Those of addresses that trusted requests have come from. They wait for no stranger's.
     handshakes: Mutex<()>,
     strangers_handshakes: Arc<Share>,
+    long_heads: [Arc<Semaphore>; 2],
     is_trusted: T,
     for_trusted: TowerToHyperService<Router>,
     for_strangers: TowerToHyperService<Router>,
@@ -162,13 +186,23 @@ impl<T: Fn(&HeaderMap) -> bool> Site<T> {
         let (steps, free_steps) = (&AtomicU64::new(0), AtomicU64::new(STEPS_TO_A_REQUEST));
         let service = service_fn(|mut request: Request<Incoming>| {
             let is_granted = (self.is_trusted)(request.headers());
-            let is_last = is_granted && !place.trust();
+            let long_heads = &self.long_heads[usize::from(is_granted)];
+            let as_long = (head_length(&request) > LONG_HEAD).then(|| long_heads.clone().try_acquire_owned());
+            let is_last = is_granted && !place.trust() || as_long.is_some();
             if is_granted {
                 free_steps.store(u64::MAX, Relaxed);
             }
             request.extensions_mut().insert(Trust { is_granted, connection: place.connection.clone() });
             let must_finish = is_granted && self.to_finish.contains(&request.uri().path());
-            let reply = if is_granted { &self.for_trusted } else { &self.for_strangers }.call(request);
+            let reply = match as_long {
+                Some(Err(_)) => future::ok(unavailable(
+                    "too many requests with long addresses are open; ask again, or post the list",
+                ))
+                .left_future(),
+                _ => if is_granted { &self.for_trusted } else { &self.for_strangers }
+                    .call(request)
+                    .right_future(),
+            };
             // Here, since a request that comes together with its connection's end is never polled.
             let reply = match must_finish {
                 true => tokio::spawn(reply)
@@ -189,7 +223,7 @@ impl<T: Fn(&HeaderMap) -> bool> Site<T> {
                     if is_last {
                         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                     }
-                    reply.map(|body| Body::new(body.map_err(move |error| (error, &unanswered).0)))
+                    reply.map(|body| Body::new(body.map_err(move |error| (error, &unanswered, &as_long).0)))
                 })
             }
         });
@@ -198,6 +232,17 @@ impl<T: Fn(&HeaderMap) -> bool> Site<T> {
         };
         _ = account.meter(self.http.serve_connection(TokioIo::new(socket), service), is_a_strangers).await;
     }
+}
+
+fn head_length<B>(request: &Request<B>) -> usize {
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len())
+}
+
+/// In the form that all our APIs give their errors. The message must need no escaping.
+pub(crate) fn unavailable(message: &str) -> Response {
+    let body = format!(r#"{{"code":503,"message":"{message}"}}"#);
+    (StatusCode::SERVICE_UNAVAILABLE, [(CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 #[cfg(test)]

@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
@@ -69,7 +71,7 @@ impl Share {
     }
 
     pub(crate) fn of(self: &Arc<Self>, address: IpAddr) -> Account {
-        let account = Account { share: self.clone(), address, class: 0 };
+        let account = Account { share: self.clone(), address, class: 0, next_step: Arc::default() };
         Account { class: (1 + account.used() / LITTLE).ilog2(), ..account }
     }
 }
@@ -81,6 +83,15 @@ pub struct Account {
     address: IpAddr,
     /// Roughly what the address had used at first. A handshake's own cost must not put its last step back.
     class: u32,
+    next_step: Arc<NextStep>,
+}
+
+/// Of the connection that an account was opened for.
+#[derive(Default)]
+struct NextStep {
+    is_in_line: AtomicBool,
+    /// The step that takes up slow work's result needs no turn. Else results would pile up where nothing counts them.
+    has_result: Notify,
 }
 
 /// A place in the line, which passes to the next when this is dropped.
@@ -114,7 +125,10 @@ impl Account {
                     break thread;
                 }
             };
-            spawn_blocking(move || (self.pay_for(work), thread).0).await
+            let next_step = self.next_step.clone();
+            let result = spawn_blocking(move || (self.pay_for(work), thread).0).await;
+            next_step.has_result.notify_one();
+            result
         };
         apart(in_turn).await?
     }
@@ -128,7 +142,13 @@ impl Account {
         let mut steps = Steps::new(work);
         loop {
             let step = if is_a_strangers() {
-                self.turn().await;
+                self.next_step.is_in_line.store(true, Relaxed);
+                tokio::select! {
+                    biased;
+                    () = self.next_step.has_result.notified() => {}
+                    () = self.turn() => {}
+                }
+                self.next_step.is_in_line.store(false, Relaxed);
                 self.pay_for(|| PAYER.sync_scope(self.clone(), || steps.take()))
             } else {
                 steps.take()
@@ -138,6 +158,11 @@ impl Account {
             }
             steps.can_go_on().await;
         }
+    }
+
+    /// Whether its connection could go on, and waits for a turn.
+    pub(crate) fn is_in_line(&self) -> bool {
+        self.next_step.is_in_line.load(Relaxed)
     }
 
     /// What it has lately used, in microseconds.

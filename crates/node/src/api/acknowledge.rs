@@ -64,7 +64,7 @@ pub(super) async fn aggregates(State(api): State<Api>, body: Body) -> ApiResult<
         let failure = |(index, it): (usize, &SignedAggregateAndProof)| {
             let aggregate = &it.message.aggregate;
             let (reason, message) = fault(aggregate, &held[&aggregate.data.slot])?;
-            Some(Failure { index, reason, message: message.into(), resend: Vec::new() })
+            Some(Failure::new(index, reason, message))
         };
         ApiError::unless_none(posted.iter().enumerate().filter_map(failure).collect(), posted.len())
     })

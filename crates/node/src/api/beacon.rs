@@ -1,6 +1,7 @@
 //! What a stock validator client reads before it votes: genesis and its validators.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::marker::PhantomData;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -8,12 +9,14 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::{IntoResponse, Response};
 use chain::Registry;
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 use types::{Epoch, Hash256, PublicKeyBytes, ValidatorIndex};
 
 use super::error::{ApiError, ApiResult};
 use super::format::{Body, Encoded, Query, data};
+use super::listing::Listing;
 use super::quoted::{Quoted, quoted};
 use super::state::Api;
 
@@ -23,6 +26,8 @@ const BALANCE: Quoted = Quoted(32_000_000_000);
 const MAX_LISTED: usize = 1 << 16;
 /// Decoding one key takes about as long as encoding this many.
 const DECODING_COST: usize = 256;
+
+const STATUSES: [&str; 4] = ["active_ongoing", "active_exiting", "pending_queued", "exited_unslashed"];
 
 /// The envelope of what is read from the head state, which is never optimistic or final here.
 #[derive(Serialize)]
@@ -109,9 +114,69 @@ impl TryFrom<String> for Id {
 }
 
 #[derive(Deserialize)]
-struct Filter {
-    ids: Option<Vec<Id>>,
-    statuses: Option<Vec<String>>,
+struct Posted {
+    ids: Option<Ids>,
+    statuses: Option<Statuses>,
+}
+
+/// One more than may be listed, at most. An id takes up to 14 times its size in a body.
+#[derive(Default)]
+struct Ids(Vec<Id>);
+
+impl Extend<Id> for Ids {
+    fn extend<I: IntoIterator<Item = Id>>(&mut self, ids: I) {
+        self.0.extend(ids.into_iter().take(MAX_LISTED + 1 - self.0.len()));
+    }
+}
+
+/// Which of [`STATUSES`] are asked for. None if the list is empty, which means all.
+#[derive(Default)]
+struct Statuses(Option<[bool; STATUSES.len()]>);
+
+impl Extend<String> for Statuses {
+    fn extend<I: IntoIterator<Item = String>>(&mut self, names: I) {
+        for name in names {
+            let wanted = self.0.get_or_insert_default().iter_mut().zip(STATUSES);
+            wanted.for_each(|(is_wanted, status)| *is_wanted |= status.starts_with(&name));
+        }
+    }
+}
+
+impl Statuses {
+    fn include(&self, status: &str) -> bool {
+        self.0.is_none_or(|wanted| STATUSES.iter().zip(wanted).any(|it| it == (&status, true)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Ids {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_seq(OneByOne(PhantomData::<(Self, Id)>))
+    }
+}
+
+impl<'de> Deserialize<'de> for Statuses {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_seq(OneByOne(PhantomData::<(Self, String)>))
+    }
+}
+
+/// Reads a list into something that keeps less than all of it.
+struct OneByOne<C, T>(PhantomData<(C, T)>);
+
+impl<'de, C: Default + Extend<T>, T: Deserialize<'de>> Visitor<'de> for OneByOne<C, T> {
+    type Value = C;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<C, A::Error> {
+        let mut all = C::default();
+        while let Some(item) = items.next_element()? {
+            all.extend([item]);
+        }
+        Ok(all)
+    }
 }
 
 #[derive(Serialize)]
@@ -135,20 +200,35 @@ struct Validator {
 }
 
 pub(super) async fn validators(State(api): State<Api>, query: Query) -> ApiResult {
-    let filter = Filter { ids: Some(query.list("id")?), statuses: Some(query.list("status")?) };
-    list_in_turn(api, filter).await
+    let read = move || {
+        let mut statuses = Statuses::default();
+        statuses.extend(query.list("status")?);
+        Ok((query.list("id")?, statuses))
+    };
+    let named = read()?.0.len();
+    list_in_turn(api, named, read).await
 }
 
 pub(super) async fn validators_by_post(State(api): State<Api>, body: Body) -> ApiResult {
     let api = api.for_body(&body);
-    let filter = api.clone().slow_read(move |_| body.json(r#"{"ids": [..], "statuses": [..]}"#)).await?;
-    list_in_turn(api, filter).await
+    let read = Arc::new(move || {
+        let Posted { ids, statuses } = body.json(r#"{"ids": [..], "statuses": [..]}"#)?;
+        Ok((ids.unwrap_or_default().0, statuses.unwrap_or_default()))
+    });
+    let count = read.clone();
+    let named = api.clone().slow_read(move |_| count().map(|(ids, _)| ids.len())).await?;
+    list_in_turn(api, named, move || read()).await
 }
 
-/// A client looks up its own keys. Whoever lists them all is a reader.
-async fn list_in_turn(api: Api, filter: Filter) -> ApiResult {
-    let named = filter.ids.as_ref().map(Vec::len).filter(|count| *count > 0);
-    api.for_count(named.unwrap_or(usize::MAX)).slow_read(|api| list_validators(api, filter)).await
+/// A client looks up its own keys. Whoever lists them all is a reader. The ids are read again in their turn, since they are
+/// too large to wait with.
+async fn list_in_turn(
+    api: Api,
+    named: usize,
+    read: impl FnOnce() -> ApiResult<(Vec<Id>, Statuses)> + Send + 'static,
+) -> ApiResult {
+    let api = api.for_count(if named == 0 { usize::MAX } else { named });
+    api.slow_read(|api| read().and_then(|(ids, statuses)| list_validators(api, &ids, &statuses))).await
 }
 
 pub(super) async fn validator(State(api): State<Api>, id: Result<Path<String>, PathRejection>) -> ApiResult {
@@ -166,36 +246,35 @@ fn registry(api: &Api) -> ApiResult<Arc<Registry>> {
 }
 
 /// As the standard has it, unknown validators are left out, and no ids mean all.
-fn list_validators(api: &Api, filter: Filter) -> ApiResult {
+fn list_validators(api: &Api, ids: &[Id], statuses: &Statuses) -> ApiResult {
     let (epoch, registry) = (api.epoch(), registry(api)?);
-    let (ids, statuses) = (filter.ids.unwrap_or_default(), filter.statuses.unwrap_or_default());
     if if ids.is_empty() { registry.count() as usize } else { ids.len() } > MAX_LISTED {
         return Err(ApiError::bad_request(format!("name at most {MAX_LISTED} validators in `ids`")));
     }
-    let indices: Vec<_> = if ids.is_empty() {
+    let mut indices: Vec<_> = if ids.is_empty() {
         ValidatorIndex::all(registry.count()).collect()
     } else {
-        indices_in(&ids, &registry).into_iter().flatten().collect()
+        indices_in(ids, &registry).into_iter().flatten().collect()
     };
-    // Both lists may be long, so each of the few statuses that there are is looked for only once.
-    let mut is_wanted = BTreeMap::new();
-    let wanted = |listed: &Listed| {
-        let is_named = || statuses.is_empty() || statuses.iter().any(|s| listed.status.starts_with(s));
-        *is_wanted.entry(listed.status).or_insert_with(is_named)
-    };
-    let listed = indices.into_iter().filter_map(|index| describe(&registry, epoch, index)).filter(wanted);
-    Ok(from_state(listed.collect::<Vec<_>>()))
+    indices
+        .retain(|index| registry.key(*index).is_some() && statuses.include(status(&registry, epoch, *index)));
+    let envelope = FromState { execution_optimistic: false, finalized: false, data: [(); 0] };
+    Ok(Listing::new(envelope, indices, move |index| describe(&registry, epoch, *index)).measured())
+}
+
+fn status(registry: &Registry, epoch: Epoch, index: ValidatorIndex) -> &'static str {
+    let ([ongoing, exiting, pending, exited], life) = (STATUSES, registry.validators().lifetime(index));
+    match (life.contains(&epoch), life.end) {
+        (true, Epoch::MAX) => ongoing,
+        (true, _) => exiting,
+        _ if epoch < life.start => pending,
+        _ => exited,
+    }
 }
 
 fn describe(registry: &Registry, epoch: Epoch, index: ValidatorIndex) -> Option<Listed> {
     let pubkey = registry.key(index)?.into();
-    let life = registry.validators().lifetime(index);
-    let status = match (life.contains(&epoch), life.end) {
-        (true, Epoch::MAX) => "active_ongoing",
-        (true, _) => "active_exiting",
-        _ if epoch < life.start => "pending_queued",
-        _ => "exited_unslashed",
-    };
+    let (life, status) = (registry.validators().lifetime(index), status(registry, epoch, index));
     let validator = Validator {
         pubkey,
         withdrawal_credentials: Hash256::ZERO,

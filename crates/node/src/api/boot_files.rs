@@ -13,13 +13,13 @@ use axum::routing::get;
 use axum::{Json, Router};
 use chain::{KeyTable, Manifest, Network, PeerId};
 use futures::stream;
+use https::Trust;
 use net::Rate;
 use parking_lot::Mutex;
 use tokio::fs::File;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncSeek, AsyncSeekExt};
 use types::Hash256;
 
-use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::Query;
 use super::strangers::{self, PIECE};

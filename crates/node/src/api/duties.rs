@@ -6,7 +6,8 @@ use axum::Json;
 use axum::extract::{Extension, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use chain::Committees;
+use chain::{Assignment, Committees};
+use https::Trust;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use signer::remote::{DEPENDENT_ROOT, FROM_SIGNER, OLD_BLOCK};
@@ -14,9 +15,9 @@ use ssz::Encode;
 use types::{Epoch, Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 
 use super::beacon::encoded_from_state;
-use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Encoded, Number, Query, data, ssz, wants_ssz};
+use super::format::{Body, Encoded, Number, Query, data, list_of, ssz, wants_ssz};
+use super::listing::Listing;
 use super::quoted::{Quoted, quoted};
 use super::state::{Api, Shuffle};
 
@@ -32,7 +33,7 @@ struct Duties {
     /// Changes if the duties do. As a rule the shuffling seed does just that.
     dependent_root: Hash256,
     execution_optimistic: bool,
-    data: Vec<Duty>,
+    data: [Duty; 0],
 }
 
 #[derive(Serialize)]
@@ -44,6 +45,16 @@ struct Duty {
     committees_at_slot: Quoted,
     validator_committee_index: Quoted,
     slot: Quoted,
+}
+
+/// What a duty is made from.
+struct Seat {
+    validator: ValidatorIndex,
+    /// Counted from its epoch's first.
+    slot: u32,
+    committee: u32,
+    position: u32,
+    committee_len: u32,
 }
 
 #[derive(Serialize)]
@@ -98,22 +109,29 @@ pub(super) async fn attester(State(api): State<Api>, Number(epoch): Number, body
                 format!("name at most {MAX_DUTIES_IN_LITTLE_ROOM} validators at once, or send the token");
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));
         }
-        let duty = |index| {
-            let assignment = committees.assignment(index)?;
+        // The reply must not keep the epoch's committees, which are larger than most lists.
+        let (registry, per_slot) = (info.registry.clone(), committees.per_slot());
+        let first_slot = api.spec().first_slot(epoch);
+        let seat = |validator| {
+            let Assignment { slot, committee, position, committee_len } = committees.assignment(validator)?;
+            let slot = slot.since(first_slot)? as u32;
+            registry.key(validator).and(Some(Seat { validator, slot, committee, position, committee_len }))
+        };
+        let seats = indices.into_iter().filter_map(seat).collect();
+        let duty = move |seat: &Seat| {
             Some(Duty {
-                pubkey: info.registry.key(index)?.into(),
-                validator_index: quoted(index),
-                committee_index: quoted(assignment.committee),
-                committee_length: quoted(assignment.committee_len),
-                committees_at_slot: quoted(committees.per_slot()),
-                validator_committee_index: quoted(assignment.position),
-                slot: quoted(assignment.slot),
+                pubkey: registry.key(seat.validator)?.into(),
+                validator_index: quoted(seat.validator),
+                committee_index: quoted(seat.committee),
+                committee_length: quoted(seat.committee_len),
+                committees_at_slot: quoted(per_slot),
+                validator_committee_index: quoted(seat.position),
+                slot: quoted(first_slot + u64::from(seat.slot)),
             })
         };
-        let data = indices.into_iter().filter_map(duty).collect();
         let dependent_root = for_clients.unwrap_or(info.seed);
-        Ok((root_header(root), Json(Duties { dependent_root, execution_optimistic: false, data }))
-            .into_response())
+        let envelope = Duties { dependent_root, execution_optimistic: false, data: [] };
+        Ok((root_header(root), Listing::new(envelope, seats, duty).measured()).into_response())
     })
     .await
 }
@@ -124,7 +142,7 @@ fn root_header(root: Option<Hash256>) -> AppendHeaders<Option<(&'static str, Str
 
 /// Blocks are not ours, so nobody proposes or votes on a payload. Saying so keeps a stock client's log free of errors.
 pub(super) async fn of_blocks(Number(_): Number) -> Response {
-    Json(Duties { dependent_root: Hash256::ZERO, execution_optimistic: false, data: vec![] }).into_response()
+    Json(Duties { dependent_root: Hash256::ZERO, execution_optimistic: false, data: [] }).into_response()
 }
 
 /// Nor are there sync committees.
@@ -271,10 +289,10 @@ fn list_homes(api: &Api, ids: &[u64], slot: Option<Slot>) -> ApiResult {
         )
     })?;
     let home = |&id: &u64| {
-        let home = id.try_into().ok().and_then(|index| view.homes.home(index));
         let home =
-            home.ok_or_else(|| ApiError::bad_request(format!("there is no validator {id}; leave it out")))?;
-        Ok(Home { validator_index: Quoted(id), home: quoted(home) })
+            id.try_into().ok().and_then(|index: ValidatorIndex| Some((index, view.homes.home(index)?)));
+        home.ok_or_else(|| ApiError::bad_request(format!("there is no validator {id}; leave it out")))
     };
-    Ok(data(ids.iter().map(home).collect::<ApiResult<Vec<_>>>()?))
+    let homes = ids.iter().map(home).collect::<ApiResult<Vec<_>>>()?;
+    Ok(list_of(homes, |&(validator, home)| Home { validator_index: quoted(validator), home: quoted(home) }))
 }

@@ -14,6 +14,7 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use certificate::Threshold;
 use futures::stream::{self, BoxStream, StreamExt};
+use https::{Room, Trust};
 use protocol::CommitteeIndex;
 use serde::Serialize;
 use serde_json::json;
@@ -23,7 +24,6 @@ use tokio::time::sleep;
 use types::{AttestationData, Hash256, Slot};
 
 use super::aggregates::CommitteeAggregate;
-use super::connections::{Room, Trust};
 use super::error::{ApiError, ApiResult};
 use super::format::Query;
 use super::growth::{REST, Topic, growth};

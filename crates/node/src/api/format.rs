@@ -7,15 +7,15 @@ use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use types::{Forks, KNOWN_FORKS};
 
 use super::error::{ApiError, ApiResult};
+use super::listing::{JSON, Listing};
 
-const JSON: &str = "application/json";
 const SSZ: &str = "application/octet-stream";
 pub(super) const VERSION_HEADER: &str = "eth-consensus-version";
 /// Their votes have another form.
@@ -29,6 +29,14 @@ pub(super) struct Data<T> {
 
 pub(super) fn data(data: impl Serialize) -> Response {
     axum::Json(Data { data }).into_response()
+}
+
+/// The same for a list that may be long. It is slow work.
+pub(super) fn list_of<T: Send + 'static, E: Serialize>(
+    items: Vec<T>,
+    entry: impl Fn(&T) -> E + Send + 'static,
+) -> Response {
+    Listing::new(Data { data: [(); 0] }, items, entry).measured()
 }
 
 pub(super) fn ssz(bytes: Vec<u8>) -> Response {
@@ -150,20 +158,25 @@ fn unsupported(message: &str) -> ApiError {
 }
 
 /// The query string. A list may be given as `id=1,2` or as `id=1&id=2`.
-pub(super) struct Query(Vec<(String, String)>);
+/// It is decoded at each use, since its parts can take many times its size, and a handler may wait long.
+pub(super) struct Query(Uri);
 
 impl<S: Sync + Send> FromRequestParts<S> for Query {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
-        Ok(Self(axum::extract::Query::try_from_uri(&parts.uri).map_err(ApiError::bad_request)?.0))
+        Ok(Self(parts.uri.clone()))
     }
 }
 
 impl Query {
+    fn pairs(&self) -> ApiResult<Vec<(String, String)>> {
+        Ok(axum::extract::Query::try_from_uri(&self.0).map_err(ApiError::bad_request)?.0)
+    }
+
     /// Refuses a parameter with any other name.
     pub(super) fn only(&self, names: &[&str]) -> ApiResult<&Self> {
-        match self.0.iter().find(|(name, _)| !names.contains(&name.as_str())) {
+        match self.pairs()?.iter().find(|(name, _)| !names.contains(&name.as_str())) {
             Some((name, _)) => Err(ApiError::bad_request(format!(
                 "unknown parameter `{name}`; this endpoint takes `{}`",
                 names.join("` and `")
@@ -173,7 +186,8 @@ impl Query {
     }
 
     pub(super) fn list<T: std::str::FromStr<Err: std::fmt::Display>>(&self, name: &str) -> ApiResult<Vec<T>> {
-        let texts = self.0.iter().filter(|(key, _)| key == name).flat_map(|(_, value)| value.split(','));
+        let pairs = self.pairs()?;
+        let texts = pairs.iter().filter(|(key, _)| key == name).flat_map(|(_, value)| value.split(','));
         let parse = |text: &str| {
             text.parse()
                 .map_err(|error| ApiError::bad_request(format!("`{name}={text}` is not valid: {error}")))

@@ -10,10 +10,10 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::TryStreamExt;
+use https::{Held, Room, Trust};
 use subtle::ConstantTimeEq;
 use tokio::time::timeout;
 
-use super::connections::{Held, Room, Trust};
 use super::error::{ApiError, ApiResult};
 
 /// By then its votes are late anyway, and a stalled upload must give its room back.
@@ -106,6 +106,7 @@ impl Intake {
             room.grow(chunk.len(), !trust.is_granted()).ok_or_else(full)?;
             bytes.extend_from_slice(&chunk);
         }
+        bytes.shrink_to_fit();
         Ok((bytes, room))
     }
 }

@@ -4,17 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Context;
-use axum::body::Bytes;
 use axum::extract::State;
 use chain::{Assignment, Committees, Registry};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use signer::PeersTime;
 use tokio::time::timeout;
 use types::{Epoch, Slot, ValidatorIndex};
 
 use super::duties::draw;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Number, data};
+use super::format::{Body, Number, list_of};
 use super::quoted::Quoted;
 use super::state::Api;
 use crate::beacon_chain::BeaconChain;
@@ -26,41 +25,69 @@ use crate::replaced::SlotState;
 use crate::testimony::Testimony;
 use crate::voters::in_blocks;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 struct Liveness {
     index: Quoted,
     is_live: bool,
 }
 
-fn unseen(answers: &[(Quoted, ApiResult<bool>)]) -> Vec<ValidatorIndex> {
-    let unseen = answers.iter().filter(|(_, is_live)| matches!(is_live, Ok(false)));
-    unseen.filter_map(|(index, _)| ValidatorIndex::try_from(index.0).ok()).collect()
+/// Whether each validator is live, if that is known.
+struct Answers {
+    all: Vec<(Quoted, Option<bool>)>,
+    /// Why the first that is unknown is. A reason for each would be a hundred times the size of the question.
+    doubt: Option<ApiError>,
+}
+
+impl FromIterator<(Quoted, ApiResult<bool>)> for Answers {
+    fn from_iter<I: IntoIterator<Item = (Quoted, ApiResult<bool>)>>(answers: I) -> Self {
+        let mut doubt = None;
+        let all = answers.into_iter().map(|(index, is_live)| (index, known(is_live, &mut doubt))).collect();
+        Self { all, doubt }
+    }
+}
+
+fn known(is_live: ApiResult<bool>, doubt: &mut Option<ApiError>) -> Option<bool> {
+    is_live.map_err(|why| _ = doubt.get_or_insert(why)).ok()
+}
+
+impl Answers {
+    fn unseen(&self) -> Vec<ValidatorIndex> {
+        let unseen = self.all.iter().filter(|(_, is_live)| *is_live == Some(false));
+        unseen.filter_map(|(index, _)| ValidatorIndex::try_from(index.0).ok()).collect()
+    }
+
+    /// Asks again about each that is unseen.
+    fn revise(&mut self, is_live: impl Fn(ValidatorIndex) -> ApiResult<bool>) {
+        for (index, answer) in self.all.iter_mut().filter(|(_, is_live)| *is_live == Some(false)) {
+            *answer = known(ValidatorIndex::try_from(index.0).map_or(Ok(false), &is_live), &mut self.doubt);
+        }
+    }
+
+    /// With none live, one that is unknown fails the request. With one live, the unknown are only left out, since an error
+    /// would hide that one from a client that starts anyway when its time is up.
+    fn check(&mut self) -> ApiResult<()> {
+        let is_any_live = self.all.iter().any(|(_, is_live)| *is_live == Some(true));
+        self.doubt.take().filter(|_| !is_any_live).map_or(Ok(()), Err)
+    }
 }
 
 /// Takes what this node has seen of each validator, and passes a "no" on only if the other nodes bear it out.
-///
-/// With none live, one that is unknown fails the request. With one live, the unknown are only left out, since an error
-/// would hide that one from a client that starts anyway when its time is up.
-async fn reply(api: Api, epoch: Epoch, mut answers: Vec<(Quoted, ApiResult<bool>)>) -> ApiResult {
-    let is_any_live = answers.iter().any(|(_, is_live)| matches!(is_live, Ok(true)));
-    if !is_any_live && let Some(at) = answers.iter().position(|(_, is_live)| is_live.is_err()) {
-        answers.swap_remove(at).1?;
-    }
-    let testimony = Testimony::of(&api.node, epoch, &unseen(&answers)).await;
+async fn borne_out(api: Api, epoch: Epoch, mut answers: Answers) -> ApiResult<Vec<(Quoted, bool)>> {
+    answers.check()?;
+    let testimony = Testimony::of(&api.node, epoch, &answers.unseen()).await;
     api.slow_read(move |_| {
-        let is_idle = |validator| {
+        answers.revise(|validator| {
             let testimony = testimony.as_ref().map_err(ApiError::unavailable)?;
-            testimony.clears(validator).map_err(ApiError::unavailable)
-        };
-        let liveness = |(index, is_live): (Quoted, ApiResult<bool>)| {
-            let is_live = is_live?;
-            ValidatorIndex::try_from(index.0).ok().filter(|_| !is_live).map_or(Ok(()), is_idle)?;
-            Ok(Liveness { index, is_live })
-        };
-        let listed = answers.into_iter().map(liveness).filter(|it| it.is_ok() || !is_any_live);
-        Ok(data(listed.collect::<ApiResult<Vec<_>>>()?))
+            testimony.clears(validator).map(|()| false).map_err(ApiError::unavailable)
+        });
+        answers.check()?;
+        Ok(answers.all.into_iter().filter_map(|(index, is_live)| Some((index, is_live?))).collect())
     })
     .await
+}
+
+pub(super) async fn reply(api: Api, answers: Vec<(Quoted, bool)>) -> ApiResult {
+    api.slow_read(|_| Ok(list_of(answers, |&(index, is_live)| Liveness { index, is_live }))).await
 }
 
 async fn held_in(api: &Api, epoch: Epoch) -> ApiResult<BTreeMap<Slot, Held>> {
@@ -162,11 +189,11 @@ impl Sight {
 }
 
 /// A beacon node's answer, in which those are live too whose votes only this node has.
-pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult {
-    #[derive(Deserialize)]
-    struct Answer {
-        data: Vec<Liveness>,
-    }
+pub(super) async fn with_own(
+    api: Api,
+    epoch: Epoch,
+    listed: Vec<(Quoted, bool)>,
+) -> ApiResult<Vec<(Quoted, bool)>> {
     let (info, sight) = (api.epoch_info(epoch).ok(), Sight::of(&api));
     let committees = info.as_ref().and_then(|info| info.committees.clone());
     let (mut held, mut is_any_unread) = (held_in(&api, epoch).await?, false);
@@ -189,10 +216,6 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
     );
     is_any_unread |= committees.is_none() && !cut_short.is_empty();
     let answers = api.clone().slow_read(move |api| {
-        let unread = |error| {
-            ApiError::unavailable(format!("the beacon node's answer is no list of liveness: {error}"))
-        };
-        let listed = serde_json::from_slice::<Answer>(&answer).map_err(unread)?.data;
         let is_counted = committees.as_ref().map(|committees| counted_in(api, &held, committees));
         let has_voted = |validator| {
             if is_counted.as_ref().is_some_and(|is_counted| is_counted(validator)) {
@@ -220,19 +243,19 @@ pub(super) async fn with_own(api: Api, epoch: Epoch, answer: Bytes) -> ApiResult
                 _ => Ok(false),
             }
         };
-        let answer = |Liveness { index, is_live }| {
+        let answer = |(index, is_live): (Quoted, bool)| {
             (index, ValidatorIndex::try_from(index.0).ok().filter(|_| !is_live).map_or(Ok(is_live), has_voted))
         };
         Ok(listed.into_iter().map(answer).collect())
     });
-    let mut answers: Vec<_> = answers.await?;
+    let mut answers = answers.await?;
     correct_by_blocks(&api, epoch, &mut answers).await;
-    reply(api, epoch, answers).await
+    borne_out(api, epoch, answers).await
 }
 
 /// A beacon node forgets who was live when it restarts, and its blocks do not.
-async fn correct_by_blocks(api: &Api, epoch: Epoch, answers: &mut [(Quoted, ApiResult<bool>)]) {
-    let unseen = unseen(answers);
+async fn correct_by_blocks(api: &Api, epoch: Epoch, answers: &mut Answers) {
+    let unseen = answers.unseen();
     let Some(chain) = api.node.beacon_chain().filter(|_| epoch <= api.epoch() && !unseen.is_empty()) else {
         return;
     };
@@ -243,16 +266,12 @@ async fn correct_by_blocks(api: &Api, epoch: Epoch, answers: &mut [(Quoted, ApiR
         let Some(committees) = api.epoch_info(epoch).ok().and_then(|info| info.committees) else { return };
         by_recent_blocks(chain, epoch, &committees, &unseen).await
     };
-    for (index, is_live) in answers.iter_mut().filter(|(_, is_live)| matches!(is_live, Ok(false))) {
-        let is_among =
-            |all: &BTreeSet<_>| ValidatorIndex::try_from(index.0).is_ok_and(|it| all.contains(&it));
-        *is_live = match &found {
-            Ok(found) if is_among(&found.voters) => Ok(true),
-            Ok(found) if is_among(&found.in_doubt) => Err(ApiError::unavailable(&found.why)),
-            Ok(_) => Ok(false),
-            Err(error) => Err(ApiError::unavailable(format!("{error:#}"))),
-        };
-    }
+    answers.revise(|validator| match &found {
+        Ok(found) if found.voters.contains(&validator) => Ok(true),
+        Ok(found) if found.in_doubt.contains(&validator) => Err(ApiError::unavailable(&found.why)),
+        Ok(_) => Ok(false),
+        Err(error) => Err(ApiError::unavailable(format!("{error:#}"))),
+    });
 }
 
 /// What the blocks say of some validators.
@@ -303,6 +322,7 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
     if epoch > current + 1 {
         return Err(ApiError::bad_request(format!("epoch {epoch} has not come; this is epoch {current}")));
     }
+    let _room = api.room_to_decode(&body).await?;
     let held = held_in(&api, epoch).await?;
     let answers = api.clone().slow_read(move |api| {
         let indices: Vec<Quoted> = body.list("validator indices")?;
@@ -340,5 +360,5 @@ pub(super) async fn of_epoch(State(api): State<Api>, Number(epoch): Number, body
         let answer = |index: Quoted| (index, ValidatorIndex::try_from(index.0).map_or(Ok(false), has_voted));
         Ok(indices.into_iter().map(answer).collect())
     });
-    reply(api, epoch, answers.await?).await
+    reply(api.clone(), borne_out(api, epoch, answers.await?).await?).await
 }

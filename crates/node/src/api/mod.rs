@@ -2,7 +2,7 @@
 //!
 //! Handlers never touch the protocol's state: they go through the node's [`Handle`], and whatever takes more
 //! than a moment (decoding a large body, shuffling, listing validators) runs on a blocking thread. Connections,
-//! bodies, event streams and such work are each bounded. A request without the right to write is a stranger's:
+//! bodies, unread replies, event streams and such work are each bounded. A request without the right to write is a stranger's:
 //! strangers have their own of each, one small share of time, and off loopback one of the uplink. Sealcast's signers have
 //! their own too. Among the rest, what a client needs in order to vote never waits behind readers.
 
@@ -12,7 +12,6 @@ mod beacon;
 mod boot_files;
 mod booting;
 mod certificates;
-mod connections;
 mod constants;
 mod credential;
 mod duties;
@@ -24,6 +23,7 @@ mod format;
 mod growth;
 mod guard;
 mod head;
+mod listing;
 mod liveness;
 mod memo;
 mod node_peers;
@@ -34,6 +34,8 @@ mod peers;
 mod quoted;
 mod readers;
 mod relay;
+mod replies;
+mod resend;
 mod safety;
 mod signing;
 mod state;
@@ -61,6 +63,7 @@ use types::Hash256;
 pub(crate) use self::boot_files::routes as boot_routes;
 use self::error::ApiError;
 use self::guard::{Intake, Writers};
+use self::replies::Rooms;
 use self::state::{Api, Callers, Memos, WRITE_LIMIT};
 use crate::hooks::BeforeReading;
 use crate::{ApiConfig, Handle};
@@ -177,7 +180,7 @@ const SINGLES: &str = "/eth/v2/beacon/pool/attestations";
 const BATCHES: &str = "/sealcast/v1/batches";
 
 /// What a validator's client needs in order to vote.
-fn voters_routes(writers: Writers) -> Router<Api> {
+fn voters_routes(writers: Writers, rooms: &Rooms) -> Router<Api> {
     let writes = Router::new()
         .route("/eth/v2/beacon/pool/attestations", post(submit::singles))
         .route("/sealcast/v1/beacon", get(relay::status))
@@ -189,10 +192,12 @@ fn voters_routes(writers: Writers) -> Router<Api> {
         .route("/sealcast/v1/signer/seal", post(signing::seal))
         .route("/sealcast/v1/seen/{epoch}", post(signing::seen))
         .route("/sealcast/v1/skipped/{slot}", post(votes::skipped))
-        .route("/sealcast/v1/voted/{epoch}", post(signing::voted))
+        .route("/sealcast/v1/voted/{epoch}", post(signing::voted));
+    let writes = rooms
+        .for_writes(writes)
         .route_layer(from_fn_with_state(Intake::new(WRITE_LIMIT), guard::read_body))
         .route_layer(from_fn_with_state(writers, guard::writers_only));
-    Router::new()
+    let questions = Router::new()
         .route(
             "/eth/v1/beacon/states/head/validators",
             get(beacon::validators).post(beacon::validators_by_post),
@@ -204,10 +209,12 @@ fn voters_routes(writers: Writers) -> Router<Api> {
         .route("/eth/v1/validator/beacon_committee_subscriptions", post(acknowledge::subscriptions))
         .route("/eth/v1/validator/prepare_beacon_proposer", post(acknowledge::proposers))
         .route("/eth/v2/validator/aggregate_and_proofs", post(acknowledge::aggregates))
-        .route("/sealcast/v1/homes", get(duties::homes).post(duties::homes_by_post))
+        .route("/sealcast/v1/homes", get(duties::homes).post(duties::homes_by_post));
+    let questions = rooms
+        .for_voters(questions)
         .route_layer(from_fn_with_state(Intake::new(READ_LIMIT), guard::read_body))
-        .route_layer(map_request(readers::give_way))
-        .merge(writes)
+        .route_layer(map_request(readers::give_way));
+    let others = Router::new()
         .route("/eth/v1/beacon/blocks/head/root", get(head::root))
         .route("/eth/v1/beacon/genesis", get(beacon::genesis))
         .route("/eth/v1/beacon/states/head/fork", get(constants::fork))
@@ -224,7 +231,8 @@ fn voters_routes(writers: Writers) -> Router<Api> {
         .route("/eth/v1/validator/duties/proposer/{epoch}", get(duties::of_blocks))
         .route("/eth/v2/node/version", get(status::version_v2))
         .route("/eth/v2/validator/duties/proposer/{epoch}", get(duties::of_blocks))
-        .route("/eth/v2/validator/aggregate_attestation", get(aggregates::of_duty))
+        .route("/eth/v2/validator/aggregate_attestation", get(aggregates::of_duty));
+    rooms.for_voters(others).merge(questions).merge(writes)
 }
 
 fn readers_routes() -> Router<Api> {
@@ -247,12 +255,14 @@ fn readers_routes() -> Router<Api> {
 }
 
 fn routes(api: &Api, callers: Callers, writers: Writers, feed: Router<Api>) -> Router {
+    let rooms = Rooms::new(callers);
+    let readers = rooms.for_readers(readers_routes());
     let readers = match callers {
         // They take turns already.
-        Callers::Strangers { .. } => readers_routes(),
-        Callers::Signers | Callers::Writers => readers::in_turns(readers_routes()),
+        Callers::Strangers { .. } => readers,
+        Callers::Signers | Callers::Writers => readers::in_turns(readers),
     };
-    voters_routes(writers)
+    voters_routes(writers, &rooms)
         .merge(feed)
         .with_state(api.clone())
         .merge(readers.route_layer(map_request(readers::give_way)).with_state(api.clone().for_readers()))

@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::{Extension, State};
 use chain::{Multiaddr, PeerId, Roster};
+use https::Trust;
 use protocol::{Peer, PeerHealth, PeerState, Strain};
 use serde::Serialize;
 use types::{Hash256, NodeId};
 
-use super::connections::Trust;
 use super::error::ApiResult;
 use super::format::data;
 use super::state::Api;

@@ -6,18 +6,13 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use futures::{StreamExt, TryStreamExt, stream};
 use https::{Trust, step_by_step};
 use signer::remote::FROM_SIGNER;
 use tokio::sync::Mutex;
-
-/// Writing this much to a socket takes about a tenth of a millisecond.
-const PIECE: usize = 256 << 10;
 
 /// The same routes, in turns.
 pub(super) fn in_turns<S: Clone + Send + Sync + 'static>(routes: Router<S>) -> Router<S> {
@@ -32,23 +27,10 @@ pub(super) async fn give_way(request: Request) -> Request {
 }
 
 async fn answer(State(line): State<Arc<Mutex<()>>>, request: Request, next: Next) -> Response {
-    let (mut parts, body) = step_by_step(&line, next.run(request)).await.into_parts();
-    if let Some(length) = body.size_hint().exact() {
-        if length <= PIECE as u64 {
-            return Response::from_parts(parts, body);
-        }
-        parts.headers.entry(CONTENT_LENGTH).or_insert(length.into());
-    }
-    let cut = |all: Bytes| {
-        let starts = stream::iter((0..all.len()).step_by(PIECE));
-        starts.map(move |at| Ok::<_, axum::Error>(all.slice(at..all.len().min(at + PIECE))))
-    };
-    let pieces = body.into_data_stream().map_ok(cut).try_flatten();
-    let in_turn = stream::unfold((line, pieces), |(line, mut pieces)| async move {
-        let piece = step_by_step(&line, pieces.next()).await?;
-        Some((piece, (line, pieces)))
-    });
-    Response::from_parts(parts, Body::from_stream(in_turn))
+    let (parts, body) = step_by_step(&line, next.run(request)).await.into_parts();
+    // One that is whole is short: [`https::Replies`] has cut up the others.
+    let is_whole = body.size_hint().exact().is_some();
+    Response::from_parts(parts, if is_whole { body } else { Body::from_stream(https::in_turns(line, body)) })
 }
 
 #[cfg(test)]
@@ -56,6 +38,7 @@ mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
 
+    use axum::body::Bytes;
     use axum::routing::get;
     use tokio::task::{JoinSet, yield_now};
     use tower_service::Service;
@@ -65,7 +48,7 @@ mod tests {
     #[tokio::test]
     async fn other_work_waits_for_few_of_the_readers_that_come_at_once_and_each_gets_its_whole_reply() {
         let (answered, reply) =
-            (Arc::new(AtomicUsize::new(0)), Bytes::from_iter((0..251).cycle().take(3 * PIECE + 1)));
+            (Arc::new(AtomicUsize::new(0)), Bytes::from_iter((0..251).cycle().take((3 << 18) + 1)));
         let (counter, body) = (answered.clone(), reply.clone());
         let handler = async move || {
             counter.fetch_add(1, Relaxed);

@@ -4,6 +4,7 @@
 //! The beacon node's API is not for strangers, so this is only for those who may write.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +18,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, any};
 use beacon::{Errand, FROM_NODE, Pool, Proposed, Reply, Via};
 use futures::StreamExt;
+use https::{Replies, Trust};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
 use types::{AttestationData, Epoch, Hash256, ValidatorIndex};
@@ -43,12 +45,16 @@ const OWN: [&str; 6] = [
     "/eth/v2/validator/aggregate_attestation",
 ];
 
+const EVENTS: &str = "/eth/v1/events";
 /// Clients rank a node by it, and it is the beacon node's peers that their votes and blocks go to.
 const PEER_COUNT: &str = "/eth/v1/node/peer_count";
 /// Some clients find their validators in it, if they have many.
 const HEAD_STATE: &str = "/eth/v2/debug/beacon/states/head";
 /// Holds the largest payload with over a hundred blobs, as JSON.
 const BODY_LIMIT: usize = 64 << 20;
+
+/// For long replies that are on their way.
+const UNREAD: usize = 16 << 20;
 
 /// Where a client asks whether its validators run elsewhere.
 const LIVENESS: &str = "/eth/v1/validator/liveness/";
@@ -68,8 +74,11 @@ const STREAM_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) type Handler = (MethodRouter, Arc<Pool>);
 
 pub(super) fn handler(api: Api, pool: Arc<Pool>, writers: Writers) -> Handler {
-    let relay = any(pass_on)
-        .layer(Extension(api.spec().forks.clone()))
+    let replies = Replies::new(UNREAD);
+    let relay = any(within_room)
+        .layer::<_, Infallible>(Extension(api.spec().forks.clone()))
+        .layer::<_, Infallible>(Extension(replies.clone()))
+        .layer(from_fn_with_state(replies, Replies::to_writes))
         .layer(from_fn_with_state(Intake::new(BODY_LIMIT), guard::read_body))
         .layer(from_fn_with_state(writers, guard::writers_only))
         .with_state((api, pool.clone()));
@@ -137,7 +146,18 @@ fn is_relayed(path: &str) -> bool {
     is_of_group && !OWN.contains(&path) || [PEER_COUNT, HEAD_STATE].contains(&path)
 }
 
-async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) -> ApiResult {
+async fn within_room(
+    State((api, pool)): State<(Api, Arc<Pool>)>,
+    Extension(replies): Extension<Replies>,
+    Extension(trust): Extension<Trust>,
+    request: Request,
+) -> ApiResult {
+    let is_stream = request.uri().path() == EVENTS;
+    let reply = pass_on(api, pool, request).await?;
+    Ok(if is_stream { reply } else { replies.pass_on(reply, trust.connection()) })
+}
+
+async fn pass_on(api: Api, pool: Arc<Pool>, request: Request) -> ApiResult {
     let node = &api.node;
     let feed = &node.beacon_chain().ok_or_else(no_beacon_chain)?.feed;
     let (spec, slot) = (node.chain().spec(), node.current_slot().unwrap_or_default());
@@ -167,7 +187,7 @@ async fn pass_on(State((api, pool)): State<(Api, Arc<Pool>)>, request: Request) 
         }
         return Ok(StatusCode::OK.into_response());
     }
-    let is_stream = parts.uri.path() == "/eth/v1/events";
+    let is_stream = parts.uri.path() == EVENTS;
     if is_stream {
         // Vero opens a stream again the moment that it ends, whatever the status, so a refusal must take its time.
         _ = timeout(STREAM_TIMEOUT, pool.any_usable()).await;
@@ -235,27 +255,27 @@ fn proposed_at(path: &str) -> Option<Proposed> {
 
 /// Each beacon node knows only what it has heard since it started. So all are asked, and one's failure leaves no "not live".
 async fn live_anywhere(api: Api, pool: &Pool, epoch: Epoch, body: format::Body) -> ApiResult {
-    let asked: Vec<Quoted> =
-        api.clone().for_body(&body).slow_read(move |_| body.list("validator indices")).await?;
+    let api = api.for_body(&body);
+    let _room = api.room_to_decode(&body).await?;
+    let asked: Vec<Quoted> = api.clone().slow_read(move |_| body.list("validator indices")).await?;
     duties::check_length(asked.len())?;
-    let validator = |index: &Quoted| ValidatorIndex::try_from(index.0).ok();
-    let distinct = Vec::from_iter(BTreeSet::from_iter(asked.iter().filter_map(validator)));
+    let validator = |index: Quoted| ValidatorIndex::try_from(index.0).ok();
+    let distinct = Vec::from_iter(BTreeSet::from_iter(asked.iter().copied().filter_map(validator)));
     let mut live = pool.live(epoch, &distinct).await;
     let cut_off = api.node.beacon_chain().and_then(|chain| pool.check_in_touch(&chain.feed, epoch).err());
     live.unheard = live.unheard.or(cut_off);
-    let entry = |index| json!({ "index": index, "is_live": validator(index).is_some_and(|it| live.seen.contains(&it)) });
-    let answer = json!({ "data": Vec::from_iter(asked.iter().map(entry)) }).to_string();
-    let reply = liveness::with_own(api, epoch, answer.into()).await;
-    let Some(doubt) = live.doubt.as_ref().or(live.unheard.as_ref()) else { return reply };
-    let listed = to_bytes(reply.into_response().into_body(), usize::MAX).await.unwrap_or_default();
-    let listed: Value = serde_json::from_slice(&listed).unwrap_or_default();
-    let sure =
-        Vec::from_iter(listed["data"].as_array().into_iter().flatten().filter(|it| it["is_live"] == true));
+    let is_live = |index| (index, validator(index).is_some_and(|it| live.seen.contains(&it)));
+    let answers = liveness::with_own(api.clone(), epoch, asked.into_iter().map(is_live).collect()).await;
+    let Some(doubt) = live.doubt.as_ref().or(live.unheard.as_ref()) else {
+        return liveness::reply(api, answers?).await;
+    };
+    let mut sure = answers.unwrap_or_default();
+    sure.retain(|(_, is_live)| *is_live);
     if sure.is_empty() {
         let status = live.refusal().unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
         return Err(ApiError::new(status, format!("{doubt:#}")));
     }
-    Ok(data(sure))
+    liveness::reply(api, sure).await
 }
 
 async fn decodable(parts: &Parts, body: &Bytes) -> ApiResult<format::Body> {

@@ -35,7 +35,7 @@ pub(super) async fn make_safe(node: &Handle, counted: Vec<(usize, Counted)>) -> 
         late_ones_leave(node, &votes).await;
     }
     let message = "it is counted here, but neither this node's disk nor a peer has taken it; send it to another node too";
-    let failure = |index| Failure { index, reason: "not_saved", message: message.into(), resend: Vec::new() };
+    let failure = |index| Failure::new(index, "not_saved", message);
     let unsafe_ones =
         places.into_iter().zip(&votes).filter(|(_, vote)| !is_safe && !is_at_a_peer(node, vote));
     unsafe_ones.map(|(index, _)| failure(index)).collect()
@@ -74,12 +74,7 @@ pub(super) async fn hand_over_stranded(
     tokio::spawn(async move { hand_over::note_outcome(node, sending, &singles).await });
     let Err(error) = answer.await else { return Vec::new() };
     let message = format!("it is counted here, but neither a peer nor a beacon node has taken it: {error}");
-    let failure = |(_, index)| Failure {
-        index,
-        reason: "not_handed_over",
-        message: message.clone(),
-        resend: Vec::new(),
-    };
+    let failure = |(_, index)| Failure::new(index, "not_handed_over", &*message);
     places.into_iter().enumerate().filter(|(at, _)| error.includes(*at)).map(failure).collect()
 }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use serde::{Deserialize, Serialize};
 use signer::manager::{Blind, Lookout};
 use signer::remote::BLIND;
@@ -14,7 +14,7 @@ use types::{AttestationData, PublicKeyBytes, SignatureBytes, Slot, ValidatorInde
 
 use super::duties::committee_index;
 use super::error::{ApiError, ApiResult};
-use super::format::{Body, Number, data};
+use super::format::{Body, Number, data, list_of};
 use super::quoted::{Quoted, quoted};
 use super::state::{Api, blocking};
 use crate::signing::{Answers, SignerHandle};
@@ -58,7 +58,7 @@ pub(super) async fn vote(State(api): State<Api>, body: Body) -> ApiResult {
             .submit(slot, signed.map(|(validator, _)| *validator).collect())
             .map_err(ApiError::unavailable)?;
     }
-    Ok(reply(&validators, answers))
+    reply(validators, answers).await
 }
 
 pub(super) async fn seal(State(api): State<Api>, body: Body) -> ApiResult {
@@ -68,7 +68,7 @@ pub(super) async fn seal(State(api): State<Api>, body: Body) -> ApiResult {
     let validators = indices(&request.validators)?;
     let (committee, batcher) = (committee_index(&api, request.committee_index.0)?, index(&request.batcher)?);
     let answers = signer.seal(&validators, Slot(request.slot.0), committee.into(), batcher).await;
-    Ok(reply(&validators, answers.map_err(ApiError::unavailable)?))
+    reply(validators, answers.map_err(ApiError::unavailable)?).await
 }
 
 async fn keys_in(body: Body) -> ApiResult<Vec<PublicKeyBytes>> {
@@ -116,11 +116,13 @@ fn index(&Quoted(index): &Quoted) -> ApiResult<ValidatorIndex> {
     index.try_into().map_err(|_| ApiError::bad_request(format!("{index} is too large for a validator index")))
 }
 
-fn reply(validators: &[ValidatorIndex], answers: Answers) -> Response {
-    let answers =
-        validators.iter().copied().map(quoted).zip(answers).map(|(validator_index, answer)| match answer {
-            Ok(signature) => Answer::Signed { validator_index, signature: signature.into() },
+async fn reply(validators: Vec<ValidatorIndex>, answers: Answers) -> ApiResult {
+    let answers = Vec::from_iter(validators.into_iter().map(quoted).zip(answers));
+    blocking(|| {
+        Ok(list_of(answers, |&(validator_index, ref answer)| match answer {
+            Ok(signature) => Answer::Signed { validator_index, signature: (*signature).into() },
             Err(why) => Answer::Refused { validator_index, reason: why.label(), message: why.to_string() },
-        });
-    data(answers.collect::<Vec<_>>())
+        }))
+    })
+    .await
 }

@@ -7,11 +7,11 @@ use axum::http::StatusCode;
 use certificate::Threshold;
 use chain::{Committees, EpochInfo};
 use futures::future::OptionFuture;
-use tokio::sync::Mutex;
+use https::Room;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinError;
 use types::{Epoch, Hash256, Slot, Spec};
 
-use super::connections::Room;
 use super::error::{ApiError, ApiResult};
 use super::format::{Body, Encoded};
 use super::memo::Memo;
@@ -31,6 +31,14 @@ const MOST_OF_A_VOTER: usize = 1 << 15;
 const BYTES_PER_INDEX: usize = 16;
 /// A voter's questions are of so many sizes, each twice the last.
 const SIZES: usize = MOST_OF_A_VOTER.ilog2() as usize + 1;
+
+/// The bodies of so many bytes may be decoded at once and then wait, among voters' questions and among the others.
+const DECODED_AT_ONCE: usize = 1 << 20;
+
+/// Whether a question with a body of this length may be a voter's.
+pub(super) fn may_be_a_voters(body_length: usize) -> bool {
+    body_length <= MOST_OF_A_VOTER * BYTES_PER_INDEX
+}
 
 /// Whose requests one [`Api`] serves. Each kind has its own, and so holds no turn, stream or room that another waits for.
 #[derive(Clone, Copy, PartialEq)]
@@ -85,6 +93,7 @@ pub(super) struct Api {
     readers_line: Arc<Mutex<()>>,
     /// Only one question of each size is in the voters' line, so that a crowd holds up only its like.
     by_size: Arc<[Mutex<()>; SIZES]>,
+    decoded: [Arc<Semaphore>; 2],
     size: Option<usize>,
     is_for_readers: bool,
 }
@@ -105,6 +114,7 @@ impl Api {
             readers_line: if callers == Callers::Writers { Arc::default() } else { line.clone() },
             line,
             by_size: Arc::default(),
+            decoded: [DECODED_AT_ONCE; 2].map(|bytes| Semaphore::new(bytes).into()),
             size: None,
             is_for_readers: false,
         }
@@ -128,6 +138,13 @@ impl Api {
     /// The same, for a question with this body.
     pub(super) fn for_body(self, body: &Body) -> Self {
         self.for_count(body.len().div_ceil(BYTES_PER_INDEX))
+    }
+
+    /// For a question that waits with an answer for each item of its body, and so holds many times that.
+    pub(super) async fn room_to_decode(&self, body: &Body) -> ApiResult<Option<OwnedSemaphorePermit>> {
+        let room = self.decoded[usize::from(self.is_for_readers)].clone();
+        let taking = room.acquire_many_owned(body.len().min(DECODED_AT_ONCE) as u32);
+        Ok(https::apart(taking).await.map_err(failed)?.ok())
     }
 
     /// Nothing public ties a node off the roster to its validators, so it names them to no stranger on another machine.

@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use certificate::Stake;
+use https::Trust;
 use protocol::{CommitteeIndex, Peer, Refusal};
 use serde::Serialize;
 use serde_json::json;
@@ -15,7 +16,6 @@ use signer::remote::{ROUGH_SLOT, time_headers};
 use types::{NodeId, Slot};
 
 use super::aggregates::LastHeard;
-use super::connections::Trust;
 use super::error::{ApiError, ApiResult};
 use super::format::{Query, data};
 use super::quoted::quoted;

@@ -16,11 +16,10 @@ use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
-use https::Connection;
+use https::{Connection, Held, Holds, Room, Trust};
 use net::{Quota, Rate};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use super::connections::{Held, Room, Trust};
 use super::error::{ApiError, ApiResult};
 use super::guard::{self, Intake};
 
@@ -85,7 +84,7 @@ pub(super) fn limit_to(routes: Router, uplink: Rate, body_limit: usize) -> Route
     Router::new()
         .fallback_service(routes)
         .layer(from_fn_with_state(Intake::new(body_limit), guard::read_body))
-        .layer(from_fn_with_state((uplink, Room::for_replies(ROOM)), send_in_turn))
+        .layer(from_fn_with_state((uplink, Room::for_paced_replies(ROOM)), send_in_turn))
 }
 
 async fn send_in_turn(
@@ -121,7 +120,8 @@ async fn send_in_turn(
 }
 
 fn find_room(room: &Arc<Room>, reply: &Response, to: &Connection) -> ApiResult<Option<Held>> {
-    match reply.body().size_hint().lower() as usize {
+    let unmade = reply.extensions().get::<Holds>().map(|it| it.length.unwrap_or(it.bytes));
+    match unmade.unwrap_or(reply.body().size_hint().lower() as usize) {
         ..=PIECE => Ok(None),
         length @ ..=ROOM => room.take(length, to).map(Some).ok_or_else(|| {
             ApiError::unavailable(

@@ -24,6 +24,7 @@ mod keymanager;
 mod keys;
 mod launch;
 mod members;
+mod memory;
 mod network_file;
 mod node;
 mod outlets;

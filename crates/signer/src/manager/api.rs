@@ -7,24 +7,28 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use axum::body::to_bytes;
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryFutureExt, stream};
+use https::Replies;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use std::time::Duration;
 use subtle::ConstantTimeEq;
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 use tracing::info;
 use types::PublicKeyBytes;
 
@@ -39,6 +43,12 @@ use crate::settings::{listen_on, read_token};
 
 /// Holds 10,000 keystores, and a history that lists 1.5 million votes. Reading a body takes three times its size in memory.
 const BODY_LIMIT: usize = 256 << 20;
+/// A body of up to this size waits for no other.
+const SHORT_BODY: usize = 64 << 10;
+/// An upload that sends nothing for this long must give its room back.
+const STALLED: Duration = Duration::from_secs(60);
+/// For long replies that are not yet read.
+const UNREAD: usize = 32 << 20;
 /// For strangers, and as many for those who have the token.
 const CONNECTIONS: usize = 256;
 
@@ -81,8 +91,14 @@ impl Server {
         let token = api.token.clone();
         let unknown =
             "there is only /eth/v1/keystores here: fee recipients and the like are the validator client's";
+        let replies = Replies::new(UNREAD);
+        let listing = get(list).route_layer(from_fn_with_state(replies.clone(), Replies::to_reads));
+        let changes = post(import)
+            .delete(remove)
+            .route_layer(from_fn_with_state(replies, Replies::to_writes))
+            .route_layer(from_fn_with_state(Arc::new(Semaphore::new(BODY_LIMIT)), in_turn));
         let routes = Router::new()
-            .route("/eth/v1/keystores", get(list).post(import).delete(remove))
+            .route("/eth/v1/keystores", listing.merge(changes))
             .route("/eth/v1/remotekeys", get(async || Json(json!({"data": []}))))
             .method_not_allowed_fallback(async move || Error(StatusCode::METHOD_NOT_ALLOWED, unknown.into()))
             .fallback(async move || Error(StatusCode::NOT_FOUND, unknown.into()))
@@ -132,18 +148,35 @@ fn admit(expected: &str, headers: &HeaderMap) -> Result<(), Error> {
     }
 }
 
+/// Keeps a long request unread until those in hand have no more than [`BODY_LIMIT`] with it.
+async fn in_turn(State(room): State<Arc<Semaphore>>, request: Request, next: Next) -> Response {
+    let length =
+        request.body().size_hint().upper().map_or(BODY_LIMIT, |it| it.min(BODY_LIMIT as u64) as usize);
+    let _held = OptionFuture::from((length > SHORT_BODY).then(|| room.acquire_many(length as u32))).await;
+    next.run(request).await
+}
+
+/// None if it breaks off, stalls or is too long.
+async fn whole(request: Request) -> Option<Vec<u8>> {
+    let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
+    while let Some(chunk) = timeout(STALLED, chunks.next()).await.ok()? {
+        bytes.extend_from_slice(&chunk.ok().filter(|it| bytes.len() + it.len() <= BODY_LIMIT)?);
+    }
+    Some(bytes)
+}
+
 /// No error quotes the body, which may hold passwords.
 async fn read<T: DeserializeOwned + Send + 'static>(
     request: Request,
     form: &'static str,
 ) -> Result<T, Error> {
-    let too_long = |_| {
+    let too_long = || {
         bad_request(format!(
             "the body broke off, or is over {BODY_LIMIT} bytes; if the history is that large, stop the signer, give \
              it to `sealcast keys import-history`, and then send the keys without it"
         ))
     };
-    let body = to_bytes(request.into_body(), BODY_LIMIT).await.map_err(too_long)?;
+    let body = whole(request).await.ok_or_else(too_long)?;
     blocking(move || {
         let parsed = serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_slice(&body));
         parsed.map_err(|error| {

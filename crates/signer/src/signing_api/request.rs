@@ -23,6 +23,20 @@ pub(super) const BODY_LIMIT: usize = 64 << 10;
 /// The chain's gossip takes a payload of 10 MiB, which is twice that in hex.
 pub(super) const ENVELOPE_LIMIT: usize = 24 << 20;
 
+/// Holds a payload of half a million transactions, which is more than fit that.
+const MOST_DECODED: usize = 64 << 20;
+
+/// What the parts of some JSON take in memory at most, beside its text. That can be a hundred times its length.
+fn decoded_size(json: &[u8]) -> usize {
+    let size = |byte: &u8| match byte {
+        b',' => 96,
+        b'[' => 192,
+        b'{' => 768,
+        _ => 0,
+    };
+    json.iter().map(size).sum()
+}
+
 /// The `type`s that are signed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::IntoStaticStr, strum::VariantNames)]
 #[strum(serialize_all = "SCREAMING_SNAKE_CASE")]
@@ -68,6 +82,9 @@ impl Request {
     /// An error names the field that is wrong.
     pub(crate) fn read(spec: &Spec, body: &[u8]) -> Result<Self, String> {
         let length = body.len();
+        if decoded_size(body) > MOST_DECODED {
+            return Err("the body has more lists, objects and items than any payload can".into());
+        }
         let body = serde_json::from_slice(body).map_err(|error| format!("the body must be JSON: {error}"))?;
         let body = Part::whole(&body);
         let name: String = body.at("type").read()?;

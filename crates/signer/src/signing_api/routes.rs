@@ -7,11 +7,12 @@ use axum::body::{Body, BodyDataStream};
 use axum::extract::{Path, State};
 use axum::http::header::ACCEPT;
 use axum::http::{HeaderMap, StatusCode};
-use axum::middleware::{Next, from_fn};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::TryStreamExt;
+use https::Replies;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use serde_json::json;
@@ -32,6 +33,9 @@ const JSON: &str = "application/json";
 /// A stalled upload must give its connection back.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// For lists of keys that are not yet read.
+const UNREAD: usize = 16 << 20;
+
 /// Counts by type and outcome.
 pub(super) type Requests = Family<[(&'static str, &'static str); 2], Counter>;
 
@@ -51,7 +55,10 @@ pub(super) fn router(api: Api) -> Router {
     let unknown = "this is the Remote Signing API: POST /api/v1/eth2/sign/KEY, GET /api/v1/eth2/publicKeys";
     Router::new()
         .route("/api/v1/eth2/sign/{identifier}", post(sign))
-        .route("/api/v1/eth2/publicKeys", get(public_keys))
+        .route(
+            "/api/v1/eth2/publicKeys",
+            get(public_keys).route_layer(from_fn_with_state(Replies::new(UNREAD), Replies::to_reads)),
+        )
         .route("/upcheck", get(upcheck))
         .route("/healthcheck", get(healthcheck))
         .method_not_allowed_fallback(async move || Error(StatusCode::METHOD_NOT_ALLOWED, unknown.into()))

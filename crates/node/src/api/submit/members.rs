@@ -6,16 +6,33 @@ use std::sync::Arc;
 use chain::{Committees, EpochInfo};
 use types::{BatchAttestation, Epoch, Slot, Spec, ValidatorIndex};
 
-use crate::KEPT_SLOTS;
 use crate::api::duties::draw;
 use crate::api::state::Api;
 use crate::inquiry::Signed;
+use crate::{Handle, KEPT_SLOTS};
+
+/// As many as the node keeps to prove. A batch's members take up to 32 times its size.
+const NAMED_AT_ONCE: usize = 1 << 19;
+
+/// Tells watches of votes that are made only a lot at a time.
+pub(super) fn name_in_lots(node: &Handle, votes: impl Iterator<Item = Signed>) {
+    let (mut lot, mut named) = (Vec::new(), 0);
+    for vote in votes {
+        named += vote.validators.len();
+        lot.push(vote);
+        if named >= NAMED_AT_ONCE {
+            node.name_to_watches(std::mem::take(&mut lot));
+            named = 0;
+        }
+    }
+    node.name_to_watches(lot);
+}
 
 /// It may shuffle.
-pub(super) fn signed(api: &Api, batches: Vec<BatchAttestation>) -> Vec<Signed> {
+pub(super) fn name_members(api: &Api, batches: Vec<BatchAttestation>) {
     let (kept, others): (Vec<_>, Vec<_>) = batches.into_iter().partition(|it| is_kept(api, it.data.slot));
     let kept = by_epoch(api.spec(), kept, |epoch| draw(api, epoch).ok());
-    others.into_iter().map(|it| with_members(it, None)).chain(kept).collect()
+    name_in_lots(&api.node, others.into_iter().map(|it| with_members(it, None)).chain(kept));
 }
 
 /// An old epoch's committees cost a shuffle, so each is asked for once, whatever the order of the list.
@@ -23,15 +40,15 @@ fn by_epoch(
     spec: &Spec,
     mut batches: Vec<BatchAttestation>,
     mut committees_of: impl FnMut(Epoch) -> Option<Arc<Committees>>,
-) -> Vec<Signed> {
+) -> impl Iterator<Item = Signed> {
     batches.sort_by_key(|it| it.data.slot);
     let mut last = None;
-    let signed = |batch: BatchAttestation| {
+    let signed = move |batch: BatchAttestation| {
         let epoch = spec.epoch_of(batch.data.slot);
         last.take_if(|(of, _)| *of != epoch);
         with_members(batch, last.get_or_insert_with(|| (epoch, committees_of(epoch))).1.as_deref())
     };
-    batches.into_iter().map(signed).collect()
+    batches.into_iter().map(signed)
 }
 
 /// Its batcher, and the others too if its bits fit one of these committees.
@@ -102,6 +119,7 @@ mod tests {
             let members = (0..3).map(|nth| ValidatorIndex(10 * epoch as u32 + nth)).collect();
             Some(Committees::cut(&spec, epoch, 1, members).into())
         });
+        let signed = Vec::from_iter(signed);
         assert_eq!((drawn, signed.len()), (vec![2, 3, 4], 15));
         assert!(signed.iter().all(|it| it.validators == [2, 0].map(|nth| ValidatorIndex(10 * it.data.slot.0 as u32 + nth))));
     }
