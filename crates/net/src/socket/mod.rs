@@ -220,8 +220,8 @@ impl Socket {
     /// Sends all that the pacer allows.
     pub fn flush(&mut self) {
         self.take_resolved();
-        self.try_sources();
         let now = self.now();
+        self.panel.run(now, &mut self.endpoint, &self.udp);
         self.datagrams.clear();
         self.endpoint.transmit(now, &mut self.datagrams);
         self.options.shaper.outgoing(now.steady, &mut self.datagrams);

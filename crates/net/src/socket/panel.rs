@@ -10,10 +10,10 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use types::NodeId;
 
-use super::Socket;
 use super::sources::suits;
-use crate::Batch;
+use super::udp::Udp;
 use crate::packet::{Kind, Nonce, Packet};
+use crate::{Batch, Endpoint, Now};
 
 const SEATS: usize = 4;
 /// More than the longest round trip for which delivery is promised. A later answer counts for the next round.
@@ -70,6 +70,32 @@ impl Seat {
 }
 
 impl Panel {
+    /// Holds a round, if one is due.
+    pub(super) fn run(&mut self, now: Now, endpoint: &mut Endpoint, udp: &Udp) {
+        let Some(listed) = udp.listed() else { return *self = Self::default() };
+        if self.next_round.is_some_and(|due| now.steady < due) {
+            return;
+        }
+        self.next_round = Some(now.steady + ROUND);
+        self.judge();
+        udp.prefer_systems_source(self.prefers_systems);
+
+        // The system refuses an address that belongs to a NAT, and that needs no trial.
+        let is_the_hosts = UdpSocket::bind((listed, 0)).is_ok();
+        let others = || endpoint.other_nodes().filter(|(_, address)| is_the_hosts && suits(listed, *address));
+        self.seats.retain(|seat| others().any(|it| it == (seat.node, seat.address)));
+        let unseated = others().filter(|(node, _)| self.seats.iter().all(|seat| seat.node != *node));
+        let drawn = unseated.choose_multiple(&mut rand::rng(), SEATS - self.seats.len());
+        self.seats.extend(drawn.into_iter().map(Seat::new));
+        self.seats.retain(|seat| systems_source(seat.address).is_some_and(|it| it != listed));
+
+        for (at, node, address, nonce) in self.ask() {
+            let mut question = Batch::default();
+            endpoint.write_question(now, node, address, nonce, &mut question);
+            udp.outlet.try_from(Some(listed).filter(|_| at == LISTED), &question);
+        }
+    }
+
     /// Whether the datagram answers one of its questions. Nobody off the path can know a nonce.
     pub(super) fn takes(&mut self, datagram: &[u8]) -> bool {
         if self.seats.is_empty() {
@@ -115,36 +141,6 @@ impl Panel {
             }
         }
         questions
-    }
-}
-
-impl Socket {
-    /// Holds a round, if one is due.
-    pub(super) fn try_sources(&mut self) {
-        let (now, panel) = (self.now(), &mut self.panel);
-        let Some(listed) = self.udp.listed() else { return *panel = Panel::default() };
-        if panel.next_round.is_some_and(|due| now.steady < due) {
-            return;
-        }
-        panel.next_round = Some(now.steady + ROUND);
-        panel.judge();
-        self.udp.prefer_systems_source(panel.prefers_systems);
-
-        // The system refuses an address that belongs to a NAT, and that needs no trial.
-        let is_the_hosts = UdpSocket::bind((listed, 0)).is_ok();
-        let others =
-            || self.endpoint.other_nodes().filter(|(_, address)| is_the_hosts && suits(listed, *address));
-        panel.seats.retain(|seat| others().any(|it| it == (seat.node, seat.address)));
-        let unseated = others().filter(|(node, _)| panel.seats.iter().all(|seat| seat.node != *node));
-        let drawn = unseated.choose_multiple(&mut rand::rng(), SEATS - panel.seats.len());
-        panel.seats.extend(drawn.into_iter().map(Seat::new));
-        panel.seats.retain(|seat| systems_source(seat.address).is_some_and(|it| it != listed));
-
-        for (at, node, address, nonce) in panel.ask() {
-            let mut question = Batch::default();
-            self.endpoint.write_question(now, node, address, nonce, &mut question);
-            self.udp.outlet.try_from(Some(listed).filter(|_| at == LISTED), &question);
-        }
     }
 }
 
