@@ -2721,7 +2721,7 @@ def assert_a_client_with_the_fork_is_served(rig, start):
         subjects = {"attestation": value, "sync_committee_message": value, "aggregation_slot": {"slot": str(slot + 4)}}
         replies = [have_signed(api, voter, kind, fork_info=fork, **subjects) for kind in ("ATTESTATION", "SYNC_COMMITTEE_MESSAGE", "AGGREGATION_SLOT")]
         assert all(replies[1:]), [it.text for it in replies]
-        votes += [{"attester_index": voter, "data": value, "signature": replies[0].text}] * replies[0].ok
+        votes += [{"attester_index": voter, "data": value, "signature": it.json()["signature"]} for it in replies[:1] if it.ok]
     assert len(votes) >= 3, "a vote has a tenth of a slot, which a busy machine may miss, but not so often"
     assert_valid(votes, "0x06000009")
 

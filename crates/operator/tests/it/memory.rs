@@ -58,9 +58,9 @@ fn status(socket: &mut TcpStream) -> u16 {
 fn assert_under_the_ceiling(net: &Testnet) {
     let status = fs::read_to_string(format!("/proc/{}/status", net.pid(0).as_raw_nonzero())).unwrap();
     let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
-    let peak = peak.parse::<u32>().unwrap() * 1024;
+    let peak = peak.parse::<u64>().unwrap() * 1024;
     assert!(
-        peak < 128_000_000 + 320 * net.network.registry.validators,
+        peak < 128_000_000 + 320 * u64::from(net.network.registry.validators),
         "it has held {} MB",
         peak / 1_000_000
     );
