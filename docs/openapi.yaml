@@ -29,6 +29,10 @@ info:
     they have been idle for two minutes, and 512 more end with their reply. When all are taken, a newcomer closes the oldest of the
     latter that only reads, is no signer's and has had 250 ms. Others get 512 too, and beyond that the oldest is closed, first of an
     address that has many. Both figures are lower if the node may open under 4,096 files.
+    Without TLS, up to 4,096 more may wait before they send anything, if they come from this machine or from where the token has come.
+    A request with over 16 KiB of address and headers ends its connection, and gets a 503 while 64 such are open.
+    Long replies that are not yet read share a few megabytes for each kind of caller. When those are full, a client that has read nothing for 2 s
+    is cut off, and a request waits for room. It gets a 503 after a minute of that, or after 3 s if it needs the right to write.
     Among writers, duties, homes, liveness and look-ups of up to 32,768 named validators never wait behind other reads, unless their body is over 512 KiB.
     Among those, questions of different sizes take turns. Duties of an epoch before the last wait with the other reads.
     A signer sends `Sealcast-Signer: true` with the right to write, and then shares no turn, stream or room with any other client.
@@ -1169,6 +1173,9 @@ components:
               reason:
                 enum: [malformed, bad_signature, identity, slot_over, too_early, unknown_value, other_committees, overlap, spans_homes, over_quota, nothing_new, not_handed_over, not_held, not_saved]
               message: {type: string}
+              handed_over:
+                description: Present if a beacon node has taken the vote all the same.
+                const: true
               resend:
                 description: |
                   Validators whose votes should be sent again. For `overlap`, those not yet counted, each alone. For
