@@ -265,6 +265,22 @@ def test_1204_a_key_that_was_deleted_may_begin_a_local_record_on_the_same_machin
     assert site.signing_after_a_start("c", "") == site.keys[:1]
 
 
+def test_1204_read_only_keystores_begin_no_local_record_after_an_export_at_the_other_signer(site):
+    assert site.signing_after_a_start("a") == site.signing_after_a_start("b")
+    site.history("export", "out.json", "a", site.shared)
+    shutil.rmtree(site.folder / "b.data")
+    for note in [it for it in (site.folder / "b").iterdir() if not it.name.startswith("0x")]:
+        note.unlink()
+    assert IS_SHARED in site.refusal("b")
+
+    # This export cannot find the marker among the notes, which then binds no more.
+    site.env["XDG_STATE_HOME"] += "-2"
+    site.history("export", "second.json", "b", site.shared)
+    site.env["XDG_STATE_HOME"] = str(site.folder / "state")
+    site.history("import", "out.json", "b")
+    assert site.signing_after_a_start("b", "") == site.keys
+
+
 def test_1205_earlier_releases_cannot_read_the_folders_until_the_keys_have_moved_out(site):
     files = [site.folder / it / "sealcast-history" for it in ["a", "a.data/signer"]]
     site.signing_after_a_start("a")

@@ -23,7 +23,7 @@ Such an entry commits before the first linearizable read returns. So the slots' 
 
 **5. Pruning** raises the watermark `first_slot`, folds old votes and blocks into marks, and deletes their rows, all in one write. Nothing is signed below the watermark. Long rows are [in pages](store-pages.md). Every 64th write is followed by a compaction, since etcd keeps all old values until it is told.
 
-**6. Keys that leave** are marked in the store before their history is read, so the history is final for every signer. A running signer remembers the mark, and all the history that it has seen, across a restore.
+**6. Keys that leave** are marked in the store before their history is read, so the history is final for every signer. A signer remembers the mark across a restore, [in later lives too](leavings.md), and a running one all the history that it has seen.
 A mark in the store always binds. One that is only remembered yields to a [later return](bugs/1165-an-import-was-undone.md), and only there do clocks have a say.
 
 **What is not covered:** two live clusters [that look alike](bugs/1251-two-clusters.md); a write that [an HTTP proxy](bugs/1252-a-proxy-hid-a-restore.md) holds across a restore; one member put on an old disk, which breaks Raft; and members restored with their memory while a signer sent nothing. Only a quorum of signers could cover the last, and two signers have none to spare.

@@ -6,7 +6,7 @@
 
 **Cause.** The import took a folder's name for proof of a deletion. The marker among the notes went by path alone.
 
-**Fix.** Only a noted leaving shows a deletion. A marker among the notes lists its network and keys, and binds those at any path until they have left. `sealcast-history` is a marker too, for copies that lack hidden files.
+**Fix.** Only a noted leaving shows a deletion. A marker among the notes lists its network and keys, and binds those at any path until they have left, and at their own path until they are exported. `sealcast-history` is a marker too, for copies that lack hidden files.
 
 **Test.** `test_1204_` in `interop/test_leavings.py`.
 

@@ -3,6 +3,7 @@
 //! Keystores may be read-only, so the [folders for their notes](crate::NotePlaces) get one too. Those outlast the keystores, and
 //! stay when these move. So a marker there lists its keys, and binds them at any path until they have left the shared record.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
@@ -30,28 +31,32 @@ pub(crate) fn stated_in(keystores: &Path) -> Option<FxHashSet<PublicKeyBytes>> {
 
 /// That of a record's or keystores' folder. A copy that lacks the hidden files still has the history.
 pub(crate) fn marker_in(dir: &Path) -> Option<PathBuf> {
-    let history =
-        || KeptHistory::read(dir).ok().filter(KeptHistory::is_shared).map(|_| dir.join(HISTORY_FILE));
+    let history = || KeptHistory::is_shared_in(dir).then(|| dir.join(HISTORY_FILE));
     Some(dir.join(MARKER_FILE)).filter(|it| it.exists()).or_else(history)
 }
 
-/// A marker among the folders of notes that lists one of the `keys`, unless that has `left`. Those of the keystores' `own`
-/// path bind in doubt, as when release a1767648 has written them, with no list.
+/// A marker among the folders of notes that lists one of the `keys` in `keystores`.
+///
+/// One of their `own` path binds until they are exported from there, and in doubt, as when release a1767648 has written it with
+/// no list. One of another path binds no key that has `left`, since that may have come here on purpose.
 pub(crate) fn listing<'a>(
-    own: impl Iterator<Item = &'a Path>,
+    (keystores, own): (&Path, impl Iterator<Item = &'a Path>),
     others: impl Iterator<Item = &'a Path>,
     network: Option<Genesis>,
     keys: impl FnOnce() -> Option<FxHashSet<PublicKeyBytes>>,
     left: impl FnOnce() -> Words,
 ) -> Option<PathBuf> {
-    let (keys, left) = (std::cell::LazyCell::new(keys), std::cell::LazyCell::new(left));
+    let (keys, left) = (LazyCell::new(keys), LazyCell::new(left));
+    let history = LazyCell::new(|| KeptHistory::read(keystores).ok());
+    let is_exported_since =
+        |key: &_, at: u64| history.as_ref().is_some_and(|it| it.has_heard(key, at.saturating_mul(1000)));
     let binds = |(marker, is_own): &(PathBuf, bool)| {
         let Ok(listed) = Words::read(marker) else { return *is_own && marker.exists() };
-        listed.iter().filter(|(genesis, ..)| network.is_none_or(|it| it == *genesis)).any(
-            |(genesis, key, _)| {
-                keys.as_ref().map_or(*is_own, |it| it.contains(&key)) && !left.has_left(genesis, &key)
-            },
-        )
+        let mut listed = listed.iter().filter(|(genesis, ..)| network.is_none_or(|it| it == *genesis));
+        listed.any(|(genesis, key, _)| {
+            keys.as_ref().map_or(*is_own, |it| it.contains(&key))
+                && left.left_at(genesis, &key).is_none_or(|at| *is_own && !is_exported_since(&key, at))
+        })
     };
     let places = own.map(|it| (it, true)).chain(others.map(|it| (it, false)));
     places.map(|(place, is_own)| (place.join(MARKER_FILE), is_own)).find(binds).map(|(marker, _)| marker)
@@ -77,7 +82,7 @@ pub(crate) fn mark(dir: &Path, networks: impl IntoIterator<Item = Hash256>) -> R
     if all != named || !dir.join(MARKER_FILE).exists() {
         write(dir, &all)?;
     }
-    Ok(KeptHistory::read(dir)?.set_shared(true)?)
+    Ok(KeptHistory::set_shared(dir, true)?)
 }
 
 /// Takes this network out of a folder's marker, and with the last one the marker itself.
@@ -90,5 +95,5 @@ pub(crate) fn unmark(dir: &Path, network: Option<Hash256>) -> Result<()> {
     if marker.exists() {
         files::remove(&marker).with_context(|| format!("cannot remove {}", marker.display()))?;
     }
-    Ok(KeptHistory::read(dir)?.set_shared(false)?)
+    Ok(KeptHistory::set_shared(dir, false)?)
 }

@@ -82,8 +82,8 @@ impl Words {
         self.iter().filter(move |(it, ..)| *it == genesis).map(|(_, key, word)| (key, word))
     }
 
-    pub(crate) fn has_left(&self, genesis: Genesis, key: &PublicKeyBytes) -> bool {
-        self.0.get(&(genesis, key.0)).is_some_and(|it| it.has_left)
+    pub(crate) fn left_at(&self, genesis: Genesis, key: &PublicKeyBytes) -> Option<u64> {
+        self.0.get(&(genesis, key.0)).filter(|it| it.has_left).map(|it| it.at)
     }
 
     /// Durably puts these in the place of the file's words on the same keys.

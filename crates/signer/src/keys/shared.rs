@@ -31,7 +31,7 @@ impl SharedKeystores {
     /// A file that shows any of these keys, or with None any of the folder's, to have a shared record.
     pub fn marker(&self, keys: Option<&[PublicKeyBytes]>) -> Option<PathBuf> {
         let keys = || keys.map_or_else(|| stated_in(&self.dir), |it| Some(it.iter().copied().collect()));
-        let own = self.places.all().skip(1);
+        let own = (self.dir.as_path(), self.places.all().skip(1));
         marker_in(&self.dir).or_else(|| listing(own, [].into_iter(), None, keys, || self.moves.clone()))
     }
 
@@ -40,7 +40,7 @@ impl SharedKeystores {
         let Some(live) = stated_in(&self.dir) else { return FxHashSet::default() };
         let left = FxHashSet::from_iter(self.left().map(|(key, _)| key));
         // Release a1767648 kept no notes.
-        let is_unnoted = !KeptHistory::read(&self.dir).is_ok_and(|it| it.is_shared());
+        let is_unnoted = !KeptHistory::is_shared_in(&self.dir);
         let has_left = |key: &_| left.contains(key) || is_unnoted && has_a_mark(&self.dir, key);
         deleted_in(&self.dir).into_iter().filter(|key| !live.contains(key) && has_left(key)).collect()
     }

@@ -6,6 +6,7 @@
 
 mod etcd;
 mod health;
+mod leavings;
 mod members;
 mod mixed;
 mod proxy;

@@ -10,7 +10,7 @@ mod added;
 mod retired;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -134,14 +134,25 @@ impl KeptHistory {
         })
     }
 
-    pub(crate) fn is_shared(&self) -> bool {
-        self.is_shared
+    /// Whether the one in `dir` is of keys with a shared record. It may be large, and each start asks, so this reads only its version.
+    pub(super) fn is_shared_in(dir: &Path) -> bool {
+        let wanted = format!("{{\"version\":{VERSION},");
+        let mut start = vec![0; wanted.len()];
+        let read = std::fs::File::open(dir.join(HISTORY_FILE)).and_then(|mut it| it.read_exact(&mut start));
+        read.is_ok() && start == wanted.as_bytes()
     }
 
-    /// Saves it as that of keys with a shared record, or without. Remove their marker first.
-    pub(crate) fn set_shared(mut self, is_shared: bool) -> Result<(), KeyError> {
-        self.is_changed = std::mem::replace(&mut self.is_shared, is_shared) != is_shared;
-        self.save()
+    /// Saves the one in `dir` as that of keys with a shared record, or without. Remove their marker first.
+    pub(super) fn set_shared(dir: &Path, is_shared: bool) -> Result<(), KeyError> {
+        if Self::is_shared_in(dir) == is_shared {
+            return Ok(());
+        }
+        KeptHistory { is_shared, is_changed: true, ..Self::read(dir)? }.save()
+    }
+
+    /// Whether the key has been exported from here at this [time](Self::next_time) or later.
+    pub(super) fn has_heard(&self, key: &PublicKeyBytes, time: u64) -> bool {
+        self.heard.get(&key.0) >= Some(&time)
     }
 
     /// Puts the [`GUARD_FILE`] beside a history that binds any key. It works even if a power cut leaves it empty.

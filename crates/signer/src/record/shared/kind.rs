@@ -66,10 +66,10 @@ impl RecordKind {
     pub fn marker(&self) -> Option<PathBuf> {
         self.places().take(2).find_map(marker_in).or_else(|| {
             let others = Vec::from_iter(self.keystores.iter().flat_map(NotePlaces::others));
-            let (own, others) = (self.places().skip(2), others.iter().map(PathBuf::as_path));
+            let keystores = self.places().nth(1)?;
+            let (own, others) = ((keystores, self.places().skip(2)), others.iter().map(PathBuf::as_path));
             let left = || Words::latest(self.places().chain(others.clone()), MOVES_FILE);
-            let keys = || stated_in(self.places().nth(1)?);
-            listing(own, others.clone(), self.genesis, keys, left)
+            listing(own, others.clone(), self.genesis, || stated_in(keystores), left)
         })
     }
 
@@ -160,9 +160,12 @@ impl RecordKind {
 
     /// Notes that the keys have left the shared record.
     pub fn move_out(&self) -> Result<()> {
-        // A list of keys binds none that has left, but one that an earlier release wrote does.
-        for place in self.places().skip(2).filter(|it| Words::read(&it.join(MARKER_FILE)).is_err()) {
-            let _ = std::fs::remove_file(place.join(MARKER_FILE));
+        let is_needed = |listed: Words| listed.iter().any(|(genesis, ..)| Some(genesis) != self.genesis);
+        for marker in self.places().skip(2).map(|it| it.join(MARKER_FILE)) {
+            // A list that stays binds no key that has been exported.
+            if !Words::read(&marker).is_ok_and(is_needed) {
+                let _ = std::fs::remove_file(marker);
+            }
         }
         let unmarked = self.places().take(2).try_for_each(|dir| unmark(dir, self.network()));
         unmarked.context("the keys have left, but still count as shared; mend that, and export again")

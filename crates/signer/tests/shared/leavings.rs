@@ -1,0 +1,41 @@
+//! A key that has left at one signer is of no more use to the other.
+
+use chain::stated::Unsigned;
+use sealcast_signer::Refusal;
+use types::{Hash256, Slot};
+
+use crate::rig::{BALLOTS, KEYS, settle};
+use crate::{Pair, cast, key};
+
+/// Key 0 has left at `a`, and `b` knows that.
+fn without_the_first_key() -> Option<Pair> {
+    let mut pair = Pair::new()?;
+    pair.a.remove_keys(&[key(0)]).unwrap();
+    settle(&mut pair.b);
+    Some(pair)
+}
+
+#[test]
+fn it_is_not_chosen_as_batcher() {
+    let Some(mut pair) = without_the_first_key() else { return };
+    pair.b.preseal(Slot(4)).unwrap();
+    pair.enter(4);
+    let (sent, refused) = cast(&mut pair.b, &pair.rig.value(Slot(4), 0));
+    assert_eq!((sent.len(), refused), (BALLOTS, vec!["left"]));
+}
+
+#[test]
+fn it_states_no_home() {
+    let Some(pair) = without_the_first_key() else { return };
+    let signed = pair.b.state_home(&Unsigned { seq: 1, home: None }).unwrap();
+    assert_eq!((signed.statements[0].validators().len(), signed.left_out), (u64::from(KEYS) - 1, 1));
+}
+
+#[test]
+fn it_signs_no_exit_from_the_moment_that_it_has_left_and_is_offered_to_no_client() {
+    let Some(mut pair) = Pair::new() else { return };
+    pair.a.remove_keys(&[key(0)]).unwrap();
+    assert_eq!(pair.b.sign_exit(&key(0), Hash256::ZERO), Err(Refusal::Left));
+    assert!(pair.b.sign_exit(&key(1), Hash256::ZERO).is_ok());
+    assert_eq!(pair.b.offered_keys(), Vec::from_iter((1..KEYS).rev().map(key)));
+}
