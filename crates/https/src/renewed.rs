@@ -14,7 +14,8 @@ use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme
 use tokio_rustls::TlsConnector;
 
 use crate::advice::{is_about_tls, is_refusal_of_ours, tls_advice};
-use crate::{certificates, is_cut_short, key_mismatch, private_key, provider};
+use crate::line::is_cut_short;
+use crate::pem::{certificates, key_mismatch, private_key, provider};
 
 const DAY: i64 = 24 * 3600;
 /// A certificate's end is warned of for so long, or for the last tenth of its life if that is less.

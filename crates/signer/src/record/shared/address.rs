@@ -1,7 +1,9 @@
 //! Where a shared record is, and how a signer shows who it is there.
 
+mod folders;
+
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::Url;
@@ -9,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use types::Hash256;
 
 use super::health::SharedStore;
-use super::link::{Examination, KnownCluster, Link, Purpose};
+use super::link::{KnownCluster, Link, Purpose};
 
 /// The `[signer.shared_record]` table of a settings file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,32 +89,6 @@ impl SharedRecord {
     /// Begins to connect, to whichever cluster is there. It waits for nothing. None if the record is not shared.
     pub fn connect(&self, genesis_validators_root: Hash256) -> Result<Option<SharedStore>> {
         Ok(self.link(genesis_validators_root, KnownCluster::default(), Purpose::Sign)?.map(SharedStore::new))
-    }
-
-    /// The same for the signer with these folders, which keep it to one cluster. It waits a moment for the members, and
-    /// fails if they show that it can never sign.
-    pub fn connect_from(
-        &self,
-        genesis_validators_root: Hash256,
-        data_dir: &Path,
-        keystores: Option<&Path>,
-    ) -> Result<Option<SharedStore>> {
-        let link =
-            self.link(genesis_validators_root, KnownCluster::of(data_dir, keystores), Purpose::Sign)?;
-        link.iter().try_for_each(Link::check_fit)?;
-        Ok(link.map(SharedStore::new))
-    }
-
-    /// Says what a signer with these folders would find. It writes nothing, and waits up to a few seconds.
-    pub fn examine(
-        &self,
-        genesis_validators_root: Hash256,
-        data_dir: &Path,
-        keystores: Option<&Path>,
-    ) -> Result<Option<Examination>> {
-        let link =
-            self.link(genesis_validators_root, KnownCluster::of(data_dir, keystores), Purpose::Examine)?;
-        Ok(link.as_ref().map(Link::examine))
     }
 
     fn link(&self, network: Hash256, cluster: KnownCluster, purpose: Purpose) -> Result<Option<Link>> {

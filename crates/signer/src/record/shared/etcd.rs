@@ -16,7 +16,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use serde_utils::quoted_u64;
 
-pub(super) use self::causes::FULL;
+pub(super) use self::causes::{Declined, FULL};
 
 /// A request that went to a dead leader is never answered. The member gives it up after this, and the connection is free again.
 const TRY_FOR: Duration = Duration::from_millis(250);
@@ -155,13 +155,6 @@ pub(super) struct Request {
     path: &'static str,
     json: Bytes,
     limit: Duration,
-}
-
-/// Why a member that is still connected did not do it.
-pub(super) struct Declined {
-    pub why: String,
-    /// Whether it would say the same again, as of a full store. Otherwise a write may yet take effect.
-    pub is_final: bool,
 }
 
 impl Request {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use types::Slot;
 
-use super::TRIES;
 use super::health::SharedStore;
 use super::moves::{KnownMoves, Moves};
 use super::numbering::{Numbering, rekey};
@@ -17,6 +16,9 @@ use crate::record::{KeySet, RecordError, Row};
 
 /// The row that says which keys have left.
 pub(super) const MOVES: &str = "moves";
+
+/// Other signers' writes, for one of ours.
+const MOST_PASSED_OVER: usize = 64;
 
 /// See the [module](self).
 pub(crate) struct Replica {
@@ -111,7 +113,7 @@ impl Replica {
             if !base.is_made_by(&write) {
                 passed_over += 1;
                 let is_alike = applied.is_alike(&base, change.names().chain([MOVES]), first_slot);
-                if !(self.minds_only_own_rows && is_alike && passed_over < TRIES) {
+                if !(self.minds_only_own_rows && is_alike && passed_over < MOST_PASSED_OVER) {
                     return Err(self.overtaken());
                 }
             } else if write.is_last {

@@ -3,11 +3,16 @@
 use reqwest::StatusCode;
 use serde::Deserialize;
 
-use super::Declined;
-
 pub(crate) const FULL: &str = "the store is full (etcd's alarm NOSPACE), and takes no write; run `etcdctl compact` with its \
      revision, `etcdctl defrag` and `etcdctl alarm disarm`, and raise --quota-backend-bytes if that frees too little";
 const NO_USERS: &str = "etcd has users turned on, which are not supported; run `etcdctl auth disable`, and rely on client certificates";
+
+/// Why a member that is still connected did not do it.
+pub(crate) struct Declined {
+    pub why: String,
+    /// Whether it would say the same again, as of a full store. Otherwise a write may yet take effect.
+    pub is_final: bool,
+}
 
 /// Reads a reply that is no success. After the outer error, the connection is of no use.
 pub(super) fn declined(status: StatusCode, body: &[u8], has_tls: bool) -> anyhow::Result<Declined> {

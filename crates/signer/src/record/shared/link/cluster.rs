@@ -13,7 +13,6 @@ use tracing::warn;
 
 use super::member::Report;
 use crate::keys::moves::CLUSTER_FILE;
-use crate::{RecordKind, record_dir};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Cluster {
@@ -52,10 +51,8 @@ pub(crate) struct KnownCluster {
 }
 
 impl KnownCluster {
-    pub(crate) fn of(data_dir: &Path, keystores: Option<&Path>) -> Self {
-        let folders = [record_dir(data_dir)].into_iter().chain(keystores.map(Into::into));
+    pub(crate) fn noted_in<'a>(folders: impl Iterator<Item = &'a Path>, is_bound: bool) -> Self {
         let files = folders.map(|folder| folder.join(CLUSTER_FILE)).collect();
-        let is_bound = RecordKind::of(data_dir, keystores).check(false).is_err();
         KnownCluster { files, is_bound, ..KnownCluster::default() }
     }
 
