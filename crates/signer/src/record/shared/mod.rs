@@ -30,7 +30,7 @@ use types::Slot;
 pub use self::address::SharedRecord;
 pub use self::health::SharedStore;
 pub use self::kind::{RecordKind, SharedKeystores};
-use self::numbering::{KEYS, Numbering, pack, rekey, renumber, unpack};
+use self::numbering::{KEYS, Numbering, pack, rekey};
 pub(super) use self::replica::Replica;
 use self::replica::{MOVES, damaged};
 use self::snapshot::{SLOTS, Snapshot, slot_folder};
@@ -190,8 +190,7 @@ impl Record {
         for &row in rows {
             self.history.forget_row(row);
             if let Some(stored) = name_of(row).and_then(|name| snapshot.rows.get(&name)) {
-                let ours = renumber(row, &unpack(row, &stored.bytes)?, &|key| replica.numbering.ours(key))?;
-                self.history.read_row(row, &ours).ok()?;
+                replica.numbering.read_row(&mut self.history, row, &stored.bytes)?;
             }
         }
         Some(())
@@ -212,7 +211,7 @@ impl Record {
         }
         let (number, mut rows) = (|key| replica.numbering.theirs(key), Vec::new());
         for (row, name) in self.unsynced.iter().filter_map(|row| Some((*row, name_of(*row)?))) {
-            let plain = renumber(row, &self.history.write_row(row), &number).ok_or_else(damaged)?;
+            let plain = replica.numbering.write_row(&self.history, row).ok_or_else(damaged)?;
             rows.push((name, if replica.stays_plain() { plain } else { pack(row, plain) }));
         }
         let moves = replica.new_moves.clone().or_else(|| replica.moves.to_restore());

@@ -11,7 +11,8 @@ use std::mem::take;
 use rustc_hash::FxHashMap;
 use types::PublicKeyBytes;
 
-pub(super) use self::packing::{pack, unpack};
+pub(super) use self::packing::pack;
+use self::packing::unpack;
 use super::snapshot::Rows;
 use crate::record::history::History;
 use crate::record::{KeyId, KeySet, Row};
@@ -59,6 +60,29 @@ impl Numbering {
         (first..).map(page_name).zip(bytes.chunks(PAGE).map(<[_]>::concat)).collect()
     }
 
+    /// Whether the row can pass as it is. Only the marks are worth that, since they may have a set for every key.
+    fn passes(&self, row: Row) -> bool {
+        row == Row::Marks && self.ours.iter().copied().eq(0..self.ours.len() as KeyId)
+    }
+
+    /// Puts a row of the store into the history. None if it cannot be read, or has a key that is not listed.
+    pub(super) fn read_row(&self, history: &mut History, row: Row, stored: &[u8]) -> Option<()> {
+        if !self.passes(row) {
+            return history.read_row(row, &renumber(row, &unpack(row, stored)?, &|key| self.ours(key))?).ok();
+        }
+        history.read_row(row, stored).ok()?;
+        let History { marks, only_imported, reimported, begun, .. } = history;
+        let sets = marks.votes.values().chain([&*only_imported, reimported, begun]);
+        let last = sets.filter_map(KeySet::max).chain(marks.blocks.keys().copied()).max();
+        last.is_none_or(|key| self.ours(key).is_some()).then_some(())
+    }
+
+    /// A row of the history, in the plain form and the store's numbers. The store must list all keys.
+    pub(super) fn write_row(&self, history: &History, row: Row) -> Option<Vec<u8>> {
+        let ours = history.write_row(row);
+        if self.passes(row) { Some(ours) } else { renumber(row, &ours, &|key| self.theirs(key)) }
+    }
+
     pub(super) fn len(&self) -> usize {
         self.ours.len()
     }
@@ -73,7 +97,7 @@ impl Numbering {
 }
 
 /// The same row with other numbers. None if it cannot be read, or has a key that `number` does not know.
-pub(super) fn renumber(row: Row, bytes: &[u8], number: &dyn Fn(KeyId) -> Option<KeyId>) -> Option<Vec<u8>> {
+fn renumber(row: Row, bytes: &[u8], number: &dyn Fn(KeyId) -> Option<KeyId>) -> Option<Vec<u8>> {
     let mut part = History::default();
     part.read_row(row, bytes).ok()?;
     let History {
