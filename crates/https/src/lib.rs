@@ -13,6 +13,7 @@ mod line;
 mod lobby;
 mod names;
 mod pages;
+mod pem;
 mod renewed;
 mod replies;
 mod room;
@@ -23,13 +24,10 @@ mod steps;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result};
 use reqwest::redirect::{Action, Attempt, Policy};
 use reqwest::{ClientBuilder, StatusCode, Url};
 use rustls::ServerConfig;
-use rustls::crypto::CryptoProvider;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 pub use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub use self::addresses::endpoint;
@@ -38,6 +36,7 @@ pub use self::connections::Connection;
 pub use self::events::events;
 pub use self::line::{Line, is_cut_short};
 pub use self::pages::is_from_a_page;
+use self::pem::{certificates, key_mismatch, private_key, provider};
 pub use self::renewed::Credentials;
 pub use self::replies::{Holds, Replies, in_turns};
 pub use self::room::{Held, Room};
@@ -70,37 +69,9 @@ pub fn acceptor(certificate_file: &Path, key_file: &Path) -> Result<TlsAcceptor>
     Ok(Arc::new(config.with_context(|| key_mismatch(certificate_file, key_file))?).into())
 }
 
-fn private_key(file: &Path) -> Result<PrivateKeyDer<'static>> {
-    let name = file.display();
-    let pem = text::read(file).with_context(|| format!("TLS key file {name}"))?;
-    // The parser's own message may quote the file.
-    PrivateKeyDer::from_pem_slice(pem.as_bytes())
-        .map_err(|_| anyhow!("TLS key file {name} must hold a private key in PEM, with no passphrase"))
-}
-
-fn key_mismatch(certificate_file: &Path, key_file: &Path) -> String {
-    format!(
-        "{} must be the key of the first certificate in {}",
-        key_file.display(),
-        certificate_file.display()
-    )
-}
-
 /// The certificate that a server with this PEM file presents, in DER.
 pub fn first_certificate(file: &Path) -> Result<Vec<u8>> {
     Ok(certificates(file)?[0].to_vec())
-}
-
-fn certificates(file: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let pem = text::read(file).with_context(|| format!("certificate file {}", file.display()))?;
-    let all: Vec<_> =
-        CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().unwrap_or_default();
-    ensure!(
-        !all.is_empty(),
-        "{} must hold certificates in PEM, as `-----BEGIN CERTIFICATE-----`",
-        file.display()
-    );
-    Ok(all)
 }
 
 #[expect(clippy::disallowed_methods, reason = "this is the one place")]
@@ -119,13 +90,6 @@ fn redirect(attempt: Attempt<'_>) -> Action {
         }
         _ => attempt.stop(),
     }
-}
-
-/// A program that embeds a node may have chosen already, and its choice stands.
-#[expect(deprecated, reason = "it lacks only post-quantum key exchange; journal/keys.md has the trade")]
-fn provider() -> Arc<CryptoProvider> {
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    CryptoProvider::get_default().expect("one is installed by now").clone()
 }
 
 /// Whether a request failed because nothing listens at its address. A machine that is out of reach may still be running.
