@@ -12,7 +12,7 @@ The signer's three listeners had no limit and no timeout, and it did not raise i
 overlooks an address's first 16 connections, spares addresses that have shown the token, and counts IPv6 by /64. A trusted connection is never turned out. Beyond their places they are told
 `Connection: close` with their reply, so a client with a connection for each key loses no request. The signer raises its limit on files.
 
-Streams and room for replies are [taken back](../../crates/node/src/api/connections.rs) only when a newcomer needs them, from a reader that has stalled or holds more. We chose that over a timeout on writes, which a reader
+Streams and room for replies are [taken back](../../crates/https/src/room.rs) only when a newcomer needs them, from a reader that has stalled or holds more. We chose that over a timeout on writes, which a reader
 evades by taking a byte now and then, and which would cut off an honest builder that pauses. Token holders have their own streams for every topic.
 
 **Tests.** `idle_connections_to_a_signers_three_ports_leave_it_files_to_vote_and_answer_with`, `a_large_reply_that_is_never_read_denies_other_readers_nothing`,
