@@ -2,7 +2,7 @@
 //!
 //! It times a slot's votes from the call to the last ballot, with a file and with three members on this machine, in turn.
 //! Both use the temporary folder's disk. It fails if the store adds over 10 ms to the 99th percentile.
-//! Of two signers the quicker counts, since the network takes its votes. The other, shown another head, signs twice.
+//! Of two signers the slower counts. It is shown another head, and so signs twice.
 #![allow(clippy::unwrap_used, reason = "a benchmark that cannot be set up should stop")]
 
 #[allow(dead_code, reason = "the tests use more of it")]
@@ -96,7 +96,7 @@ impl Subject {
         }
     }
 
-    /// Returns the quickest one's 99th percentile.
+    /// Returns the slowest one's 99th percentile.
     fn report(&self) -> f64 {
         let of_place = |place: usize| {
             let mut ms = Vec::from_iter(self.ms.iter().map(|it| it[place]));
@@ -106,7 +106,7 @@ impl Subject {
             println!("{name:24} p50 {p50:5.1}   p90 {p90:5.1}   p99 {p99:5.1}   max {max:5.1} ms");
             p99
         };
-        Vec::from_iter((0..self.signers.len()).map(of_place))[0]
+        (0..self.signers.len()).map(of_place).fold(0.0, f64::max)
     }
 }
 

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use check::record::{Aggregate, Members};
+use check::record::{Aggregate, Entry, Members};
 use scenario::{FaultKind, Plan};
 use types::Slot;
 
@@ -34,6 +34,7 @@ pub(super) async fn at_the_deadline(node: Arc<Observed>, slot: Slot) -> Option<u
         Some(aggregates) => aggregates,
         None => {
             node.setup.clock.sleep_until(second_chance(plan, node.id, slot)?).await;
+            node.record(Entry::ReadAgain);
             node.read(slot).await?
         }
     };

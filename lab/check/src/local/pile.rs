@@ -66,6 +66,7 @@ impl Pile {
             Entry::Ready => self.readied.push(at),
             Entry::Submitted(submission) => self.submissions.push((at, submission)),
             Entry::Read(reading) => self.readings.push((at, reading)),
+            Entry::ReadAgain => self.count("readings/second".into(), 1),
             Entry::Heard { listener, committee, message, answer, .. } => {
                 self.heard.push(Heard { at, listener, committee, message: *message, answer });
             }

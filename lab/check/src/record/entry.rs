@@ -57,6 +57,8 @@ pub enum Entry {
     Cost(Box<Cost>),
     /// As an attacker of this `kind`, it sent `count` more things of the sort `what`.
     Attacked { kind: Cow<'static, str>, what: Cow<'static, str>, count: u64 },
+    /// The node gave nothing at two-thirds slot, and had an excuse, so the launcher reads it again now.
+    ReadAgain,
 }
 
 /// A step in handling one duty. Whoever keeps many may name its messages and seats in a shorter way.

@@ -291,6 +291,11 @@ fn timeline(run: &Run, faults: &[Fault]) -> Vec<Episode> {
 
 fn notes(run: &Run, figures: &Figures) -> Vec<String> {
     let mut notes = figures.notes.clone();
+    if let Some(count) = figures.counters.get("readings/second") {
+        notes.push(format!(
+            "{count} readings at the deadline were tried again, at nodes that were owed no vote."
+        ));
+    }
     if figures.bounded > 0 {
         notes.push(format!("{} of the settle times are upper bounds, for want of detail.", figures.bounded));
     }

@@ -273,3 +273,12 @@ fn two_readings_are_due_only_once_the_nodes_clock_has_stayed_past_the_end() {
         story.breaks(broken);
     }
 }
+
+#[test]
+fn the_report_counts_the_readings_that_were_tried_again() {
+    let mut story = Story::healthy();
+    [1, 2].into_iter().for_each(|node| story.add(node, 2_100, Entry::ReadAgain));
+    let report = story.passes();
+    assert_eq!(report["counters"]["readings/second"], 2);
+    assert!(report["notes"].to_string().contains("2 readings at the deadline were tried again"));
+}

@@ -117,11 +117,27 @@ fn clear(replies: &Replies, validator: u32, operator: usize) -> Result<(), Doubt
     replies.suffice_for(ValidatorIndex(validator), Demand::WholeEpoch, Some(NodeId(operator as u32)), [])
 }
 
-/// Node `n` is the operator of validators `3n` to `3n + 2`. The first votes there, the second anywhere, the third nowhere.
 #[test]
 fn under_drawn_faults_no_key_is_denied_that_voted_through_its_operator_or_a_node_that_answers() {
+    // A small roster clears 140. The next test demands more.
+    for (more, fewest) in [(0, 70), (SMALL_ROSTER, 1000)] {
+        let (cleared, refused) = idle_keys_under_drawn_faults(more);
+        assert!(cleared > fewest && refused > 1000, "{cleared} cleared under faults, and {refused} refused");
+    }
+}
+
+#[test]
+#[should_panic(expected = "few idle keys are cleared")]
+fn known_issue_1383_a_small_roster_clears_idle_keys_under_faults() {
+    assert!(idle_keys_under_drawn_faults(0).0 > 1000, "few idle keys are cleared");
+}
+
+/// How many are cleared under faults, and how many refused, on rosters of up to 40 nodes and so many `more`. It fails if a vote is denied.
+///
+/// Node `n` is the operator of validators `3n` to `3n + 2`. The first votes there, the second anywhere, the third nowhere.
+fn idle_keys_under_drawn_faults(more: usize) -> (usize, usize) {
     let (mut cleared, mut refused) = (0, 0);
-    for (seed, more) in (0..300).flat_map(|seed| [(seed, 0), (seed, SMALL_ROSTER)]) {
+    for seed in 0..300 {
         let size = more + 1 + seed as usize % 40;
         let (mut net, fault_rate) = (Network::new(size, seed), [0.0, 0.1, 0.3][seed as usize % 3]);
         let spares = Vec::from_iter((0..size).map(|_| net.rng.random_range(0..size)));
@@ -149,7 +165,7 @@ fn under_drawn_faults_no_key_is_denied_that_voted_through_its_operator_or_a_node
             refused += usize::from(idle.is_err());
         }
     }
-    assert!(cleared > 1000 && refused > 1000, "{cleared} cleared under faults, and {refused} refused");
+    (cleared, refused)
 }
 
 #[test]
