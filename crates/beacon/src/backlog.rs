@@ -70,7 +70,8 @@ impl Backlog {
         self.pushed
     }
 
-    fn drop_old(&mut self) {
+    /// Until then a vote counts as on offer, and nobody hands it over again.
+    pub(crate) fn drop_old(&mut self) {
         let keep_for =
             |path| if path == PREFERENCES { self.keep_for.saturating_mul(2) } else { self.keep_for };
         self.entries.retain(|_, entry| entry.at.elapsed() < keep_for(entry.post.path));
@@ -82,10 +83,10 @@ impl Backlog {
     }
 
     /// A replay of this post has failed. It rests for `first`, and twice as long each time, so that one that will never
-    /// be taken costs only a few tries.
-    pub(crate) fn put_off(&mut self, number: u64, first: Duration) {
+    /// be taken costs few tries. But none rests beyond `longest`, since it may be taken at any time, and is of use only so long.
+    pub(crate) fn put_off(&mut self, number: u64, first: Duration, longest: Duration) {
         if let Some(Entry { rest, .. }) = self.entries.get_mut(&number) {
-            *rest = Some((Instant::now(), rest.map_or(first, |(_, last)| 2 * last)));
+            *rest = Some((Instant::now(), rest.map_or(first, |(_, last)| longest.min(2 * last))));
         }
     }
 
@@ -183,10 +184,12 @@ mod tests {
     fn a_post_that_rests_holds_up_no_other() {
         let mut backlog = Backlog::new(Duration::MAX);
         let [_, newest] = [1, 2].map(|size| backlog.push(post("", size), false));
-        backlog.put_off(newest, Duration::from_secs(3600));
+        let hour = Duration::from_secs(3600);
+        for hours in [1, 2, 3, 3] {
+            backlog.put_off(newest, hour, 3 * hour);
+            assert_eq!(backlog.entries[&newest].rest.unwrap().1, hours * hour);
+        }
         assert_eq!(replayed(&mut backlog), [1]);
-        backlog.put_off(newest, Duration::from_secs(3600));
-        assert_eq!(backlog.entries[&newest].rest.unwrap().1, Duration::from_secs(7200));
     }
 
     #[test]

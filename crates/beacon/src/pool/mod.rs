@@ -210,6 +210,7 @@ impl Pool {
             self.outages.lock()[rank].iter_mut().for_each(|ended_at| *ended_at = Instant::now());
         }
         self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
+        self.backlogs.iter().for_each(|backlog| backlog.lock().drop_old());
         if standing == Usable {
             self.replay(rank);
         } else if standing < Slow {

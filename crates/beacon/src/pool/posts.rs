@@ -15,8 +15,9 @@ use super::{NONE_USABLE, Pool};
 use crate::post::{AGGREGATES, FOR_ALL, Post, SETTINGS, SINGLES, SUBSCRIPTIONS};
 use crate::sending::{NotTaken, OnEnd, Recipient, Sending};
 
-/// The part of a slot for which a missed post rests when its replay has first failed.
-const REST_DIVISOR: u32 = 8;
+/// The parts of a slot for which a missed post rests when its replay has first failed, and at most.
+const FIRST_REST_DIVISOR: u32 = 8;
+const LONGEST_REST_DIVISOR: u32 = 2;
 /// The part of a slot in which all nodes must have taken a list in SSZ.
 const SSZ_DIVISOR: u32 = 8;
 /// A signer's votes and aggregates of an epoch. Clients may have made thousands of posts.
@@ -137,7 +138,7 @@ impl Pool {
 
     fn replay_from(&self, rank: usize, mut next: (u64, Post)) {
         let backlog = self.backlogs[rank].clone();
-        let (to, first_rest) = (self.recipient(rank), self.slot / REST_DIVISOR);
+        let (to, slot) = (self.recipient(rank), self.slot);
         tokio::spawn(async move {
             let mut failed = Vec::new();
             loop {
@@ -148,7 +149,7 @@ impl Pool {
                 let mut backlog = backlog.lock();
                 // A setting cannot rest, since an older one may have undone it.
                 if has_failed && !SETTINGS.contains(&post.path) {
-                    backlog.put_off(number, first_rest);
+                    backlog.put_off(number, slot / FIRST_REST_DIVISOR, slot / LONGEST_REST_DIVISOR);
                 }
                 backlog.settle(number, !is_usable || failed.contains(&number));
                 let Some(later) = is_usable.then(|| backlog.replay_next_but(&failed)).flatten() else {
@@ -209,5 +210,23 @@ mod tests {
     async fn a_missed_post_is_offered_again_until_it_is_taken_or_refused_for_good() {
         assert_eq!(offers(AGGREGATES, &[503, 429, 400]).await, 4);
         assert_eq!(offers(SUBSCRIPTIONS, &[503, 400]).await, 2);
+    }
+
+    #[tokio::test]
+    async fn a_vote_that_was_refused_for_long_is_still_offered() {
+        let offered = timeout(Duration::from_secs(120), offers(AGGREGATES, &[503; 20])).await;
+        assert_eq!(offered, Ok(21));
+    }
+
+    #[tokio::test]
+    async fn a_vote_does_not_stay_on_offer_for_good_at_a_node_that_is_away() {
+        let spec = Spec { slot_ms: 10, slots_per_epoch: 1, ..Spec::ethereum(1) };
+        let pool = Pool::new(vec![BeaconNode::new("http://127.0.0.1:1", Duration::ZERO).unwrap()], &spec);
+        let post = Post::new(SINGLES, HeaderMap::new(), Bytes::new());
+        let is_taken = post.is_taken.subscribe();
+        pool.backlogs[0].lock().push(post, false);
+        sleep(2 * spec.slot_duration()).await;
+        pool.set_standing(0, Unusable);
+        assert!(is_taken.has_changed().is_err());
     }
 }
