@@ -64,6 +64,11 @@ pub enum Refusal {
     /// Only health gives it.
     #[error("this signer has no keys; import some")]
     NoKeys,
+    /// Its vote could be in no block, and would spend the key's one vote of the epoch.
+    #[error(
+        "another signer of the shared record follows a newer chain, so this one leaves the votes to it; check its node's beacon nodes"
+    )]
+    ChainBehind,
     /// The slot has been pruned from the record.
     #[error("the slot is older than the signing record keeps")]
     TooOld,
@@ -133,6 +138,7 @@ impl Refusal {
                 | TimeUnconfirmed
                 | AheadOfPeers
                 | BarredForLong { .. }
+                | ChainBehind
                 | Disk(_)
                 | Left
                 | SharedRecord(_)

@@ -13,6 +13,7 @@ use crate::arrivals::Arrivals;
 use crate::handing_over::owed::{Parting, first_open};
 use crate::horizon::{Basis, Horizon};
 use crate::keyring::Keyring;
+use crate::lag::{Lag, OwnView};
 use crate::plan::Plan;
 use crate::record::{KeySet, Row, Span, Stop, Verdict};
 use crate::scribe::Scribe;
@@ -104,6 +105,8 @@ pub struct Signer<S: Scheme = Bls> {
     pub(crate) shared_logged: u64,
     /// Validators that were called shared when they were not yet known to be ours.
     pub(crate) shared_if_ours: Vec<ValidatorIndex>,
+    /// Kept only with a shared record, beside a beacon chain.
+    pub(crate) own_view: Option<OwnView>,
     /// Until the record has been read, duties wait here.
     unplanned: Option<BTreeMap<Slot, Vec<Duty>>>,
 }
@@ -161,6 +164,7 @@ impl<S: Scheme> Signer<S> {
             shared: KeySet::new(),
             shared_logged: 0,
             shared_if_ours: Vec::new(),
+            own_view: None,
             unplanned: Some(BTreeMap::new()),
         }
     }
@@ -389,6 +393,8 @@ impl<S: Scheme> Signer<S> {
             self.horizon.bars_vote(data.slot, data.source.epoch, basis)
         };
         let barred = barred.or(self.is_feed_silent.then_some(Refusal::NotYet));
+        let is_behind = basis == Basis::OwnFeed && self.lag(data.slot) == Lag::Branch;
+        let barred = barred.or(is_behind.then_some(Refusal::ChainBehind));
         let too_new = self.arrivals.barred(|horizon| horizon.bars_vote(data.slot, data.source.epoch, basis));
         let span = self.span_of(data, keys);
         let mut unsure = self.arrivals.barred(|horizon| horizon.bars_source(span.source));

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use types::{AttestationData, PublicKeyBytes};
 
 use crate::horizon::Basis;
+use crate::lag::Lag;
 use crate::record::KeySet;
 use crate::{Key, Refusal, Scheme, Signer};
 
@@ -80,7 +81,8 @@ impl<S: Scheme> Signer<S> {
             // Before the trial, so that no change is missed.
             self.watched.withheld.iter_mut().for_each(Withheld::mark_unchanged);
             let bar = self.try_next_votes(data).refusals.into_iter().next();
-            self.note_bar(bar);
+            let is_stuck = self.lag(data.slot) > Lag::Head(STANDING_FOR_SLOTS.into());
+            self.note_bar(bar.or(is_stuck.then_some(Refusal::ChainBehind)));
         }
     }
 

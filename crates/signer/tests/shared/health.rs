@@ -3,12 +3,13 @@
 use anyhow::Result;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
-use types::FeedKind;
+use types::{FeedKind, Hash256, Slot};
 
 use crate::etcd::Etcd;
-use crate::rig::Rig;
+use crate::rig::{KEYS, Rig, settle};
 use crate::running::{Running, network, now, until};
 use crate::watch::Says;
+use crate::{Pair, SOME, cast, hindrance};
 
 async fn says(signer: &Running, reason: Option<&'static str>) {
     until(reason.unwrap_or("it is ready"), || signer.hindrance() == reason).await;
@@ -42,6 +43,54 @@ async fn a_signer_whose_key_is_withheld_behind_a_mark_or_gone_says_so() {
     says(&signer, Some("below_marks")).await;
     signer.service.mailbox().ask(|it| it.remove_keys(&[crate::key(0)])).await.unwrap().unwrap();
     says(&signer, Some("no_keys")).await;
+}
+
+fn value(pair: &Pair, slot: u64, head: u8, source: u64) -> types::AttestationData {
+    let mut data = pair.rig.value(Slot(slot), 0);
+    (data.beacon_block_root, data.source.epoch) = (Hash256::repeat_byte(head), source);
+    data
+}
+
+/// Plays a slot in which `b` is asked first. Returns how many ballots each releases, and what `b` is refused for.
+fn play(pair: &mut Pair, slot: u64, a: (u8, u64), b: (u8, u64)) -> (usize, usize, Vec<&'static str>) {
+    pair.enter(slot);
+    let (of_a, of_b) = (value(pair, slot, a.0, a.1), value(pair, slot, b.0, b.1));
+    settle(&mut pair.b);
+    let (by_b, refused) = cast(&mut pair.b, &of_b);
+    (cast(&mut pair.a, &of_a).0.len(), by_b.len(), refused)
+}
+
+#[test]
+fn a_signer_whose_chain_is_stuck_spends_no_vote_and_says_so() {
+    let Some(mut pair) = Pair::on(FeedKind::Beacon) else { return };
+    let all = KEYS as usize;
+    assert_eq!(play(&mut pair, 3, (3, 2), (3, 2)), (all, all, vec![]));
+    pair.enter(4);
+    let (of_a, of_b) = (value(&pair, 4, 4, 2), value(&pair, 4, 3, 2));
+    assert_eq!(cast(&mut pair.a, &of_a), cast(&mut pair.b, &of_b));
+
+    assert_eq!(play(&mut pair, 5, (5, 2), (3, 2)), (all, 0, vec!["chain_behind"]));
+    assert_eq!((hindrance(&pair.a), hindrance(&pair.b)), (None, Some("chain_behind")));
+    assert_eq!(play(&mut pair, 6, (6, 5), (6, 5)), (all, all, vec![]));
+    assert_eq!(hindrance(&pair.b), None);
+}
+
+#[test]
+fn a_signer_on_a_minority_branch_decides_nothing() {
+    let Some(mut pair) = Pair::on(FeedKind::Beacon) else { return };
+    pair.enter(4);
+    let (of_a, of_b) = (value(&pair, 4, 4, 3), value(&pair, 4, 44, 2));
+    assert_eq!(pair.a.cast_as_decided(&of_a, &SOME, |_, _| ()), []);
+    let (sent, refused) = cast(&mut pair.b, &of_b);
+    assert_eq!((sent.len(), refused), (KEYS as usize - SOME.len(), vec!["chain_behind"]));
+}
+
+#[test]
+fn signers_on_a_chain_with_no_blocks_go_on_voting() {
+    let Some(mut pair) = Pair::on(FeedKind::Beacon) else { return };
+    for slot in 3..8 {
+        assert_eq!(play(&mut pair, slot, (3, 2), (3, 2)), (KEYS as usize, KEYS as usize, vec![]));
+    }
 }
 
 #[test]
