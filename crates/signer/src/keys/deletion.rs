@@ -12,7 +12,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use chain::disk::folder_of;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use types::PublicKeyBytes;
 
 use super::error::{KeyError, blame};
@@ -20,6 +20,8 @@ use super::files;
 use super::finding::{entries_of, keystore_paths, name_of, read_keystore};
 use super::marks::{id_of, line_for, mark_in, mark_of, posted_as};
 use crate::keystore::Keystore;
+
+const KEY_AS_TEXT: usize = "0x".len() + 2 * size_of::<PublicKeyBytes>();
 
 /// Marks a keystore and sets it aside, durably.
 pub(super) fn delete(path: &Path) -> Result<(), KeyError> {
@@ -70,29 +72,51 @@ pub(super) fn mark_all<'a>(dir: &Path, live: impl Iterator<Item = &'a Keystore>)
     if has_written { files::sync_folder(dir) } else { Ok(()) }
 }
 
-/// Has `write` add this keystore to `dir`, and then ends any deletion of its key. Copies that have come since that are
-/// set aside, as they may need another password.
-pub fn undelete<E: From<KeyError>>(
-    dir: &Path,
-    keystore: &Keystore,
-    write: impl FnOnce() -> Result<(), E>,
-) -> Result<(), E> {
-    let (mark, id) = (mark_of(dir, keystore), id_of(keystore));
-    // Not to read all others for each of thousands that return.
-    let is_anothers =
-        |name: String| name.starts_with("0x") && name.len() > id.len() && !name.starts_with(&id);
-    let is_a_copy =
-        |path: &&PathBuf| !is_anothers(name_of(path)) && read_keystore(path).is_ok_and(|it| id_of(&it) == id);
-    if !mark.exists() {
-        return write();
+/// Adds one request's keystores to a folder. That is listed only once, since thousands may return to it.
+#[derive(Default)]
+pub struct Additions {
+    /// The files that may be each key's.
+    listed: Option<FxHashMap<String, Vec<PathBuf>>>,
+}
+
+impl Additions {
+    /// Has `write` add this keystore to `dir`, and then ends any deletion of its key. Copies that have come since that are
+    /// set aside, as they may need another password.
+    pub fn undelete<E: From<KeyError>>(
+        &mut self,
+        dir: &Path,
+        keystore: &Keystore,
+        write: impl FnOnce() -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mark, id) = (mark_of(dir, keystore), id_of(keystore));
+        if !mark.exists() {
+            return write();
+        }
+        // A write that fails must not end the mark.
+        if let Some(decoy) = decoy_of(dir, keystore).filter(|it| it.exists()) {
+            std::fs::remove_file(&decoy).map_err(blame(&decoy))?;
+        }
+        let listed = match &mut self.listed {
+            Some(listed) => listed,
+            unlisted => unlisted.insert(files_by_key(dir)?),
+        };
+        let is_a_copy = |path: &&PathBuf| read_keystore(path).is_ok_and(|it| id_of(&it) == id);
+        for copy in listed.get(&id).into_iter().flatten().filter(is_a_copy) {
+            files::set_aside(copy).map_err(blame(copy))?;
+        }
+        write()?;
+        Ok(files::remove(&mark).map_err(blame(&mark))?)
     }
-    // A write that fails must not end the mark.
-    if let Some(decoy) = decoy_of(dir, keystore).filter(|it| it.exists()) {
-        std::fs::remove_file(&decoy).map_err(blame(&decoy))?;
+}
+
+/// A file that is named after a key is taken for that key's, unread.
+fn files_by_key(dir: &Path) -> Result<FxHashMap<String, Vec<PathBuf>>, KeyError> {
+    let mut listed = FxHashMap::<_, Vec<_>>::default();
+    for path in keystore_paths(dir)? {
+        let named = name_of(&path).get(..KEY_AS_TEXT).filter(|it| it.starts_with("0x")).map(String::from);
+        if let Some(id) = named.or_else(|| read_keystore(&path).ok().map(|it| id_of(&it))) {
+            listed.entry(id).or_default().push(path);
+        }
     }
-    for copy in keystore_paths(dir)?.iter().filter(is_a_copy) {
-        files::set_aside(copy).map_err(blame(copy))?;
-    }
-    write()?;
-    Ok(files::remove(&mark).map_err(blame(&mark))?)
+    Ok(listed)
 }

@@ -8,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{info, warn};
 use types::PublicKeyBytes;
 
+use super::deletion::Additions;
 use super::error::{KeyError, blame};
 use super::finding::{Found, drafts_in, find_own, keystore_paths, read_keystore};
 use super::history::KeptHistory;
@@ -236,7 +237,11 @@ impl Folder {
     }
 
     /// The password goes first, because a keystore without one would stop the next start.
-    pub(crate) fn add(&mut self, Newcomer { keystore, password, key }: Newcomer) -> Result<(), NotAdded> {
+    pub(crate) fn add(
+        &mut self,
+        Newcomer { keystore, password, key }: Newcomer,
+        additions: &mut Additions,
+    ) -> Result<(), NotAdded> {
         let (path, password_file) =
             (self.dir.join(format!("{}.json", key.name())), self.passwords.file_of(&key.name()));
         let was_there = path.exists() || self.names.contains(&key.name());
@@ -247,7 +252,7 @@ impl Folder {
             files::replace(&path, &json).map_err(blame(&path))
         };
         // A failure may come after the file has got its name. One that we did not bring is not ours to take back.
-        let outcome = match deletion::undelete(&self.dir, &keystore, write) {
+        let outcome = match additions.undelete(&self.dir, &keystore, write) {
             Err(error)
                 if !was_there && (matches!(path.try_exists(), Ok(false)) || files::remove(&path).is_ok()) =>
             {

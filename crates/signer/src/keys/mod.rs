@@ -24,7 +24,7 @@ mod unlock;
 
 pub use crate::record::SharedKeystores;
 pub use cache::CACHE_FILE;
-pub use deletion::{deleted_in, undelete};
+pub use deletion::{Additions, deleted_in};
 pub use error::KeyError;
 pub(crate) use error::blame;
 #[cfg(test)]

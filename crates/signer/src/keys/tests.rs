@@ -97,7 +97,7 @@ fn with_a_password_for_each_key_the_cache_needs_them_all_and_forgets_a_removed_k
     let dispatcher = Dispatcher::new(true);
     let mut folder = dispatcher.open(true).unwrap();
     let newcomer = folder.opener()(&keystore(6, "theirs"), Password::new("theirs")).unwrap();
-    folder.add(newcomer).unwrap();
+    folder.add(newcomer, &mut Additions::default()).unwrap();
     assert!(matches!(folder.remove(&[public(0), public(8)])[..], [Ok(true), Ok(false)]));
     assert_eq!(dispatcher.cached(), [1, 2, 3, 4, 5, 6]);
     assert!(!dispatcher.path(&format!("passwords/{}", public(0))).exists());
@@ -211,7 +211,7 @@ fn a_key_that_comes_again_under_another_password_leaves_its_first_keystore_reada
     dispatcher.put(6);
     for index in [0, 6] {
         let newcomer = folder.opener()(&keystore(index, "theirs"), Password::new("theirs")).unwrap();
-        folder.add(newcomer).unwrap();
+        folder.add(newcomer, &mut Additions::default()).unwrap();
     }
     assert_eq!(held(&dispatcher.open(false).unwrap()), [0, 1, 2, 3, 4, 5, 6]);
 }
@@ -227,4 +227,42 @@ fn a_removal_finds_a_keystore_that_states_no_key_and_the_draft_of_a_killed_comma
     assert!(matches!(folder.remove(&[public(6)])[..], [Ok(true)]));
     assert_eq!(held(&dispatcher.open(false).unwrap()), [0, 1, 2, 3, 4, 5]);
     assert!(!dispatcher.path("keystores/.tmpAb12Cd").exists());
+}
+
+#[test]
+fn keys_that_return_together_have_the_folder_read_once_and_their_copies_set_aside() {
+    let dispatcher = Dispatcher::new(false);
+    let (mut folder, mut additions) = (dispatcher.open(false).unwrap(), Additions::default());
+    assert!(folder.remove(&[public(0), public(1)]).iter().all(Result::is_ok));
+    dispatcher.put(1);
+    let mut post = |index| {
+        let newcomer = folder.opener()(&keystore(index, "ours"), Password::new("ours")).unwrap();
+        folder.add(newcomer, &mut additions).unwrap();
+    };
+    post(0);
+    // Only a second reading would find this one.
+    fs::copy(dispatcher.path("keystores/1.json"), dispatcher.path("keystores/later.json")).unwrap();
+    post(1);
+    let is_there = |name: &str| dispatcher.path("keystores").join(name).exists();
+    assert_eq!(["1.json", "later.json"].map(is_there), [false, true]);
+}
+
+#[test]
+fn a_password_that_is_gone_or_changed_costs_the_cache_only_its_own_key() {
+    let dispatcher = Dispatcher::new(true);
+    (6..18).for_each(|index| dispatcher.put(index));
+    dispatcher.open(true).unwrap();
+    let spares = |cache: Value| cache["spares"].as_array().unwrap().clone();
+    let first = spares(dispatcher.cache());
+
+    fs::remove_file(dispatcher.path("keystores/0.json")).unwrap();
+    fs::remove_file(dispatcher.path(&format!("passwords/{}", public(0)))).unwrap();
+    assert_eq!(dispatcher.open(true).unwrap().from_cache, 17);
+    assert!(!dispatcher.cache().to_string().contains(&public(0).to_string()));
+    assert_eq!(spares(dispatcher.cache()).iter().zip(&first).filter(|(new, old)| new != old).count(), 2);
+
+    fs::write(dispatcher.path(&format!("passwords/{}", public(3))), "a guess").unwrap();
+    let passwords = Passwords::at(&dispatcher.path("passwords")).unwrap();
+    let cached = cache::read(&dispatcher.path(CACHE_FILE), &passwords).unwrap().keys;
+    assert_eq!((cached.len(), cached.values().any(|key| key.name() == public(3))), (16, false));
 }

@@ -22,7 +22,7 @@ use tracing::{error, info, warn};
 use types::{Epoch, Hash256, PublicKeyBytes};
 
 use crate::interchange::{ImportError, Interchange};
-use crate::keys::{DataFolder, Folder, KeptHistory, KeyError, Newcomer, NotAdded, digest};
+use crate::keys::{Additions, DataFolder, Folder, KeptHistory, KeyError, Newcomer, NotAdded, digest};
 use crate::service::{Busy, Mailbox};
 use crate::{Floors, Key, RecordError, RemovalError, Signer};
 
@@ -242,6 +242,7 @@ impl HeldKeys {
         let folder = self.folder.as_mut().expect("the API runs only with a folder");
         folder.sync()?;
         let (mut stored, mut posted) = (BTreeMap::new(), Vec::<Key>::new());
+        let mut additions = Additions::default();
         let mut store = |newcomer: Newcomer| {
             let (key, derivation_path) = (newcomer.key.clone(), newcomer.keystore.path());
             let name = key.name().0;
@@ -249,7 +250,7 @@ impl HeldKeys {
                 posted.extend((!stored.contains_key(&name)).then_some(key));
                 return Ok(Status::Duplicate);
             }
-            match folder.add(newcomer) {
+            match folder.add(newcomer, &mut additions) {
                 Ok(()) => stored.insert(name, (key, derivation_path)),
                 Err(NotAdded::Absent(error)) => {
                     return Err(format!("cannot write {error}; check the disk and the folder's permissions"));

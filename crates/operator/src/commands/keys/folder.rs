@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, bail, ensure};
-use signer::keys::{Passwords, keystores_in, stretch_each, undelete};
+use signer::keys::{Additions, Passwords, keystores_in, stretch_each};
 use signer::keystore::{Keystore, Password};
 use types::PublicKeyBytes;
 
@@ -100,12 +100,12 @@ impl Folder {
     ) -> Result<()> {
         let made = chain::disk::make_private_folder(&self.keystores);
         made.with_context(|| format!("cannot make folder {}", self.keystores.display()))?;
-        let own_passwords = self.own_passwords()?;
+        let (own_passwords, mut additions) = (self.own_passwords()?, Additions::default());
         for (nth, (keystore, password)) in stretch_each(items, lock).enumerate() {
             let public = keystore.public_key().expect("only keystores that state their key are kept");
             own_passwords.iter().try_for_each(|it| it.keep(&public, &password))?;
             let path = self.keystores.join(format!("{public}.json"));
-            undelete(&self.keystores, &keystore, || write_new(&path, &keystore))?;
+            additions.undelete(&self.keystores, &keystore, || write_new(&path, &keystore))?;
             if nth == 0 && self.was_empty.get() == Some(&true) {
                 self.yield_to_another_password(&path, &password)?;
             }
