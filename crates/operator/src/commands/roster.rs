@@ -135,7 +135,11 @@ impl AddNode {
             for Deposit { pubkey, .. } in read_deposits(path)? {
                 let validator = pubkey.decode().ok().and_then(|key| registry.index_of(&key));
                 named.push(validator.with_context(|| {
-                    format!("{}: {pubkey} is not a validator of this network; leave it out", path.display())
+                    let what = match network.spec.feed { FeedKind::Development => "a validator of this network; leave it out", FeedKind::Beacon => {
+                        "in the network file's key table; if it joined the chain later, give its index with \
+                         --validators, and --from-epoch" } FeedKind::External => {
+                        "in the network file's key table; if it joined later, its chain names its operator" } };
+                    format!("{}: {pubkey} is not {what}", path.display())
                 })?);
             }
         }

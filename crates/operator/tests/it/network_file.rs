@@ -129,6 +129,12 @@ fn a_refused_edit_names_its_fix_and_changes_nothing() {
     refuses(&format!("add-node n.toml {new} --validators 0-4294967295"), "validators are 0 to 29");
     refuses(&format!("add-node n.toml {new} --validators 15"), "--take-over");
     refuses(&format!("add-node eth.toml {new} --validators 0-9"), "Leave out --validators");
+    write_deposits(&folder.join("later.json"), &[Deposit::new(&SecretKey::interop(99))]);
+    refuses(&format!("add-node n.toml {new} --deposits later.json"), "is not a validator of this network");
+    let mut beside_a_chain = Network::load(&folder.join("n.toml")).unwrap();
+    beside_a_chain.spec.feed = types::FeedKind::Beacon;
+    beside_a_chain.save(&folder.join("beacon.toml")).unwrap();
+    refuses(&format!("add-node beacon.toml {new} --deposits later.json"), "give its index with --validators");
     refuses(&format!("add-node own.toml {new} --from-epoch +9"), "its chain changes the roster");
     refuses(&format!("add-node n.toml {new}/quic-v1"), "write a host and a port");
     refuses(&format!("add-node n.toml --peer-id {} --address 192.0.2.7:9000", peer(7)), "as in /ip4/");
