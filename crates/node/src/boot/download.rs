@@ -46,15 +46,34 @@ pub(super) struct Source<'a> {
 
 impl Source<'_> {
     /// Reads a file of at most `limit` bytes, and has `checked` make something of it.
+    ///
+    /// It goes on from what earlier tries at this boot node have left in `draft`, since a crowded one ends each try early.
     pub(super) async fn read<T>(
         &self,
         file: BootFile,
         limit: u64,
-        checked: impl FnOnce(Vec<u8>) -> Option<T>,
+        draft: &mut Vec<u8>,
+        checked: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<T, Setback> {
-        let mut bytes = Vec::new();
-        self.copy(file, 0, limit, |piece| Ok(bytes.write_all(piece)?)).await?;
-        checked(bytes).ok_or(Setback::Lied(file))
+        loop {
+            if let Some(whole) = checked(draft) {
+                return Ok(whole);
+            }
+            let from = draft.len() as u64;
+            match self
+                .copy(file, from, limit, |piece| Ok(draft.write_all(piece)?))
+                .await
+                .map(|_| checked(draft))
+            {
+                Ok(Some(whole)) => return Ok(whole),
+                Ok(None) | Err(Setback::Lied(_)) => *draft = Vec::new(),
+                Err(setback) => return Err(setback),
+            }
+            // What was there already may be for another boot hash.
+            if from == 0 {
+                return Err(Setback::Lied(file));
+            }
+        }
     }
 
     /// Saves a file of `length` bytes, which gets its name only if it `is_right`. It goes on where an earlier try ended.
@@ -158,4 +177,50 @@ fn publish(draft: &File, draft_path: PathBuf, path: &Path) -> io::Result<()> {
     fs::rename(&draft_path, path)?;
     fs::remove_dir_all(folder_of(&draft_path))?;
     sync_given_file(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::extract::RawQuery;
+    use futures::{StreamExt, stream};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    const TEXT: &[u8] = b"0123456789";
+
+    /// Sends four bytes, and breaks off if there are more.
+    async fn crowded(RawQuery(query): RawQuery) -> Body {
+        let rest = &TEXT[query.unwrap()["from=".len()..].parse().unwrap()..];
+        let end = stream::iter((rest.len() > 4).then_some(())).then(async |()| {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            Err(io::Error::other("turned out"))
+        });
+        Body::from_stream(stream::iter([Ok(&rest[..rest.len().min(4)])]).chain(end))
+    }
+
+    #[tokio::test]
+    async fn a_file_that_is_read_into_memory_goes_on_where_a_try_ended() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let server = https::Server { listener, tls: None, places: 8 };
+        tokio::spawn(server.serve(|_| false, axum::Router::new().fallback(crowded)));
+        let address =
+            format!("/ip4/127.0.0.1/udp/{port}/p2p/12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA");
+        let source = Source {
+            client: &https::plain_client().build().unwrap(),
+            address: &address.parse().unwrap(),
+            boot_hash: Hash256::ZERO,
+            least_bytes_per_second: 0,
+            progress: &watch::Sender::default(),
+        };
+        for earlier in ["", "of another"] {
+            let (mut draft, mut tries) = (earlier.as_bytes().to_vec(), 0..10);
+            let is_whole = |bytes: &[u8]| (bytes == TEXT).then_some(());
+            while let Err(setback) = source.read(BootFile::Network, 10, &mut draft, is_whole).await {
+                assert!(matches!(setback, Setback::Unavailable(_)) && tries.next().is_some(), "{setback}");
+            }
+        }
+    }
 }

@@ -19,6 +19,13 @@ const MANIFEST_LIMIT: u64 = 1 << 10;
 /// Holds a million validators, of whom no two neighbours have the same operator or stake.
 const NETWORK_LIMIT: u64 = 64 << 20;
 
+/// What one boot node has sent of the files that are read into memory.
+#[derive(Clone, Default)]
+pub(super) struct Drafts {
+    manifest: Vec<u8>,
+    network: Vec<u8>,
+}
+
 /// Where the chain's changes belong, if the node is fed over HTTP.
 fn log_path(config: &Config, network: &Network) -> Option<PathBuf> {
     let is_fed = network.spec.feed == FeedKind::External && config.api.chain_token_file.is_some();
@@ -48,14 +55,15 @@ pub(super) async fn fetch(
     source: &Source<'_>,
     config: &Config,
     own: Option<&Network>,
+    drafts: &mut Drafts,
 ) -> Result<(), Setback> {
     let is_wanted = |manifest: &Manifest| manifest.hash() == source.boot_hash;
-    let parse = |json: Vec<u8>| serde_json::from_slice(&json).ok().filter(is_wanted);
-    let manifest = source.read(BootFile::Manifest, MANIFEST_LIMIT, parse).await?;
+    let parse = |json: &[u8]| serde_json::from_slice(json).ok().filter(is_wanted);
+    let manifest = source.read(BootFile::Manifest, MANIFEST_LIMIT, &mut drafts.manifest, parse).await?;
     let network = match own {
         Some(own) if own.digest() == manifest.network => own.clone(),
         Some(_) => return Err(in_the_way(&config.network)),
-        None => fetch_network(source, manifest.network, &config.network).await?,
+        None => fetch_network(source, manifest.network, &config.network, &mut drafts.network).await?,
     };
     let is_its_table = |path: &Path| {
         let mut network = network.clone();
@@ -114,10 +122,16 @@ fn begins_with(path: &Path, prefix: LogPrefix) -> bool {
     prefix_of(path, prefix.bytes).is_ok_and(|it| it == prefix)
 }
 
-async fn fetch_network(source: &Source<'_>, digest: Hash256, path: &Path) -> Result<Network, Setback> {
-    let checked =
-        |text: Vec<u8>| String::from_utf8(text).ok().filter(|it| Sha256::digest(it)[..] == digest[..]);
-    let text = source.read(BootFile::Network, NETWORK_LIMIT, checked).await?;
+async fn fetch_network(
+    source: &Source<'_>,
+    digest: Hash256,
+    path: &Path,
+    draft: &mut Vec<u8>,
+) -> Result<Network, Setback> {
+    let checked = |text: &[u8]| {
+        str::from_utf8(text).ok().filter(|it| Sha256::digest(it)[..] == digest[..]).map(String::from)
+    };
+    let text = source.read(BootFile::Network, NETWORK_LIMIT, draft, checked).await?;
     let unusable =
         |problem| anyhow!("the boot hash is of a network file that this release cannot use: {problem}");
     let mut network = Network::parse(&text).map_err(unusable)?;

@@ -74,6 +74,7 @@ impl Newcomer<'_> {
         let client =
             https::plain_client().redirect(Policy::none()).connect_timeout(CONNECT_TIMEOUT).build()?;
         let (mut liars, mut round) = (Vec::new(), 0);
+        let mut drafts = vec![files::Drafts::default(); self.config.boot.len()];
         loop {
             let Some(boot_hash) = self.config.boot_hash.or(*told.borrow_and_update()) else {
                 info!("{WAITING}");
@@ -81,7 +82,7 @@ impl Newcomer<'_> {
                 continue;
             };
             let (mut problems, mut is_hopeless) = (Vec::new(), true);
-            for address in &self.config.boot {
+            for (address, drafts) in self.config.boot.iter().zip(&mut drafts) {
                 if liars.contains(&address) {
                     problems.push(format!("{address}: it has lied"));
                     continue;
@@ -95,7 +96,7 @@ impl Newcomer<'_> {
                     least_bytes_per_second,
                     progress: &self.progress,
                 };
-                let Err(setback) = files::fetch(&source, self.config, self.own).await else {
+                let Err(setback) = files::fetch(&source, self.config, self.own, drafts).await else {
                     info!(from = %address, %boot_hash, "the network's files are here, and match the boot hash");
                     return Ok(());
                 };
