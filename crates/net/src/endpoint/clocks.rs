@@ -101,7 +101,7 @@ impl Endpoint {
             _ => None,
         };
         let time = Event::Time { node, unix_micros: answer.header.stamp, round_trip, is_confirmed };
-        self.report(if wants_time { time } else { Event::RoundTrip(round_trip) });
+        self.report(if wants_time { time } else { Event::RoundTrip(node, round_trip) });
         Ok(())
     }
 }

@@ -91,8 +91,8 @@ pub enum Event {
         /// Whether it [stands for](Endpoint::confirm_clock) that clock. The previous release does not say.
         is_confirmed: Option<bool>,
     },
-    /// How long the answer to a [timed question](Endpoint::time_round_trip) took.
-    RoundTrip(Duration),
+    /// How long this node's answer to a [timed question](Endpoint::time_round_trip) took.
+    RoundTrip(NodeId, Duration),
 }
 
 /// One of our questions on the time that has had no answer yet.

@@ -5,8 +5,11 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use net::{Extent, Family, MAX_DATAGRAM, MAX_SLICE_DATAGRAM, PathFault, Socket};
+use rustc_hash::FxHashSet;
 use types::NodeId;
 
+use super::port::roster_in;
+use crate::Handle;
 use crate::metrics::NetworkFault;
 use crate::report::TOLERATED_SKEW;
 
@@ -15,6 +18,7 @@ const NAMED: usize = 3;
 /// Those since the last call. Packets have been `delay_s` longer under way than any clock explains.
 pub(super) fn take(
     socket: &mut Socket,
+    node: &Handle,
     delay_s: f64,
     slow_round_trip: Option<Duration>,
 ) -> Vec<NetworkFault> {
@@ -24,7 +28,7 @@ pub(super) fn take(
     refusals.dedup_by_key(|(.., why)| why.raw_os_error());
     let mut faults = Vec::from_iter(refusals.iter().map(|(node, to, why)| refusal(local, *node, *to, why)));
     faults.extend(socket.endpoint().own_address().and_then(|own| unserved(local, own)));
-    faults.extend(unresolved(Vec::from_iter(socket.unresolved_names())));
+    faults.extend(unresolved(node, Vec::from_iter(socket.unresolved_names())));
     if delay_s > TOLERATED_SKEW.as_secs_f64() {
         faults.push(slow_line(format!("most peers' packets wait about {:.0} ms in a queue", delay_s * 1e3)));
     } else if let Some(trip) = slow_round_trip {
@@ -85,7 +89,12 @@ fn serve(family: Family, local: SocketAddr) -> String {
     format!("set listen to [::]:{} or leave it out, on a host with {family}", local.port())
 }
 
-fn unresolved(names: Vec<&str>) -> Option<NetworkFault> {
+/// Nothing is sent to the address of a node that has no inbound port.
+fn unresolved(node: &Handle, mut names: Vec<&str>) -> Option<NetworkFault> {
+    let roster = (!names.is_empty()).then(|| roster_in(node, node.current_slot().unwrap_or_default()))?;
+    let unreachable = roster.active().filter(|(_, entry)| !entry.reachable);
+    let unused = FxHashSet::from_iter(unreachable.filter_map(|(_, entry)| entry.host_and_port()));
+    names.retain(|name| !unused.contains(*name));
     (!names.is_empty()).then(|| {
         let what = format!("{} of the roster's names do not resolve: {}", names.len(), some_of(&names));
         fault("names", what, "check this host's DNS, or tell those nodes' operators")

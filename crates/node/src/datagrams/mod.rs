@@ -33,7 +33,6 @@ use bytes::Bytes;
 use net::{Batch, Event, Inquiry, Origin, Priority, Socket};
 use protocol::wire::{Frame, Item};
 use protocol::{Input, Peer, Time};
-use rand::seq::IteratorRandom;
 use rustc_hash::FxHashMap;
 use tracing::warn;
 use types::{ForkVersion, NodeId, Slot};
@@ -182,10 +181,11 @@ impl Datagrams {
         let (ahead, delay) = timekeeper.clock_ahead_and_delay(by_stamps);
         traffic.clock_skew.set(ahead);
         traffic.delay.set(delay);
-        *traffic.faults.lock() = faults::take(&mut self.socket, delay, self.round_trips.turn());
+        *traffic.faults.lock() =
+            faults::take(&mut self.socket, timekeeper.node(), delay, self.round_trips.turn());
         let nodes = self.up.keys().filter_map(|peer| to_net(*peer).node());
         let nodes = nodes.filter(|node| self.heard.lately(*node) || self.heard.count() == 0);
-        if let Some(node) = nodes.choose(&mut rand::rng()) {
+        if let Some(node) = self.round_trips.choose(&Vec::from_iter(nodes)) {
             self.socket.time_round_trip(node);
         }
     }
@@ -221,7 +221,7 @@ impl Datagrams {
                     timekeeper.answered(&mut self.socket, node, time, round_trip, is_confirmed);
                 }
             }
-            Event::RoundTrip(round_trip) => self.round_trips.answered(round_trip),
+            Event::RoundTrip(node, round_trip) => self.round_trips.answered(node, round_trip),
             Event::Inquiry(peer, inquiry) if self.inquiries.len() < MOST_INQUIRIES => {
                 self.inquiries.push_back((from_net(peer), inquiry))
             }

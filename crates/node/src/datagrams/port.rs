@@ -10,10 +10,11 @@
 use std::io;
 use std::net::UdpSocket;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::Context;
 use std::time::{Duration, Instant};
 
-use chain::PeerId;
+use chain::{PeerId, Roster};
 use net::{Peer, Socket};
 use tokio::time::{Sleep, sleep};
 use tracing::{error, info};
@@ -29,12 +30,17 @@ const ANY: u16 = 0;
 
 /// The port that the roster gives this node in a slot. For an epoch that the chain has yet to tell, its latest counts.
 pub(crate) fn roster_port(node: &Handle, slot: Slot) -> Option<u16> {
+    let roster = roster_in(node, slot);
+    roster.get(roster.id_of(&node.peer_id())?).filter(|entry| entry.active)?.port()
+}
+
+/// As far as it is known, even before the slot's committees are.
+pub(super) fn roster_in(node: &Handle, slot: Slot) -> Arc<Roster> {
     let (epoch, feed, network) =
         (node.chain().spec().epoch_of(slot), node.chain().feed(), node.schedule().network());
     let told = || feed.epoch(epoch).or_else(|| feed.epoch(node.external_feed()?.status().epoch?));
     let told = (network.spec.feed == FeedKind::External).then(told).flatten();
-    let roster = told.map_or_else(|| network.roster_at(epoch).into(), |info| info.roster);
-    roster.get(roster.id_of(&node.peer_id())?).filter(|entry| entry.active)?.port()
+    told.map_or_else(|| network.roster_at(epoch).into(), |info| info.roster)
 }
 
 pub(super) struct OwnPort {

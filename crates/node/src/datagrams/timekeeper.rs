@@ -38,6 +38,10 @@ impl Timekeeper {
         timekeeper
     }
 
+    pub(super) fn node(&self) -> &Handle {
+        &self.node
+    }
+
     pub(super) fn roster_changed(&mut self, contacts: &[Contact]) {
         let others = contacts.iter().filter(|contact| contact.identity != self.node.peer_id());
         self.poll.set_peers(others.map(|contact| contact.node).collect());

@@ -48,6 +48,18 @@ fn a_name_that_does_not_resolve_is_named() {
 }
 
 #[test]
+fn the_name_of_a_node_with_no_inbound_port_need_not_resolve() {
+    let mut net = Testnet::new(Shape::default());
+    let entry = net.network.roster.get(NodeId(0)).unwrap().clone();
+    net.network.roster.upsert(RosterNode { reachable: false, ..entry });
+    list_at(&mut net, 0, "/dns/un..used.invalid");
+    list_at(&mut net, 1, "/dns/no..name.invalid");
+    net.start(0);
+    let (_, report) = wait_for_doctor(&net, "of the roster's names do not resolve");
+    assert!(report.contains("no..name") && !report.contains("un..used"), "{report}");
+}
+
+#[test]
 fn a_family_that_listen_leaves_out_is_named() {
     assert_blames("/ip6/::1", "which has no IPv6");
 }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use chain::RosterNode;
+use chain::{Multiaddr, RosterNode};
 use node::Config;
+use types::Epoch;
 
 use super::api::{NetworkFault, Peer, Refusal, Survey};
 use super::chain::cause_and_fix;
@@ -16,7 +17,9 @@ const NAMED: usize = 5;
 
 pub(super) async fn check(config: &Config, own: &Survey, others: &[Survey]) -> Vec<Finding> {
     let mut findings = peers(own);
-    if let Some(address) = own.about.address.clone().filter(|_| config.inbound_port) {
+    if let Some(address) =
+        own.about.address.clone().filter(|it| config.inbound_port && !is_unused(config, it))
+    {
         let entry = RosterNode::new(own.about.peer_id, address);
         findings.extend(own_address(config, &entry).await);
     }
@@ -126,6 +129,13 @@ fn admission(own: &Survey, is_cut_off: bool) -> Vec<Finding> {
         if is_cut_off { Finding::fail(what, fix) } else { Finding::warn(what, fix) }
     };
     own.about.refusals.iter().map(finding).collect()
+}
+
+/// Whether the network file has it as that of a node with no inbound port. The settings lack what a flag has said.
+fn is_unused(config: &Config, address: &Multiaddr) -> bool {
+    node::load_network(&config.network).is_ok_and(|network| {
+        network.roster_at(Epoch::MAX).active().any(|(_, entry)| entry.address == *address && !entry.reachable)
+    })
 }
 
 async fn own_address(config: &Config, entry: &RosterNode) -> Option<Finding> {
