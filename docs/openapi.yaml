@@ -952,7 +952,7 @@ paths:
                     required: [state, reason, message]
                     properties:
                       state: {const: not signing}
-                      reason: {enum: [needs_vouch, time_unconfirmed, ahead_of_peers, barred_for_long, disk, shared_record, left, withheld]}
+                      reason: {enum: [needs_vouch, time_unconfirmed, ahead_of_peers, barred_for_long, chain_behind, disk, shared_record, left, withheld]}
                       message: {type: string}
         "206":
           description: Catching up with its peers, after a start or after standing still; or no roster peer has answered it for a second, or been heard while a slot's votes spread.
