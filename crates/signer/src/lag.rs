@@ -6,9 +6,9 @@
 
 use rustc_hash::FxHashMap;
 use ssz::Decode;
-use types::{AttestationData, Epoch, FeedKind, Hash256, Slot};
+use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
-use crate::{Scheme, Signer};
+use crate::Record;
 
 /// For so many epochs a head of our own is known as ours.
 const EPOCHS_REMEMBERED: u64 = 3;
@@ -34,46 +34,40 @@ pub(crate) enum Lag {
     Branch,
 }
 
-impl<S: Scheme> Signer<S> {
+impl OwnView {
+    pub(crate) fn beginning_with(own: &AttestationData) -> Self {
+        let (head, heads) = (own.beacon_block_root, FxHashMap::default());
+        Self { first_slot: own.slot, head, head_since: own.slot, heads, highest_source: 0 }
+    }
+
     /// Takes in a value from its own feed.
-    pub(crate) fn note_own_value(&mut self, own: &AttestationData) {
-        if !self.record.is_shared() || self.spec.feed != FeedKind::Beacon {
-            return;
+    pub(crate) fn note(&mut self, spec: &Spec, own: &AttestationData) {
+        let (head, epoch) = (own.beacon_block_root, spec.epoch_of(own.slot));
+        if std::mem::replace(&mut self.head, head) != head {
+            self.head_since = own.slot;
         }
-        let (head, epoch) = (own.beacon_block_root, self.spec.epoch_of(own.slot));
-        let view = self.own_view.get_or_insert_with(|| OwnView {
-            first_slot: own.slot,
-            head,
-            head_since: own.slot,
-            heads: FxHashMap::default(),
-            highest_source: 0,
-        });
-        if std::mem::replace(&mut view.head, head) != head {
-            view.head_since = own.slot;
-        }
-        view.heads.insert(head, epoch);
-        view.heads.retain(|_, last| last.abs_diff(epoch) <= EPOCHS_REMEMBERED);
-        view.highest_source = view.highest_source.max(own.source.epoch);
+        self.heads.insert(head, epoch);
+        self.heads.retain(|_, last| last.abs_diff(epoch) <= EPOCHS_REMEMBERED);
+        self.highest_source = self.highest_source.max(own.source.epoch);
     }
 
     /// Going by the votes that are recorded for this epoch and the last. Those from before this life may be our own.
-    pub(crate) fn lag(&self, slot: Slot) -> Lag {
-        let Some(view) = &self.own_view else { return Lag::None };
-        let last_epoch = self.spec.first_slot(self.spec.epoch_of(slot).saturating_sub(1));
+    pub(crate) fn lag(&self, spec: &Spec, record: &Record, slot: Slot) -> Lag {
+        let last_epoch = spec.first_slot(spec.epoch_of(slot).saturating_sub(1));
         let shown_by = |theirs: AttestationData| {
             // One that is itself behind votes for a head that we have had, or with an older source.
-            let is_newer = theirs.slot > view.head_since
-                && !view.heads.contains_key(&theirs.beacon_block_root)
-                && theirs.source.epoch >= view.highest_source;
-            if theirs.source.epoch > view.highest_source || is_newer && view.head_since < last_epoch {
+            let is_newer = theirs.slot > self.head_since
+                && !self.heads.contains_key(&theirs.beacon_block_root)
+                && theirs.source.epoch >= self.highest_source;
+            if theirs.source.epoch > self.highest_source || is_newer && self.head_since < last_epoch {
                 Lag::Branch
             } else if is_newer {
-                Lag::Head(slot.0.saturating_sub(view.head_since.0))
+                Lag::Head(slot.0.saturating_sub(self.head_since.0))
             } else {
                 Lag::None
             }
         };
-        let recorded = last_epoch.max(view.first_slot).through(slot).flat_map(|it| self.record.votes(it));
+        let recorded = last_epoch.max(self.first_slot).through(slot).flat_map(|it| record.votes(it));
         let values = recorded.filter_map(|(value, _)| AttestationData::from_ssz_bytes(value).ok());
         values.map(shown_by).max().unwrap_or(Lag::None)
     }

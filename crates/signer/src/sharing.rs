@@ -1,8 +1,9 @@
 //! What a signer does differently when others [share its record](crate::SharedRecord).
 
 use ssz::Decode;
-use types::{AttestationData, Slot};
+use types::{AttestationData, FeedKind, Slot};
 
+use crate::lag::{Lag, OwnView};
 use crate::record::{KeySet, TRIES};
 use crate::{RecordError, Scheme, SharedStore, Signer};
 
@@ -47,6 +48,18 @@ impl<S: Scheme> Signer<S> {
                 return outcome;
             }
         }
+    }
+
+    /// Takes in a value from its own feed.
+    pub(crate) fn note_own_value(&mut self, own: &AttestationData) {
+        if self.record.is_shared() && self.spec.feed == FeedKind::Beacon {
+            self.own_view.get_or_insert_with(|| OwnView::beginning_with(own)).note(&self.spec, own);
+        }
+    }
+
+    /// How far its chain is behind the other signers' in this slot.
+    pub(crate) fn lag(&self, slot: Slot) -> Lag {
+        self.own_view.as_ref().map_or(Lag::None, |view| view.lag(&self.spec, &self.record, slot))
     }
 
     /// What each of these keys is to vote for: the value that another signer has decided on, or else `own`.
