@@ -16,13 +16,12 @@ pub(crate) mod moves;
 mod passwords;
 mod retirement;
 mod returning;
-pub(crate) mod shared;
+mod shared;
 mod survey;
 #[cfg(test)]
 mod tests;
 mod unlock;
 
-pub use crate::record::SharedKeystores;
 pub use cache::CACHE_FILE;
 pub use deletion::{Additions, deleted_in};
 pub use error::KeyError;
@@ -43,6 +42,7 @@ pub use passwords::Passwords;
 pub use retirement::DataFolder;
 pub(crate) use returning::Shown;
 pub use returning::{Returns, Stop, carried_along};
+pub use shared::SharedKeystores;
 pub use survey::{Surveyed, retired_at_a_start, survey};
 pub(crate) use survey::{digest, keeps_only_history};
 pub(crate) use unlock::OPENED_AT_ONCE;

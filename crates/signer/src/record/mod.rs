@@ -41,7 +41,7 @@ use roaring::MultiOps;
 use rustc_hash::FxHashMap;
 use shared::Replica;
 pub(crate) use shared::TRIES;
-pub use shared::{RecordKind, SharedKeystores, SharedRecord, SharedStore};
+pub use shared::{RecordKind, SharedRecord, SharedStore};
 pub use store::{Changes, RecordError, Row, Store};
 use types::{Hash256, PublicKeyBytes, Slot, ValidatorIndex};
 

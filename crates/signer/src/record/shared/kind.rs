@@ -12,7 +12,6 @@ use types::{Hash256, PublicKeyBytes, Spec};
 use crate::keys::MARKER_FILE;
 use crate::keys::marker::{listing, mark, marker_in, networks_in, stated_in, unmark};
 use crate::keys::moves::{Genesis, MOVES_FILE, MoveNotes, Word, Words};
-pub use crate::keys::shared::SharedKeystores;
 use crate::last_vote::genesis_of;
 use crate::{NotePlaces, RECORD_FILE, Settings, SharedStore, record_dir};
 

@@ -29,7 +29,7 @@ use types::Slot;
 
 pub use self::address::SharedRecord;
 pub use self::health::SharedStore;
-pub use self::kind::{RecordKind, SharedKeystores};
+pub use self::kind::RecordKind;
 use self::numbering::{KEYS, Numbering, pack, rekey};
 pub(super) use self::replica::Replica;
 use self::replica::{MOVES, damaged};
