@@ -115,6 +115,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [api-answers](api-answers.md) | What may the API claim, who waits behind whom, and who learns a builder's address? |
 | [own-votes](own-votes.md) | How does a node know that its own votes got out, and how often is it wrong? |
 | [asking-who-voted](asking-who-voted.md) | How can a node say that a key has not voted, without inferring that from silence? |
+| [polling-the-roster](polling-the-roster.md) | How does a node know that two thirds of the roster are in reach? |
 | [across-a-restart](across-a-restart.md) | How does what a node confirmed or served outlive it, whose seats does a sum go by, and what can still be lost? |
 | [clock-leap](clock-leap.md) | What does a node lose when its clock leaps ahead and comes back? |
 | [limits-read-again](limits-read-again.md) | Which arguments for the manual's limits stood, when a second reader tried to break them? |

@@ -122,6 +122,10 @@ impl Admission {
         self.refusals.lock().iter().any(|((why, _), at)| *why == reason && at.elapsed() < REFUSAL_LASTS)
     }
 
+    pub(crate) fn refused_since(&self, since: Instant) -> Vec<NodeId> {
+        self.refusals.lock().iter().filter(|(_, at)| since <= **at).map(|((_, by), _)| *by).collect()
+    }
+
     pub(crate) fn refusals(&self) -> Vec<Refused> {
         let mut refusals = self.refusals.lock();
         refusals.retain(|_, at| at.elapsed() < REFUSAL_LASTS);

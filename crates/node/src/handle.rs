@@ -194,6 +194,8 @@ pub(crate) struct Shared {
     pub(crate) shared_keys: broadcast::Sender<Vec<ValidatorIndex>>,
     pub(crate) values: broadcast::Sender<Arc<Value>>,
     pub(crate) signer: OnceLock<SignerHandle>,
+    /// Which stated homes are truly signed. It is there before the API is.
+    pub(crate) checked_homes: OnceLock<Arc<chain::stated::Checked>>,
     /// Whether it has one, or will once the keystores are open.
     pub(crate) has_keys: AtomicBool,
     evidence: Mutex<VecDeque<Arc<Equivocation>>>,
@@ -260,6 +262,7 @@ impl Handle {
             shared_keys: broadcast::Sender::new(SPLIT_BACKLOG),
             values: broadcast::Sender::new(VALUE_BACKLOG),
             signer: OnceLock::new(),
+            checked_homes: OnceLock::new(),
             has_keys: AtomicBool::new(false),
             evidence: Mutex::default(),
         };

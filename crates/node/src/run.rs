@@ -149,6 +149,7 @@ async fn serve(
     let checker =
         Checker::spawn(config.checker_threads.get(), &verifier, &handle).context("cannot start a thread")?;
     let (checked, checked_file) = crate::stated::open(handle.network(), &config.data_dir);
+    handle.0.checked_homes.get_or_init(|| checked.clone());
     let calendar = Calendar::new(handle.clone(), stack.clone(), verifier, checked.clone());
     let (on_reshuffle, gives_receipts) = (calendar.on_reshuffle(), stack.gives_receipts());
     let (summaries, summarised) = mpsc::channel(UNWRITTEN_LOG_LINES);

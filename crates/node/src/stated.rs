@@ -4,6 +4,7 @@
 //! the data folder, since thousands take seconds. If that file is lost, they are checked again, and if
 //! they are many, while the node already counts votes.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
@@ -11,8 +12,10 @@ use std::time::Instant;
 use chain::stated::{Checked, latest};
 use chain::{EpochInfo, Network};
 use protocol::Stated;
+use roaring::RoaringBitmap;
 use signer::beat::{BEAT, next_beat};
 use tracing::warn;
+use types::{Epoch, NodeId, ValidatorIndex};
 
 use crate::Handle;
 
@@ -42,6 +45,32 @@ pub(crate) fn of_epoch<'a>(
         Stated { node, region, is_withdrawal: home.is_none(), validators }
     });
     stated.collect()
+}
+
+/// Each of these validators with each node that a true statement names for it, has named or will. Keys are moved by hand,
+/// so they may be running at any of them. It may check signatures.
+pub(crate) fn nodes_of(
+    node: &Handle,
+    epoch: Epoch,
+    validators: &RoaringBitmap,
+) -> BTreeSet<(ValidatorIndex, NodeId)> {
+    let (feed, network) = (node.chain().feed(), node.schedule().network());
+    let running = network.spec.epoch_of(node.current_slot().unwrap_or_default());
+    let latest = (running..).take(EPOCHS_AHEAD).map_while(|it| feed.epoch(it)).last();
+    let Some(EpochInfo { registry, roster, .. }) = latest.or_else(|| feed.epoch(epoch)) else {
+        return BTreeSet::new();
+    };
+    let all = network.changes.iter().flat_map(|it| &it.homes).chain(roster.statements());
+    let mut theirs = Vec::from_iter(all.filter(|it| !it.validators().is_disjoint(validators)));
+    if let Some(checked) = node.0.checked_homes.get() {
+        theirs = checked.true_among(theirs, &registry);
+    }
+    let named = theirs.into_iter().filter_map(|it| Some((it, roster.id_of(&it.home()?.peer_id()?)?)));
+    named
+        .flat_map(|(it, id)| {
+            (it.validators() & validators).into_iter().map(move |it| (ValidatorIndex(it), id))
+        })
+        .collect()
 }
 
 /// Checks those of the network file and of the feed's later epochs. Runs until it is dropped.

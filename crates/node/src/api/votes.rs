@@ -114,6 +114,8 @@ pub(super) async fn of_slot(State(api): State<Api>, Number(slot): Number, query:
                 None if is_in_doubt || chains.assignment(validator).is_some_and(|duty| duty.slot == slot) => {
                     Fate::NotWitnessed
                 }
+                // So may a change of the chain that this node has missed.
+                None if held.estranged.is_some() => Fate::NotWitnessed,
                 None => Fate::NoDuty,
                 Some(Assignment { committee, position, .. })
                     if (Place { committee, position }).is_in(&held.aggregates) =>

@@ -1,7 +1,7 @@
 //! Notices, while a slot runs, that most of the roster does not know our head, and so can count no vote for it.
 //!
 //! Such peers agree with a node that lacks those votes. So from one-third slot on, a roster node lists the values that
-//! it knows in its first frame to each peer, and again whenever it has learnt one.
+//! it knows in its first frame to each peer, and again whenever that list changes. Those that its chain has given come first.
 
 use std::collections::VecDeque;
 
@@ -13,8 +13,10 @@ use crate::inquiry::closing::ValueTag;
 
 /// The extension's first byte and its number.
 const HEAD: [u8; 2] = [0x10, 65];
+/// Earlier releases cut a list of this length, in the order in which they learnt the values, so it may lack their head.
+const CUT_ANYWHERE: usize = 42;
 /// Their length then takes one byte.
-const MOST_TAGS: usize = 42;
+const MOST_TAGS: usize = CUT_ANYWHERE - 1;
 /// It goes by so many peers, those that were heard last, since an older word may no longer hold.
 const PEERS: usize = 16;
 
@@ -31,7 +33,7 @@ pub(super) struct Heads {
     lists: FxHashMap<NodeId, Vec<ValueTag>>,
     /// Newest first.
     heard: VecDeque<NodeId>,
-    /// How many values ours has, and who has been sent it.
+    /// The edition of ours, and who has been sent it.
     told: (usize, FxHashSet<Peer>),
 }
 
@@ -42,10 +44,10 @@ impl Heads {
         }
     }
 
-    /// Those who have been sent our list of so many `values`.
-    pub(super) fn told(&mut self, slot: Slot, values: usize) -> &mut FxHashSet<Peer> {
+    /// Those who have been sent this `edition` of our list.
+    pub(super) fn told(&mut self, slot: Slot, edition: usize) -> &mut FxHashSet<Peer> {
         self.turn_to(slot);
-        if std::mem::replace(&mut self.told.0, values) != values {
+        if std::mem::replace(&mut self.told.0, edition) != edition {
             self.told.1.clear();
         }
         &mut self.told.1
@@ -65,7 +67,7 @@ impl Heads {
     /// Whether most do not know this `head`. A roster node counts itself.
     pub(super) fn is_rare(&self, slot: Slot, head: ValueTag, us: Option<NodeId>) -> bool {
         let lists = self.heard.iter().filter_map(|node| self.lists.get(node));
-        let without_it = lists.filter(|list| !list.contains(&head)).count();
+        let without_it = lists.filter(|list| list.len() != CUT_ANYWHERE && !list.contains(&head)).count();
         slot == self.slot && 2 * without_it > self.heard.len() + usize::from(us.is_some())
     }
 }
@@ -87,5 +89,15 @@ mod tests {
         assert!(!hear(2, 7, &list(&[other, ours])) && !hear(2, 7, &[]));
         assert!(hear(2, 7, &list(&[])) && !hear(2, 8, &list(&[])));
         assert!(!hear(1, 8, &list(&[other])[..5]));
+    }
+
+    #[test]
+    fn a_full_list_shows_that_a_head_is_unknown_unless_an_earlier_release_has_cut_it() {
+        let cut_anywhere = [&HEAD[..], &[126], &[2; 126]].concat();
+        for (list, is_rare) in [(extension([[2; 3]; 70].into_iter()), true), (cut_anywhere, false)] {
+            let mut heads = Heads::default();
+            heads.note(NodeId(1), Slot(7), &list);
+            assert_eq!(heads.is_rare(Slot(7), [1; 3], None), is_rare);
+        }
     }
 }

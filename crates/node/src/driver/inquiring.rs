@@ -178,6 +178,7 @@ impl Inquiries {
                 transport.send_inquiry(to, inquiry);
             }
         }
+        self.closing.take_refusals(|since| node.0.admission.refused_since((self.began + since).into_std()));
         self.closing.ask(steady, |node, question| {
             let inquiry = Inquiry::Question(Route::join(None, question));
             self.share.spend_on(&inquiry, steady);

@@ -588,6 +588,10 @@ impl Publisher {
         let is_witnessed =
             attended.is_witnessed && had_the_head && !lacked_committees && is_in_step && was_served;
         self.lacked_quorum = !has_quorum;
+        if !has_quorum {
+            // Most of the roster may lack these votes, and the node that took them may lose its records.
+            self.handle.0.witness.lock().note(view.slot, validators(view, &voted));
+        }
         let standing = match attended.is_final {
             true if is_witnessed => Standing::Comparing,
             true => Standing::Final,
@@ -664,6 +668,11 @@ impl Publisher {
             self.stop_comparing(closing);
             self.compared(view.slot, Compared::default());
         }
+    }
+
+    /// Those that it counts on, of a slot that is being compared.
+    pub(super) fn counted_on(&self, slot: Slot) -> Option<&[NodeId]> {
+        Some(&self.ending.get(&slot)?.reach.counted)
     }
 
     /// Goes by the answers so far.

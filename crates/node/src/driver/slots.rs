@@ -21,7 +21,10 @@ const SEATINGS_KEPT: usize = 32;
 struct Held {
     prepared: Prepared,
     since: Instant,
+    /// Those that the chain has given come first, in its order.
     values: Vec<Arc<Value>>,
+    /// How often they have changed.
+    edition: usize,
     /// Whether the chain has given one, beside those that were only expected.
     was_told: bool,
     stage: Stage,
@@ -62,7 +65,8 @@ impl Slots {
         if !self.seatings.contains(&(latest, prepared.view.seating)) {
             self.note_seating(&prepared.view);
         }
-        self.held.insert(latest, Held { prepared, since, values: Vec::new(), was_told: false, stage });
+        self.held
+            .insert(latest, Held { prepared, since, values: Vec::new(), edition: 0, was_told: false, stage });
         self.latest = latest;
     }
 
@@ -96,6 +100,11 @@ impl Slots {
     /// The roots of the values that the core has been given for this slot.
     pub(super) fn roots(&self, slot: Slot) -> impl Iterator<Item = &Hash256> {
         self.held.get(&slot).into_iter().flat_map(|held| &held.values).map(|value| &value.root)
+    }
+
+    /// It changes whenever those do.
+    pub(super) fn edition(&self, slot: Slot) -> usize {
+        self.held.get(&slot).map_or(0, |held| held.edition)
     }
 
     /// The one of them that our signers vote for.
@@ -143,12 +152,17 @@ impl Slots {
         for (slot, held) in self.held.iter_mut().filter(|(_, held)| held.stage == Stage::Open) {
             let told = feed.values(*slot);
             held.was_told |= !told.is_empty();
-            for data in told.into_iter().chain(feed.expected_values(*slot)) {
+            let before = held.values.clone();
+            for data in told.iter().cloned().chain(feed.expected_values(*slot)) {
                 if held.values.iter().all(|known| known.data != data) {
                     held.values.push(Value::new(data));
                     new.extend(held.values.last().cloned());
                 }
             }
+            held.values
+                .sort_by_key(|value| told.iter().position(|it| *it == value.data).unwrap_or(usize::MAX));
+            held.edition +=
+                usize::from(!held.values.iter().map(Arc::as_ptr).eq(before.iter().map(Arc::as_ptr)));
         }
         new
     }
@@ -207,8 +221,9 @@ impl Slots {
 mod tests {
     use std::time::Duration;
 
+    use chain::{DevChain, EpochInfo};
     use protocol::{Homes, Shape, Topology};
-    use types::ValidatorIndex;
+    use types::{AttestationData, Epoch, Spec, ValidatorIndex};
 
     use super::*;
 
@@ -218,6 +233,45 @@ mod tests {
         let homes = Arc::new(Homes::new(topology, vec![None; 2]));
         let view = SlotView::new(Slot(slot), Time(0), Duration::ZERO, homes, [[ValidatorIndex(member)]]);
         Prepared { view: Arc::new(view), roster: Arc::default(), told: None }
+    }
+
+    fn value(root: u8) -> AttestationData {
+        DevChain::default().value(&Spec::larchmont(), Slot(1), root.into())
+    }
+
+    /// It expects 64 old heads, and has given this one.
+    struct Lagging(Option<u8>);
+
+    impl Feed for Lagging {
+        fn current_slot(&self, _: Duration) -> Option<Slot> {
+            None
+        }
+
+        fn epoch(&self, _: Epoch) -> Option<EpochInfo> {
+            None
+        }
+
+        fn values(&self, _: Slot) -> Vec<AttestationData> {
+            self.0.map(value).into_iter().collect()
+        }
+
+        fn expected_values(&self, _: Slot) -> Vec<AttestationData> {
+            (0..64).map(value).collect()
+        }
+    }
+
+    #[test]
+    fn the_head_comes_first_and_is_told_anew_however_many_values_were_expected_before_it() {
+        for head in [63, 64] {
+            let mut slots = Slots::default();
+            slots.add(prepared(1, 0));
+            let editions = [None, None, Some(head)].map(|head| {
+                slots.new_values(&Lagging(head));
+                slots.edition(Slot(1))
+            });
+            assert_eq!(editions, [1, 1, 2]);
+            assert_eq!(slots.roots(Slot(1)).next(), Some(&Value::new(value(head)).root));
+        }
     }
 
     #[test]

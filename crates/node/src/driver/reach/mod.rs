@@ -20,6 +20,8 @@ use crate::KEPT_SLOTS;
 
 /// Committees are read until they have this many seats for each node, which shows nearly every operator.
 const SEATS_PER_NODE: usize = 16;
+/// A running slot that lacks a quorum is weighed again after this part of its length.
+const WEIGHINGS: u32 = 40;
 
 /// What a slot showed of the roster.
 pub struct Reach {
@@ -27,6 +29,8 @@ pub struct Reach {
     share: f64,
     /// Those among them that the core has dealt with.
     pub peers: Vec<NodeId>,
+    /// All others that may be counted on, for a fair sample of them to bear out.
+    pub(super) counted: Vec<NodeId>,
     /// Those that were out of reach for a while, and answer again.
     pub returned: Vec<NodeId>,
     /// The nodes of the rows that were mostly out of reach, in order.
@@ -49,6 +53,8 @@ pub struct Looks {
     answered: BTreeMap<NodeId, bool>,
     /// Those that had not at two looks in a row. One late reply on a busy machine says nothing.
     silent: BTreeSet<NodeId>,
+    /// When the running slot's votes were last weighed, and whether they showed a quorum.
+    weighed: Option<(Time, bool)>,
 }
 
 impl Looks {
@@ -83,9 +89,38 @@ impl Looks {
         self.last.filter(|_| are_silent).map(|(_, at)| at)
     }
 
+    /// Whether the running slot shows a quorum by the rule for an ended one, once some votes are in and all are due.
+    /// A split before one third shows only so, since the peers that were tried are mostly of this node's side.
+    pub(super) fn has_quorum_so_far(
+        &mut self,
+        view: &SlotView,
+        now: Time,
+        us: Option<NodeId>,
+        so_far: impl FnOnce() -> (BTreeMap<CommitteeIndex, Seats>, Vec<PeerHealth>),
+    ) -> bool {
+        let step = view.length / WEIGHINGS;
+        let is_due = self.weighed.is_none_or(|(at, has_quorum)| !has_quorum && now.since(at) >= step);
+        if is_due && view.two_thirds() <= now + step {
+            let (voted, peers) = so_far();
+            self.weighed =
+                Some((now, voted.is_empty() || self.reach(view, us, &voted, &peers).has_quorum(1.0)));
+        }
+        self.weighed.is_none_or(|(_, has_quorum)| has_quorum)
+    }
+
     /// Takes the slot's votes and the core's last word, and begins afresh.
     pub fn ended(
         &mut self,
+        view: &SlotView,
+        us: Option<NodeId>,
+        voted: &BTreeMap<CommitteeIndex, Seats>,
+        peers: &[PeerHealth],
+    ) -> Reach {
+        std::mem::take(self).reach(view, us, voted, peers)
+    }
+
+    fn reach(
+        &self,
         view: &SlotView,
         us: Option<NodeId>,
         voted: &BTreeMap<CommitteeIndex, Seats>,
@@ -111,8 +146,9 @@ impl Looks {
         let is_in_reach = |node: &NodeId| answered[node] || has_voted.get(node) == Some(&true);
         let is_listed = |node: &NodeId| view.topology().row_of(*node).is_some();
         let peers = answered.keys().copied().filter(is_in_reach).filter(is_listed).collect();
-        *self = Self::default();
-        Reach { share: in_reach / f64::max(known, 1.0), peers, returned, unheard: unheard.into() }
+        let mut counted = counted(rows, &has_voted, &answered);
+        counted.retain(|node| Some(*node) != us);
+        Reach { share: in_reach / f64::max(known, 1.0), peers, counted, returned, unheard: unheard.into() }
     }
 }
 
@@ -217,6 +253,31 @@ fn operators(
         }
     }
     operators
+}
+
+/// The roster without the silent. Untried nodes whose votes did not come are left out too, if such nodes are down as a rule
+/// and enough remain. That only spares questions: a node that is left out counts as out of reach.
+fn counted(
+    rows: &[Vec<NodeId>],
+    has_voted: &FxHashMap<NodeId, bool>,
+    answered: &BTreeMap<NodeId, bool>,
+) -> Vec<NodeId> {
+    let (mut counted, mut untried, mut idle, mut silent) = (Vec::new(), Vec::new(), 0, 0);
+    for node in rows.iter().flatten() {
+        match (has_voted.get(node), answered.get(node)) {
+            (Some(true), _) | (None, None) => counted.push(*node),
+            (_, Some(true)) => {
+                counted.push(*node);
+                idle += 1;
+            }
+            (_, Some(false)) => silent += 1,
+            (Some(false), None) => untried.push(*node),
+        }
+    }
+    if idle > silent || 3 * counted.len() <= 2 * (counted.len() + untried.len() + silent) {
+        counted.extend(untried);
+    }
+    counted
 }
 
 /// None if no node of the row had a duty or was tried.

@@ -127,3 +127,25 @@ fn a_node_that_no_peer_answers_knows_by_two_thirds_and_until_one_does() {
         assert_eq!(unanswered.has_lasted(&looks, now, peers), has_lasted, "at {share}");
     }
 }
+
+#[test]
+fn untried_nodes_whose_votes_did_not_come_are_counted_on_unless_such_nodes_are_down() {
+    let view = view(100);
+    let counted = |voters: u32, peers: Vec<PeerHealth>| {
+        let voted = (0..voters).filter_map(|it| view.committees[0].seat_of(ValidatorIndex(it))).collect();
+        Looks::default().ended(&view, Some(NodeId(0)), &[(0, voted)].into(), &peers).counted.len()
+    };
+    assert_eq!([true, false].map(|answers| counted(80, peers([85, 95], |_| answers))), [99, 79]);
+    assert_eq!(counted(50, peers([85, 95], |_| false)), 97);
+}
+
+#[test]
+fn a_running_slot_with_half_of_the_votes_has_no_quorum_at_the_deadline_until_the_rest_come() {
+    let (view, mut looks) = (view(100), Looks::default());
+    let found = [(0.5, 50), (0.66, 50), (0.7, 100)].map(|(share, voters)| {
+        let voted = (0..voters).filter_map(|it| view.committees[0].seat_of(ValidatorIndex(it))).collect();
+        let so_far = || ([(0, voted)].into(), peers(1..10, |_| true));
+        looks.has_quorum_so_far(&view, view.at(share), Some(NodeId(0)), so_far)
+    });
+    assert_eq!(found, [true, false, true]);
+}

@@ -4,8 +4,10 @@
 //! to their column. So it asks afterwards, when no peer can count another vote. Each answer shows that its sender is
 //! still in reach, and whose votes it has that this node lacks. The sample has a merger of each committee, and some nodes
 //! of every row. A peer that did not know our head could count no vote for it, so if most did not, nothing is borne out.
+//! Nor is it unless a [`poll`] finds over two thirds of the roster in reach.
 //! Times are by a steady clock.
 
+mod poll;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -21,6 +23,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use types::{Hash256, NodeId, Seats, Slot};
 
+use self::poll::Poll;
 use self::wire::Mark;
 pub(crate) use self::wire::{ValueTag, tag_of};
 pub use self::wire::{Voters, compared_slot};
@@ -35,6 +38,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(125);
 /// The silent are waited for so long, unless the node stands still. That outlasts the longest round trip that is promised,
 /// between clocks that are the furthest apart.
 pub(crate) const LONGEST_COMPARISON: Duration = LONGEST_PAUSE.saturating_mul(TRIES);
+/// A poll that is still open after so long asks more. The last try is no sooner.
+const WIDENS_AFTER: Duration = SHORTEST_PAUSE.saturating_mul(TRIES - 1);
 /// Of so many slots a node can tell others what it holds.
 const KEPT: usize = 4;
 
@@ -46,7 +51,8 @@ pub(crate) fn union(mut voters: Voters, others: &Voters) -> Voters {
 /// What the sample has said.
 #[derive(Debug, PartialEq)]
 pub struct Compared {
-    /// The share of those in reach during the slot who still were afterwards. It is 0 if most of these did not know our head.
+    /// The share of those in reach during the slot who still were afterwards. It is 0 if most of these did not know our head,
+    /// or the poll has not shown over two thirds of the roster.
     pub(crate) still_in_reach: f64,
     /// Whether one of them has a vote that this node lacks.
     pub(crate) has_more: bool,
@@ -77,6 +83,7 @@ struct Comparison {
     sample: BTreeMap<NodeId, bool>,
     /// Those of them that are asked only for their votes, and do not count as in reach.
     returned: Vec<NodeId>,
+    poll: Option<Poll>,
     /// How many have answered that they did not know our head.
     without_head: usize,
     tries_left: u32,
@@ -90,8 +97,12 @@ impl Comparison {
         self.sample.iter().filter(|(_, has_answered)| !**has_answered).map(|(node, _)| *node)
     }
 
+    fn awaits_quorum(&self) -> bool {
+        self.poll.as_ref().is_some_and(|poll| !poll.has_passed())
+    }
+
     fn is_over(&self, now: Duration) -> bool {
-        self.silent().next().is_none() || (self.tries_left == 0 && self.due <= now)
+        (self.silent().next().is_none() && !self.awaits_quorum()) || (self.tries_left == 0 && self.due <= now)
     }
 
     /// Most of the sample is of one row, so each row counts by its size.
@@ -116,6 +127,10 @@ pub struct Closing {
     open: VecDeque<Comparison>,
     /// Draws the samples.
     rng: StdRng,
+    /// Orders the roster for the polls.
+    seed: u64,
+    /// How many the last poll that passed took. Those that were down then are likely to be still.
+    polled: usize,
 }
 
 impl Default for Closing {
@@ -127,7 +142,8 @@ impl Default for Closing {
 impl Closing {
     /// One seed always draws the same samples.
     pub fn seeded(seed: u64) -> Self {
-        Self { tallies: VecDeque::new(), open: VecDeque::new(), rng: StdRng::seed_from_u64(seed) }
+        let (tallies, open) = Default::default();
+        Self { tallies, open, rng: StdRng::seed_from_u64(seed), seed, polled: 0 }
     }
 
     /// A slot has ended, and this node knows of these votes. It knew the values with these `roots`, its head first.
@@ -149,12 +165,40 @@ impl Closing {
             ours,
             sample: asked.chain(us.map(|node| (node, true))).collect(),
             returned: Vec::new(),
+            poll: None,
             without_head: 0,
             tries_left: TRIES,
             due: Duration::ZERO,
             first_asked: None,
             found: Compared::default(),
         });
+    }
+
+    /// Has that comparison show that over two thirds of the roster are in reach: `us`, and enough of those that are
+    /// `counted` on. The ones with no inbound port cannot be asked, and are taken to be like the rest.
+    pub(crate) fn poll(&mut self, us: Option<NodeId>, counted: &[NodeId], has_port: impl Fn(NodeId) -> bool) {
+        let Some(open) = self.open.back_mut() else { return };
+        let topology = open.view.topology();
+        let nodes: usize = topology.rows().iter().map(Vec::len).sum();
+        let own = f64::from(us.is_some_and(|us| topology.row_of(us).is_some()));
+        let needed = (2.0 * nodes as f64 / 3.0 - own) / counted.len() as f64;
+        let pool = Vec::from_iter(counted.iter().copied().filter(|node| has_port(*node)));
+        open.poll = (!pool.is_empty()).then(|| Poll::new(self.seed, pool, needed, self.polled));
+    }
+
+    /// Whether a slot that has ended has yet to show that.
+    pub(crate) fn awaits_quorum(&self) -> bool {
+        self.open.iter().any(Comparison::awaits_quorum)
+    }
+
+    /// A node that has no place for a guest gives it no answer, but its refusal shows that it is in reach.
+    /// `refused_since` gives those that have sent one since that time.
+    pub(crate) fn take_refusals(&mut self, refused_since: impl Fn(Duration) -> Vec<NodeId>) {
+        for open in self.open.iter_mut().filter(|it| it.awaits_quorum()) {
+            if let Some((poll, began)) = open.poll.as_mut().zip(open.first_asked) {
+                refused_since(began).into_iter().for_each(|node| _ = poll.take(node));
+            }
+        }
     }
 
     /// Adds peers that were out of reach for a part of that slot. They are the likeliest to have other votes.
@@ -189,10 +233,14 @@ impl Closing {
         for open in self.open.iter_mut().filter(|it| it.tries_left > 0 && it.due <= now) {
             let question =
                 wire::encode_question(open.ours.slot, &open.ours.marks, open.ours.values.first().copied());
-            open.silent().for_each(|node| send(node, &question));
+            let pause = (open.view.length / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+            if pause * (TRIES - open.tries_left) >= WIDENS_AFTER {
+                open.poll.iter_mut().for_each(Poll::widen);
+            }
+            let polled = open.poll.iter().flat_map(Poll::silent).filter(|it| !open.sample.contains_key(it));
+            open.silent().chain(polled).for_each(|node| send(node, &question));
             open.tries_left -= 1;
             open.first_asked.get_or_insert(now);
-            let pause = (open.view.length / 16).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             open.due =
                 now + if open.tries_left > 0 { pause } else { LONGEST_COMPARISON - pause * (TRIES - 1) };
         }
@@ -221,10 +269,13 @@ impl Closing {
 
     /// Takes a peer's first answer.
     pub fn take(&mut self, from: NodeId, slot: Slot, answer: &[u8]) {
-        let awaits_it = |it: &&mut Comparison| it.view.slot == slot && it.sample.get(&from) == Some(&false);
-        let Some(open) = self.open.iter_mut().find(awaits_it) else { return };
-        open.sample.insert(from, true);
-        open.without_head += usize::from(wire::says_head_unknown(slot, answer));
+        let Some(open) = self.open.iter_mut().rfind(|it| it.view.slot == slot) else { return };
+        let is_polled = open.poll.as_mut().is_some_and(|poll| poll.take(from));
+        let is_sampled = open.sample.get_mut(&from).is_some_and(|has| !std::mem::replace(has, true));
+        if !is_polled && !is_sampled {
+            return;
+        }
+        open.without_head += usize::from(is_sampled && wire::says_head_unknown(slot, answer));
         let sizes = Vec::from_iter(open.view.committees.iter().map(|it| it.size()));
         let (has_more, theirs) = wire::decode_answer(slot, answer, &sizes);
         for (index, seats) in theirs {
@@ -233,7 +284,8 @@ impl Closing {
                 open.found.lacking.entry(index).or_default().add(&lacking);
             }
         }
-        open.found.has_more |= has_more || !open.found.lacking.is_empty();
+        // One that is only polled may take no part in any slot, and then always says that it may have more.
+        open.found.has_more |= (has_more && is_sampled) || !open.found.lacking.is_empty();
     }
 
     /// The oldest comparison, once all have answered or have had their time.
@@ -246,7 +298,9 @@ impl Closing {
     pub(crate) fn give_up(&mut self) -> Option<(Slot, Compared)> {
         let over = self.open.pop_front()?;
         let is_head_rare = 2 * over.without_head > over.sample.len() - over.silent().count();
-        let still_in_reach = if is_head_rare { 0.0 } else { over.share_answering() };
+        let polled = over.poll.as_ref().map_or(Some(self.polled), Poll::end);
+        self.polled = polled.unwrap_or(self.polled);
+        let still_in_reach = if is_head_rare || polled.is_none() { 0.0 } else { over.share_answering() };
         Some((over.view.slot, Compared { still_in_reach, ..over.found }))
     }
 

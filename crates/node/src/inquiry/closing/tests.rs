@@ -176,3 +176,73 @@ fn known_issue_580_a_last_vote_is_found_at_peers_of_the_previous_release() {
     });
     assert!(found.has_more || found.still_in_reach < 1.0, "a vote that they hold does not show");
 }
+
+/// Node 0 has dealt with its own side alone, and counts on all. Gives whether it finds a quorum, and how many it asks.
+fn poll(closing: &mut Closing, view: &Arc<SlotView>, is_in_reach: impl Fn(NodeId) -> bool) -> (bool, usize) {
+    let others = Vec::from_iter(view.topology().rows().concat().into_iter().filter(|it| it.0 > 0));
+    let (peer, mut now, mut asked) = (holding(view, &Voters::new()), Duration::ZERO, 0);
+    closing.ended(view, &Voters::new(), &[Hash256::ZERO]);
+    closing.compare(
+        view,
+        Some(NodeId(0)),
+        others.iter().copied().filter(|it| is_in_reach(*it)).take(1).collect(),
+    );
+    closing.poll(Some(NodeId(0)), &others, |_| true);
+    loop {
+        let mut answers = Vec::new();
+        closing.ask(now, |node, question| {
+            asked += 1;
+            answers.extend(is_in_reach(node).then(|| (node, peer.answer(view.slot, question))));
+        });
+        answers.iter().for_each(|(node, answer)| closing.take(*node, view.slot, answer));
+        if let Some((_, compared)) = closing.next_result(now) {
+            return (compared.still_in_reach > 0.0, asked);
+        }
+        now = closing.next_due().unwrap();
+    }
+}
+
+#[test]
+fn a_poll_finds_a_quorum_on_a_small_roster_just_where_there_is_one() {
+    for nodes in [2, 3, 4, 6, 7, 16, 21] {
+        let view = view(nodes);
+        for ours in 1..=nodes {
+            let (has_quorum, _) = poll(&mut Closing::seeded(0), &view, |node| node.0 < ours);
+            assert_eq!(has_quorum, 3 * ours > 2 * nodes, "{ours} of {nodes}");
+        }
+    }
+}
+
+#[test]
+fn no_half_of_a_split_finds_a_quorum_though_all_that_it_has_dealt_with_answer() {
+    for (nodes, ours) in [(48, 23), (48, 25), (2500, 1300)] {
+        let view = view(nodes);
+        assert!((0..100).all(|seed| !poll(&mut Closing::seeded(seed), &view, |node| node.0 < ours).0));
+    }
+}
+
+#[test]
+fn a_healthy_node_polls_twenty_and_one_of_a_roster_with_a_tenth_down_learns_how_many_it_takes() {
+    let (view, mut later) = (view(2500), 0);
+    for seed in 0..50 {
+        let mut closing = Closing::seeded(seed);
+        assert!(matches!(poll(&mut closing, &view, |_| true), (true, 20..=21)));
+        assert!(poll(&mut closing, &view, |node| node.0 % 10 != 5).0);
+        let (has_quorum, asked) = poll(&mut closing, &view, |node| node.0 % 10 != 5);
+        assert!(has_quorum);
+        later += asked;
+    }
+    assert!(later < 50 * 64, "{later}");
+}
+
+#[test]
+fn a_guests_poll_counts_the_nodes_that_refuse_it() {
+    let view = view(48);
+    let (all, mut closing) = (view.topology().rows().concat(), holding(&view, &Voters::new()));
+    closing.compare(&view, None, Vec::new());
+    closing.poll(None, &all, |_| true);
+    closing.ask(Duration::ZERO, |_, _| {});
+    assert!(closing.awaits_quorum());
+    closing.take_refusals(|_| all.clone());
+    assert!(!closing.awaits_quorum());
+}

@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use node::{Clock, Hooks};
+use bls::SecretKey;
+use chain::stated::{Home, Unsigned};
+use chain::{Deposit, RosterChange};
+use node::{Clock, Hooks, identity};
 use rustix::process::Signal;
 use serde_json::json;
-use types::{NodeId, SingleAttestation, Slot};
+use types::{NodeId, SingleAttestation, Slot, ValidatorIndex};
 
 use super::witnessed::wait_until;
 use super::{misdirect, network, start_apart, wait_for_a_plain_no};
 use crate::answers::{has_voted, post_vote, with_hooks};
 use crate::api::batch_in;
+use crate::homes::by_index;
 use crate::own_chain::{CHAIN, fed_from_outside, tell, tell_epochs};
 use crate::signer::without_keys;
 use crate::support::wait_for;
@@ -322,4 +326,59 @@ fn no_member_is_denied_of_a_batch_that_spans_operators_at_a_node_whose_chain_is_
         (has_voted(&net, slot, 4) == [Some(false); 3]).then(|| has_voted(&net, slot, 2))
     });
     assert_eq!(answers, [None; 3], "a member of the batch is called idle");
+}
+
+#[test]
+fn a_node_that_a_true_statement_names_must_have_run_all_epoch() {
+    let mut net = by_index(Shape { validators: 12, committees: 1, slot_ms: 2000, ..Shape::default() });
+    net.configs.iter_mut().for_each(|config| config.signer.interop_keys = Default::default());
+    let node_0 = identity::load(&net.path("0.key")).unwrap();
+    let home = Home { node: identity::public_key(&identity::peer_id(&node_0)).map(Into::into), region: None };
+    let stated = |(validator, key)| {
+        let keys = [(ValidatorIndex(validator), &SecretKey::interop(key))];
+        let signed = Unsigned { seq: 1, home: Some(home.clone()) }.sign(&net.network.spec, &keys);
+        signed.unwrap().with_consent(&node_0).unwrap()
+    };
+    let (truly, falsely) = (9, 3);
+    let homes = [(truly, truly), (falsely, 4)].map(stated).into();
+    net.network.changes.push(RosterChange { homes, ..RosterChange::default() });
+    net.network.save(&net.configs[0].network).unwrap();
+    (0..4).for_each(|node| net.start(node));
+    wait_for_a_plain_no(&net, truly);
+    let slot = wait_for("a slot in which node 0 has restarted, and that is clear for other keys", || {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        net.stop(0, Signal::KILL);
+        net.start(0);
+        (has_voted(&net, slot, falsely) == [Some(false); 3]).then_some(slot)
+    });
+    assert_eq!(has_voted(&net, slot, truly), [None; 3]);
+}
+
+#[test]
+fn a_node_that_has_missed_a_deposit_does_not_call_the_new_validator_idle() {
+    let mut net =
+        fed_from_outside(Shape { nodes: 2, builders: 0, validators: 8, committees: 1, slot_ms: 1000 });
+    (0..2).for_each(|node| net.start(node));
+    net.wait_for_slot(0);
+    let (mut deposits, mut given) = (Vec::new(), 0);
+    let mut run_a_slot = |deposits: &[_]| {
+        let slot = net.slot() + 1;
+        net.wait_for_slot(slot);
+        for (node, changes) in [(0, deposits), (1, &[])] {
+            (given..slot).for_each(|slot| tell_epochs(&net, &[node], Some(slot), changes));
+            tell(&net, &[node], Some(slot), changes);
+        }
+        given = slot;
+        net.wait_for_slot(slot + 1);
+        let ask = net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &json!(["8"]));
+        (slot, ask.unwrap().0)
+    };
+    let slot = wait_for("a plain no", || Some(run_a_slot(&deposits)).filter(|it| it.1 == 200)).0;
+    deposits.push((slot + 3, json!({"deposits": [Deposit::new(&SecretKey::interop(8))]})));
+    wait_for("word of other keys", || {
+        run_a_slot(&deposits);
+        net.get(1, "/sealcast/v1/node")?.1.contains("given it other keys").then_some(())
+    });
+    assert_eq!(run_a_slot(&deposits).1, 503);
 }
