@@ -15,6 +15,14 @@ The list still has 16 bytes for each 32 KiB, which is 3 kB for the marks of 200,
 | Compress rows | Sorted random numbers of 16 bits have little for a general method to find. A seal needs only the few bits that name its batcher. |
 | Believe a gap sooner | A clock that leaps and comes back would then cost all slots up to the leap. Thinning bounds the bytes and risks only batches. |
 
+## At 200,000 keys
+
+Two signers, three members and a node shared four cores of a busy machine, with 1 s slots, 32 to an epoch, on a chain that had long been running. Every key had an imported vote and block of its own. All figures are measured.
+The import took 4 s. The record had 15.8 MB after it, and 18.7 MB after 110 slots, while the gap was not yet believed. etcd's file had 22 MB.
+
+In each of two runs, 2 of 108 slots had no vote. In the first, whose logs were read, both were the first of an epoch. One such slot with no write of the marks was 735 ms late too, so most of that time is not the store's.
+In the epoch after an import each slot writes the marks, which then added about 300 ms. They now skip the renumbering where it changes nothing; what that gains was not measured by itself.
+
 ## Beside the last release
 
 A paged or packed row begins with ten bytes that are no number, and its write makes the head's format 2. `a1767648` stops at that format with its own message. If the head is then deleted by hand, it fails to read such a row, and signs nothing.

@@ -13,4 +13,4 @@ The guide promises that signers go on by themselves when the store is replaced. 
 
 **Cost.** A move to new machines needs one more step.
 
-**What is left.** etcd derives the id from the peer addresses and the token, so two clusters that share both look alike. A signer with a new data folder, and keystores that were copied before the first contact, has no note to go by.
+**What is left.** etcd derives the id from the peer addresses and the token, so two clusters that share both look alike (`known_issue_1251_...`). A signer with a new data folder, and keystores that were copied before the first contact, has no note to go by.

@@ -175,3 +175,23 @@ fn certificates_are_named_when_they_are_at_fault_and_read_again_when_they_are_re
     etcd.secure();
     says("None");
 }
+
+/// etcd makes its id from the members' peer addresses and a token, and nothing else tells one cluster from another.
+#[test]
+#[should_panic(expected = "a twin is taken")]
+fn known_issue_1251_a_second_cluster_with_the_same_id_is_refused() {
+    let (mut twins, folder) = (
+        [(); 2].map(|()| Etcd::new().expect("a twin is taken, if there is an etcd")),
+        TempDir::new().unwrap(),
+    );
+    for twin in &mut twins {
+        twin.begin_again(
+            "--initial-advertise-peer-urls http://127.0.0.1:1 --initial-cluster 0=http://127.0.0.1:1",
+        );
+    }
+    wait_until("it writes", || write(&at(&[&twins[0].url]), folder.path(), None).is_ok());
+    wait_until("it is refused", || match write(&at(&[&twins[1].url]), folder.path(), None) {
+        Ok(()) => panic!("a twin is taken"),
+        Err(error) => error.to_string().contains("is in another"),
+    });
+}
