@@ -941,7 +941,7 @@ paths:
             That says nothing of peers that it cannot reach, or that keep votes back, so a node on either side of a partition is ready.
             `Sealcast-Witnessed` is false if it has reason to think that votes pass it by, as when it reached no more than two thirds of the roster in the last slot.
             As `handing over`, it has not caught up with its peers, but gives every vote to a usable beacon node.
-            As `not signing`, it is one of those and takes other signers' votes, but no key of its own signer can vote, and that waits for the chain or the operator.
+            As `not signing`, it is one of those and takes other signers' votes, but no key of its own signer can vote, and that waits for the chain, the operator, or its keystores to open.
           headers: *witnessed
           content:
             application/json:
@@ -952,7 +952,7 @@ paths:
                     required: [state, reason, message]
                     properties:
                       state: {const: not signing}
-                      reason: {enum: [needs_vouch, time_unconfirmed, ahead_of_peers, barred_for_long, chain_behind, disk, shared_record, left, withheld]}
+                      reason: {enum: [needs_vouch, time_unconfirmed, ahead_of_peers, barred_for_long, chain_behind, disk, shared_record, left, withheld, opening_keystores]}
                       message: {type: string}
         "206":
           description: Catching up with its peers, after a start or after standing still; or no roster peer has answered it for a second, or been heard while a slot's votes spread.

@@ -52,6 +52,11 @@ pub(crate) fn signer_stopped(node: &Handle) -> Option<Refusal> {
     node.0.ledger.signer_stopped.lock().clone()
 }
 
+/// Whether it has keys, and no signer yet.
+pub(crate) fn is_opening_keystores(node: &Handle) -> bool {
+    node.0.has_keys.load(Ordering::Relaxed) && node.0.signer.get().is_none()
+}
+
 /// How many seconds its clock is ahead of its peers', if that puts it in another part of the slot. All by which it is
 /// ahead is cut off the slot's end, so less of that is allowed. Two clocks that are both right enough are never out of step.
 /// Packets that wait in a queue cut as much off the slot's end, so that counts as being ahead.

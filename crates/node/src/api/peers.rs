@@ -116,7 +116,7 @@ pub(super) async fn own(State(api): State<Api>, Extension(trust): Extension<Trus
             upgrade_due: crate::upgrade::outdated(node).filter(|it| !it.has_begun).map(|it| it.message),
             beacon_nodes: health::beacon_nodes(node, trust.is_granted()),
             cannot_read_blocks: api.node.beacon_chain().is_some_and(|it| it.cannot_read_blocks.load(Relaxed)),
-            opening_keystores: node.0.has_keys.load(Relaxed) && node.0.signer.get().is_none(),
+            opening_keystores: health::is_opening_keystores(node),
             own_lag_ms: own_lag.as_millis(),
             network_lag_ms: network_lag.as_millis(),
             shunned,

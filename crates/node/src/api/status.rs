@@ -21,7 +21,9 @@ use super::format::{Query, data};
 use super::quoted::quoted;
 use super::state::Api;
 use crate::Best;
-use crate::health::{Trouble, hands_over, signer_stopped, stoppage, takes_votes, trouble};
+use crate::health::{
+    Trouble, hands_over, is_opening_keystores, signer_stopped, stoppage, takes_votes, trouble,
+};
 use crate::meaning::meaning;
 
 /// A page must not wait while a large electorate is weighed. That goes on, and a later request finds it done.
@@ -92,11 +94,17 @@ pub(super) async fn health(
         (syncing, "catching up")
     };
     // The status stays, since it tells other signers whether they can vote here.
-    let body = match signer_stopped(&api.node).filter(|_| state != "catching up") {
-        Some(why) => {
-            let message = if trust.is_granted() { why.to_string() } else { "the node's log says why".into() };
-            json!({ "state": "not signing", "reason": why.label(), "message": message })
-        }
+    let opening =
+        ("opening_keystores", "its signer is still opening its keystores, at up to a second each".into());
+    let stopped = is_opening_keystores(&api.node).then_some(opening).or_else(|| {
+        let why = signer_stopped(&api.node)?;
+        Some((
+            why.label(),
+            if trust.is_granted() { why.to_string() } else { "the node's log says why".into() },
+        ))
+    });
+    let body = match stopped.filter(|_| state != "catching up") {
+        Some((reason, message)) => json!({ "state": "not signing", "reason": reason, "message": message }),
         None => json!({ "state": state }),
     };
     // A node on the small side of a partition has caught up with all that it can reach, and knows that there is more.

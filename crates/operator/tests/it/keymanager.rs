@@ -525,6 +525,8 @@ fn the_doctor_fails_a_node_until_its_keystores_are_open() {
     wait_for("the node", || net.logged(0, "node started").pop());
     let opening = "FAIL chain its signer is still opening";
     assert_says(&doctor(&net, 0, None).1, &[opening]);
+    let (_, health) = wait_for("its health", || net.get(0, "/eth/v1/node/health").filter(|it| it.0 == 200));
+    assert!(health.contains("not signing") && health.contains("opening_keystores"), "{health}");
     fs::write(&password, PASSWORD).unwrap();
     wait_for("the doctor to see the signer", || (!doctor(&net, 0, None).1.contains(opening)).then_some(()));
 }
