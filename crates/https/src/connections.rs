@@ -80,6 +80,10 @@ impl Connection {
         self.0.is_streaming.store(is_streaming, Relaxed);
     }
 
+    pub(crate) fn is_streaming(&self) -> bool {
+        self.0.is_streaming.load(Relaxed)
+    }
+
     /// Says that its request only reads, and so may be cut short for a newcomer.
     pub fn set_reading(&self) {
         self.0.is_reading.store(true, Relaxed);
@@ -109,7 +113,7 @@ struct Table {
 impl Table {
     fn turn_out_a_reader(&self) {
         let mut passing = self.trusted.values().filter(|(_, is_kept)| !is_kept).map(|(it, _)| it);
-        let oldest = passing.find(|it| it.0.is_reading.load(Relaxed) && !it.0.is_streaming.load(Relaxed));
+        let oldest = passing.find(|it| it.0.is_reading.load(Relaxed) && !it.is_streaming());
         oldest.filter(|it| it.0.opened.elapsed() >= READERS_MOMENT).inspect(|it| it.close());
     }
 
@@ -122,7 +126,7 @@ impl Table {
             let beyond = count.saturating_sub(if is_known { KNOWN_ALLOWANCE } else { ALLOWANCE });
             // Roughly, or else an address's newest would always leave.
             let used = (it.0.used.load(Relaxed) / 1000).checked_ilog(4).filter(|_| beyond == 0 && !is_known);
-            (Reverse(beyond), is_known, it.0.is_streaming.load(Relaxed), Reverse(used), it.0.number)
+            (Reverse(beyond), is_known, it.is_streaming(), Reverse(used), it.0.number)
         };
         if let Some(leaver) = self.strangers.values().min_by_key(rank).cloned() {
             self.strangers.remove(&leaver.0.number);

@@ -169,11 +169,18 @@ impl Room {
         };
         let Some(leavers) = leavers else { return Err(newcomer) };
         close(&mut holdings.open, leavers);
-        newcomer.connection.set_streaming(self.kind == Kind::Streams);
+        self.mark(&newcomer, true);
         holdings.given += 1;
         let number = holdings.given;
         holdings.open.insert(number, newcomer);
         Ok(Held { room: self.clone(), number })
+    }
+
+    /// A stream's request has a body and a reply too, whose rooms must leave the mark alone.
+    fn mark(&self, holding: &Holding, is_streaming: bool) {
+        if self.kind == Kind::Streams {
+            holding.connection.set_streaming(is_streaming);
+        }
     }
 
     /// As few as will do, of those that have gone unread for longest.
@@ -264,7 +271,7 @@ impl Held {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.room.holdings.lock().open.remove(&self.number).inspect(|it| it.connection.set_streaming(false));
+        self.room.holdings.lock().open.remove(&self.number).inspect(|it| self.room.mark(it, false));
         self.room.call_the_next();
     }
 }
@@ -302,6 +309,17 @@ mod tests {
         let (idle, builder) = (take_all(1), take_all(2));
         assert_eq!((idle.len(), builder.len(), take_all(1).len()), (64, 32, 0));
         assert!(!idle[..32].iter().any(is_open) && idle[32..].iter().chain(&builder).all(is_open));
+    }
+
+    #[test]
+    fn a_connection_counts_as_a_stream_s_for_as_long_as_that_lasts() {
+        let (connection, bodies) = (from(1), Room::for_bodies(100));
+        let body = bodies.take(1, &connection).unwrap();
+        let stream = Room::for_streams(1).take(1, &connection).unwrap();
+        drop((body, bodies.take(1, &connection)));
+        assert!(connection.is_streaming());
+        drop(stream);
+        assert!(!connection.is_streaming());
     }
 
     #[test]
