@@ -10,7 +10,8 @@ use std::time::Duration;
 use strum::{EnumCount, EnumIter, IntoEnumIterator};
 use types::NodeId;
 
-use crate::MAX_DATAGRAM;
+use crate::packet::OVERHEAD;
+use crate::{MAX_DATAGRAM, MAX_SLICE_DATAGRAM};
 
 /// Full probes that leave back to back: 20 kB. A policer that lets 13 kB pass does no harm.
 pub(crate) const TRAIN: u8 = 16;
@@ -41,6 +42,23 @@ pub enum PathFault {
 impl PathFault {
     pub(crate) fn bit(self) -> u8 {
         1 << self as u8
+    }
+}
+
+/// The size of a train's probes. On a path that is known to be narrow, only those of a slice's can show a policer.
+#[derive(Clone, Copy, PartialEq, Eq, EnumIter)]
+pub(crate) enum Width {
+    Full,
+    Slice,
+}
+
+impl Width {
+    fn datagram(self) -> usize {
+        if self == Width::Full { MAX_DATAGRAM } else { MAX_SLICE_DATAGRAM }
+    }
+
+    pub(crate) fn payload(self) -> usize {
+        self.datagram() - OVERHEAD
     }
 }
 
@@ -75,7 +93,8 @@ struct Trial {
     node: NodeId,
     needs_train: bool,
     trains: u32,
-    /// How many of the small probes have come back, and of the full ones with each index.
+    width: Width,
+    /// How many of the small probes have come back, and of the wide ones with each index.
     small: u32,
     full: [u32; TRAIN as usize],
 }
@@ -90,8 +109,8 @@ pub(crate) struct Trials {
     /// How many nodes there were to try.
     choice: usize,
     findings: [Findings; PathFault::COUNT],
-    /// How many probes of a train passed, when last a policer was found.
-    passed: u32,
+    /// The bytes of a train that passed, when last a policer was found.
+    passed: usize,
 }
 
 impl Trials {
@@ -104,20 +123,21 @@ impl Trials {
         self.due
     }
 
-    /// Whom to send a small probe now, and how many full ones. `nodes` gives those that can be tried, in order.
+    /// Whom to send a small probe now, and how many of which width. `nodes` gives those that can be tried, in order.
     pub(crate) fn take_due(
         &mut self,
         now: Duration,
         nodes: impl FnOnce() -> Vec<NodeId>,
-    ) -> Option<(NodeId, u8)> {
+    ) -> Option<(NodeId, u8, Width)> {
         if now < self.due {
             return None;
         }
         self.due = now + STEP;
         if let Some(mut trial) = self.trial.take() {
-            if !self.judge(now, &trial) {
+            if !self.judge(now, &mut trial) {
                 trial.trains += 1;
-                return Some((self.trial.insert(trial).node, TRAIN));
+                let trial = self.trial.insert(trial);
+                return Some((trial.node, TRAIN, trial.width));
             }
             let is_open = self.findings.iter().any(|it| !it.is_own && it.streak.last() == Some(&trial.node));
             if !is_open || trial.small == 0 {
@@ -131,14 +151,33 @@ impl Trials {
         let node = *nodes.get(self.turn.wrapping_mul(STRIDE).checked_rem(nodes.len())?)?;
         let policed = &self.findings[PathFault::Policed as usize];
         let needs_train = self.train_from <= now || !policed.is_settled();
-        self.trial = Some(Trial { node, needs_train, trains: 0, small: 0, full: Default::default() });
-        Some((node, 1))
+        self.trial = Some(Trial {
+            node,
+            needs_train,
+            trains: 0,
+            width: Width::Full,
+            small: 0,
+            full: Default::default(),
+        });
+        Some((node, 1, Width::Full))
     }
 
-    /// A probe has come back: a full one with this index, or a small one.
-    pub(crate) fn answered(&mut self, node: NodeId, index: Option<u8>) {
-        if let Some(trial) = self.trial.as_mut().filter(|trial| trial.node == node) {
-            let count = index.map_or(Some(&mut trial.small), |index| trial.full.get_mut(usize::from(index)));
+    /// Has the next trial begin now, and send a train.
+    pub(crate) fn suspect(&mut self, now: Duration) {
+        self.train_from = now;
+        match &mut self.trial {
+            Some(trial) => trial.needs_train = true,
+            None => self.due = self.due.min(now),
+        }
+    }
+
+    /// A probe has come back: a wide one with this index, or a small one.
+    pub(crate) fn answered(&mut self, node: NodeId, wide: Option<(u8, Width)>) {
+        let is_its =
+            |trial: &&mut Trial| trial.node == node && wide.is_none_or(|(_, width)| width == trial.width);
+        if let Some(trial) = self.trial.as_mut().filter(is_its) {
+            let count =
+                wide.map_or(Some(&mut trial.small), |(index, _)| trial.full.get_mut(usize::from(index)));
             count.into_iter().for_each(|count| *count = (*count + 1).min(1 + TRAINS));
         }
     }
@@ -163,7 +202,7 @@ impl Trials {
 
     /// What may leave at once, if our line is policed: half of what has passed, less the datagram that may overdraw it.
     pub(crate) fn burst_bytes(&self) -> Option<u64> {
-        let bytes = u64::from(self.passed.saturating_sub(1).max(2)) * MAX_DATAGRAM as u64 / 2;
+        let bytes = self.passed.saturating_sub(MAX_DATAGRAM).max(2 * MAX_DATAGRAM) as u64 / 2;
         self.findings[PathFault::Policed as usize].is_own.then_some(bytes)
     }
 
@@ -173,19 +212,29 @@ impl Trials {
     }
 
     /// Says whether the trial is over. Random loss spares no part of a train, and so proves neither fault.
-    fn judge(&mut self, now: Duration, trial: &Trial) -> bool {
-        let Trial { node, needs_train, trains, small, full } = *trial;
+    fn judge(&mut self, now: Duration, trial: &mut Trial) -> bool {
+        let Trial { node, needs_train, trains, width, small, full } = *trial;
         let [all, head, tail] =
             [&full[..], &full[..HEAD], &full[full.len() - TAIL..]].map(|it| it.iter().sum::<u32>());
+        // A node of an earlier release echoes no probe of that width.
+        if all == 0 && width == Width::Slice {
+            return true;
+        }
         if all == 0 {
             let is_known = self.has(PathFault::Narrow, Some(node));
             let is_narrow = if is_known { small > 0 } else { trains == TRAINS && small >= TRAINS };
             if is_narrow {
                 self.note(now, PathFault::Narrow, node, true);
             }
+            if is_narrow && is_known && needs_train {
+                (trial.width, trial.trains) = (Width::Slice, 0);
+                return false;
+            }
             return is_narrow || small == 0 || trains == TRAINS;
         }
-        self.note(now, PathFault::Narrow, node, false);
+        if width == Width::Full {
+            self.note(now, PathFault::Narrow, node, false);
+        }
         if trains == 0 {
             return !needs_train;
         }
@@ -197,7 +246,7 @@ impl Trials {
             self.note(now, PathFault::Policed, node, !is_well);
         }
         if !is_well {
-            self.passed = all / TRAINS;
+            self.passed = (all / TRAINS) as usize * width.datagram();
         }
         self.train_from = now + TRAIN_EVERY;
         true

@@ -15,7 +15,7 @@ use crate::packet::{Kind, PROBE_FIELDS};
 use crate::parts::SLICE_BYTES;
 use crate::peers::Entry;
 use crate::quota::Rate;
-use crate::trials::{Extent, PathFault};
+use crate::trials::{Extent, PathFault, Width};
 use crate::{Batch, Dropped, MAX_PAYLOAD, MAX_SPLIT_PAYLOAD, Now, Peer, Priority};
 
 /// In a probe's first byte, beside the faults.
@@ -28,7 +28,7 @@ const ALLOWED_FOR: Duration = Duration::from_secs(60);
 const NOTICES_EVERY: Duration = Duration::from_secs(1);
 const NOTICES_AT_ONCE: usize = 64;
 const HEARD_WITHIN: Duration = Duration::from_secs(8);
-/// Echoes to one peer, and those of trials to all: a tenth of the slowest uplink.
+/// Echoes to one peer, and those of trials to all peers of one kind: a tenth of the slowest uplink.
 const ECHOES: Rate = Rate { per_second: 24, burst: 48 };
 const ALL_ECHOES: Rate = Rate { per_second: 96, burst: 192 };
 const ROOM_FOR_TRAIN: u64 = 32_000;
@@ -43,6 +43,11 @@ impl Endpoint {
         self.trials.as_ref().map_or(Extent::Nodes(Vec::new()), |trials| trials.extent(fault))
     }
 
+    /// Says that far more has been lost of late than is usual, so that a policer is looked for at once.
+    pub fn suspect_paths(&mut self, now: Now) {
+        self.trials.iter_mut().for_each(|trials| trials.suspect(now.steady));
+    }
+
     pub(super) fn next_probe_due(&self) -> Option<Duration> {
         let trials = self.trials.as_ref()?;
         Some(trials.next_due().min(if trials.has_found_any() { self.notices_due } else { Duration::MAX }))
@@ -55,10 +60,10 @@ impl Endpoint {
         let Some(mut trials) = self.trials.take() else { return };
         let was_heard = |entry: &Entry| entry.heard_at.is_some_and(|at| now.steady < at + HEARD_WITHIN);
         let nodes = || self.peers_in_reach(was_heard).into_iter().filter_map(Peer::node).collect();
-        if let Some((node, count)) = trials.take_due(now.steady, nodes) {
+        if let Some((node, count, width)) = trials.take_due(now.steady, nodes) {
             let (to, flags) = (Peer::Node(node), trials.faults_with(Some(node)));
-            self.queue_probe(now, to, [flags, SMALL], 1);
-            self.queue_probe(now, to, [flags, 0], count);
+            self.queue_probe(now, to, [flags, SMALL], 1, None);
+            self.queue_probe(now, to, [flags, 0], count, Some(width));
         }
         self.pacer.set_burst(trials.burst_bytes().unwrap_or(u64::MAX).min(self.config.uplink.burst_bytes));
         if trials.has_found_any() && self.notices_due <= now.steady {
@@ -68,7 +73,7 @@ impl Endpoint {
             peers.rotate_left(first);
             let notices = peers.into_iter().map(|to| (to, trials.faults_with(to.node())));
             for (to, flags) in notices.filter(|(_, flags)| *flags != 0).take(NOTICES_AT_ONCE) {
-                self.queue_probe(now, to, [flags, NOTICE], 1);
+                self.queue_probe(now, to, [flags, NOTICE], 1, None);
                 self.last_noticed = Some(to);
             }
         }
@@ -90,17 +95,27 @@ impl Endpoint {
         peers
     }
 
-    fn queue_probe(&mut self, now: Now, to: Peer, [flags, index]: [u8; PROBE_FIELDS], count: u8) {
+    fn queue_probe(
+        &mut self,
+        now: Now,
+        to: Peer,
+        [flags, index]: [u8; PROBE_FIELDS],
+        count: u8,
+        width: Option<Width>,
+    ) {
         let priority = if index == NOTICE { Priority::Normal } else { Priority::Low };
-        let bytes = if index < SMALL { MAX_PAYLOAD } else { PROBE_FIELDS };
+        let bytes = width.map_or(PROBE_FIELDS, Width::payload);
         self.queue_own(now, Outgoing::Probes { to, flags, first: index, count, bytes }, priority);
     }
 
     pub(super) fn on_probe(&mut self, now: Now, from: Peer) -> Result<(), Dropped> {
         let &[flags, index] = self.plain.first_chunk().ok_or(Dropped::Malformed)?;
-        if index < SMALL && self.plain.len() < MAX_PAYLOAD {
-            return Err(Dropped::Malformed);
-        }
+        let width = || {
+            Width::iter()
+                .find(|it| it.payload() == self.plain.len().min(MAX_PAYLOAD))
+                .ok_or(Dropped::Malformed)
+        };
+        let width = (index < SMALL).then(width).transpose()?;
         let entry = self.peers.get_mut(from).ok_or(Dropped::UnknownSender)?;
         for fault in PathFault::iter().filter(|fault| flags & fault.bit() != 0) {
             entry.allowed_until[fault as usize] = now.steady + ALLOWED_FOR;
@@ -108,9 +123,9 @@ impl Endpoint {
         }
         if flags & ECHO == 0 {
             self.pay_for_echo(now, from, index)?;
-            self.queue_probe(now, from, [flags | ECHO, index], 1);
+            self.queue_probe(now, from, [flags | ECHO, index], 1, width);
         } else if let (Some(trials), Some(node), ..=SMALL) = (&mut self.trials, from.node(), index) {
-            trials.answered(node, (index < SMALL).then_some(index));
+            trials.answered(node, width.map(|width| (index, width)));
         }
         Ok(())
     }
@@ -118,26 +133,26 @@ impl Endpoint {
     /// A trial's probes are echoed all or none: a quota that ended within them would look like a fault of the path.
     fn pay_for_echo(&mut self, now: Now, to: Peer, index: u8) -> Result<(), Dropped> {
         let entry = self.peers.get_mut(to).ok_or(Dropped::UnknownSender)?;
+        let of_its_kind =
+            &mut self.quotas.echoes[if to.is_member() { 1 } else { 2 * usize::from(to.is_stranger()) }];
         if index != NOTICE && entry.echoes_until <= now.steady {
             let shares = if to.is_member() { &self.members } else { &self.strangers };
             let is_in_share =
                 [&shares.taken, &shares.sent].iter().all(|it| it.pool_holds(ROOM_FOR_TRAIN, now.steady));
-            if (to.is_stranger() && !is_in_share)
-                || !self.quotas.echoes.wait(ALL_ECHOES, 0, now.steady).is_zero()
-            {
+            if (to.is_stranger() && !is_in_share) || !of_its_kind.wait(ALL_ECHOES, 0, now.steady).is_zero() {
                 return Err(Dropped::OverQuota);
             }
             entry.echoes_until = now.steady + TRAIN_TAKES;
         }
         spend(&mut entry.echoes, ECHOES, now)?;
-        self.quotas.echoes.charge(ALL_ECHOES, (index != NOTICE).into(), now.steady);
+        of_its_kind.charge(ALL_ECHOES, (index != NOTICE).into(), now.steady);
         Ok(())
     }
 
     /// A return path to or from this peer has just opened, and payloads will not wait for the next round of notices.
     pub(super) fn give_notice(&mut self, now: Now, to: Peer) {
         if let Some(flags @ 1..) = self.trials.as_ref().map(|trials| trials.faults_with(to.node())) {
-            self.queue_probe(now, to, [flags, NOTICE], 1);
+            self.queue_probe(now, to, [flags, NOTICE], 1, None);
         }
     }
 

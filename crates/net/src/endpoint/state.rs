@@ -113,7 +113,8 @@ pub(super) struct SharedQuotas {
     pub(super) clock_checks: Quota,
     pub(super) constants_sent: Quota,
     pub(super) time_questions: Quota,
-    pub(super) echoes: Quota,
+    /// For the roster and named guests, for members, and for other strangers.
+    pub(super) echoes: [Quota; 3],
     pub(super) address_checks: [Quota; Reason::COUNT],
 }
 

@@ -201,6 +201,11 @@ impl Socket {
         self.endpoint.ask_time(self.now(), node, rand::random());
     }
 
+    /// See [`Endpoint::suspect_paths`].
+    pub fn suspect_paths(&mut self) {
+        self.endpoint.suspect_paths(self.now());
+    }
+
     /// See [`Endpoint::time_round_trip`].
     pub fn time_round_trip(&mut self, node: NodeId) {
         self.endpoint.time_round_trip(self.now(), node, rand::random());

@@ -12,6 +12,7 @@ mod credentials;
 mod faults;
 mod fellows;
 mod heard;
+mod losses;
 mod metrics;
 mod port;
 mod reader;
@@ -42,6 +43,7 @@ use self::constants::Follower;
 use self::credentials::Credentials;
 use self::fellows::FellowsFile;
 use self::heard::Heard;
+use self::losses::Losses;
 use self::metrics::DatagramMetrics;
 use self::port::OwnPort;
 pub(crate) use self::port::roster_port;
@@ -80,6 +82,7 @@ pub struct Datagrams {
     up: FxHashMap<Peer, Instant>,
     heard: Heard,
     round_trips: RoundTrips,
+    losses: Losses,
     payloads: Batch<Origin>,
     inputs: VecDeque<Input<Signature>>,
     proofs: VecDeque<(Peer, Vec<u8>)>,
@@ -113,6 +116,7 @@ impl Datagrams {
             up: FxHashMap::default(),
             heard: Heard::new(slot, Instant::now()),
             round_trips: RoundTrips::default(),
+            losses: Losses::default(),
             payloads: Batch::default(),
             inputs: VecDeque::new(),
             proofs: VecDeque::new(),
@@ -183,6 +187,9 @@ impl Datagrams {
         traffic.delay.set(delay);
         *traffic.faults.lock() =
             faults::take(&mut self.socket, timekeeper.node(), delay, self.round_trips.turn());
+        if self.losses.have_risen(timekeeper.node().metrics().asks.get()) {
+            self.socket.suspect_paths();
+        }
         let nodes = self.up.keys().filter_map(|peer| to_net(*peer).node());
         let nodes = nodes.filter(|node| self.heard.lately(*node) || self.heard.count() == 0);
         if let Some(node) = self.round_trips.choose(&Vec::from_iter(nodes)) {

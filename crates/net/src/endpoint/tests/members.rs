@@ -3,6 +3,7 @@
 use types::{Credential, ValidatorIndex};
 
 use super::*;
+use crate::endpoint::outgoing::Outgoing;
 use crate::peers::MAX_MEMBERS;
 
 const FULL: [u8; MAX_PAYLOAD] = [0; MAX_PAYLOAD];
@@ -360,4 +361,23 @@ fn by_default_a_members_address_is_told_to_nobody() {
     network.run_checking(10 * SECOND);
     let called = |host: usize| Vec::from_iter(network.hosts[host].endpoint.fellows().map(|it| it.1));
     assert_eq!([1, 2, 3].map(called), [[]; 3].map(Vec::<SocketAddr>::from));
+}
+
+#[test]
+fn strangers_cannot_use_up_a_member_s_echoes() {
+    let mut network = with_places(32);
+    let (host, strangers) = (network.start_member(7), [(); 8].map(|()| network.start_guest()));
+    network.run_checking(SECOND);
+    for (from, count) in strangers.map(|it| (it, 48)).into_iter().chain([(host, 1)]) {
+        for _ in 0..count {
+            let (now, probe) = (
+                network.now(from),
+                Outgoing::Probes { to: node(0), flags: 0, first: 0xfe, count: 1, bytes: 2 },
+            );
+            network.hosts[from].endpoint.queue_own(now, probe, Priority::Normal);
+        }
+    }
+    network.run(SECOND / 4);
+    assert!(network.dropped(0, Dropped::OverQuota) > 0);
+    assert!(network.log.iter().any(|it| it.to == address(host) && it.bytes[0] == Kind::Probe as u8));
 }

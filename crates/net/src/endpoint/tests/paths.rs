@@ -155,6 +155,41 @@ fn a_burst_passes_a_policer_in_either_direction() {
     }
 }
 
+/// Host 0's line lets bursts of 3 kB pass each way, and only datagrams that fit this MTU.
+fn policed(mtu: usize) -> impl FnMut(Duration, &mut Datagram) -> bool {
+    let (rate, mut buckets) =
+        (Rate { per_second: 1_250_000, burst: 3000 - MAX_DATAGRAM as u64 }, [Quota::default(); 2]);
+    move |now, it| {
+        let way = [it.from, it.to].iter().position(|end| *end == address(0));
+        way.is_none_or(|way| {
+            it.bytes.len() + 28 <= mtu && buckets[way].spend(rate, it.bytes.len() as u64, now)
+        })
+    }
+}
+
+#[test]
+fn a_policer_is_found_behind_a_small_mtu() {
+    let (mut network, passes) = (trying(), &mut policed(1000));
+    chat(&mut network, 24, passes);
+    assert!(
+        [PathFault::Narrow, PathFault::Policed].iter().all(|it| extent(&network, 0, *it) == Extent::OwnLine)
+    );
+    for ends in [(0, 1), (1, 0)] {
+        assert_eq!(arrivals(&mut network, ends, &[1000; 30], passes), 30, "{ends:?}");
+    }
+}
+
+#[test]
+fn a_policer_that_begins_later_is_found_as_soon_as_it_is_suspected() {
+    let (mut network, passes) = (trying(), &mut policed(1500));
+    chat(&mut network, 12, &mut |_, _| true);
+    chat(&mut network, 2, passes);
+    let now = network.now(0);
+    network.hosts[0].endpoint.suspect_paths(now);
+    chat(&mut network, 7, passes);
+    assert_eq!(extent(&network, 0, PathFault::Policed), Extent::OwnLine);
+}
+
 #[test]
 fn random_loss_is_taken_for_neither_fault_and_trials_cost_little() {
     let (mut network, mut rng) = (trying(), StdRng::seed_from_u64(1));
