@@ -10,6 +10,6 @@
 
 **Test.** `a_client_that_sends_what_is_missing_mends_what_a_delayed_post_has_replaced` of the crate `chain`. `known_issue_1285_` shows the moment in between.
 
-**Cost.** One more post after a second correction. A restart forgets that list.
+**Cost.** One more post after a second correction.
 
 **Not chosen.** To demand a nonce would stop released clients. To refuse what was replaced before would stop a chain that turns back, and would miss a post that the node has never seen.

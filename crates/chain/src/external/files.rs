@@ -15,6 +15,7 @@ use tracing::warn;
 use tree_hash::Hash256;
 use types::Epoch;
 
+use super::doubts::Doubts;
 use super::snapshot::Snapshot;
 use super::update::{EpochUpdate, SlotUpdate};
 use crate::PeerId;
@@ -71,6 +72,14 @@ impl Files {
 
     pub(super) fn save_plain_epochs(&self, epochs: &[EpochUpdate]) -> io::Result<()> {
         self.save(&self.folder.join("epochs.json"), &epochs)
+    }
+
+    pub(super) fn doubts(&self) -> Doubts {
+        read(&self.folder.join("doubts.json")).unwrap_or_default()
+    }
+
+    pub(super) fn save_doubts(&self, doubts: &Doubts) -> io::Result<()> {
+        self.save(&self.folder.join("doubts.json"), doubts)
     }
 
     /// The network file's active nodes when the change of this epoch was checked, if that kept the last node from leaving.

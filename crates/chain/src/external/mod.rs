@@ -5,6 +5,7 @@
 //! ones. Readers never wait for a signature check or the disk, and a change takes effect even while the disk fails.
 
 mod change;
+mod doubts;
 mod epochs;
 mod error;
 mod files;
@@ -117,6 +118,9 @@ impl ExternalFeed {
         recent.epochs.extend(feed.files.plain_epochs());
         recent.epochs.sort_by_key(|update| update.epoch);
         feed.restore(&recent.epochs);
+        let doubts = feed.files.doubts();
+        feed.write().replacements.saved_doubts = doubts.clone();
+        feed.write().replacements.doubts = doubts;
         // Only the log can be given to a newcomer, and the operator may delete an earlier release's files after this start.
         if let Err(error) = feed.save_changes() {
             warn!(%error, "cannot move the chain's changes into their log; keep the files change-*.json");
@@ -204,16 +208,16 @@ impl ExternalFeed {
         Ok(before)
     }
 
-    /// The epochs that it lacks, from the oldest of which a node keeps slots up to the latest that it has; and those that a
-    /// delayed post may have replaced.
+    /// The epochs that it lacks, from the oldest of which a node keeps slots up to the latest that it has; and those that
+    /// are [disputed](doubts).
     pub fn missing_epochs(&self, now: Duration) -> Vec<Epoch> {
         let State { epochs, replacements, .. } = &*self.read();
         let is_missing =
-            |epoch: &Epoch| !epochs.held.contains_key(epoch) || replacements.disputed.contains(epoch);
+            |epoch: &Epoch| !epochs.held.contains_key(epoch) || replacements.doubts.disputed.contains(epoch);
         let last = epochs.last().unwrap_or(0);
         let current = self.epoch_at(now).max(last.saturating_sub(EPOCHS_AHEAD));
         let lacking = (current.saturating_sub(self.epochs_behind())..last).filter(is_missing);
-        lacking.chain(replacements.disputed.get(&last).copied()).collect()
+        lacking.chain(replacements.doubts.disputed.get(&last).copied()).collect()
     }
 
     /// The epochs that it has taken, and that a restart may lose, in order.
@@ -285,7 +289,7 @@ impl ExternalFeed {
         let Some(before) = basis else {
             // An old epoch before a change cannot be held again, and may still be where a correction begins.
             let mut state = self.write();
-            state.replacements.disputed.remove(&epoch);
+            state.replacements.doubts.retain(|it| *it != epoch);
             if !update.has_changes() && !state.epochs.held.contains_key(&epoch) {
                 self.make_way(&mut state, update, digest, current);
             }
@@ -355,16 +359,7 @@ impl ExternalFeed {
     /// Writes down the latest values, and syncs the epochs without changes. A restart then need not wait for the chain.
     pub fn save_recent(&self) -> std::io::Result<()> {
         let _one_at_a_time = self.saving.lock().unwrap_or_else(PoisonError::into_inner);
-        let (replacements, unsaved) = (self.replacements(), self.read().unsaved_epochs.clone());
-        if !unsaved.is_empty() {
-            let epochs = self.read().epochs.plain_before(Epoch::MAX);
-            self.files.save_plain_epochs(&epochs)?;
-            let mut state = self.write();
-            // One that was replaced meanwhile is still to be saved.
-            if state.replacements.count == replacements {
-                state.unsaved_epochs.retain(|it| !unsaved.contains(it));
-            }
-        }
+        self.save_plain_epochs()?;
         let slots = self.read().values.latest();
         self.files.save_recent(&Recent { epochs: Vec::new(), slots })?;
         self.put_away_old_changes();

@@ -4,7 +4,7 @@
 //! Changes are dropped only [on request](ExternalFeed::forget_from), so a delayed post from before a correction cannot undo it.
 //!
 //! An epoch that the feed never had, or has forgotten, cannot be compared, and may be where a correction begins. The epochs
-//! that have ended since are then dropped too: at once if nobody asked for it, and else if the next post contradicts.
+//! that have ended since are then dropped too: at once if nobody asked for it, and else if [one of them](super::doubts) is contradicted.
 
 use std::io;
 use std::ops::Range;
@@ -15,6 +15,7 @@ use tracing::warn;
 use tree_hash::Hash256;
 use types::Epoch;
 
+use super::doubts::Doubts;
 use super::files::Files;
 use super::log::Position;
 use super::replacements::Replacements;
@@ -23,9 +24,12 @@ use super::{EPOCHS_AHEAD, EpochUpdate, ExternalFeed, State};
 impl State {
     /// Call it before the epochs from this one on are dropped.
     fn note_correction(&mut self, epoch: Epoch, may_be_delayed: bool) {
-        let Replacements { corrected, disputed, .. } = &mut self.replacements;
-        disputed.retain(|it| *it < epoch && self.epochs.held.contains_key(it));
-        disputed.extend(Some(epoch).filter(|it| may_be_delayed && corrected.contains(it)));
+        let Replacements { corrected, doubts, .. } = &mut self.replacements;
+        if doubts.first_wrong(epoch).is_some() {
+            doubts.disputed.append(&mut doubts.overtaken);
+        }
+        doubts.retain(|it| *it < epoch && self.epochs.held.contains_key(it));
+        doubts.disputed.extend(Some(epoch).filter(|it| may_be_delayed && corrected.contains(it)));
         *corrected = epoch..self.epochs.last().unwrap_or(epoch).saturating_add(EPOCHS_AHEAD + 1);
     }
 
@@ -48,10 +52,13 @@ impl State {
 impl ExternalFeed {
     /// Drops the epochs that an update which is no repeat shows to be wrong, or puts in doubt. None of them has changes.
     pub(super) fn make_way(&self, state: &mut State, update: &EpochUpdate, digest: Hash256, current: Epoch) {
-        let (epoch, filled) = (update.epoch, state.replacements.filled.take());
+        let epoch = update.epoch;
+        state.replacements.doubts.retain(|it| state.epochs.held.contains_key(it));
         if state.epochs.are_contradicted_by(update, digest) {
+            if let Some(first) = state.replacements.doubts.first_wrong(epoch) {
+                state.drop_plain(first..current.min(epoch), epoch);
+            }
             state.note_correction(epoch, !update.has_changes());
-            filled.inspect(|filled| _ = state.drop_plain(filled + 1..current.min(epoch), *filled));
             state.drop_plain(epoch..Epoch::MAX, epoch);
             state.replacements.count += 1;
         } else if let Some(last) = state.epochs.last().filter(|last| *last > epoch)
@@ -59,12 +66,46 @@ impl ExternalFeed {
         {
             // With some slack, since a client takes time to send what was listed as missing.
             let oldest_asked_for = current.min(last).saturating_sub(self.epochs_behind() + 2 * EPOCHS_AHEAD);
-            if epoch >= oldest_asked_for {
-                state.replacements.filled = Some(filled.map_or(epoch, |it| it.min(epoch)));
-            } else if state.drop_plain(epoch + 1..current.min(last), epoch) {
+            let is_unasked = epoch < oldest_asked_for;
+            if is_unasked && state.drop_plain(epoch + 1..current.min(last), epoch) {
                 state.replacements.count += 1;
             }
+            let later = state.epochs.held.range(epoch + 1..).filter(|(_, held)| held.plain.is_some());
+            let (later, doubts) = (later.map(|(it, _)| *it), &mut state.replacements.doubts);
+            doubts.overtaken.extend(later.clone());
+            // They may have ended by the time that the client sends the running ones.
+            doubts.disputed.extend(later.filter(|_| is_unasked));
         }
+    }
+
+    /// Syncs the epochs without changes, if they or the doubts about them have changed. The caller holds `saving`.
+    pub(super) fn save_plain_epochs(&self) -> io::Result<()> {
+        let state = self.read();
+        let Replacements { count, doubts, saved_doubts, .. } = &state.replacements;
+        if state.unsaved_epochs.is_empty() && doubts == saved_doubts {
+            return Ok(());
+        }
+        let (count, doubts, all_doubts) = (*count, doubts.clone(), doubts.with(saved_doubts));
+        let (unsaved, epochs) = (state.unsaved_epochs.clone(), state.epochs.plain_before(Epoch::MAX));
+        drop(state);
+        // No crash may leave an epoch on the disk without its doubt.
+        self.save_doubts(all_doubts)?;
+        self.files.save_plain_epochs(&epochs)?;
+        self.save_doubts(doubts)?;
+        let mut state = self.write();
+        // One that was replaced meanwhile is still to be saved.
+        if state.replacements.count == count {
+            state.unsaved_epochs.retain(|it| !unsaved.contains(it));
+        }
+        Ok(())
+    }
+
+    fn save_doubts(&self, doubts: Doubts) -> io::Result<()> {
+        if self.read().replacements.saved_doubts != doubts {
+            self.files.save_doubts(&doubts)?;
+            self.write().replacements.saved_doubts = doubts;
+        }
+        Ok(())
     }
 
     /// A hash of all that decides a held epoch's duties and their keys. Before the first change, that is its seed.

@@ -2,12 +2,12 @@
 //!
 //! While the process runs, a validator's index keeps its key and a node's number its identity. Signers and links rely on that.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use types::{Epoch, ValidatorIndex};
 
+use super::doubts::Doubts;
 use super::error::FeedError;
 use crate::{EpochInfo, Registry, Roster};
 
@@ -15,12 +15,10 @@ use crate::{EpochInfo, Registry, Roster};
 pub(super) struct Replacements {
     pub(super) count: u64,
     pub(super) is_forgetting: bool,
-    /// The first of the gaps that the latest posts have filled, if they did nothing else.
-    pub(super) filled: Option<Epoch>,
-    /// The epochs that a post from before the last correction could be about.
+    pub(super) doubts: Doubts,
+    pub(super) saved_doubts: Doubts,
+    /// The epochs that a post from before the last correction could be about. One that is replaced once more is disputed.
     pub(super) corrected: Range<Epoch>,
-    /// Those of them that were replaced once more, perhaps by such a post. The chain is asked for them until it repeats itself.
-    pub(super) disputed: BTreeSet<Epoch>,
     /// The longest registry and roster that have been dropped.
     registry: Option<Arc<Registry>>,
     roster: Arc<Roster>,

@@ -172,7 +172,7 @@ fn an_old_epoch_that_cannot_be_compared_has_the_ended_ones_sent_again_and_stops_
     feed.save_recent().unwrap();
     let feed = rig.open();
     feed.give_epoch(with_seed(20, 0, 2), now).unwrap();
-    assert_eq!((held(&feed), feed.missing_epochs(now)), (vec![20, 199, 200], Vec::from_iter(135..199)));
+    assert_eq!((held(&feed), feed.missing_epochs(now)), (vec![20, 199, 200], Vec::from_iter(135..=200)));
     feed.save_recent().unwrap();
     assert_eq!(held(&rig.open()), [199, 200]);
 }
@@ -187,6 +187,46 @@ fn a_correction_may_begin_with_an_epoch_that_the_node_never_had() {
             feed.give_epoch(with_seed(epoch, 0, seed), now).unwrap();
         }
         assert_eq!(held(&feed), Vec::from_iter([180].into_iter().chain(first_held..=200)));
+    }
+}
+
+/// The seeds from `first` on were wrong, and the feed has none to compare the true one of `first` with.
+/// After that is given, a client does `between`, and sends the running epochs and then those that are missing.
+fn assert_corrected(first: Epoch, running: Epoch, between: impl Fn(&Rig, ExternalFeed) -> ExternalFeed) {
+    let rig = Rig::new();
+    let feed = rig.open();
+    let now = give_as_they_come(&rig, &feed, 190);
+    feed.give_epoch(with_seed(first, 0, 2), now).unwrap();
+    let (feed, now) = (between(&rig, feed), rig.network.spec.slot_start(Slot(running)));
+    let give = |epoch| feed.give_epoch(with_seed(epoch, 0, 2), now).unwrap();
+    [running, running + 1].into_iter().for_each(give);
+    feed.missing_epochs(now).into_iter().for_each(give);
+    let is_wrong = |epoch: &Epoch| feed.epoch(*epoch).is_none_or(|it| it.seed != Hash256::repeat_byte(2));
+    assert_eq!(Vec::from_iter((190..=200).filter(is_wrong)), [0; 0], "from {first}, in {running}");
+}
+
+#[test]
+fn the_running_epochs_may_end_between_the_steps_of_a_correction() {
+    for (first, running) in [(20, 200), (20, 203), (180, 200)] {
+        assert_corrected(first, running, |_, feed| feed);
+    }
+}
+
+#[test]
+fn a_new_epoch_may_come_between_the_steps_of_a_correction() {
+    assert_corrected(180, 199, |rig, feed| {
+        feed.give_epoch(with_seed(201, 0, 2), rig.network.spec.slot_start(Slot(199))).unwrap();
+        feed
+    });
+}
+
+#[test]
+fn a_node_may_restart_between_the_steps_of_a_correction() {
+    for (first, running) in [(180, 199), (20, 200), (20, 203)] {
+        assert_corrected(first, running, |rig, feed| {
+            feed.save_recent().unwrap();
+            rig.open()
+        });
     }
 }
 
