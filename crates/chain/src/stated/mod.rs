@@ -48,12 +48,15 @@ pub fn latest<'a>(statements: &[&'a Statement]) -> Vec<(Option<&'a Home>, Vec<Va
 }
 
 /// Refuses a sequence number that would leave too few for later statements.
-fn check_step(statement: Statement, held: &[&Statement]) -> Result<Statement, String> {
+///
+/// It is for whoever publishes them. A node must judge a chain's epoch as every earlier release did, since nodes are given
+/// old epochs at any time, and must all come to the same homes.
+pub fn check_step(statement: &Statement, held: &[&Statement]) -> Result<(), String> {
     let is_followed = |it: &&Statement| {
         it.seq() >= statement.seq() - LONGEST_STEP && !it.validators().is_disjoint(statement.validators())
     };
     if statement.seq() <= HIGHEST_FREE_SEQ || held.iter().any(is_followed) {
-        return Ok(statement);
+        return Ok(());
     }
     Err(format!(
         "its sequence number {} is far above its validators' last; sign again without `--after`",
@@ -70,7 +73,7 @@ pub fn sift(
 ) -> (Vec<(usize, Statement)>, BTreeMap<usize, String>) {
     let (mut new, mut refused) = (Vec::<(usize, Statement)>::new(), BTreeMap::new());
     for (at, line) in lines.iter().enumerate() {
-        match line.as_ref().parse().and_then(|it| check_step(it, held)) {
+        match line.as_ref().parse() {
             Ok(statement) => new.push((at, statement)),
             Err(problem) => _ = refused.insert(at, problem),
         }

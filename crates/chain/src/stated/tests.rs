@@ -142,13 +142,14 @@ fn a_restart_keeps_the_verdicts_of_its_own_network_and_no_false_one_becomes_true
 
 #[test]
 fn no_statement_can_take_a_number_that_leaves_none_for_the_next() {
-    let (mut held, line) =
-        (Vec::new(), |seq, validators| [statement(seq, Some("eu"), validators).to_string()]);
+    let mut held = Vec::new();
     for seq in [HIGHEST_FREE_SEQ, HIGHEST_FREE_SEQ + LONGEST_STEP, HIGHEST_FREE_SEQ + LONGEST_STEP + 1] {
         let so_far = Vec::from_iter(&held);
-        assert!(refusals(&line(u64::MAX, 0..4), &so_far)[&0].contains("far above"));
-        assert!(refusals(&line(HIGHEST_FREE_SEQ + 1, 4..8), &so_far)[&0].contains("far above"));
-        assert!(refusals(&line(seq, 0..4), &so_far).is_empty());
+        let check = |seq, validators| check_step(&statement(seq, Some("eu"), validators), &so_far);
+        assert!(check(u64::MAX, 0..4).unwrap_err().contains("far above"));
+        assert!(check(HIGHEST_FREE_SEQ + 1, 4..8).unwrap_err().contains("far above"));
+        assert_eq!(check(seq, 0..4), Ok(()));
+        assert!(refusals(&[statement(seq, Some("eu"), 0..4).to_string()], &so_far).is_empty());
         held.push(statement(seq, Some("eu"), 0..4));
     }
 }

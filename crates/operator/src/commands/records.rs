@@ -131,15 +131,16 @@ fn admit_homes(
         }
         check_place(home, &edit.roster).err()
     };
+    // Only those that a new one could lose to, or follow, are worth checking.
+    let oldest = parsed.iter().flatten().map(|it| it.seq().saturating_sub(stated::LONGEST_STEP)).min();
+    let rivals = edit.roster.statements().iter().filter(|it| Some(it.seq()) >= oldest);
+    let held = Checked::new(&edit.network).true_among(rivals, &registry);
+    let obstacle = |it: &Statement| obstacle(it).or_else(|| stated::check_step(it, &held).err());
     let mut refused = BTreeMap::from_iter(
         parsed.iter().enumerate().filter_map(|(at, it)| Some((at, obstacle(it.as_ref()?)?))),
     );
     let (places, lines): (Vec<_>, Vec<&str>) =
         lines.iter().enumerate().filter(|it| !refused.contains_key(&it.0)).unzip();
-    // Only those that a new one could lose to, or follow, are worth checking.
-    let oldest = parsed.iter().flatten().map(|it| it.seq().saturating_sub(stated::LONGEST_STEP)).min();
-    let rivals = edit.roster.statements().iter().filter(|it| Some(it.seq()) >= oldest);
-    let held = Checked::new(&edit.network).true_among(rivals, &registry);
     let (taken, bad) = stated::sift(&lines, &held, &registry, spec);
     refused.extend(bad.into_iter().map(|(at, why)| (places[at], why)));
     edit.roster.add_statements(&Vec::from_iter(taken.into_iter().map(|(_, statement)| statement)));

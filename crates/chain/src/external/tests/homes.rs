@@ -31,3 +31,25 @@ fn true_statements_hold_from_their_epoch_and_a_repeat_names_the_others_however_o
     assert_eq!(refused(&feed), expected);
     assert_eq!(feed.status().changes, 2, "homes alone are a change, so none is missed");
 }
+
+/// The statements that a feed holds after an epoch for each of these sequence numbers.
+fn numbers_taken(numbers: &[u64]) -> Vec<u64> {
+    let rig = Rig::new();
+    let feed = rig.open();
+    for (nth, seq) in (0..).zip(numbers) {
+        rig.give(&feed, 5 + nth, nth, json!({"homes": [statement(*seq, Some("eu"), 0..3)]})).unwrap();
+    }
+    let last = feed.epoch(4 + numbers.len() as u64).unwrap();
+    last.roster.statements().iter().map(|it| it.seq()).collect()
+}
+
+#[test]
+fn a_statement_that_the_previous_release_took_is_taken_whatever_its_number() {
+    assert_eq!(numbers_taken(&[5, 1 << 60, 6]), [5, 1 << 60]);
+}
+
+#[test]
+#[should_panic(expected = "the home is pinned")]
+fn known_issue_1282_a_chains_epoch_cannot_pin_a_home() {
+    assert_eq!(numbers_taken(&[u64::MAX, 6]).last(), Some(&6), "the home is pinned");
+}
