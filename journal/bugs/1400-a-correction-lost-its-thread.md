@@ -1,6 +1,6 @@
 # 1400. A correction left false roots if anything came between its steps
 
-**Fixed.** Found by a model that attacked the fix of [1270](1270-an-old-epoch-replaced-nothing.md), on real processes.
+**Fixed, but for one [known issue](../../docs/known-issues.md).** Found by a model that attacked the fix of [1270](1270-an-old-epoch-replaced-nothing.md), on real processes.
 
 **How it showed.** The node could not compare the first wrong epoch, as it never had it or had restarted since. If it then restarted, or was given a new epoch, before the running ones came, 36 of 48 roots stayed false (measured).
 If the running epoch ended between the steps, its roots did. `missing_epochs` was empty each time.
@@ -14,6 +14,6 @@ After an old epoch the running ones are listed at once. The doubts are synced in
 
 **Cost.** A post that fills a gap, or clears a doubt, syncs up to two more small files. A correction just after a gap was filled may ask for a few epochs that were right.
 
-**What is left.** Say the node never had a recent first wrong epoch, and none of the later ones that it held then is posted again. It then sees no contradiction, and keeps them.
+**What is left.** Say the node never had a recent first wrong epoch, and none of the later ones that it held then is posted again. It then sees no contradiction, and keeps them. `known_issue_1400_` is expected to fail.
 
 **Not chosen.** To list the later epochs after every filled gap would end that too, but a client would then never empty `missing_epochs` in one round.

@@ -230,6 +230,12 @@ fn a_node_may_restart_between_the_steps_of_a_correction() {
     }
 }
 
+#[test]
+#[should_panic(expected = "from 180, in 203")]
+fn known_issue_1400_a_correction_from_a_recent_gap_needs_no_post_that_contradicts() {
+    assert_corrected(180, 203, |_, feed| feed);
+}
+
 /// Epoch 6 has been corrected, and a copy of a wrong post of it has then arrived.
 fn after_a_delayed_post(rig: &Rig) -> ExternalFeed {
     let feed = rig.open();
