@@ -1080,7 +1080,7 @@ paths:
                       changes: *uint
                       boot_hash: {description: The hash of its network file and those changes., $ref: "#/components/schemas/Root"}
                       epoch: &latest {oneOf: [*uint, {type: "null"}]}
-                      missing_epochs: {description: "Those that it lacks, from 64 slots back up to `epoch`.", type: array, items: *uint}
+                      missing_epochs: {description: "Those that it lacks or doubts, from 64 slots back up to `epoch`.", type: array, items: *uint}
                       unsaved_epochs: {description: "Those that it has taken, and that a restart may lose.", type: array, items: *uint}
                       slot: *latest
                       nonce: {type: string}
