@@ -12,5 +12,6 @@ A key that was refused waits only for that answer, and not for the next. Otherwi
 **Tests.** `a_key_that_has_passed_waits_for_the_answer_...` and the two after it, in `crates/signer/tests/shared/watch.rs`.
 
 **Cost.** A first vote in an epoch's first slot leaves up to a third of a slot late, plus the node's answer (measured: 0.32 and 0.39 slot). If the answer takes longer than the duty's slot, that vote is lost.
+Beside a beacon chain the answer needs up to three blocks, so keys whose first duty comes before those lose one more vote (measured: those of an epoch's first two slots).
 
 **What no watch can see.** A second signer that begins in the very epoch of the first duty.

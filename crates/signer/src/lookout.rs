@@ -60,7 +60,7 @@ pub struct Blind(pub String);
 
 /// The node, as a signer sees it.
 pub trait Lookout: Send + Sync {
-    /// Those of `keys` that voted in an epoch that has just ended, or why the node cannot tell.
+    /// Some of `keys` that voted in an epoch that has just ended, or why the node cannot tell. Only an empty list is complete.
     fn voters(
         &self,
         epoch: Epoch,

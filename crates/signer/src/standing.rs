@@ -51,6 +51,9 @@ impl<S: Scheme> Signer<S> {
         let mut verdict =
             self.record.judge_next_votes(&self.spec, data.slot, span, &data.as_ssz_bytes(), &keys);
         restrict(&mut verdict);
+        verdict
+            .refused
+            .retain(|(why, keys)| *why != Refusal::Watching || !keys.is_subset(&self.waiting_with_no_duty()));
         let mut refusals =
             Vec::from_iter(verdict.refused.iter().map(|(why, _)| why.as_reported(&self.spec, data.slot)));
 

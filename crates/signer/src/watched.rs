@@ -20,6 +20,8 @@ pub(crate) struct Watched {
     passed: BTreeMap<Epoch, KeySet>,
     /// Those that were refused for that, by epoch. They wait for no later answer, or slow ones could keep them silent for good.
     held_up: BTreeMap<Epoch, KeySet>,
+    /// Those that have had an answer since they passed. If they wait for another and were never refused, they have had no duty.
+    answered: KeySet,
     /// The contact with a shared record, and when it was first noticed. A restore may have taken votes from before.
     contact: Option<(u64, Monotonic)>,
 }

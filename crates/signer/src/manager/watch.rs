@@ -113,12 +113,13 @@ impl Watch {
         if watched.is_empty() {
             return Ok(());
         }
-        let seen = lookout.voters(epoch, &watched).await.map_err(|error| {
-            if error.is::<Blind>() || https::is_not_listening(&error) { error } else { error.context(Doubt) }
-        })?;
         // The other signers of a shared record are no doppelgangers. A local one has nothing of keys that wait.
         let is_shared = signer.look(|it| it.record.is_shared()).await?;
-        let seen = if is_shared { used_by_another(signer, epoch, seen).await? } else { seen };
+        let seen = if is_shared {
+            used_by_another(epoch, watched, signer, lookout).await?
+        } else {
+            voters(epoch, &watched, lookout).await?
+        };
         ensure!(has_asked_all, "the chain or the node's peers have not told the time yet");
         let (mut keys, signer, enough) = (keys.clone().lock_owned().await, signer.clone(), self.epochs);
         if !seen.is_empty() {
@@ -133,19 +134,47 @@ impl Watch {
     }
 }
 
-/// Those of the `seen` keys that no signer of this record has used in the epoch. It is a [`Doubt`] if the record cannot tell.
-async fn used_by_another(
-    signer: &Mailbox,
+/// A node's answer. Its failure is a [`Doubt`], unless it plainly cannot know.
+async fn voters(
     epoch: Epoch,
-    seen: Vec<PublicKeyBytes>,
+    keys: &[PublicKeyBytes],
+    lookout: &impl Lookout,
 ) -> Result<Vec<PublicKeyBytes>> {
-    match signer.ask(move |it| it.user_of(epoch, &seen)).await.context(Doubt)?.context(Doubt)? {
-        User::Ours => Ok(Vec::new()),
-        User::Unknown => {
-            Err(anyhow!("the signing record cannot show that it was with that record")).context(Doubt)
+    lookout.voters(epoch, keys).await.map_err(|error| {
+        if error.is::<Blind>() || https::is_not_listening(&error) { error } else { error.context(Doubt) }
+    })
+}
+
+/// Some of the `asked` keys that were seen in the epoch, though no signer of this record has used them, if there are any. It
+/// is a [`Doubt`] if the record cannot tell.
+///
+/// A node stops looking at its first signs. If those are ours, it has said nothing of the other keys, and is asked again.
+async fn used_by_another(
+    epoch: Epoch,
+    mut asked: Vec<PublicKeyBytes>,
+    signer: &Mailbox,
+    lookout: &impl Lookout,
+) -> Result<Vec<PublicKeyBytes>> {
+    while !asked.is_empty() {
+        let (seen, before) = (voters(epoch, &asked, lookout).await?, asked.len());
+        if seen.is_empty() {
+            break;
         }
-        User::Another(keys) => Ok(keys),
+        let judged = signer.ask(move |it| (it.user_of(epoch, &seen), it.unused_in(epoch, &asked)));
+        let (user, rest) = judged.await.context(Doubt)?;
+        match user.context(Doubt)? {
+            User::Ours if rest.len() < before => asked = rest,
+            User::Ours => {
+                return Err(anyhow!("a node has named keys that it was not asked about")).context(Doubt);
+            }
+            User::Unknown => {
+                return Err(anyhow!("the signing record cannot show that it was with that record"))
+                    .context(Doubt);
+            }
+            User::Another(keys) => return Ok(keys),
+        }
     }
+    Ok(Vec::new())
 }
 
 /// Looks for the keys that have passed and still wait, as for the next epoch or a vouch. They sign only after an answer.
@@ -159,7 +188,7 @@ async fn look_again(
     if waiting.is_empty() {
         return Ok(());
     }
-    let seen = used_by_another(signer, epoch, lookout.voters(epoch, &waiting).await?).await?;
+    let seen = used_by_another(epoch, waiting.clone(), signer, lookout).await?;
     if seen.is_empty() {
         return Ok(signer.ask(move |signer| signer.note_quiet(epoch)).await?);
     }

@@ -13,17 +13,22 @@ use crate::{Key, RecordError, Scheme, Signer};
 impl<S: Scheme> Signer<S> {
     /// Judges a node's word that these keys were live in an epoch. It fails if the record cannot be read as it is now.
     pub(crate) fn user_of(&mut self, epoch: Epoch, seen: &[PublicKeyBytes]) -> Result<User, RecordError> {
-        if self.lacking(seen, &self.signed_with_record(epoch)).is_empty() {
+        if self.unused_in(epoch, seen).is_empty() {
             return Ok(User::Ours);
         }
         self.bring_up_to_date()?;
-        let others = self.lacking(seen, &self.signed_with_record(epoch));
+        let others = self.unused_in(epoch, seen);
         if others.is_empty() {
             return Ok(User::Ours);
         }
         let covered = self.record.voted_since(epoch) & self.record.own_voters();
         let others = self.lacking(&others, &covered);
         Ok(if others.is_empty() || self.may_have_lost(epoch) { User::Unknown } else { User::Another(others) })
+    }
+
+    /// Those of `keys` that no signer of this record is known to have used in this epoch.
+    pub(crate) fn unused_in(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
+        self.lacking(keys, &self.signed_with_record(epoch))
     }
 
     /// The keys that signers of this record may have made live in this epoch.
@@ -55,6 +60,7 @@ impl<S: Scheme> Signer<S> {
         self.add_keys(keys)?;
         let keys = self.ids_of(&names);
         self.watched.passed.values_mut().chain(self.watched.held_up.values_mut()).for_each(|it| *it -= &keys);
+        self.watched.answered -= &keys;
         *self.watched.passed.entry(epoch + 1).or_default() |= keys;
         Ok(())
     }
@@ -70,6 +76,7 @@ impl<S: Scheme> Signer<S> {
         self.forget_voters();
         let later = self.watched.passed.split_off(&(epoch + 1));
         let quiet = std::mem::replace(&mut self.watched.passed, later).into_values().union();
+        self.watched.answered |= &quiet;
         if !quiet.is_empty() {
             *self.watched.passed.entry(epoch + 1).or_default() |= quiet;
         }
@@ -96,6 +103,11 @@ impl<S: Scheme> Signer<S> {
             lot - answered - self.record.cast_since(&self.spec, *since)
         });
         waiting.union()
+    }
+
+    /// The keys whose wait for an answer costs no vote. One that is no validator never votes, so it waits in every epoch.
+    pub(crate) fn waiting_with_no_duty(&self) -> KeySet {
+        &self.watched.answered - self.watched.held_up.values().union()
     }
 
     /// Takes note that nothing else kept these from voting in this slot.

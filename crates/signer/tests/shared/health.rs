@@ -31,6 +31,20 @@ async fn a_signer_is_not_ready_while_its_key_is_watched_for_and_votes_alone_once
 }
 
 #[tokio::test]
+async fn a_key_that_has_passed_and_has_no_duty_does_not_keep_a_signer_from_being_ready() {
+    let (Some(etcd), spec) = (Etcd::new(), network()) else { return };
+    let mut signer = Running::holding("0-1", &spec, Some(&etcd.url), 1, 0);
+    // So that the key waits at every trial.
+    signer.watch_by(Says(async |_| {
+        tokio::time::sleep(network().slot_duration() * 2).await;
+        Result::Ok(false)
+    }));
+    until("the other key votes", || signer.outside.has_voted()).await;
+    let voted_in = now(&spec);
+    until("it is ready", || now(&spec) > voted_in + 2 && signer.hindrance().is_none()).await;
+}
+
+#[tokio::test]
 async fn a_signer_whose_key_is_withheld_behind_a_mark_or_gone_says_so() {
     let (Some(etcd), spec) = (Etcd::new(), network()) else { return };
     let mut watching = Running::start(&spec, Some(&etcd.url), 2, 0);

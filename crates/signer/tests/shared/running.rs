@@ -1,4 +1,4 @@
-//! A whole signer of one key in real time, with its manager and either kind of record. Chain and peers have the right time.
+//! A whole signer of one validator in real time, with its manager and either kind of record. Chain and peers have the right time.
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -53,7 +53,7 @@ pub(crate) struct Outside {
 
 impl Outside {
     pub(crate) fn is(&self, state: &'static str) -> bool {
-        self.counts.get_or_create(&[("state", state)]).get() == 1
+        self.counts.get_or_create(&[("state", state)]).get() > 0
     }
 
     pub(crate) fn has_voted(&self) -> bool {
@@ -76,7 +76,7 @@ impl Host for Node {
 
     fn duties(&mut self, _: Slot, signer: &mut Signer) -> Option<Vec<Duty>> {
         let validator = ValidatorIndex(0);
-        signer.identify(|_| Some(validator));
+        signer.identify(|key| (crate::key(0) == key.into()).then_some(validator));
         Some(vec![Duty { validator, committee: 0, position: 0, committee_size: 1, home: 0 }])
     }
 
@@ -109,12 +109,23 @@ pub(crate) struct Running {
 impl Running {
     /// Its record is in the store at this address, if there is one.
     pub(crate) fn start(spec: &Spec, store: Option<&str>, watch_epochs: u64, slots_ahead: i64) -> Self {
+        Self::holding("0", spec, store, watch_epochs, slots_ahead)
+    }
+
+    /// The same with these development keys. Only the first is a validator's.
+    pub(crate) fn holding(
+        keys: &str,
+        spec: &Spec,
+        store: Option<&str>,
+        watch_epochs: u64,
+        slots_ahead: i64,
+    ) -> Self {
         let clock_error_ms = Arc::new(AtomicI64::new(slots_ahead * SLOT_MS as i64));
         let (dir, error) = (TempDir::new().unwrap(), clock_error_ms.clone());
         let clock: Clock = Arc::new(move || {
             Duration::from_millis((true_time().as_millis() as u64).saturating_add_signed(error.load(Relaxed)))
         });
-        let settings = Settings { interop_keys: "0".parse().unwrap(), watch_epochs, ..Settings::default() };
+        let settings = Settings { interop_keys: keys.parse().unwrap(), watch_epochs, ..Settings::default() };
         let shared = SharedRecord { urls: Vec::from_iter(store.map(Into::into)), ..SharedRecord::default() };
         let store = shared.connect(spec.genesis_validators_root).unwrap();
         let file = FileStore::lock(&record_dir(dir.path())).unwrap();

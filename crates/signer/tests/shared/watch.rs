@@ -41,8 +41,9 @@ async fn votes<A: Future<Output = Result<bool>> + Send + 'static>(
     let etcd = Etcd::new();
     let play = async |store: Option<&Etcd>| {
         let spec = network();
+        let began = now(&spec);
         let mut signer = Running::start(&spec, store.map(|it| &it.url[..]), 2, start.slots_ahead);
-        let (began, outside) = (now(&spec), signer.outside.clone());
+        let outside = signer.outside.clone();
         if let Some(ahead) = start.mark_ahead {
             signer.import_mark(&spec, began + ahead).await;
         }
@@ -84,7 +85,7 @@ async fn a_slow_clock_does_not_let_epochs_from_before_the_start_count() {
 
 #[tokio::test]
 async fn a_slow_clock_does_not_make_the_last_lifes_votes_anothers() {
-    assert!(votes(SLOW, async |start: Epoch, epoch: Epoch, _| Ok(epoch < start)).await);
+    assert!(votes(SLOW, async |start: Epoch, epoch: Epoch, _| Ok(epoch <= start)).await);
 }
 
 #[tokio::test]
@@ -161,6 +162,31 @@ async fn a_partners_votes_are_not_anothers_while_the_store_is_out_of_reach() {
     drop(partner);
     let alone_from = now(&spec) + 1;
     until("it votes alone", || signer.outside.votes.lock().last() >= Some(&alone_from)).await;
+}
+
+/// A node that stops looking at the first sign of any key. Key 0 is the partner's, and key 1 votes elsewhere while it is watched for.
+struct StopsEarly {
+    partner: Outside,
+    signer: Outside,
+}
+
+impl Lookout for StopsEarly {
+    async fn voters(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Result<Vec<PublicKeyBytes>> {
+        let has_voted = [self.partner.votes.lock().contains(&epoch), self.signer.is("watching")];
+        let voters = (0..).zip(has_voted).filter(|(_, has)| *has).map(|(at, _)| crate::key(at));
+        Ok(voters.filter(|key| keys.contains(key)).take(1).collect())
+    }
+}
+
+#[tokio::test]
+async fn a_partners_votes_do_not_hide_that_another_key_votes_elsewhere() {
+    let (Some(etcd), spec) = (Etcd::new(), network()) else { return };
+    let partner = Running::start(&spec, Some(&etcd.url), 0, 0);
+    until("the partner votes", || partner.outside.has_voted()).await;
+    let mut signer = Running::holding("0-1", &spec, Some(&etcd.url), 2, 0);
+    signer.watch_by(StopsEarly { partner: partner.outside.clone(), signer: signer.outside.clone() });
+    until("the watch ends", || signer.outside.is("signing") || signer.outside.is("withheld")).await;
+    assert!(signer.outside.is("withheld"));
 }
 
 /// How many keys a vouch covers, or why it is refused.
