@@ -368,16 +368,15 @@ fn strangers_cannot_use_up_a_member_s_echoes() {
     let mut network = with_places(32);
     let (host, strangers) = (network.start_member(7), [(); 8].map(|()| network.start_guest()));
     network.run_checking(SECOND);
-    for (from, count) in strangers.map(|it| (it, 48)).into_iter().chain([(host, 1)]) {
-        for _ in 0..count {
-            let (now, probe) = (
-                network.now(from),
-                Outgoing::Probes { to: node(0), flags: 0, first: 0xfe, count: 1, bytes: 2 },
-            );
+    // Each stranger may overdraw the quota by all of its own.
+    for (hosts, count) in [(&strangers[..], 47), (&[host], 1)] {
+        for from in hosts.iter().flat_map(|it| std::iter::repeat_n(*it, count)) {
+            let probe = Outgoing::Probes { to: node(0), flags: 0, first: 0xfe, count: 1, bytes: 2 };
+            let now = network.now(from);
             network.hosts[from].endpoint.queue_own(now, probe, Priority::Normal);
         }
+        network.run(3 * DELAY);
     }
-    network.run(SECOND / 4);
     assert!(network.dropped(0, Dropped::OverQuota) > 0);
     assert!(network.log.iter().any(|it| it.to == address(host) && it.bytes[0] == Kind::Probe as u8));
 }
