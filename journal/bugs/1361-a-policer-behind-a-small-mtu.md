@@ -10,4 +10,4 @@
 
 **Cost.** Older nodes count such probes as malformed, and show nothing.
 
-**What is left.** The two faults are found one after the other. Such a train has 8 kB, so it shows only a policer whose bursts are under about 5 kB. A longer one would pass the quota of echoes for one peer.
+**What is left.** The two faults are found one after the other. Such a train has 8 kB, so it shows only a policer whose bursts are under about 5 kB. A longer one would pass the quota of echoes for one peer. `known_issue_1361_so_is_one_that_lets_larger_bursts_pass` shows that.

@@ -155,10 +155,10 @@ fn a_burst_passes_a_policer_in_either_direction() {
     }
 }
 
-/// Host 0's line lets bursts of 3 kB pass each way, and only datagrams that fit this MTU.
-fn policed(mtu: usize) -> impl FnMut(Duration, &mut Datagram) -> bool {
+/// Host 0's line lets bursts of so many bytes pass each way, and only datagrams that fit this MTU.
+fn policed(burst: u64, mtu: usize) -> impl FnMut(Duration, &mut Datagram) -> bool {
     let (rate, mut buckets) =
-        (Rate { per_second: 1_250_000, burst: 3000 - MAX_DATAGRAM as u64 }, [Quota::default(); 2]);
+        (Rate { per_second: 1_250_000, burst: burst - MAX_DATAGRAM as u64 }, [Quota::default(); 2]);
     move |now, it| {
         let way = [it.from, it.to].iter().position(|end| *end == address(0));
         way.is_none_or(|way| {
@@ -169,7 +169,7 @@ fn policed(mtu: usize) -> impl FnMut(Duration, &mut Datagram) -> bool {
 
 #[test]
 fn a_policer_is_found_behind_a_small_mtu() {
-    let (mut network, passes) = (trying(), &mut policed(1000));
+    let (mut network, passes) = (trying(), &mut policed(3000, 1000));
     chat(&mut network, 24, passes);
     assert!(
         [PathFault::Narrow, PathFault::Policed].iter().all(|it| extent(&network, 0, *it) == Extent::OwnLine)
@@ -180,8 +180,16 @@ fn a_policer_is_found_behind_a_small_mtu() {
 }
 
 #[test]
+#[should_panic(expected = "the policer is not found")]
+fn known_issue_1361_so_is_one_that_lets_larger_bursts_pass() {
+    let mut network = trying();
+    chat(&mut network, 24, &mut policed(9000, 1000));
+    assert_eq!(extent(&network, 0, PathFault::Policed), Extent::OwnLine, "the policer is not found");
+}
+
+#[test]
 fn a_policer_that_begins_later_is_found_as_soon_as_it_is_suspected() {
-    let (mut network, passes) = (trying(), &mut policed(1500));
+    let (mut network, passes) = (trying(), &mut policed(3000, 1500));
     chat(&mut network, 12, &mut |_, _| true);
     chat(&mut network, 2, passes);
     let now = network.now(0);
