@@ -1594,7 +1594,7 @@ def test_356_a_restarted_node_denies_no_vote_that_it_had_counted(rig):
     for reply in ask(1, "8"), ask(2, "0"):
         assert reply.status_code == 503 or reply.json()["data"][0]["is_live"]
     # It reads no epoch that has ended, so on a slow machine it may never be able to tell.
-    wait_for("an answer", lambda: ask(2, "0").ok or rig.now() >= 12, seconds=4 * SECONDS)
+    wait_for("an answer", lambda: all(ask(2, it).ok for it in "01") or rig.now() >= 12, seconds=4 * SECONDS)
     assert rig.now() >= 12 or [ask(2, it).json()["data"][0]["is_live"] for it in "01"] == [True, False]
 
 

@@ -56,3 +56,15 @@ def test_1153_after_an_outage_no_key_is_idle_whose_vote_may_be_forgotten_and_in_
         assert not is_live(to_come)
         assert ask(voter).status_code == 503 and rig.now() < 7
         assert [is_live(voter), is_live(idle)] == [True, False]
+
+
+def test_1153_nor_after_the_nodes_own_start_since_its_beacon_node_may_have_restarted_too(tmp_path):
+    with Rig(tmp_path, free_ports(4)) as rig:
+        [only] = rig.beacon_nodes("main")
+        only.fault = calling_live(lambda *_: False)
+        holding(only, block=7, slot=4)
+        voter = only.members(4)[0]
+        rig.until(5)
+        node = rig.node(only, keys=None)
+        ask = lambda: node.post("/eth/v1/validator/liveness/1", [str(voter)])
+        assert wait_for("an answer", ask).json()["data"][0]["is_live"]

@@ -43,6 +43,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         slot: SLOT,
         roster: NODES.into(),
         behind_nat,
+        awaited_guests: Vec::new(),
         departed,
         stopped,
         validators: 1 << 16,

@@ -10,6 +10,8 @@
 
 **A vote in no block yet** was denied too, if all beacon nodes had forgotten it. Now, if the node has seen each of them away since a duty's slot began, that key gets a 503 until three blocks have followed the duty, as in the node's own watch (`test_1153_after_an_outage_`).
 
-**Not taken.** Waiting for three blocks always: a client asks as an epoch ends, and would never be answered. Counting the node's own start as an outage: `test_356_` demands an answer there, and a stock client would get one.
+**Not taken.** Waiting for three blocks always: a client asks as an epoch ends, and would never be answered.
 
-**What is left.** An outage that the node has not seen, because it was down itself, in the three slots after the duty. And a vote that every beacon node has forgotten and that three blocks have left out. No call of the Beacon API says how long a node has run.
+**The node's own start** counts as an outage too, since a beacon node may have restarted meanwhile (`test_1153_nor_after_the_nodes_own_start_`). So for up to three blocks after a start, `liveness` is 503 for the duties just before it.
+
+**What is left.** An outage so short that the node has not seen it. A vote whose block was orphaned before the node restarted. And a vote that every beacon node has forgotten and that three blocks have left out. No call of the Beacon API says how long a node has run.

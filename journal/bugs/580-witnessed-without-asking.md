@@ -19,5 +19,7 @@ Only a complete slot is witnessed. In a partial one the node still asks who vote
 **Cost** (calculated). 16 to 48 questions a slot and as many answers, of 300 bytes and 50 to 1,200 with 64 committees. The simulator does not count them. A witnessed slot is written to the disk twice.
 A reading just after the end waits a round trip, or up to a second if a peer has just gone. Where votes come in the last quarter, most nodes of a large network now say `false`.
 
-**Left.** A vote that no sampled peer has heard of does not spoil the mark. A peer of the last release shows only that it is in reach.
-Its answer is the same whatever it holds, and to count it as silent would leave no slot witnessed during an upgrade (`known_issue_580_a_last_vote_is_found_at_peers_of_the_previous_release`).
+**Peers of `a812170d`** answer the same whatever they hold. They count as in reach, and as silent about votes: a slot is not witnessed if they are a third of the sample (`peers_that_do_not_compare_may_hold_a_last_vote`).
+So during an upgrade from that release nodes say `false`, and still tell who did not vote.
+
+**Left.** A vote that no sampled peer has heard of does not spoil the mark. To ask the operators of absent seats too would have all 2,500 nodes ask the same few in each slot, so that was not built.

@@ -23,8 +23,8 @@ All this can cost a shuffle of an old epoch, within the proofs' 2% of a core. A 
 It raises a doubt from its arrival, once (`a_vote_that_comes_to_a_stranger_over_64_slots_late_holds_up_a_watch_unless_it_was_counted`). That costs 8 bytes for each validator, and one pass over the voters at each slot's end.
 
 **Across a restart.** A roster node saves both in `recent`, as runs of validators with the same last slot (`a_vote_over_64_slots_late_holds_up_a_watch_though_the_roster_has_crashed_since_its_slot`).
-An old copy is still true of the slots that it has witnessed, and at worst lets one uncounted vote of a key raise a doubt once more. So it is written only at a stop and every 8 slots, and a crash loses the slots since.
-For 400,000 validators that all vote in each slot it takes under 64 bytes, and 800 kB if their last slots all differ (measured). So each 8 KiB puts the next one off by a slot. To write it in every slot would have cost each healthy slot one more sync.
+An old copy is still true of the slots that it has witnessed, and at worst lets one uncounted vote of a key raise a doubt once more. It is written at a stop and after each slot (`a_small_record_is_saved_after_each_slot`), and a crash loses the slots since.
+For 400,000 validators that all vote in each slot it takes under 64 bytes, and 800 kB if their last slots all differ (measured). So each 8 KiB puts the next one off by a slot, and so do each 131,072 validators. It was first every 8 slots, which spared a healthy slot one sync.
 To rebuild the rest from the saved aggregates would take a shuffle for each epoch at a start. Neither was built.
 
 **No fix** for a vote that is over 64 slots old, if its recipients did not witness its slot, or run beside a beacon chain, whose blocks are full of votes that Sealcast never counted.

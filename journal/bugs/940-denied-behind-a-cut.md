@@ -20,9 +20,13 @@ At first any frame counted as being heard. A model that attacked the fix made on
 
 **Not chosen.** A node could withhold its 200 until a peer has the vote. But the vote is counted and served there all the same, and its key is running, so the denial would be as wrong and as dangerous. Nor would it bind a node's own signer.
 
+**Narrowed again.** On a large roster a node remembers whom each other named in its answers about the last two epochs, and such a key waits for that node however long it is silent
+(`on_a_large_roster_a_key_waits_for_a_node_that_it_last_voted_through_however_long_that_is_silent`). It knows this only from its own inquiries, and forgets it at a restart.
+A node also waits for the guests that it names, as for a large roster's nodes (`a_node_waits_for_a_guest_that_it_names_and_has_just_heard_but_not_for_ever`). So a restart of such a builder can cost a watch there an epoch or two.
+
 **Left, with no fix.** A node that is cut off sends what a dead one does, so any end to the wait is too soon for some cut, and with no end one dead node of a large roster stops every watch.
 A node that has witnessed no slot for as long, as one whose chain is down, compares none, and so may count as down as soon as it is cut off.
-Members and builders are not waited for at all. Anyone can make up any number of them and fall silent.
+Other members and builders are not waited for. Anyone can make up a builder, and any staker a member, and have it fall silent in each epoch.
 
 **Why no rule of the asker can mend it.** Take two networks that differ only in a guest which was cut off before its first packet, and at which a key votes. Every other node gets the same bytes in both, so it gives the same answer.
 To be right in the first, it must say "cannot tell" in the second too, and so for every key of every network, for ever. No watch would then end. A long cut on the roster is the same, with a dead node in the second network.

@@ -77,6 +77,7 @@ impl Testimony {
             behind_nat: roster.active().filter(|(_, it)| !it.reachable).map(|(id, _)| id).collect(),
             departed: ids.filter(|(it, _)| !it.active).map(|(it, id)| (it.peer_id, id)).collect(),
             stopped: node.stopped_nodes().to_vec(),
+            awaited_guests: Vec::new(),
             validators: registry.count(),
         };
         let replies = timeout(PATIENCE, node.ask(|client| Request::Inquire(subject, client))).await;

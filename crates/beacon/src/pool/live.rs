@@ -95,7 +95,7 @@ impl Pool {
     /// no block, for the same reason.
     pub fn last_forgettable(&self, feed: &BeaconFeed) -> Option<Slot> {
         let synced = self.onward().filter(|rank| self.standing(*rank) >= Slow);
-        let ended_at = synced.map(|rank| self.outages.lock()[rank]).min()??;
+        let ended_at = synced.map(|rank| self.outages.lock()[rank]).min()?;
         self.spec
             .slot_at(feed.now().saturating_sub(ended_at.elapsed()))
             .filter(|_| self.has_had_block.load(Relaxed))

@@ -43,8 +43,8 @@ pub struct Pool {
     /// The blocks that decide the committees, by each one's last event.
     deciders: Vec<watch::Sender<Vec<(Epoch, Hash256)>>>,
     backlogs: Vec<Arc<Mutex<Backlog>>>,
-    /// When each one's last outage ended, or was last seen. None if we know of none.
-    outages: Mutex<Vec<Option<Instant>>>,
+    /// When each one's last outage ended, or was last seen.
+    outages: Mutex<Vec<Instant>>,
     /// The votes and aggregates that may still be on their way.
     handing_over: Mutex<Vec<Sending>>,
     problems: Mutex<Vec<String>>,
@@ -69,7 +69,8 @@ impl Pool {
             last_blocks: Mutex::new(vec![Slot(0); nodes.len()]),
             has_had_block: false.into(),
             deciders: nodes.iter().map(|_| watch::Sender::default()).collect(),
-            outages: Mutex::new(vec![None; nodes.len()]),
+            // Any of them may have restarted while this process was down.
+            outages: Mutex::new(vec![Instant::now(); nodes.len()]),
             handing_over: Mutex::default(),
             foreign: Mutex::new(vec![false; nodes.len()]),
             id,
@@ -201,13 +202,13 @@ impl Pool {
     /// The node may come back without what it was told.
     pub(crate) fn note_outage(&self, rank: usize) {
         self.backlogs[rank].lock().note_outage();
-        self.outages.lock()[rank] = Some(Instant::now());
+        self.outages.lock()[rank] = Instant::now();
     }
 
     pub(crate) fn set_standing(&self, rank: usize, standing: Standing) {
         let before = self.followed();
         if self.standing(rank) < Slow {
-            self.outages.lock()[rank].iter_mut().for_each(|ended_at| *ended_at = Instant::now());
+            self.outages.lock()[rank] = Instant::now();
         }
         self.standings.send_if_modified(|all| std::mem::replace(&mut all[rank], standing) != standing);
         self.backlogs.iter().for_each(|backlog| backlog.lock().drop_old());

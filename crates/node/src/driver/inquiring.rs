@@ -97,6 +97,8 @@ impl Inquiries {
     ) {
         let ended = self.handle.chain().spec().slot_start(subject.slot + 1);
         let (age, us) = (self.handle.clock().unix_time().saturating_sub(ended), self.own_name());
+        let subject =
+            Subject { awaited_guests: self.lately.guests(self.epoch_began(subject.slot)), ..subject };
         let departed = subject.departed.clone();
         let (on_it_then, roster) = (subject.roster.clone(), &self.roster);
         let guests = || {
@@ -239,10 +241,10 @@ impl Inquiries {
         let mut answer = match compared_slot(question).filter(|_| route.is_none()) {
             Some(slot) if Some(slot) < running => {
                 let ended = self.handle.chain().spec().slot_start(slot + 1);
-                if let Peer::Node(node) = from
-                    && self.handle.clock().unix_time() <= ended + WIDEST_GAP
-                {
-                    self.lately.heard(node, now);
+                match from {
+                    _ if ended + WIDEST_GAP < self.handle.clock().unix_time() => {}
+                    Peer::Node(node) => self.lately.heard(node, now),
+                    guest => self.lately.heard_guest(guest, now),
                 }
                 self.closing.answer(slot, question)
             }

@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 use types::{NodeId, Slot, Spec};
 
 use super::WIDEST_GAP;
+use super::hosts::Hosts;
 use super::replies::Replies;
 use super::share::Room;
 use super::wire::{Answer, Question};
@@ -46,6 +47,8 @@ pub(crate) struct Subject {
     pub(crate) departed: FxHashMap<PeerId, NodeId>,
     /// Those that the owner says are stopped. They are asked all the same.
     pub(crate) stopped: Vec<NodeId>,
+    /// The named guests that were [lately heard](super::Lately).
+    pub(crate) awaited_guests: Vec<Peer>,
     /// How many validators there are.
     pub(crate) validators: u32,
 }
@@ -88,7 +91,8 @@ impl Inquiry {
         Question { slot: self.slot, from: self.replies.page_due_from(peer) }
     }
 
-    fn end_round(&mut self, rests_until: Duration) {
+    fn end_round(&mut self, rests_until: Duration, hosts: &Hosts) {
+        Arc::make_mut(&mut self.replies).round_ended(hosts);
         self.waiting.drain(..).for_each(|client| drop(client.send(self.replies.clone())));
         (self.unasked, self.waves_left, self.rests_until) =
             (Vec::new(), 0, self.rests_until.min(rests_until));
@@ -97,6 +101,8 @@ impl Inquiry {
 
 /// Times are by a steady clock.
 pub(crate) struct Asker {
+    spec: Spec,
+    hosts: Hosts,
     pause: Duration,
     rest: Duration,
     rounds: u64,
@@ -111,6 +117,8 @@ pub(crate) struct Asker {
 impl Asker {
     pub(crate) fn new(spec: &Spec, kept_slots: usize) -> Self {
         Self {
+            spec: spec.clone(),
+            hosts: Hosts::default(),
             pause: LONGEST_PAUSE.min(spec.slot_duration() / 10),
             rest: spec.slot_duration() / 2,
             // A watch asks about an epoch throughout the next.
@@ -131,19 +139,21 @@ impl Asker {
         guests: impl FnOnce() -> Vec<(Peer, Option<NodeId>)>,
         client: oneshot::Sender<Arc<Replies>>,
     ) {
-        let Subject { slot, roster, behind_nat, stopped, validators, .. } = subject;
+        let Subject { slot, roster, behind_nat, stopped, awaited_guests, validators, .. } = subject;
         let Some(inquiry) = self.inquiries.iter_mut().rfind(|it| it.slot == slot) else {
             let guests = guests();
             let all = roster.iter().copied().map(Peer::Node).chain(guests.iter().map(|(peer, _)| *peer));
+            let all = BTreeSet::from_iter(all.chain(awaited_guests.iter().copied()));
+            let replies = Replies::new(&roster, stopped, &guests).awaiting(awaited_guests);
             // By then the others' clocks have ended the slot too, and the proofs of its last votes have come.
             let due = now + self.pause.saturating_sub(age);
             self.inquiries.push_back(Inquiry {
                 slot,
                 validators,
                 behind_nat,
-                replies: Arc::new(Replies::new(&roster, stopped, &guests)),
-                pending: all.clone().collect(),
-                in_round: all.collect(),
+                replies: Arc::new(replies),
+                pending: all.clone(),
+                in_round: all,
                 asked_at: due,
                 unasked: Vec::new(),
                 waves_left: WAVES,
@@ -188,13 +198,20 @@ impl Asker {
         let is_due =
             |it: &&mut Inquiry| it.pending.contains(&peer) && it.question_for(peer) == answer.question;
         let Some(inquiry) = self.inquiries.iter_mut().rfind(is_due) else { return };
+        // A small roster's nodes are all waited for anyway.
+        if let Peer::Node(node) = peer
+            && inquiry.replies.is_large
+        {
+            let epoch = self.spec.epoch_of(inquiry.slot);
+            self.hosts.note(node, epoch, &answer.validators, inquiry.validators);
+        }
         if !Arc::make_mut(&mut inquiry.replies).take(peer, answer, inquiry.validators) {
             inquiry.unasked.push(peer);
         } else if inquiry.pending.remove(&peer)
             && inquiry.in_round.remove(&peer)
             && inquiry.in_round.is_empty()
         {
-            inquiry.end_round(inquiry.due);
+            inquiry.end_round(inquiry.due, &self.hosts);
         }
     }
 
@@ -214,7 +231,7 @@ impl Asker {
                 Some(left) => {
                     (inquiry.waves_left, inquiry.unasked) = (left, Vec::from_iter(inquiry.in_round.clone()))
                 }
-                None => inquiry.end_round(now + self.rest),
+                None => inquiry.end_round(now + self.rest, &self.hosts),
             }
         }
         let inquiry =

@@ -1,4 +1,4 @@
-//! The roster nodes that were heard a short while ago. One of them that falls silent may be cut off, and taking any key's
+//! The roster nodes and named guests that were heard a short while ago. One of them that falls silent may be cut off, and taking any key's
 //! votes, so no key is called idle without its answer.
 //!
 //! One that is down looks the same, and a large roster always has some. So there that wait ends. Only a prompt question or
@@ -8,6 +8,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use protocol::Peer;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 use types::{NodeId, Spec};
@@ -21,15 +22,30 @@ const SLOTS_AWAITED: u32 = 3;
 pub(crate) struct Lately {
     span: Duration,
     heard: FxHashMap<NodeId, Duration>,
+    guests: FxHashMap<Peer, Duration>,
 }
 
 impl Lately {
     pub(crate) fn new(spec: &Spec) -> Self {
-        Self { span: spec.slot_duration() * SLOTS_AWAITED, heard: FxHashMap::default() }
+        Self {
+            span: spec.slot_duration() * SLOTS_AWAITED,
+            heard: FxHashMap::default(),
+            guests: FxHashMap::default(),
+        }
     }
 
     pub(crate) fn heard(&mut self, node: NodeId, now: Duration) {
         self.heard.insert(node, now);
+    }
+
+    /// Anyone can make up other guests, and have them fall silent.
+    pub(crate) fn heard_guest(&mut self, guest: Peer, now: Duration) {
+        self.guests.extend(guest.is_named_guest().then_some((guest, now)));
+    }
+
+    /// Those whose answer an epoch needs that `began` then.
+    pub(crate) fn guests(&self, began: Duration) -> Vec<Peer> {
+        self.guests.iter().filter(|(_, at)| began < **at + self.span).map(|(guest, _)| *guest).collect()
     }
 
     /// Whether an epoch needs this node's answer that `began` then, or at the clock's start if that was later.

@@ -11,6 +11,7 @@
 
 mod asker;
 pub(crate) mod closing;
+mod hosts;
 mod lately;
 pub(crate) mod relay;
 mod replies;

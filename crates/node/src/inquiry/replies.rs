@@ -8,6 +8,7 @@ use protocol::Peer;
 use roaring::RoaringBitmap;
 use types::{NodeId, ValidatorIndex};
 
+use super::hosts::{Hosts, insert_below};
 use super::wire::Answer;
 
 /// On a roster of up to so many, every node is waited for until the owner says that it is stopped. If each is down for an
@@ -38,6 +39,15 @@ pub(crate) enum Doubt {
     )]
     MayBeCutOff { node: NodeId, others: usize },
     #[error(
+        "validator {validator} has voted through node {node}, which no longer answers and may be running; once you know \
+         that it is stopped, start this node with `--stopped-node {node}`"
+    )]
+    SilentHost { validator: ValidatorIndex, node: NodeId },
+    #[error(
+        "a guest that this node names has just stopped answering, and the keys may be voting there; ask about a later epoch"
+    )]
+    SilentGuest,
+    #[error(
         "only {answered} of {asked} roster nodes have answered for the whole epoch, and over two thirds must"
     )]
     FewAnswers { answered: usize, asked: usize },
@@ -54,7 +64,7 @@ fn name(peer: Option<Peer>) -> String {
 impl Doubt {
     /// Whether it is only that somebody has not answered. Another node may have had that answer.
     pub(crate) fn is_silence(self) -> bool {
-        matches!(self, Self::SilentOperator { .. } | Self::MayBeCutOff { .. } | Self::FewAnswers { .. })
+        !matches!(self, Self::Named { .. } | Self::Unlisted { .. } | Self::Estranged(_))
     }
 }
 
@@ -89,9 +99,14 @@ pub(crate) struct Replies {
     /// The ids of those that were lately heard by one that has answered, and the peers that have listed all of theirs.
     heard: RoaringBitmap,
     listers: BTreeSet<Peer>,
-    is_large: bool,
+    pub(super) is_large: bool,
     /// The awaited that have not answered, and may be running.
     lost: OnceLock<Vec<NodeId>>,
+    /// The guests that must answer too.
+    awaited_guests: Vec<Peer>,
+    /// The awaited that had not answered by the last round's end, with whom each has named before, and all of those.
+    silent_hosts: Hosts,
+    hosted_by_them: OnceLock<RoaringBitmap>,
 }
 
 impl Replies {
@@ -101,12 +116,42 @@ impl Replies {
         Self { awaited, stopped, departed, is_large: roster.len() > SMALL_ROSTER, ..Self::default() }
     }
 
+    pub(super) fn awaiting(self, awaited_guests: Vec<Peer>) -> Self {
+        Self { awaited_guests, ..self }
+    }
+
+    pub(super) fn round_ended(&mut self, hosts: &Hosts) {
+        let silent = hosts.only(|node| self.awaited.contains(&node) && self.is_silent(node));
+        (self.silent_hosts, self.hosted_by_them) = (silent, OnceLock::new());
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        !self.has_answered_anywhere(node, Demand::AnyAnswer)
+    }
+
+    fn silent_host_of(&self, validator: ValidatorIndex) -> Option<NodeId> {
+        let is_hosted =
+            self.hosted_by_them.get_or_init(|| self.silent_hosts.all_named()).contains(validator.0);
+        is_hosted.then(|| self.silent_hosts.of(validator).find(|node| self.is_silent(*node)))?
+    }
+
+    /// Fails if a node has not answered through which the validator may be voting.
+    fn lack_no_answer(&self, validator: ValidatorIndex) -> Result<(), Doubt> {
+        if let Some((&node, others)) = self.lost.get_or_init(|| self.find_lost()).split_first() {
+            return Err(Doubt::MayBeCutOff { node, others: others.len() });
+        }
+        if self.awaited_guests.iter().any(|guest| !self.meets(*guest, Demand::AnyAnswer)) {
+            return Err(Doubt::SilentGuest);
+        }
+        self.silent_host_of(validator).map_or(Ok(()), |node| Err(Doubt::SilentHost { validator, node }))
+    }
+
     /// A silent node is taken to be down only on a large roster, if over two thirds of that say that they have not heard it.
     fn find_lost(&self) -> Vec<NodeId> {
         let listers = self.awaited.iter().filter(|node| self.listers.contains(&Peer::Node(**node))).count();
         let can_tell = self.is_large && 3 * listers > 2 * self.awaited.len();
         let may_run = self.awaited.iter().copied().filter(|node| !can_tell || self.heard.contains(node.0));
-        may_run.filter(|node| !self.has_answered_anywhere(*node, Demand::AnyAnswer)).collect()
+        may_run.filter(|node| self.is_silent(*node)).collect()
     }
 
     /// On the roster, or as a guest that has left it.
@@ -194,18 +239,8 @@ impl Replies {
         {
             Some(operator) => Err(Doubt::SilentOperator { validator, operator }),
             None if asked > 0 && 3 * answered <= 2 * asked => Err(Doubt::FewAnswers { answered, asked }),
-            None => match self.lost.get_or_init(|| self.find_lost()).split_first() {
-                Some((&node, others)) if demand > Demand::AnyAnswer => {
-                    Err(Doubt::MayBeCutOff { node, others: others.len() })
-                }
-                _ => Ok(()),
-            },
+            None if demand > Demand::AnyAnswer => self.lack_no_answer(validator),
+            None => Ok(()),
         }
-    }
-}
-
-fn insert_below(set: &mut RoaringBitmap, runs: &[RangeInclusive<u32>], end: u32) {
-    for run in runs.iter().take_while(|run| *run.start() < end) {
-        set.insert_range(*run.start()..=*run.end().min(&(end - 1)));
     }
 }

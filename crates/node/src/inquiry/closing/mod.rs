@@ -54,7 +54,7 @@ pub struct Compared {
     /// The share of those in reach during the slot who still were afterwards. It is 0 if most of these did not know our head,
     /// or the poll has not shown over two thirds of the roster.
     pub(crate) still_in_reach: f64,
-    /// Whether one of them has a vote that this node lacks.
+    /// Whether one of them has a vote that this node lacks, or a third would not say.
     pub(crate) has_more: bool,
     /// Whose those are, as far as the answers had room.
     pub(crate) lacking: Voters,
@@ -86,6 +86,8 @@ struct Comparison {
     poll: Option<Poll>,
     /// How many have answered that they did not know our head.
     without_head: usize,
+    /// How many have answered without saying what they hold.
+    blank: usize,
     tries_left: u32,
     due: Duration,
     first_asked: Option<Duration>,
@@ -167,6 +169,7 @@ impl Closing {
             returned: Vec::new(),
             poll: None,
             without_head: 0,
+            blank: 0,
             tries_left: TRIES,
             due: Duration::ZERO,
             first_asked: None,
@@ -276,6 +279,9 @@ impl Closing {
             return;
         }
         open.without_head += usize::from(is_sampled && wire::says_head_unknown(slot, answer));
+        open.blank += usize::from(is_sampled && wire::is_blank(slot, answer));
+        // They are in reach, but as to votes they are silent.
+        open.found.has_more |= 3 * open.blank >= open.sample.len().max(1);
         let sizes = Vec::from_iter(open.view.committees.iter().map(|it| it.size()));
         let (has_more, theirs) = wire::decode_answer(slot, answer, &sizes);
         for (index, seats) in theirs {

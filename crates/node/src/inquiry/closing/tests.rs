@@ -143,7 +143,7 @@ fn a_lost_question_is_repeated_and_a_node_that_does_not_compare_shows_that_it_is
         let answer = Witness::new(&spec, 64).answer(question, (now, now), None)?;
         (!std::mem::take(&mut is_lost)).then(|| answer.encode())
     });
-    assert_eq!(found, Compared::default());
+    assert_eq!(found, Compared { has_more: true, ..Compared::default() });
 }
 
 #[test]
@@ -166,8 +166,7 @@ fn no_answer_names_a_seat_that_there_is_not() {
 
 /// That release takes a comparison for a question about validators beyond the last, and names none.
 #[test]
-#[should_panic(expected = "a vote that they hold does not show")]
-fn known_issue_580_a_last_vote_is_found_at_peers_of_the_previous_release() {
+fn peers_that_do_not_compare_may_hold_a_last_vote() {
     let (view, spec) = (view(4), Spec::larchmont());
     let (mut witness, later) = (Witness::new(&spec, 64), spec.slot_start(Slot(1)));
     witness.note(Slot(0), [ValidatorIndex(8)]);

@@ -70,6 +70,11 @@ pub(super) fn says_head_unknown(slot: Slot, answer: &[u8]) -> bool {
     answer.get(empty_answer(slot).len() + 1..).is_some_and(|runs| runs.as_chunks::<6>().1 == [HEAD_UNKNOWN])
 }
 
+/// The earliest releases answer as if they had been asked about no validator.
+pub(super) fn is_blank(slot: Slot, answer: &[u8]) -> bool {
+    answer.len() <= empty_answer(slot).len()
+}
+
 pub(super) fn marks_in(question: &[u8]) -> impl Iterator<Item = Mark> {
     let marks = Question::split(question).map_or(&[][..], |(_, rest)| rest.as_chunks().0);
     marks.iter().map(|&[a, b, c, d]| Mark { count: u16::from_be_bytes([a, b]), hash: [c, d] })

@@ -73,13 +73,18 @@ impl Network {
     }
 
     fn ask(&mut self) -> Arc<Replies> {
+        self.ask_about(SLOT)
+    }
+
+    fn ask_about(&mut self, slot: Slot) -> Arc<Replies> {
         let roster = (0..self.nodes.len() as u32).map(NodeId).collect();
         let subject = Subject {
-            slot: SLOT,
+            slot,
             roster,
             behind_nat: Default::default(),
             departed: Default::default(),
             stopped: self.stopped.clone(),
+            awaited_guests: Vec::new(),
             validators: VALIDATORS,
         };
         let (client, mut replies) = oneshot::channel();

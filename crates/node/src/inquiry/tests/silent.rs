@@ -80,6 +80,26 @@ fn the_list_has_the_documented_bytes_and_is_asked_for_after_the_question() {
 }
 
 #[test]
+fn on_a_large_roster_a_key_waits_for_a_node_that_it_last_voted_through_however_long_that_is_silent() {
+    let later = |net: &mut Network, slots: u64| {
+        net.now = spec().slot_start(SLOT + slots + 1);
+        net.ask_about(SLOT + slots)
+    };
+    for (answers_since, stopped, waits) in
+        [(0, None, true), (1, None, true), (2, None, false), (0, Some(5), false)]
+    {
+        let mut net = without(SMALL_ROSTER + 1, &[]);
+        net.vote(5, [7]);
+        (0..=answers_since).for_each(|slots| drop(later(&mut net, slots)));
+        (net.nodes[5].is_reachable, net.stopped) = (false, stopped.map(NodeId).into_iter().collect());
+        let replies = later(&mut net, 500);
+        let doubt = Doubt::SilentHost { validator: ValidatorIndex(7), node: NodeId(5) };
+        assert_eq!([7, 8].map(|key| clear(&replies, key, 0).err()), [waits.then_some(doubt), None]);
+    }
+}
+
+/// No answer has ever named the key there.
+#[test]
 #[should_panic(expected = "a vote beyond the cut is denied")]
 fn known_issue_940_a_node_of_a_large_roster_that_has_long_been_cut_off_is_waited_for() {
     let mut net = without(SMALL_ROSTER + 1, &[5]);

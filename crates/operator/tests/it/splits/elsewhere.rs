@@ -382,3 +382,23 @@ fn a_node_that_has_missed_a_deposit_does_not_call_the_new_validator_idle() {
     });
     assert_eq!(run_a_slot(&deposits).1, 503);
 }
+
+#[test]
+fn a_node_waits_for_a_guest_that_it_names_and_has_just_heard_but_not_for_ever() {
+    let mut net = without_keys(Shape { nodes: 2, builders: 1, validators: 12, committees: 1, slot_ms: 1000 });
+    let (key, file) = (identity::Identity::generate(), net.path("guest.key"));
+    identity::save(&key, net.configs[2].identity.insert(file)).unwrap();
+    net.configs[1].guests.named.push(identity::peer_id(&key));
+    (0..3).for_each(|node| net.start(node));
+    wait_for("a slot that waits for the guest alone", || {
+        net.signal(2, Signal::CONT);
+        let slot = wait_for_a_plain_no(&net, 9);
+        net.get(2, &format!("/sealcast/v1/aggregates/{slot}")).filter(|it| it.0 == 200)?;
+        net.signal(2, Signal::STOP);
+        let slot = net.slot();
+        net.wait_for_slot(slot + 1);
+        let (_, reply) = net.post(1, &format!("/eth/v1/validator/liveness/{slot}"), None, &["9"].into())?;
+        reply["message"].as_str()?.contains("a guest that this node names").then_some(())
+    });
+    wait_for_a_plain_no(&net, 9);
+}
