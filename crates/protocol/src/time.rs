@@ -29,3 +29,8 @@ impl Sub<Duration> for Time {
         Time(self.0.saturating_sub(span.as_micros() as u64))
     }
 }
+
+/// How many slots of 4 s, for which quotas and ceilings are given, fit in one of this length. A part counts as one.
+pub(crate) fn usual_slots(length: Duration) -> usize {
+    length.div_duration_f64(Duration::from_secs(4)).ceil().max(1.0) as usize
+}

@@ -251,8 +251,7 @@ fn a_full_network_delivers_as_a_tenth_is_cut_off() {
 
 #[test]
 #[ignore = "long"]
-#[should_panic(expected = "`delivered` is broken")]
-fn known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day() {
+fn a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day() {
     let _turn = FULL_SIZE.lock();
     assert_keeps(Delivered, [case!("57-half-split-on-a-day")]);
 }

@@ -50,6 +50,8 @@ pub(crate) struct Waiting {
     pub(crate) route: Route,
     /// Whether its sender says that it is part of a late wave.
     pub(crate) is_late: bool,
+    /// Whether its sender may count on its check, which is then refused for no quota.
+    pub(crate) is_promised: bool,
     pub(crate) ticket: Option<Ticket>,
 }
 

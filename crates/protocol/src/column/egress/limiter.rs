@@ -100,6 +100,8 @@ pub(crate) struct Limiter {
     bytes: Fund,
     pub(crate) checks: Fund,
     favours: Fund,
+    /// The favours that have been promised, whether or not they were then needed.
+    promises: Fund,
     /// The nodes of our row and columns, in order.
     pub(crate) mates: Vec<NodeId>,
     pub(crate) roster_size: usize,
@@ -119,7 +121,7 @@ impl Limiter {
     /// The ceiling has room to check one slot's votes, and a slot's length of time can hold those of two. So checks are
     /// counted by the slot.
     pub(crate) fn begin_slot(&mut self) {
-        (self.checks.spent, self.favours.spent) = Default::default();
+        (self.checks.spent, self.favours.spent, self.promises.spent) = Default::default();
     }
 
     pub(crate) fn is_mate(&self, node: NodeId) -> bool {
@@ -158,12 +160,25 @@ impl Limiter {
     /// Anyone may have favours until half of the spare checks are used, or in need until the lanes are about to close.
     /// After that, only those who have had few.
     pub(crate) fn may_do(&self, favour: Favour, sender: Source) -> bool {
-        let share = Ceiling::SPARE_SIGNATURES / 2 / (self.roster_size as u64 + 1);
         let has_room = match favour {
             Favour::Plain => self.favours.allows(Need::Extras),
             Favour::InNeed => self.checks.allows(Need::More),
         };
-        has_room || self.checks.had(payer(sender)) < share.max(LEAST_CHECKS)
+        has_room || self.checks.had(payer(sender)) < self.share_of_favours()
+    }
+
+    /// Whether such a favour can be promised. Promises are kept whatever is spent meanwhile, so there are half as many.
+    pub(crate) fn promise(&mut self, favour: Favour, sender: Source, signatures: usize) -> bool {
+        let most = if favour == Favour::Plain { self.favours.ceiling } else { self.checks.ceiling } / 4;
+        let has_room = self.promises.spent.total < most
+            || self.promises.had(payer(sender)) < self.share_of_favours() / 2;
+        let is_promised = has_room && self.may_do(favour, sender);
+        self.promises.spend(if is_promised { signatures } else { 0 }, Some(payer(sender)));
+        is_promised
+    }
+
+    fn share_of_favours(&self) -> u64 {
+        (Ceiling::SPARE_SIGNATURES / 2 / (self.roster_size as u64 + 1)).max(LEAST_CHECKS)
     }
 
     /// So many of a sender's signatures are being checked.

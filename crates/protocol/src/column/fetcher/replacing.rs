@@ -125,7 +125,7 @@ impl Fetcher {
     /// Begins anew with the mergers that the scene now names.
     pub(crate) fn turn_to_new_column(&mut self, at: usize, times: &Times, now: Time) {
         // They have checked no seals ahead.
-        let (it, path) = (&mut self.duties[at], times.first_round.since(times.third) + SLACK);
+        let (it, path) = (&mut self.duties[at], times.path() + SLACK);
         it.takeover.begin((now + path).min(times.due_after(now) - 4 * SLACK));
         (it.walk, it.doubt) = Default::default();
     }

@@ -217,7 +217,10 @@ impl Cells {
         for ((home, _, is_late), news) in groups {
             let Some(tally) = wave.pool.tally(&news[0].value) else { continue };
             let subtree = Seats::from(members.subtree(home)).difference(wave.held_back);
-            let is_copy = |it: &&Piece<P>| it.is_first_hand && it.seats.is_disjoint(wave.owed) == is_late;
+            // An answer from outside the column is first-hand too, and can span all rows.
+            let is_copy = |it: &&Piece<P>| {
+                it.is_first_hand && it.seats.is_subset(&subtree) && it.seats.is_disjoint(wave.owed) == is_late
+            };
             let copies =
                 tally.touching(&subtree).filter(is_copy).fold(Seats::new(), |all, it| all.union(&it.seats));
             let sum = tally.merge(tally.sum_inside(&copies));

@@ -42,8 +42,6 @@ pub(crate) struct Effort {
     /// Spares fill a column up to so many witnesses, and so many suppliers, although some of its mergers answer.
     pub(crate) witnesses: usize,
     pub(crate) suppliers: usize,
-    /// How many gatherers get a vote at once that is cast after the deadline.
-    pub(crate) late_copies: usize,
     /// How many more mergers are asked beside a far one.
     pub(crate) far_mergers: usize,
     /// How many probes of a pulse go beyond our row.
@@ -73,7 +71,6 @@ impl Effort {
         excused: 0,
         witnesses: 2 * WITNESSES,
         suppliers: ENOUGH_MERGERS,
-        late_copies: WITNESSES / 2,
         far_mergers: WITNESSES / 2,
         far_probes: 4,
         searched: 64,
@@ -104,7 +101,6 @@ impl Effort {
         audited: 0,
         witnesses: 0,
         suppliers: 0,
-        late_copies: 1,
         told: 8,
         standby_calls: WITNESSES,
         ..Self::MEDIUM
@@ -113,13 +109,13 @@ impl Effort {
     pub(crate) fn of(place: &Place, committees: usize) -> Self {
         let (rows, columns) = (place.rows().len(), committees.min(place.topology.columns()));
         let column = rows * place.topology.mergers_per_row();
-        let Effort { has_few_rows, witnesses, suppliers, late_copies, standby_calls, .. } = Self::SMALL;
+        let Effort { has_few_rows, witnesses, suppliers, standby_calls, .. } = Self::SMALL;
         let effort = match () {
             () if rows >= FEW_ROWS => Self::LARGE,
             () if committees * column <= FEW_MERGERS => Self::SMALL,
             () if columns * column <= 2 * FEW_MERGERS => Self::MEDIUM,
             // A short column may be all hostile or all lost, however many others there are.
-            () => Effort { has_few_rows, witnesses, suppliers, late_copies, standby_calls, ..Self::LARGE },
+            () => Effort { has_few_rows, witnesses, suppliers, standby_calls, ..Self::LARGE },
         };
         let twins = place.topology.members(place.row).len() / place.topology.mergers_per_row();
         let standing = ((twins.min(columns) / RENEWED) as u64).clamp(1, LONGEST_STANDING);

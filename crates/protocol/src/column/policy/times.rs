@@ -154,10 +154,15 @@ impl Times {
         }
     }
 
+    /// Our clock is so far ahead of some peer's. That one may be right, since most of our peers share our region's error.
+    pub(crate) fn allow_for(&mut self, view: &SlotView, lead: Duration) {
+        self.due_until = self.due_until.max(view.at(0.75) + lead + TICK);
+    }
+
     /// Many sources vote on a timer, and need a while to sign. If a second wave would be too late for the deadline, or in
     /// the way of repair, the first waits for more of them, and those go as owed.
     pub(crate) fn wait_for_timed_sources(&mut self, may_ride: bool) {
-        let (path, window) = (self.first_round.since(self.third), self.deadline.since(self.third));
+        let (path, window) = (self.path(), self.deadline.since(self.third));
         let spare = window.saturating_sub(path + 2 * SLACK).min(window * RIDE_PERCENT / 100);
         let ride = if self.has_time_for_two || !may_ride { TICK } else { spare.max(TICK) };
         self.rides_until = self.third + ride;
@@ -171,6 +176,11 @@ impl Times {
             self.late_waves[0] =
                 self.late_waves[0].max(self.deadline - self.to_cell - self.to_total).min(self.late_waves[1]);
         }
+    }
+
+    /// How long a vote's three hops take: to a merger, across the column and to a follower.
+    pub(crate) fn path(&self) -> Duration {
+        self.first_round.since(self.third)
     }
 
     /// Whether votes that are cast after one-third slot ride with the owed wave.
@@ -290,7 +300,7 @@ impl Times {
     /// Rule 9: while pulses are sent, as seen at this time: during the owed wave, and then the last that is due.
     pub(crate) fn pulses(&self, now: Time) -> Range<Time> {
         let (owed, late) = (self.third + TICK..self.first_round, self.late_waves[2].max(self.deadline));
-        if now < owed.end { owed } else { late + TICK..late + self.first_round.since(self.third) }
+        if now < owed.end { owed } else { late + TICK..late + self.path() }
     }
 
     /// Rule 2: whether a vote that was asked for at this time, and comes `now`, is late.
@@ -315,6 +325,18 @@ impl Times {
         let waves = if came_at <= self.owed_until + self.to_cell { 1 } else { 3 };
         let mut cells = self.late_waves[..waves].iter().map(|at| *at + self.to_cell);
         cells.find(|at| came_at < *at + SLACK).unwrap_or(came_at).max(came_at + TICK)
+    }
+
+    /// When a total should show a late original to its source, which sent it at this time.
+    pub(crate) fn late_shown(&self, sent_at: Time) -> Time {
+        self.late_cell(sent_at) + self.path() + SLACK
+    }
+
+    /// Whether copies that left only then would come too late, and can leave at once: they must be in the way of no owed
+    /// vote, and not add to a lag.
+    pub(crate) fn is_only_try(&self, sent_at: Time) -> bool {
+        let is_too_late = self.late_shown(sent_at) + self.path() + SLACK > self.end;
+        is_too_late && sent_at >= self.deadline && !self.is_lagging()
     }
 
     /// When the totals leave, after cells that left at this time. What has missed the last wave that is due waits for none.

@@ -60,7 +60,7 @@ impl Turnout {
             2 * times.round()
         } else if seen.late_in_row >= self.noticed.1 + 2.0 * MANY * self.last {
             self.noticed.1 = seen.late_in_row;
-            times.first_round.since(times.third)
+            times.path()
         } else {
             return;
         };

@@ -98,6 +98,8 @@ pub(crate) struct Server {
     askers: FxHashMap<Peer, Asker>,
     strangers: usize,
     stray_duties: usize,
+    /// The duties in which members have requests, counted once for each member.
+    followed: usize,
     /// For each committee, who has asked.
     by_committee: FxHashMap<CommitteeIndex, Vec<Peer>>,
     due: BTreeSet<Peer>,
@@ -146,6 +148,7 @@ impl Server {
         }
         let requests = asker.duties.entry(want.committee).or_insert_with(|| {
             self.by_committee.entry(want.committee).or_default().push(from);
+            self.followed += usize::from(from.is_member());
             Box::default()
         });
         if !spend(&mut requests.wants, scene.for_all_rounds(WANTS_PER_DUTY)) {
@@ -193,6 +196,10 @@ impl Server {
         }
         let want = Want { committee, kind: WantKind::Follow, wanted: all.clone(), loose: Seats::new() };
         self.take(peer, want, scene, now).ok().map(|()| all)
+    }
+
+    pub(crate) fn followed(&self) -> usize {
+        self.followed
     }
 
     pub(crate) fn has_askers(&self, committee: CommitteeIndex) -> bool {
@@ -324,7 +331,7 @@ impl Server {
         }
     }
 
-    /// Sends one answer to a standing request of rule 11 or 22. Returns false if its link has had all that it may.
+    /// Sends one answer to a standing request of rule 10 or 11. Returns false if its link has had all that it may.
     pub(crate) fn answer<P>(
         &mut self,
         to: Peer,
@@ -438,6 +445,9 @@ impl Server {
                     messages =
                         messages.into_iter().flat_map(|it| stock.pool.originals_of(it, &wanted)).collect();
                 }
+                // Totals are the third hop, and are sent only once. Whoever asks for more pays with its share.
+                let is_total =
+                    follows && requests.wants == 1 && scene.place.row_of(peer) == Some(scene.place.row);
                 messages.retain(|it| !requests.sent.contains(&name_of(it)));
                 for message in messages {
                     self.fund.send(account, bytes_of(&message), uplink, io.now);
@@ -447,6 +457,9 @@ impl Server {
                         && (is_tiny || account.may_have_cuts())
                     {
                         served.unsent.push((peer, message));
+                    }
+                    if is_total {
+                        io.outbox.count_as_wave(peer, scene.slot());
                     }
                 }
             }
@@ -661,7 +674,10 @@ impl Requests {
         let is_stranger = scene.place.row_of(to).is_none() && !to.is_named_guest() && !self.is_linked;
         let quota = scene.committee(message.committee).size().max(2) - 1;
         let is_allowed = (!is_stranger
-            || spend(self.by_value.entry(message.value.name()).or_default(), STRANGERS_ANSWERS))
+            || spend(
+                self.by_value.entry(message.value.name()).or_default(),
+                scene.for_all_rounds(STRANGERS_ANSWERS),
+            ))
             && spend(&mut self.answers, quota);
         if is_allowed {
             let is_late =

@@ -12,7 +12,7 @@ use crate::column::policy::{NEVER, SLACK, TICK};
 use crate::column::source::{Carriers, urgency_of_own};
 use crate::column::spread::urgency_of_total;
 use crate::column::tally::{Duty, Fit, Witness};
-use crate::column::verify::{Entry, Job, make_job, urgency_of_spare};
+use crate::column::verify::{Entry, Job, is_orphan, make_job, urgency_of_spare};
 use crate::wire::{Item, Subject};
 use crate::{
     Claim, Event, Form, Membership, Outcome, Output, Peer, Point, Purpose, Refusal, Source, Time, Verdict,
@@ -335,9 +335,15 @@ impl<P: Point> SlotState<P> {
                 io.outbox.put(source, scene.slot(), &Item::Offer(subject), Turn::Repair);
             }
         }
+        if home.is_some_and(|home| is_orphan(waiting, home, scene, io)) {
+            self.own_votes += counted.gained.len();
+        }
         match (route, home) {
             (Route::Own(_), Some(_)) => {
                 self.own_votes += counted.gained.len();
+                if from == Source::Api {
+                    io.limiter.checked(None, from, if message.form == Form::Single { 1 } else { 3 });
+                }
                 carrying.take(waiting, &counted, &mut duty.own, scene, now);
                 if message.form != Form::Merge && message.seats.len() > 1 {
                     carrying.splits().note(message);

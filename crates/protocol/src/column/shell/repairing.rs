@@ -128,9 +128,15 @@ impl<P: Point> SlotState<P> {
         duty.remnants.salvage(&duty.pool, is_given_up).into_iter().filter(is_in_turn).collect()
     }
 
+    /// Whether repair waits for the chain's first value. No answer could be checked, and a link has only so many.
+    fn awaits_value(&self, now: Time) -> bool {
+        self.values.are_lacking() && now >= self.scene.times.third
+    }
+
     fn step(&mut self, at: usize, lack: &Lack, io: &mut Io<P>) {
+        let awaits_value = self.awaits_value(io.now);
         let (are_behind, (mut repair, scene)) = (self.queue.is_behind(), self.repair(at));
-        if !repair.may_step(repair.room(are_behind, scene, io)) {
+        if awaits_value || !repair.may_step(repair.room(are_behind, scene, io)) {
             return;
         }
         let witnesses = repair.witnesses(lack, scene, io);
@@ -143,6 +149,9 @@ impl<P: Point> SlotState<P> {
 
     /// Sends the planned requests that are due. Returns when more are.
     pub(crate) fn ask(&mut self, io: &mut Io<P>) -> Time {
+        if self.awaits_value(io.now) {
+            return NEVER;
+        }
         for at in self.fetcher.due_to_ask(&self.duties, &self.scene.times, io.now) {
             self.ask_in(at, io);
         }

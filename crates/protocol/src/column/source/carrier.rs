@@ -357,9 +357,15 @@ impl Carrier {
         // Many originals take their gatherers a while, and copies of them are what a slow network needs least.
         let patience = (PER_ORIGINAL * self.parcels.len().saturating_sub(FEW) as u32)
             .min(scene.times.last_call.since(scene.times.third) * 3 / 4);
-        for (nth, parcel) in
-            self.parcels.iter_mut().enumerate().filter(|(_, parcel)| parcel.waits_until <= now)
-        {
+        // Nobody is busy with one whose gatherers have all fallen silent.
+        let is_due = |parcel: &Parcel, peers: &Peers| {
+            parcel.waits_until <= now || (is_stale && parcel.has_waited && parcel.is_forsaken(peers))
+        };
+        for (nth, parcel) in self.parcels.iter_mut().enumerate() {
+            if !is_due(parcel, &io.peers) {
+                continue;
+            }
+            parcel.waits_until = parcel.waits_until.min(now);
             let (seats, is_new) = (&parcel.message.seats, parcel.overdue_at.is_none());
             // Rule 11: all strangers have one share, so after a heal all fellows' copies would keep out the source's own.
             if self.was_cut_off && !parcel.is_own {
@@ -436,6 +442,10 @@ impl Parcel {
         }
     }
 
+    fn is_forsaken(&self, peers: &Peers) -> bool {
+        !self.gatherers.is_empty() && self.gatherers.iter().all(|it| peers.is_silent(it.node))
+    }
+
     fn more_copies(&self) -> usize {
         (2 * self.copies).max(WITNESSES / 2)
     }
@@ -445,12 +455,10 @@ impl Parcel {
         let (times, sent) = (&scene.times, io.now + io.outbox.backlog());
         let most = if self.is_own && !is_one_of_many { 2 * WITNESSES } else { WITNESSES / 2 };
         let last_repeat = if self.is_own { 2 } else { 0 };
-        // To a merger, across the column and back, with a wave to wait for on the way.
-        let path = times.first_round.since(times.third);
         self.overdue_at = Some(match self.overdue_at {
-            None if self.is_late => times.late_cell(sent) + path + SLACK,
+            None if self.is_late => times.late_shown(sent),
             None if sent <= times.third => times.first_round,
-            None => sent + path + times.rest(sent) + SLACK,
+            None => sent + times.path() + times.rest(sent) + SLACK,
             Some(_) if is_shown || (self.copies >= most && self.times_overdue > last_repeat) => NEVER,
             Some(_) => {
                 if self.copies < most {
@@ -525,13 +533,15 @@ impl Parcel {
         {
             return;
         }
-        // A late one has no time for a second try.
+        // A late one may have no time for a second try. A short column can afford not to count on one.
+        let needs_copies =
+            scene.effort.has_few_rows || (!self.is_straggler && scene.times.is_only_try(io.now));
         let leaves_at = if self.is_late { scene.times.late_cell(io.now) } else { io.now };
         if self.is_own && leaves_at >= scene.times.deadline {
             if place.mergers(self.home, committee).all(|node| io.peers.is_silent(node)) {
                 self.copies = self.copies.max(WITNESSES);
-            } else if self.is_late && !is_shown && !scene.turnout.has_many_to_come() {
-                self.copies = self.copies.max(scene.effort.late_copies);
+            } else if self.is_late && needs_copies && !is_shown && !scene.turnout.has_many_to_come() {
+                self.copies = self.copies.max(WITNESSES / 2);
             }
         }
         let is_mending = scene.times.is_mending && io.peers.is_troubled();
@@ -581,8 +591,7 @@ impl Parcel {
                         .as_mut()
                         .filter(|_| self.copies == 1 && !self.gatherers.is_empty() && io.peers.is_troubled())
                     {
-                        let path = scene.times.first_round.since(scene.times.third);
-                        *at = (*at).max((io.now + path).min(scene.times.last_call));
+                        *at = (*at).max((io.now + scene.times.path()).min(scene.times.last_call));
                     }
                     self.gatherers.push(fresh);
                 }

@@ -27,6 +27,7 @@ mod neighbours;
 mod orphans;
 mod outbox;
 mod patrons;
+mod pauses;
 mod requests;
 
 mod limiter;
@@ -133,7 +134,7 @@ fn peer(node: u32) -> Peer {
 /// These seats, unchecked, as a node's answer.
 fn answer_from(node: u32, run: Range<u16>) -> Waiting {
     let (from, message) = (Source::Peer(peer(node)), message(seats(run)));
-    Waiting { from, message, route: Route::Answer, is_late: false, ticket: None }
+    Waiting { from, message, route: Route::Answer, is_late: false, is_promised: false, ticket: None }
 }
 
 fn seats_of(messages: Vec<Waiting>) -> Vec<Seats> {

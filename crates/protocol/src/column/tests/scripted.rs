@@ -101,6 +101,13 @@ pub(super) fn request(kind: WantKind, wanted: Seats) -> Item {
 impl Node {
     /// Node `me` at the slot's start. One that is off the roster is a guest.
     pub(super) fn new(size: Size, me: u32) -> Self {
+        let mut node = Node::without_value(size, me);
+        node.core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
+        node
+    }
+
+    /// The same before its chain has given it the head.
+    pub(super) fn without_value(size: Size, me: u32) -> Self {
         let region = |node: NodeId| (node, Some(if node.0 < NEAR { "a" } else { "b" }));
         let topology =
             Topology::new(NodeId::all(size.nodes()).map(region), Shape { row_size: 8, mergers: 2 });
@@ -110,7 +117,6 @@ impl Node {
         let view = SlotView::new(Slot(0), Time(0), Duration::from_secs(4), homes, [&members]);
         let mut core = Column::new(Role::Member(NodeId(me)), 1000.0, 1);
         core.handle(at(0), Input::Slot(Arc::new(view)));
-        core.handle(at(0), Input::Value(Value::new(AttestationData::default())));
         let (
             now,
             agenda,
@@ -181,6 +187,10 @@ impl Node {
 
     pub(super) fn shun(&mut self, node: u32) {
         self.core.io.memory.shun(NodeId(node), Slot(0));
+    }
+
+    pub(super) fn shuns(&self, node: u32) -> bool {
+        self.core.io.memory.shuns(NodeId(node))
     }
 
     /// As in the slot after an attack.

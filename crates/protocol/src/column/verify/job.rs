@@ -5,9 +5,10 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use types::Seats;
 
+use super::favours::favour;
 use super::queue::{Entry, Haste, Queue, SEAL_COST, Taken};
 use crate::column::egress::{Favour, Io, Need};
-use crate::column::handover::{Lane, Route, Urgency, Waiting};
+use crate::column::handover::{Lane, Urgency, Waiting};
 use crate::column::policy::{SLACK, Scene, TICK, Times};
 use crate::column::tally::{Duty, Fit, Witness};
 use crate::{Claim, CommitteeIndex, Event, Message, Point, Purpose, Refusal, Source, Time, VoteClaim};
@@ -30,21 +31,6 @@ pub(crate) fn urgency_of_spare(times: &Times, now: Time) -> Urgency {
         () if times.linger(now).is_zero() => (Lane::Spare, now),
         () => (Lane::Spare, now + 2 * TICK),
     }
-}
-
-/// The ceiling keeps room for our own votes, for those that we merge, and for answers. Any other check is a favour.
-fn favour<P>(entry: &Entry, duties: &[Duty<P>], scene: &Scene, io: &Io<P>) -> Option<Favour> {
-    let message = match entry {
-        Entry::Membership(from, _) => return matches!(from, Source::Peer(_)).then_some(Favour::Plain),
-        Entry::Votes(waiting) if matches!(waiting.route, Route::Carried(_)) => &waiting.message,
-        Entry::Votes(_) => return None,
-    };
-    let is_orphan = || {
-        let home = scene.committee(message.committee).common_home(&message.seats);
-        home.is_some_and(|home| scene.place.mergers(home, message.committee).all(|it| io.peers.is_silent(it)))
-    };
-    let kind = || if io.peers.is_troubled() || is_orphan() { Favour::InNeed } else { Favour::Plain };
-    (!duties[usize::from(message.committee)].i_merge).then(kind)
 }
 
 /// The next joint check, if one is due. Each message is asked its `purpose` anew, since the pool may have changed.
@@ -79,8 +65,13 @@ pub(crate) fn make_job<P: Point>(
             }
             return Taken::Costs(0);
         }
-        let favour = favour(&entry, duties, scene, io);
-        if favour.is_some_and(|favour| !io.limiter.may_do(favour, sender)) {
+        let (favour, is_promised) = match &entry {
+            Entry::Membership(..) => (matches!(sender, Source::Peer(_)).then_some(Favour::Plain), false),
+            Entry::Votes(it) => {
+                (favour(it, &duties[usize::from(it.message.committee)], scene, io), it.is_promised)
+            }
+        };
+        if !is_promised && favour.is_some_and(|favour| !io.limiter.may_do(favour, sender)) {
             refused.push((entry, Refusal::OverQuota));
             return Taken::Costs(0);
         }
@@ -126,7 +117,10 @@ pub(crate) fn make_job<P: Point>(
         };
         let cost = usize::from(claim.vote.is_some()) + SEAL_COST * usize::from(claim.seal.is_some());
         let signatures = usize::from(claim.vote.is_some()) + 2 * usize::from(claim.seal.is_some());
-        io.limiter.checked(favour, sender, signatures);
+        // A client's check is charged with the room that its vote brings, so that false ones keep out nobody else's.
+        if sender != Source::Api {
+            io.limiter.checked(favour, sender, signatures);
+        }
         claims.push(claim);
         entries.push(entry);
         Taken::Costs(cost)

@@ -1,6 +1,7 @@
 //! Rule 1: how far our clock is from most peers'. It moves only the timetable, and by no more than the promises allow.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use types::NodeId;
@@ -59,6 +60,11 @@ impl Clock {
         let (lead, most) = (i64::from(self.median.unwrap_or(0)) * 1000, SKEW.as_micros() as i64);
         let is_sure = lead.unsigned_abs() >= TICK.as_micros() as u64;
         if is_sure { lead.clamp(-most, most) } else { 0 }
+    }
+
+    /// How far we are ahead of the slowest of the last peers. A liar costs us a wave of totals.
+    pub(crate) fn greatest_lead(&self) -> Duration {
+        Duration::from_millis(self.leads.iter().max().map_or(0, |it| (*it).max(0) as u64)).min(SKEW)
     }
 
     /// Whether many peers' clocks are further from our timetable than load makes them seem. Then most may be wrong,
