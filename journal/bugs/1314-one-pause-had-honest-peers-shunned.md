@@ -12,3 +12,5 @@ We traced one miss: a follower's total was lost at about 1,830 ms, and it asked 
 **Test.** `known_issue_1314_a_twin_is_not_blamed_for_votes_that_it_had_no_time_to_pass_on`. It passes with the patch.
 
 **What failed.** We first left out *all* votes that came so late. But repair brings a censor's victims just then, and so do a witness's copies. The scorecard's `censor/short` rose from 21,707 misses to 26,230 on one seed, and a saved test of withholding failed.
+
+**What the patch leaves.** A model that tested it on real processes still saw five to seven followers shun a healthy merger, in 6 of 7 runs. The likely cause is a total from the woken twin, which the patch does not leave out.
