@@ -11,4 +11,5 @@ A fund for the API alone would have let one client's mistake keep out another's 
 
 **Cost.** The ceiling of checks no longer bounds the false votes of those who may write.
 
-**What is left.** False singles that are true points, as under a wrong fork, take about 8 s of CPU for 12,000. All clients share one place in the queue, so another client's votes wait behind them. A model that tested the fix found that.
+**A second part.** A model that tested the fix posted false singles that are true points, as under a wrong fork. 12,000 take about 8 s of CPU, and another client's 20 votes waited behind them until the slot was over.
+The rest of a post that has had a false signature now goes behind the other posts, after each job. `a_post_of_false_singles_does_not_hold_up_the_next_post` shows it. Many small false posts still take their turns.

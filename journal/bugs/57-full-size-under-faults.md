@@ -52,7 +52,7 @@ A tidy slot, crowded prices, a censor and whole scenarios were not run again at 
 
 **Left.** Mergers at half speed have 600 to 1,000 pieces queued, a small region's two mergers are swamped by surveys, and a second split is noticed late. A stand-in could push its early orphans as one sum for each home.
 
-**Test,** which is expected to fail: `known_issue_57_a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day`, in `lab/sim/src/known_issues.rs`. Beside it, `a_full_network_delivers_as_a_tenth_is_cut_off` must pass.
+**Tests.** `a_full_network_delivers_as_it_splits_in_half_on_a_realistic_day` was expected to fail until bugs 1310 to 1319 were mended, and must now pass, like `a_full_network_delivers_as_a_tenth_is_cut_off`. No fresh seed was played, so the bug counts as open, with no test that shows it.
 
 **Attacked.** A second reader ran 24 whole cores with one hostile, on 20 seeds for each attack (simulated), and no owed vote missed the deadline. Its 68 late singles,
 sent unmarked to every node so that they are carried at once, cost the network 1,049 checks, for 1,038 if marked as late and 99 with no attack. Stray batches together with

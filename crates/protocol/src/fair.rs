@@ -58,6 +58,13 @@ impl<T> FairQueue<T> {
         line
     }
 
+    /// Has those of a sender's oldest items of which `must_wait` holds wait behind its others.
+    pub fn put_back(&mut self, sender: Source, must_wait: impl Fn(&T) -> bool) {
+        if let Some(line) = self.lines.get_mut(&sender) {
+            line.rotate_left(line.iter().position(|it| !must_wait(it)).unwrap_or(0));
+        }
+    }
+
     /// Takes out one of the few items before a sender's newest, if `is_stale` holds of it.
     pub fn drop_stale(&mut self, sender: Source, is_stale: impl Fn(&T) -> bool) -> Option<T> {
         let line = self.lines.get_mut(&sender)?;

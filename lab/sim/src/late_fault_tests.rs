@@ -35,6 +35,12 @@ fn a_late_vote_outlives_both_mergers_that_acknowledged_it() {
 }
 
 #[test]
+#[should_panic(expected = "BROKEN [LateDelivered]")]
+fn known_issue_1312_so_does_one_that_waits_with_them_for_the_deadline() {
+    assert_nothing_breaks(case!("1312-acked-before-the-deadline"), [1]);
+}
+
+#[test]
 fn many_singles_turn_from_dead_mergers_as_soon_as_one_would() {
     assert_nothing_breaks(case!("1313-many-singles"), [1]);
 }

@@ -79,3 +79,17 @@ fn the_ceiling_grows_with_what_members_follow() {
     let totals = world.overheard.iter().flat_map(|it| &it.2.items).filter(|it| matches!(it, Item::Votes(..)));
     assert_eq!(totals.count(), 64 * MEMBERS as usize);
 }
+
+#[test]
+fn a_post_of_false_singles_does_not_hold_up_the_next_post() {
+    let mut world = World::new(Plan { committees: 1, check: 50_000, ..Plan::default() });
+    world.run_until(world.at(1, 100));
+    let [first, second] = singles(&mut world, 1, 0..2).try_into().unwrap();
+    for seat in (2..900).cycle().take(30_000) {
+        world.submit(7, Message { seats: Seats::one(Seat(seat)), ..first.clone() }, false);
+    }
+    world.run_until(world.at(1, 120));
+    world.submit(7, second, false);
+    world.run_until(world.at(1, 1333));
+    assert_eq!(world.count(7, world.slot(1)), 1);
+}

@@ -224,6 +224,11 @@ impl<P: Point> SlotState<P> {
     pub(super) fn finish_job(&mut self, entries: Vec<Entry>, outcomes: Vec<Outcome<P>>, io: &mut Io<P>) {
         assert_eq!(entries.len(), outcomes.len(), "every claim has one outcome");
         self.queue.job_done(outcomes.iter().any(|outcome| matches!(outcome, Outcome::Invalid)), io.now);
+        let false_post = entries.iter().zip(&outcomes).rev().find_map(|it| match it {
+            (Entry::Votes(Waiting { from: Source::Api, route, .. }), Outcome::Invalid) => Some(*route),
+            _ => None,
+        });
+        false_post.into_iter().for_each(|route| self.queue.put_back_post(route));
         let sizes: Vec<_> = self.duties.iter().map(|duty| duty.pool.seen().len()).collect();
         for (entry, outcome) in entries.into_iter().zip(outcomes) {
             let reason = match (&entry, outcome) {

@@ -3,7 +3,7 @@
 //! What others wait for goes first. Within a lane senders take turns, so a flood delays only the flooder. Messages that
 //! nobody expects get small jobs of their own, so that their forgeries spoil no other joint check.
 
-use crate::column::handover::{Lane, Wait, Waiting};
+use crate::column::handover::{Lane, Route, Wait, Waiting};
 use crate::column::policy::{
     HELD_PER_SENDER, HELD_PER_SLOT, QUEUED_FROM_API, QUEUED_PER_GUEST, QUEUED_PER_NODE, SLACK, payer,
 };
@@ -264,6 +264,12 @@ impl Queue {
         if had_forgery && self.is_checking_unexpected {
             self.unexpected_turn.1 = now + now.since(self.unexpected_turn.0) * 3;
         }
+    }
+
+    /// The post that came by this `route` has had false signatures, which are dear to find. So its rest lets other clients' posts go first.
+    pub(crate) fn put_back_post(&mut self, route: Route) {
+        let is_of_post = |entry: &Entry| matches!(entry, Entry::Votes(it) if it.route == route);
+        self.lines.iter_mut().for_each(|line| line.entries.put_back(Source::Api, is_of_post));
     }
 
     /// Empties the API's lines, and returns the tickets that were in them.
