@@ -76,6 +76,7 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 1250 to 1269 | the shared record's store: who it is, its size and its faults; 1250 to 1252 are risks of slashing |
 | 1270 to 1289 | corrections of epochs, and stated homes |
 | 1290 to 1309 | what callers can make a node hold, votes that were never handed over, and a dead source address |
+| 1310 to 1329 | votes that the core lost, its ceilings, and a signer that is short of time |
 | 1330 to 1349 | `witnessed` and "did not vote", where somebody had not answered |
 | 1350 to 1379 | votes that rested or were spent by a stuck partner, the key cache, crowded boot nodes, and faults of a line |
 | 1400 to 1419 | found by attacking the fixes to corrections of epochs and stated homes |
