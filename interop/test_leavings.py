@@ -87,6 +87,11 @@ class Site:
         )
         wait("the store", lambda: http(f"{client}/v3/kv/range", {"key": "AA=="}))
 
+    def start_node(self, more=""):
+        self.spawn("node", f"{self.node_line} {more}")
+        wait("the node", lambda: http(f"{self.node}/sealcast/v1/node"))
+        self.run("keys confirm-time --data-dir node")
+
     def empty_store(self):
         self.stop("etcd")
         shutil.rmtree(self.folder / "etcd")
@@ -144,9 +149,7 @@ def site(tmp_path):
     site = Site(tmp_path)
     try:
         site.start_store()
-        site.spawn("node", site.node_line)
-        wait("the node", lambda: http(f"{site.node}/sealcast/v1/node"))
-        site.run("keys confirm-time --data-dir node")
+        site.start_node()
         yield site
     finally:
         site.stop(*list(site.running))
@@ -340,6 +343,58 @@ def test_1209_a_request_reaches_a_signer_of_another_user_and_no_password_is_prin
     assert "hunter2" not in site.run("keys begin-record --keystores a --node http://me:hunter2@127.0.0.1:1", 2).stderr
 
 
+def test_1440_a_key_that_has_left_and_votes_elsewhere_raises_no_alarm_unless_it_is_asked_back(site):
+    # Only a node of the roster can say that a key has not voted.
+    site.stop("node")
+    shutil.rmtree(site.folder / "node")
+    peer, port = site.run("identity new node.key").stdout.strip(), site.node_line.rsplit(":", 1)[1]
+    address = f"--peer-id {peer} --address /ip4/127.0.0.1/udp/{port}"
+    site.run(f"network add-node network.toml {address} --deposits deposits.json --before-start")
+    site.start_node("--identity node.key")
+
+    site.delete_the_first_key_while_b_is_down()
+    site.run(f"keys import a/{site.keys[0]}.json.deleted --keystores c --password-file password")
+    site.start("c", "")
+    site.start("b", f"{site.shared} --watch-epochs 3")
+    wait("the other keys", lambda: site.signing("b") == site.keys[1:])
+    log = site.folder / "b.log"
+    assert "RISK OF SLASHING" not in log.read_text()
+    site.post("b", site.keys[0])
+    wait("the alarm", lambda: "RISK OF SLASHING" in log.read_text())
+    assert site.signing("b") == site.keys[1:]
+
+
+def test_1441_an_export_on_a_slow_clock_is_not_undone_by_an_older_one(site):
+    site.signing_after_a_start("a")
+    site.history("export", "old.json", "a", site.shared)
+    site.history("import", "old.json", "a", site.shared)
+    # Half a minute passes for all but this machine's clock, which has stood still since that export.
+    note = json.loads((site.folder / "node" / "known-time").read_text())
+    note["booted_at"]["secs"] += 30
+    began = time.time() - 1
+    (site.folder / "a.data" / "known-time").write_text(json.dumps(note))
+    site.history("export", "new.json", "a", site.shared)
+    [leaving] = json.loads((site.folder / "a" / ".sealcast-moves").read_text())
+    assert leaving["word"]["at"] / 1000 > began + 30
+    assert "do not sign here" in site.history("import", "old.json", "b", site.shared)
+    assert site.signing_after_a_start("b") == []
+
+
+def test_1442_a_request_ends_only_the_leaving_that_its_folder_knew_of(site):
+    site.delete_the_first_key_while_b_is_down()
+    site.start("b")
+    site.post("b", site.keys[0])
+    site.delete("b", site.keys[0])
+    site.run(f"keys import a/{site.keys[0]}.json.deleted --keystores a --password-file password")
+    site.start("a")
+    time.sleep(1)
+    assert site.signing("a") == site.keys[1:]
+    site.stop("a")
+    site.run(f"keys import a/{site.keys[0]}.json --keystores a --password-file password")
+    site.start("a")
+    wait("the return", lambda: site.signing("a") == site.keys)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing that b can reach tells of the export")
 def test_known_issue_1201_a_signer_that_was_down_for_an_export_stays_stopped_on_an_emptied_store(site):
     site.history("export", "out.json", "a", f"{site.shared} --new-keystores")
@@ -354,3 +409,16 @@ def test_known_issue_1204_an_unmarked_copy_begins_no_local_record_on_another_mac
     site.env["XDG_STATE_HOME"] += "-2"
     if site.signing_after_a_start("b", ""):
         pytest.fail("the keys have two records")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the export dates its leaving after that return")
+def test_known_issue_1443_an_exports_own_file_brings_its_keys_back_after_a_return_by_a_fast_clock(site):
+    site.signing_after_a_start("a")
+    [listed] = json.loads(next((site.folder / "state").rglob(".sealcast-shared-record")).read_text())
+    listed["word"] = {"at": int(time.time() + 3600) * 1000, "has_left": False}
+    (site.folder / "a" / ".sealcast-moves").write_text(json.dumps([listed | {"keys": site.keys[:1]}]))
+    site.history("export", "out.json", "a", site.shared)
+    with contextlib.suppress(AssertionError):
+        site.history("import", "out.json", "a", site.shared)
+    if not site.signing_after_a_start("a"):
+        pytest.fail("the keys stay stopped")

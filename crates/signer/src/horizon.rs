@@ -353,6 +353,12 @@ impl Horizon {
             .then_some(Refusal::AheadOfPeers)
     }
 
+    /// The Unix time that the chain has reached by its own word, whatever our clock says.
+    pub(crate) fn reached_by_feed(&self) -> Duration {
+        let slot = self.begun_by_feed.and_then(|unbegun| unbegun.checked_sub(1));
+        slot.map_or(Duration::ZERO, |slot| self.spec.slot_start(slot))
+    }
+
     /// The latest slot that has surely come. None until it has caught up.
     pub(crate) fn current(&self) -> Option<Slot> {
         self.spec.slot_at(self.time().earliest?)

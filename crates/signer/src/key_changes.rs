@@ -128,7 +128,7 @@ impl<S: Scheme> Signer<S> {
         self.load()?;
         self.unrecorded(&self.ids_of(keys))?;
         self.keep_last_votes(&self.ids_of(keys));
-        self.record.set_left(keys, true)?;
+        self.record.set_left_after(keys, true, self.horizon.reached_by_feed())?;
         // That may have shown a shared record to be another one.
         self.catch_up();
         let leaving = self.ids_of(keys);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use types::{Hash256, PublicKeyBytes};
 
 pub(crate) const MOVES_FILE: &str = ".sealcast-moves";
-/// The returns that were asked for, by `keys import` or by a post to a signer with a watch.
+/// The leavings from which a return was asked for, by `keys import` or by a post to a signer with a watch.
 pub(crate) const RETURNS_FILE: &str = ".sealcast-returns";
 /// Which etcd cluster has the record.
 pub(crate) const CLUSTER_FILE: &str = ".sealcast-store-cluster";

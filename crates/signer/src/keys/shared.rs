@@ -10,7 +10,7 @@ use super::deletion::deleted_in;
 use super::history::KeptHistory;
 use super::marker::{listing, mark, marker_in, networks_in, stated_in};
 use super::marks::has_a_mark;
-use super::moves::{CLUSTER_FILE, MOVES_FILE, RETURNS_FILE, Word, Words, now};
+use super::moves::{CLUSTER_FILE, MOVES_FILE, RETURNS_FILE, Words};
 use super::returning::Stop;
 use crate::NotePlaces;
 
@@ -63,12 +63,9 @@ impl SharedKeystores {
         self.note(&all.filter(|(_, key, _)| is_coming(key)).collect(), MOVES_FILE)
     }
 
-    /// Has the next signer of the folder bring back those of these keys that are known to have left. Says how many they are.
+    /// Has the next signer of the folder bring back those of these keys that are known to have left, unless they have moved since. Says how many they are.
     pub fn ask_back(&self, is_coming: impl Fn(&PublicKeyBytes) -> bool) -> Result<usize> {
-        let left = self.moves.iter().filter(|(_, key, it)| it.has_left && is_coming(key));
-        let now = now();
-        let back = |Word { at, .. }| Word { at: now.max(at.saturating_add(1)), has_left: false };
-        let asked = Words::from_iter(left.map(|(genesis, key, word)| (genesis, key, back(word))));
+        let asked = Words::from_iter(self.moves.iter().filter(|(_, key, it)| it.has_left && is_coming(key)));
         self.note(&asked, RETURNS_FILE).map(|()| asked.iter().count())
     }
 

@@ -26,9 +26,9 @@ impl<S: Scheme> Signer<S> {
         Ok(if others.is_empty() || self.may_have_lost(epoch) { User::Unknown } else { User::Another(others) })
     }
 
-    /// Those of `keys` that no signer of this record is known to have used in this epoch.
+    /// Those of `keys` that no signer of this record is known to have used in this epoch, and that are not free to sign elsewhere.
     pub(crate) fn unused_in(&self, epoch: Epoch, keys: &[PublicKeyBytes]) -> Vec<PublicKeyBytes> {
-        self.lacking(keys, &self.signed_with_record(epoch))
+        self.lacking(keys, &(self.signed_with_record(epoch) | self.record.away()))
     }
 
     /// The keys that signers of this record may have made live in this epoch.
@@ -83,7 +83,9 @@ impl<S: Scheme> Signer<S> {
     }
 
     fn forget_voters(&mut self) {
-        let (held, Watched { passed, held_up, .. }) = (self.keyring.ids(), &mut self.watched);
+        // The last votes of a key that is away must raise no alarm when it comes back.
+        let (held, Watched { passed, held_up, .. }) =
+            (self.keyring.ids() - self.record.away(), &mut self.watched);
         passed.retain(|since, lot| {
             *lot &= &held - self.record.cast_since(&self.spec, *since);
             !lot.is_empty()

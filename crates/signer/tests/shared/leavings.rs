@@ -1,5 +1,7 @@
 //! A key that has left at one signer is of no more use to the other.
 
+use std::time::{Duration, SystemTime};
+
 use chain::stated::Unsigned;
 use sealcast_signer::Refusal;
 use types::{Hash256, Slot};
@@ -38,4 +40,14 @@ fn it_signs_no_exit_from_the_moment_that_it_has_left_and_is_offered_to_no_client
     assert_eq!(pair.b.sign_exit(&key(0), Hash256::ZERO), Err(Refusal::Left));
     assert!(pair.b.sign_exit(&key(1), Hash256::ZERO).is_ok());
     assert_eq!(pair.b.offered_keys(), Vec::from_iter((1..KEYS).rev().map(key)));
+}
+
+#[test]
+fn its_leaving_is_no_older_than_the_chain_though_the_machines_clock_is() {
+    let Some(mut pair) = Pair::new() else { return };
+    let in_an_hour = SystemTime::UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(3600);
+    let slot = pair.rig.spec.slot_at(in_an_hour).unwrap();
+    pair.enter(slot.0);
+    pair.a.remove_keys(&[key(0)]).unwrap();
+    assert_eq!(pair.rig.record(&pair.etcd).left_in(&key(0), &pair.rig.spec), Some(Some(slot)));
 }

@@ -170,7 +170,7 @@ impl History {
         if record.is_shared() {
             // Only an import brings the keys back, so whatever cannot be written must fail first.
             [&self.file, &self.seals_file()].into_iter().try_for_each(|file| draft(file, &()).map(drop))?;
-            let time = record.next_move_at(&own);
+            let time = record.next_move_at(&own, now);
             let ours = &stopping.insert(Stopping::at(keystores, time)?).times;
             // It may hold other signers' keys, which stay.
             record.stop(&own, time).context(MAY_HAVE_STOPPED)?;

@@ -1,7 +1,7 @@
 //! Whether a key has left a shared record. Whatever signs, exports, imports or reports asks [`Record::left`].
 //!
 //! It goes by the store and by the signer's [own notes](crate::keys::moves), and either stops a key. A leaving's time is its
-//! floor: only a history that reaches that far, or a request that was made since, brings the key back.
+//! floor: only a history that reaches that far, or a request that names that very leaving, brings the key back.
 
 use std::time::Duration;
 
@@ -61,26 +61,39 @@ impl Record {
         self.moves().zip(self.id_of(key)).map_or(0, |(moves, key)| moves.last_at(key))
     }
 
-    /// The present, or else a time after these keys' last moves.
-    pub fn next_move_at(&self, keys: &[PublicKeyBytes]) -> u64 {
-        keys.iter().map(|key| self.last_move(key).saturating_add(1)).fold(now(), Ord::max)
+    /// The Unix time `now` in milliseconds, or else a time after these keys' last moves.
+    pub fn next_move_at(&self, keys: &[PublicKeyBytes], now: Duration) -> u64 {
+        keys.iter().map(|key| self.last_move(key).saturating_add(1)).fold(now.as_millis() as u64, Ord::max)
     }
 
     /// Stops every signer of a shared record from signing anything new with these keys, so that their history is final.
     /// With `has_left` false, lets them again. A record of one signer's own needs neither.
     pub fn set_left(&mut self, keys: &[PublicKeyBytes], has_left: bool) -> Result<(), RecordError> {
+        self.set_left_after(keys, has_left, Duration::ZERO)
+    }
+
+    /// The same, where this Unix time is known to have `passed`. A slow clock would date a leaving before older histories.
+    pub(crate) fn set_left_after(
+        &mut self,
+        keys: &[PublicKeyBytes],
+        has_left: bool,
+        passed: Duration,
+    ) -> Result<(), RecordError> {
+        let at = now().max(passed.as_millis() as u64);
         // Even if the store says so already. Our copy may be old, and another signer may remember otherwise.
-        self.write_moves(has_left, now(), |record| keys.iter().filter_map(|key| record.id_of(key)).collect())
+        self.write_moves(has_left, at, |record| keys.iter().filter_map(|key| record.id_of(key)).collect())
     }
 
     /// As [`Self::set_left`] for keys that are back, but one that has left stays so until this signer holds it: after its watch.
     pub(crate) fn ask_back(&mut self, keys: &[PublicKeyBytes]) -> Result<(), RecordError> {
         let (away, others): (Vec<_>, Vec<_>) = keys.iter().partition(|key| self.has_left(key));
-        let (word, ids) = (Word { at: self.next_move_at(&away), has_left: false }, &self.ids);
+        let (away, ids) =
+            (Vec::from_iter(away.into_iter().map(|key| (key, self.last_move(&key)))), &self.ids);
         if let Some(replica) = self.replica.as_mut().filter(|_| !away.is_empty()) {
-            away.iter().for_each(|key| replica.moves.ask_back(ids[key], word.at));
+            away.iter().for_each(|(key, at)| replica.moves.ask_back(ids[key], *at));
             if let Some(notes) = &replica.notes {
-                let asked = away.iter().map(|key| (notes.genesis, *key, word)).collect();
+                let asked =
+                    away.iter().map(|&(key, at)| (notes.genesis, key, Word { at, has_left: true })).collect();
                 let written = notes.write(&asked, RETURNS_FILE);
                 written.map_err(|error| RecordError::Disk(notes.places[0].clone(), error.to_string()))?;
             }
@@ -184,7 +197,7 @@ impl Record {
             replica.moves.ask_back(self.enrol(&key), word.at);
         }
         replica.notes = Some(notes);
-        let taken = replica.applied.clone().map(|it| replica.take_moves(&it, true, &mut self.history));
+        let taken = replica.applied.clone().map(|it| replica.take_moves(&it, &mut self.history));
         self.replica = Some(replica);
         self.note_moves();
         taken.unwrap_or(Some(())).ok_or_else(damaged)
@@ -203,6 +216,11 @@ impl Record {
                 "cannot note in the data folder which keys have left, so a restore of the store may undo that; check the disk"
             ),
         }
+    }
+
+    /// Those that have left, and that no request to this signer would bring back. They are free to sign elsewhere.
+    pub(crate) fn away(&self) -> KeySet {
+        self.left() - self.moves().map(KnownMoves::asked_back).unwrap_or_default()
     }
 
     /// Whether there is a move to take in or to [write](Self::write_due_moves). A signer that signs nothing would do neither.

@@ -179,7 +179,7 @@ impl Record {
             info!(keys = replica.numbering.len(), writes = newest.writes(), "read the shared record");
         }
         if known.is_none() || changed.iter().any(|name| *name == MOVES) {
-            replica.take_moves(newest, known.is_none(), &mut self.history)?;
+            replica.take_moves(newest, &mut self.history)?;
         }
         self.unsynced = BTreeSet::from_iter((replica.numbering.len() < self.keys.len()).then_some(Row::Keys));
         Some(())
@@ -223,7 +223,7 @@ impl Record {
         took = took.max(replica.write(rows, self.history.marks.first_slot, meanwhile)?);
         if let Some(written) = replica.applied.clone().filter(|_| moves.is_some()) {
             replica.new_moves = None;
-            replica.take_moves(&written, false, &mut self.history).ok_or_else(damaged)?;
+            replica.take_moves(&written, &mut self.history).ok_or_else(damaged)?;
             self.note_moves();
         }
         Ok(took)

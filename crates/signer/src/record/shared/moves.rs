@@ -38,7 +38,9 @@ pub(super) struct KnownMoves {
     /// The keys that are known to have left at some time, and whether `latest` says more of them than the disk.
     travelled: KeySet,
     pub has_news: bool,
-    /// When a key's return was asked for. Any later move ends that.
+    /// The time of the last leaving that this life has met, for each key. A restore that shows it again is no news.
+    met: BTreeMap<KeyId, u64>,
+    /// The time of the leaving from which a key's return was asked for. Any other move ends that, whatever the clocks say.
     asked: BTreeMap<KeyId, u64>,
 }
 
@@ -59,13 +61,14 @@ impl KnownMoves {
         self.has_news.then(|| self.travelled.iter().filter_map(word))
     }
 
-    pub(super) fn ask_back(&mut self, key: KeyId, at: u64) {
-        self.asked.insert(key, at);
+    pub(super) fn ask_back(&mut self, key: KeyId, left_at: u64) {
+        self.asked.insert(key, left_at);
     }
 
-    /// The keys that have left, and whose return has been asked for since.
+    /// The keys whose return from their last leaving has been asked for.
     pub(super) fn asked_back(&self) -> KeySet {
-        let is_due = |(key, at): &(&KeyId, &u64)| self.left_at(**key).is_some() && self.last_at(**key) < **at;
+        let is_due =
+            |(key, at): &(&KeyId, &u64)| self.left_at(**key).is_some() && self.last_at(**key) == **at;
         self.asked.iter().filter(is_due).map(|(key, _)| *key).collect()
     }
 
@@ -81,12 +84,12 @@ impl KnownMoves {
     }
 
     /// Takes the store's row, and returns the keys that have come back, even if they have left again.
-    pub(super) fn take_in(&mut self, stored: Moves, is_new_contact: bool) -> KeySet {
+    pub(super) fn take_in(&mut self, stored: Moves) -> KeySet {
         for (key, new) in &stored {
-            let is_fresh_leaving = !is_new_contact && new.has_left() && self.binding.get(key) != Some(new);
+            let is_fresh_leaving = new.has_left() && self.met.insert(*key, new.at) != Some(new.at);
             let latest = self.latest.entry(*key).or_default();
-            if new.at > latest.at || is_fresh_leaving {
-                *latest = *new;
+            if new.at > latest.at || is_fresh_leaving && !latest.has_left() {
+                *latest = Move { at: new.at.max(latest.at.saturating_add(1)), ..*new };
                 self.travelled.extend((new.count > 0).then_some(*key));
                 self.has_news |= self.travelled.contains(*key);
             }
@@ -122,8 +125,7 @@ impl KnownMoves {
         for key in keys {
             let last = moves.entry(key).or_default();
             last.count += u32::from(last.has_left() != has_left);
-            let asked = self.asked.get(&key).copied().filter(|_| !has_left).unwrap_or(0);
-            last.at = now.max(asked).max(self.last_at(key).saturating_add(1));
+            last.at = now.max(self.last_at(key).saturating_add(1));
         }
         moves
     }
@@ -136,12 +138,23 @@ mod tests {
     #[test]
     fn a_leaving_that_was_seen_outlasts_the_store_though_its_clock_was_behind() {
         let (keys, mut known) = (KeySet::from([3]), KnownMoves::default());
-        known.take_in(known.with(&keys, false, 1000), true);
-        known.take_in(Moves::new(), true);
-        known.take_in(KnownMoves::default().with(&keys, true, 5), false);
-        known.take_in(Moves::new(), true);
+        known.take_in(known.with(&keys, false, 1000));
+        known.take_in(Moves::new());
+        known.take_in(KnownMoves::default().with(&keys, true, 5));
+        known.take_in(Moves::new());
         assert_eq!(known.left(), keys);
-        assert_eq!(known.take_in(known.with(&keys, false, 0), false), keys);
+        assert_eq!(known.take_in(known.with(&keys, false, 0)), keys);
         assert!(known.left().is_empty() && known.to_restore().is_none());
+    }
+
+    #[test]
+    fn so_does_one_that_is_found_at_a_start_behind_a_return_by_a_fast_clock() {
+        let (keys, mut known) = (KeySet::from([3]), KnownMoves::default());
+        known.recall(3, Word { at: 1000, has_left: false });
+        known.take_in(KnownMoves::default().with(&keys, true, 5));
+        let (_, noted) = known.unnoted().unwrap().next().unwrap();
+        assert!(noted.has_left && noted.at > 1000, "{noted:?}");
+        known.take_in(Moves::new());
+        assert_eq!(known.left(), keys);
     }
 }

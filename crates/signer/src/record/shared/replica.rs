@@ -128,17 +128,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn take_moves(
-        &mut self,
-        snapshot: &Snapshot,
-        is_new_contact: bool,
-        history: &mut History,
-    ) -> Option<()> {
+    pub(super) fn take_moves(&mut self, snapshot: &Snapshot, history: &mut History) -> Option<()> {
         let row = snapshot.rows.get(MOVES).map(|row| postcard::from_bytes(&row.bytes).ok());
         let mut stored = row.unwrap_or(Some(Moves::new()))?;
         rekey(&mut stored, |key| self.numbering.ours(key))?;
         // One that has left again is barred too, since its history goes by that.
-        self.arrived |= self.moves.take_in(stored, is_new_contact);
+        self.arrived |= self.moves.take_in(stored);
         history.left = self.moves.left();
         Some(())
     }
