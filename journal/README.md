@@ -86,6 +86,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [shared-keys](shared-keys.md) | How do two signers that hold some of the same keys stop sending batches that overlap? |
 | [shared-record](shared-record.md) | How do signers share a record in etcd with no leader, lease or clock, and why not in PostgreSQL? |
 | [store-pages](store-pages.md) | How does the shared record stay small with any number of keys, and beside the last release? |
+| [random-operator](random-operator.md) | Does a shared record hold when faults and an operator's commands come in any order? |
 | [leavings](leavings.md) | How does a key that has left a shared record stay away, at every signer and through a restore? |
 | [keys](keys.md) | How do keys come and go while a signer runs, and how does it start in a second? |
 | [history-with-the-keys](history-with-the-keys.md) | Where must imported history and word of an export live, so that losing a data folder loses neither? |

@@ -19,7 +19,7 @@ The cost: a file that was made in the same slot as the leaving passes for its ow
 **Each signer notes what it sees, in a file of its own.** `.sealcast-moves` is written in the step that learns of a move, in the data folder, beside the keystores and in their folder of notes. So a `DELETE` has noted it before it answers.
 I first meant to retire such keys in `sealcast-history`. But a retirement ends only by a command at that folder, while a key that is posted at one signer must come back in all. So a leaving becomes a retirement only at an export, which is the only way to a local record.
 
-**A return without the store is a request.** `keys import` has no network file and no address. It notes the time in `.sealcast-returns`, and the next signer that holds the key writes the return, unless the key has moved since.
+**A return without the store is a request.** `keys import` has no network file and no address. It notes the leaving that it knows of in `.sealcast-returns`, and the next signer that holds the key writes the return, unless the key has moved since.
 Flags for `keys import` would have left the guide's own step broken. A post to a signer with a watch uses the same request, so the others wait for that watch.
 
 **A failed export is told from another signer's by its time.** It notes that beside the keystores before it stops any key. Without this, the advice to export again would have given a file that brings no key back.
