@@ -29,11 +29,11 @@ fn life(rig: &Rig, keystores: &TempDir, who: &[ValidatorIndex], slot: u64) -> bo
     has_voted
 }
 
-/// On a network of its own, since this machine keeps other tests' notes.
+/// On a network of its own, since this machine keeps other tests' notes. Its clock must show more than the machine's uptime.
 fn alone() -> Rig {
     let rig = Rig::new();
     let genesis_validators_root = rand::random::<[u8; 32]>().into();
-    Rig { spec: Spec { genesis_validators_root, ..rig.spec.clone() }, ..rig }
+    Rig { spec: Spec { genesis_validators_root, genesis_time: 1_700_000_000, ..rig.spec.clone() }, ..rig }
 }
 
 #[test]
