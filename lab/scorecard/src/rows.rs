@@ -62,8 +62,6 @@ impl Task {
 
     fn is_usual(self) -> bool {
         match self {
-            // It is written for two cores. With a fifth of one, no vote is signed in time, and so none is owed.
-            Task::Large(case, Measure::Short) => case.name != "day-1500ms",
             Task::Large(case, Measure::Stalled) => WITH_STALLS.contains(&case.name),
             Task::Large(case, Measure::Headroom) => WITH_HEADROOM.contains(&case.name),
             _ => true,

@@ -11,6 +11,8 @@ use crate::card::Workload;
 use crate::cases::{Case, FULL_NODES};
 
 const CORES_PER_MACHINE: u32 = 8;
+/// Of each node, in all cases but one.
+const USUAL_CORES: f64 = 0.5;
 
 /// How much CPU the nodes have.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,12 +34,15 @@ struct Crowd {
 
 impl Crowd {
     /// At full size, the cluster that was measured. A smaller network has less work for each node, and is as short
-    /// of CPU with half as many cores for each.
-    fn of(nodes: u32, cpu: Cpu) -> Option<Self> {
+    /// of CPU with half as many cores for each. A case that is written for more than the usual cores lacks the same share
+    /// of them, since its signers would else sign nothing in time.
+    fn of(scenario: &Scenario, cpu: Cpu) -> Option<Self> {
+        let nodes = scenario.operators.nodes;
+        let fewer = (scenario.operators.cores / USUAL_CORES).max(1.0) as u32;
         let (prices, per_machine, factor) = match cpu {
             Cpu::Ample => return None,
-            Cpu::Short(factor) if nodes >= FULL_NODES => ("fitted", 20, factor),
-            Cpu::Short(factor) => ("crowded", 40, factor),
+            Cpu::Short(factor) if nodes >= FULL_NODES => ("fitted", 20 / fewer, factor),
+            Cpu::Short(factor) => ("crowded", 40 / fewer, factor),
             Cpu::Stalled => ("busy-cluster", 20, 1.0),
         };
         let count = nodes.div_ceil(per_machine);
@@ -58,7 +63,7 @@ impl Run {
     pub(crate) fn new(case: &'static Case, workload: Workload, cpu: Cpu) -> Result<Self> {
         let overrides = case.overrides(workload.seed, workload.nodes)?;
         let scenario = case.scenario(&overrides)?;
-        let crowd = Crowd::of(scenario.operators.nodes, cpu);
+        let crowd = Crowd::of(&scenario, cpu);
         Ok(Run { case, overrides, scenario, crowd })
     }
 

@@ -71,5 +71,14 @@ fn replay_headroom(seed: u64) -> u64 {
 
 #[test]
 fn the_line_under_a_headroom_replays_its_first_miss() {
-    assert!([3, 5].map(replay_headroom).iter().any(|misses| *misses > 0));
+    assert_eq!([3, 5].map(|seed| replay_headroom(seed) > 0), [true, true]);
+}
+
+#[test]
+fn the_shortest_slot_has_a_row_that_is_short_of_cpu_and_still_owes_votes() {
+    let dir = tempfile::tempdir().unwrap();
+    let card = dir.path().join("card.json");
+    let (_, output) = run(&format!("scorecard day-1500ms --nodes 10 --seed 3 --save {}", card.display()));
+    let owed = |row: &str| json(&card)["rows"][row]["outcome"]["figures"]["owed"].as_u64().expect(&output);
+    assert!(10 * owed("day-1500ms/short") > 9 * owed("day-1500ms/ample"), "{output}");
 }

@@ -118,3 +118,19 @@ fn no_late_vote_waits_for_a_wave_while_aggregators_wait() {
         }
     }
 }
+
+#[test]
+fn a_late_vote_leaves_for_the_column_within_20_ms_while_aggregators_wait() {
+    for (size, millis) in [Small, Large].into_iter().flat_map(|size| [1400, 1700, 2500].map(|it| (size, it)))
+    {
+        let mut source = Node::without(size, MERGER, []);
+        source.tell(Input::AggregatorsWait);
+        source.run_until(millis);
+        let vote = message(seats(200..201));
+        let origin =
+            Origin::Signer { asked_at: at(millis), point: Sum::from_bytes(&vote.signature).unwrap() };
+        source.tell(Input::Submit(0, vote, origin));
+        source.run_for(20);
+        assert!(source.given(200).contains(&0), "it is still at its merger: {size:?} at {millis}");
+    }
+}

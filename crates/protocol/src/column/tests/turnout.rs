@@ -79,3 +79,17 @@ fn late_votes_are_repaired_before_the_deadline_only_if_most_were_on_time() {
         assert!(!digests_for(&mut node, 350).contains(&!covered), "{voted} votes");
     }
 }
+
+#[test]
+#[should_panic(expected = "no digest is sent")]
+fn known_issue_1382_digests_go_on_until_the_deadline() {
+    for (voted, covered) in [(180, true), (120, false)] {
+        let mut node = Node::without(Small, FOLLOWER, []);
+        node.run_until(1400);
+        node.hear(node.supplier(), [sum(0..voted, Answer)]);
+        node.run_until(2300);
+        let digests = digests_for(&mut node, 350);
+        assert!(!digests.is_empty(), "no digest is sent");
+        assert_eq!(digests, [covered], "{voted} votes");
+    }
+}
