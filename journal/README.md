@@ -215,6 +215,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [packages](packages.md) | How is the program installed under one name, and what made the README's commands quick? |
 | [first-run](first-run.md) | What should `sealcast devnet` show to somebody who has just cloned the repository? |
 | [test-times](test-times.md) | How long do the tests and CI take, and what was done about it? |
+| [saved-counts](saved-counts.md) | How much may a known bug lose in a test, and how is that kept up to date? |
 | [reading](reading.md) | Which folders has somebody read whole, and what did they leave? |
 | [callers-memory](callers-memory.md) | How is what callers can make a node hold bounded, with no 503 for those who read? |
 | [open](open.md) | What is still missed, weak or unmeasured, and what next? |

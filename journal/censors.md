@@ -88,7 +88,7 @@ It now acts from 28 rows on. From there a hostile fifth holds both mergers of so
 ## The laboratory's censor has become weaker
 
 Attackers learn of their followers from requests in frames. Since requests to follow [stand](three-hops.md), most followers send none in a given slot.
-[A patch](../experiments/censors/README.md) lets the attackers see those too. The drafts up to 11 had it, and so the run with no miss at full size met the stronger censor. **It did not land.**
+A patch, which has since become [the key `knows_followers`](bugs/1381-censors-who-know-their-followers.md), lets the attackers see those too. The drafts up to 11 had it, and so the run with no miss at full size met the stronger censor. **It did not land.**
 
 | the scorecard's `censor`, seed 840200, two slots | misses | of honest validators | late votes lost |
 | --- | --- | --- | --- |

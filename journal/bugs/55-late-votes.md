@@ -8,7 +8,7 @@ Those runs passed, because the checker asked only that one other node had the vo
 **Cause.** A source holds a late vote for a wave at three-quarters slot, and three hops and any repair do not fit in what is left. After the deadline a source in doubt sends no further copies, so two hostile mergers, or two whose clocks are ahead, lose the vote.
 
 **The checker is mended.** Its clause `late_delivered` asks for every node that stays connected and above the minimum, and a run that breaks it fails. The tests of other things still demand the older `late_spread`,
-and let `late_delivered` pass while this bug is open (`Clause::KNOWN_ISSUES`).
+and let `late_delivered` pass while this bug is open (`Clause::KNOWN_ISSUES`). The simulated ones do so only up to [a saved count](../saved-counts.md).
 
 **Mended so far.** There is one more wave, at the deadline, and the next is at 0.76 (`a_late_vote_leaves_at_the_deadline_or_else_as_soon_as_the_last_that_must_be_spread`). Of 1,500 fresh small networks, 47 then broke the clause, for 59 without.
 The wave costs frames only in slots with late votes.

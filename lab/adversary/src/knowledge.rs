@@ -26,6 +26,8 @@ pub(super) struct KnownSlot {
     heard: Vec<Vec<Arc<Message>>>,
     /// Who has made a standing request, and for which committee.
     pub(super) followers: BTreeSet<(CommitteeIndex, Peer)>,
+    /// Who has sent a request of any kind in this slot.
+    askers: BTreeSet<(CommitteeIndex, Peer)>,
 }
 
 impl KnownSlot {
@@ -39,10 +41,9 @@ impl Knowledge {
         match input {
             Input::Slot(view) => {
                 let heard = vec![Vec::new(); view.committees.len()];
-                self.slots.insert(
-                    view.slot,
-                    KnownSlot { view: view.clone(), values: Vec::new(), heard, followers: BTreeSet::new() },
-                );
+                let (values, followers, askers) = Default::default();
+                self.slots
+                    .insert(view.slot, KnownSlot { view: view.clone(), values, heard, followers, askers });
                 if self.slots.len() > SLOTS_KEPT {
                     self.slots.pop_first();
                 }
@@ -67,9 +68,17 @@ impl Knowledge {
         let Ok(Frame { slot, items }) = Frame::decode(frame) else { return };
         let Some(slot) = self.slots.get_mut(&slot) else { return };
         for item in items {
-            if let Item::Want(Want { committee, kind: WantKind::Follow, .. }) = item {
-                slot.followers.insert((committee, from));
+            if let Item::Want(Want { committee, kind, .. }) = item {
+                slot.askers.insert((committee, from));
+                slot.followers.extend((kind == WantKind::Follow).then_some((committee, from)));
             }
+        }
+    }
+
+    /// The core has taken a request. One that came in no frame is a request to follow that stands from an earlier slot.
+    pub(super) fn note_request(&mut self, from: Peer, slot: Slot, committee: CommitteeIndex) {
+        if let Some(slot) = self.slots.get_mut(&slot).filter(|it| !it.askers.contains(&(committee, from))) {
+            slot.followers.insert((committee, from));
         }
     }
 

@@ -73,9 +73,11 @@ impl<P: Point> Wrapper<P> {
         self.campaigns.iter().any(|campaign| (campaign.from..campaign.to).contains(&now))
     }
 
-    fn attacks_within_a_slot(&self, now: Time) -> bool {
+    /// The attacks on the grid that run within a slot from now.
+    fn near_attacks(&self, now: Time) -> impl Iterator<Item = &AttackWindow> {
         let soon = now + Duration::from_millis(self.agent.conspiracy.spec.slot_ms);
-        self.campaigns.iter().any(|campaign| campaign.from <= soon)
+        let is_near = move |it: &&Campaign<P>| it.from <= soon && !self.agent.conspiracy.gossips();
+        self.campaigns.iter().filter(is_near).map(|it| &it.window)
     }
 
     /// Whether all running attacks agree to something.
@@ -230,8 +232,7 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
     fn handle(&mut self, now: Time, input: Input<P>) {
         self.knowledge.note_input(&input);
         if let Input::Frame(from, frame) = &input
-            && !self.agent.conspiracy.gossips()
-            && self.attacks_within_a_slot(now)
+            && self.near_attacks(now).next().is_some()
         {
             self.knowledge.note_followers(*from, frame);
         }
@@ -249,6 +250,11 @@ impl<P: Point> Strategy<P> for Wrapper<P> {
         while let Some(output) = self.honest.poll(now) {
             match &output {
                 Output::Event(Event::Accepted { message, .. }) => self.knowledge.note_accepted(message),
+                Output::Event(Event::AskedBy { from, slot, committee, .. })
+                    if self.near_attacks(now).any(|it| it.knows_followers) =>
+                {
+                    self.knowledge.note_request(*from, *slot, *committee)
+                }
                 Output::Close(peer, _) => self.knowledge.note_link(*peer, false),
                 _ => {}
             }

@@ -87,6 +87,7 @@ impl Plan {
                         .map(|set| self.choose(set, &format!("target {index}"), repeat, from)),
                     per_second: it.per_second,
                     k: it.k,
+                    knows_followers: it.knows_followers,
                 }
             }));
         }

@@ -120,6 +120,11 @@ pub struct Attack {
     /// The attack's size: votes to rebundle, or connections to open.
     #[serde(default)]
     pub k: u32,
+    /// Whether the attackers also aim at followers whose requests stand from an earlier slot.
+    // Off by default. It about doubles a censor's misses (`journal/bugs/1381-censors-who-know-their-followers.md`). It is
+    // off so that saved seeds and scorecards keep their attackers. Turn it on in any new test of an attack on followers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub knows_followers: bool,
 }
 
 /// What attackers do.

@@ -67,6 +67,8 @@ pub struct AttackWindow {
     pub per_second: f64,
     /// The attack's size.
     pub k: u32,
+    /// Whether the attackers also aim at followers whose requests stand from an earlier slot.
+    pub knows_followers: bool,
 }
 
 /// What the faults in force at one moment do to a node.

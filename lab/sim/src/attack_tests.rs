@@ -2,15 +2,17 @@
 
 use scenario::{AttackKind, Scenario};
 
-use crate::Options;
 use crate::suites::Trial;
+use crate::{Options, counts};
 
 fn first_slot_of(kind: AttackKind, seed: u64) -> Trial {
     let day = Scenario::parse(include_str!("../../../scenarios/box-128-day-attacks.toml")).unwrap();
     let mut case = Scenario { seed, slots: 1, warmup_slots: 1, phases: Vec::new(), ..day };
     case.attacks.retain(|it| it.kind == kind);
     case.attacks[0].at = 0.0;
-    Trial::run(case, &Options::default())
+    let trial = Trial::run(case, &Options::default());
+    counts::note(&trial);
+    trial
 }
 
 /// On this seed many rows have two mergers that withhold. Bug 59 leaves some misses.

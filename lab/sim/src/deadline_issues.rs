@@ -1,10 +1,11 @@
 //! More [known issues](super::known_issues), with no attacker. Most also show that it takes its cause to miss.
 
 use check::Clause::{self, Delivered, LateDelivered, LateSpread};
-use scenario::{Overrides, Scenario};
+use scenario::Scenario;
 
 use super::suites::Trial;
-use super::{Costs, Machines, Options};
+use super::tests::{changed, trials};
+use super::{Costs, Machines, Options, counts};
 
 fn misses(options: &Options, case: &str, changes: &[&str]) -> bool {
     breaks(Delivered, &[], options, case, changes)
@@ -13,32 +14,47 @@ fn misses(options: &Options, case: &str, changes: &[&str]) -> bool {
 /// Whether the case breaks it with these keys changed. If anything else is wrong that does not `follow` from the same cause,
 /// it fails with other words than a test expects.
 fn breaks(clause: Clause, follow: &[Clause], options: &Options, case: &str, changes: &[&str]) -> bool {
-    let set = changes.iter().map(ToString::to_string).collect();
-    let case = Scenario::parse(case).unwrap().with(&Overrides { set, ..Overrides::default() }).unwrap();
-    let trial = Trial::run(case, options);
+    let trial = Trial::run(changed(case, changes), options);
     println!("{changes:?}: {trial}");
     let allowed = [&Clause::KNOWN_ISSUES[..], &[Delivered, LateSpread], follow].concat();
     assert!(trial.passed_but_for(&allowed), "this is not the known issue");
+    counts::note(&trial);
     trial.broken().contains(&clause)
+}
+
+const STALLED: &str = include_str!("../cases/880-stalled-machines.toml");
+/// What breaks if a machine starves its signer, as in bug 510.
+const STARVED: [Clause; 2] = [Clause::VotesWhenAsked, Clause::LateAccepted];
+
+/// Machines of which some lose this share of their time.
+fn losing(stolen: f64) -> Options {
+    Options {
+        machines: Some(Machines { count: 4, cores: 8.0 }),
+        costs: Costs { stolen, ..Costs::named("busy-cluster").unwrap() },
+        ..Options::default()
+    }
 }
 
 #[test]
 #[ignore = "long"]
 #[should_panic(expected = "`delivered` is broken")]
 fn known_issue_880_machines_that_lose_half_their_time_miss_nothing() {
-    let losing = |stolen| Options {
-        machines: Some(Machines { count: 4, cores: 8.0 }),
-        costs: Costs { stolen, ..Costs::named("busy-cluster").unwrap() },
-        ..Options::default()
-    };
-    let case = include_str!("../cases/880-stalled-machines.toml");
     for seed in (1..=20).map(|it| format!("seed={it}")) {
-        // They starve their signers too, as in bug 510. Without stalls, none of that may break.
-        let starved = [Clause::VotesWhenAsked, Clause::LateAccepted];
-        let misses_by_stalls = breaks(Delivered, &starved, &losing(0.5), case, &[&seed])
-            && !misses(&losing(0.0), case, &[&seed]);
+        // The next test judges their signers. Without stalls, none of that may break.
+        let misses_by_stalls = breaks(Delivered, &STARVED, &losing(0.5), STALLED, &[&seed])
+            && !misses(&losing(0.0), STALLED, &[&seed]);
         assert!(!misses_by_stalls, "`delivered` is broken");
     }
+}
+
+#[test]
+#[ignore = "long"]
+#[should_panic(expected = "votes are lost at their source")]
+fn known_issue_510_machines_that_lose_half_their_time_lose_no_vote_at_its_source() {
+    let all = trials((1..=4).map(|seed| Scenario { seed, ..changed(STALLED, &[]) }), &losing(0.5));
+    all.iter().for_each(counts::note);
+    let is_starved = |trial: &Trial| STARVED.iter().any(|it| trial.broken().contains(it));
+    assert!(!all.iter().any(is_starved), "votes are lost at their source");
 }
 
 #[test]

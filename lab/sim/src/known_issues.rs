@@ -3,13 +3,14 @@
 //! Each is expected to fail, and only by the clause that it names. If one "did not panic", all its cases keep that
 //! clause now, as its output shows. Then see with fresh seeds whether the bug is mended or has only moved. If it is
 //! mended, take the `should_panic` off, move the test to `tests`, and strike the issue from that page.
+//! It also fails if its cases break a clause far more often than [they did](super::counts).
 
 use check::Clause::{self, Delivered, DeliveredFromAttackers, LateDelivered, LateSpread};
 use scenario::Scenario;
 
 use super::suites::{Trial, run_all, small};
 use super::tests::{FULL_SIZE, both_prices, trials};
-use super::{Machines, Options};
+use super::{Machines, Options, counts};
 
 /// A scenario, by its path from `lab/sim/cases`.
 macro_rules! case {
@@ -36,6 +37,7 @@ fn any_breaks(options: &Options, clause: Clause, cases: impl IntoIterator<Item =
             if breaks { "breaks" } else { "KEEPS" }
         );
         assert!(trial.passed_but_for(&allowed), "this is not the known issue: {trial}");
+        counts::note(&trial);
         is_broken |= breaks;
     }
     is_broken
@@ -83,6 +85,7 @@ fn no_vote_is_lost_for_good_behind_two_bridges_in_a_row() {
             let slots = report["by_slot"].as_array().unwrap();
             let lost: u64 = slots.iter().filter_map(|slot| slot["misses"]["lost"].as_u64()).sum();
             assert_eq!(lost, 0, "seed {}: {trial}", trial.scenario.seed);
+            counts::note(&trial);
         },
     );
 }
@@ -223,6 +226,7 @@ fn builders_do_not_hold_up_the_go_betweens_of_a_large_roster() {
     let report = Trial::run(case, &Options::default()).result.unwrap();
     let misses = &report.to_json()["by_slot"][1]["misses"];
     assert!(misses["total"].as_u64().unwrap() < 1000, "{report}");
+    counts::note_report("bridges", &report);
 }
 
 /// The roster's go-betweens would do.
@@ -345,5 +349,6 @@ fn known_issue_510_a_signer_that_is_short_of_cpu_votes_when_asked() {
     let (machines, costs) =
         (Some(Machines { count: 1, cores: 2.0 }), super::Costs::named("crowded").unwrap());
     let trial = Trial::run(case!("510-starved-signers"), &Options { machines, costs, ..Options::default() });
+    counts::note(&trial);
     assert!(!trial.broken().contains(&Clause::VotesWhenAsked), "`votes_when_asked` is broken");
 }

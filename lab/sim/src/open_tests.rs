@@ -4,7 +4,7 @@ use scenario::Scenario;
 
 use super::causes::Cause;
 use super::suites::Trial;
-use super::{Options, simulate};
+use super::{Options, counts, simulate};
 
 fn run(operators: &str, faults: &str) -> Trial {
     Trial::run(scenario(operators, faults), &Options::default())
@@ -21,6 +21,7 @@ fn scenario(operators: &str, faults: &str) -> Scenario {
 }
 
 fn misses(trial: &Trial) -> f64 {
+    counts::note(trial);
     assert!(trial.figure("promises.delivery.checked") > Some(0.0));
     trial.figure("promises.delivery.broken").unwrap()
 }

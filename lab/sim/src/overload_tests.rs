@@ -1,11 +1,11 @@
 //! A network that is short of CPU, and one that has lost a whole column, still deliver.
 
 use check::Clause;
-use scenario::{Overrides, Scenario};
+use scenario::Scenario;
 
 use super::suites::Trial;
-use super::tests::{FULL_SIZE, trials};
-use super::{Costs, Machines, Options};
+use super::tests::{FULL_SIZE, changed, trials};
+use super::{Costs, Machines, Options, counts};
 
 /// Four rows of 16, so a column is eight nodes. With no takeover, no node gets committee 0.
 const COLUMNS: &str = r#"
@@ -32,24 +32,20 @@ fn losses(first: usize) -> [String; 3] {
 fn assert_delivered(cases: impl Iterator<Item = Scenario> + Send, options: &Options) {
     for trial in trials(cases, options) {
         assert!(trial.passed_but_for(&[Clause::LateDelivered]), "{trial}");
+        counts::note(&trial);
     }
-}
-
-fn with(text: &str, changes: &[&str]) -> Scenario {
-    let set = changes.iter().map(|it| it.to_string()).collect();
-    Scenario::parse(text).unwrap().with(&Overrides { set, ..Overrides::default() }).unwrap()
 }
 
 #[test]
 fn the_next_column_takes_over_from_one_that_is_down_paused_or_silent() {
-    let cases = losses(8).map(|loss| with(&format!("{COLUMNS}{loss}"), &[]));
+    let cases = losses(8).map(|loss| changed(&format!("{COLUMNS}{loss}"), &[]));
     let seeded = cases.iter().flat_map(|case| (1..=3).map(|seed| Scenario { seed, ..case.clone() }));
     assert_delivered(seeded, &Options::default());
 }
 
 #[test]
 fn it_does_so_for_a_lone_committee_too() {
-    let cases = losses(8).map(|loss| with(&format!("{COLUMNS}{loss}"), &["chain.committees=1"]));
+    let cases = losses(8).map(|loss| changed(&format!("{COLUMNS}{loss}"), &["chain.committees=1"]));
     assert_delivered(cases.into_iter(), &Options::default());
 }
 
@@ -58,14 +54,14 @@ fn it_does_so_for_a_lone_committee_too() {
 fn a_full_network_delivers_while_the_hundred_nodes_that_a_committee_needs_most_withhold() {
     let _turn = FULL_SIZE.lock();
     let text = format!("{}\n{}", losses(100)[2], include_str!("../../../scenarios/larchmont.toml"));
-    assert_delivered([with(&text, &["slots=1", "warmup_slots=0"])].into_iter(), &Options::default());
+    assert_delivered([changed(&text, &["slots=1", "warmup_slots=0"])].into_iter(), &Options::default());
 }
 
 /// With a fixed timetable, nearly every node misses nearly every committee on the crowded machine.
 #[test]
 #[ignore = "long"]
 fn a_network_that_is_short_of_cpu_delivers_and_sends_no_more() {
-    let day = with(include_str!("../../../scenarios/box-160-day.toml"), &["slots=3", "warmup_slots=2"]);
+    let day = changed(include_str!("../../../scenarios/box-160-day.toml"), &["slots=3", "warmup_slots=2"]);
     let [ample, short] = [160.0, 32.0].map(|cores| {
         let machines = Some(Machines { count: 1, cores });
         Trial::run(
@@ -74,6 +70,7 @@ fn a_network_that_is_short_of_cpu_delivers_and_sends_no_more() {
         )
     });
     assert!(short.passed_but_for(&[Clause::LateDelivered]), "{short}");
+    counts::note(&short);
     let frames = [ample, short].map(|trial| trial.figure("per_node_slot.frames_sent.mean").unwrap());
     assert!(frames[1] < 1.25 * frames[0], "{frames:?}");
 }
@@ -90,14 +87,14 @@ operators = { nodes = 2, sizes.tiers = [[0.5, 0.999], [0.5, 0.001]], cores = 4 }
 votes = { release_ms = [40, 40], unsealed = 1.0 }
 phase = [{ at = 1, for = 1, release_ms = [2480, 2480] }]
 "#;
-    let trial = Trial::run(with(text, &[]), &Options::default());
+    let trial = Trial::run(changed(text, &[]), &Options::default());
     assert!(trial.passed_but_for(&[]), "{trial}");
 }
 
 /// A case of the scorecard with as many rows, and a quarter of its columns.
 fn narrow(text: &str) -> Scenario {
     let chain = ["chain.validators=32000", "chain.committees=16", "operators.sizes.max=3000"];
-    with(
+    changed(
         text,
         &[&chain[..], &["operators.nodes=240", "operators.builders=2", "protocol.row_size=16"]].concat(),
     )
@@ -122,6 +119,6 @@ fn a_network_that_lags_notices_a_split_in_time() {
 fn a_realistic_day_is_delivered_while_a_fifth_withholds() {
     let attack = r#"attack=[{ kind = "withhold", at = 0, for = 2, nodes = { set = "hostile" } }]"#;
     let text = include_str!("../../../scenarios/box-128-day-attacks.toml");
-    let day = with(text, &["slots=2", "warmup_slots=1", attack]);
+    let day = changed(text, &["slots=2", "warmup_slots=1", attack]);
     assert_delivered((1..=2).map(|seed| Scenario { seed, ..day.clone() }), &Options::default());
 }

@@ -50,10 +50,15 @@ const EVER_FAILED: &[u64] = &[
 /// A network of 2,500 nodes takes up to 11 GB, so they take turns.
 pub(crate) static FULL_SIZE: Mutex<()> = Mutex::new(());
 
-fn ordinary(changes: &[&str]) -> Scenario {
+pub(crate) fn ordinary(changes: &[&str]) -> Scenario {
+    changed(ORDINARY, changes)
+}
+
+/// A scenario with these keys changed, as by `--set`.
+pub(crate) fn changed(text: &str, changes: &[&str]) -> Scenario {
     let overrides =
         Overrides { set: changes.iter().map(|it| it.to_string()).collect(), ..Overrides::default() };
-    Scenario::parse(ORDINARY).unwrap().with(&overrides).unwrap()
+    Scenario::parse(text).unwrap().with(&overrides).unwrap()
 }
 
 /// With early votes the slowest node is a builder, whose fixed wait for its totals can hide what else takes time. So
@@ -110,10 +115,23 @@ pub(crate) fn assert_all(cases: impl Iterator<Item = Scenario>, is_good: fn(&Tri
 }
 
 /// Whether it broke no clause but those that `known_issues` holds. Only a random scenario may owe nothing.
+/// It fails the test if those break more often than their saved count allows.
 pub(crate) fn passes(trial: &Trial) -> bool {
     let is_random = trial.scenario.name.starts_with("random-");
     let idle = is_random.then_some(Clause::SomethingOwed);
-    trial.passed_but_for(&Vec::from_iter(Clause::KNOWN_ISSUES.into_iter().chain(idle)))
+    let passes = trial.passed_but_for(&Vec::from_iter(Clause::KNOWN_ISSUES.into_iter().chain(idle)));
+    if passes {
+        counts::note(trial);
+    }
+    passes
+}
+
+/// It may miss votes and lose late ones, as far as its saved counts allow. Only a drawn scenario may owe nothing.
+pub(crate) fn assert_only_misses(trial: &Trial) {
+    let idle = trial.scenario.name.starts_with("random-").then_some(Clause::SomethingOwed);
+    let allowed = Clause::KNOWN_ISSUES.into_iter().chain([Clause::Delivered, Clause::LateSpread]).chain(idle);
+    assert!(trial.passed_but_for(&Vec::from_iter(allowed)), "seed {}: {trial}", trial.scenario.seed);
+    counts::note(trial);
 }
 
 pub(crate) fn assert_all_pass(cases: impl Iterator<Item = Scenario>) {

@@ -6,10 +6,16 @@ use scenario::Scenario;
 
 use super::suites::small;
 use super::tests::{assert_all_pass, both_prices};
-use super::{Options, simulate};
+use super::{Options, counts, simulate};
 
 fn attacked(kind: &str, variant: &str) -> [Report; 2] {
-    both_prices().map(|(_, options)| simulate(scenario(kind, variant), options, |_| {}).report)
+    both_prices().map(|(_, options)| counted(scenario(kind, variant), options))
+}
+
+fn counted(scenario: Scenario, options: Options) -> Report {
+    let report = simulate(scenario.clone(), options, |_| {}).report;
+    counts::note_report(&scenario.name, &report);
+    report
 }
 
 /// Three rows of four, with 150 hostile validators in each committee.
@@ -55,7 +61,7 @@ fn a_patient_stranger_brings_in_no_unsealed_bundle() {
 
 /// A run of the planted bugs, at their prices, with none planted.
 fn control(text: &str) -> Report {
-    simulate(Scenario::parse(text).unwrap(), Options::first_round(), |_| {}).report
+    counted(Scenario::parse(text).unwrap(), Options::first_round())
 }
 
 #[test]

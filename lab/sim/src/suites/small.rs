@@ -176,6 +176,7 @@ impl Dice {
             target: self.one_of(&[None, None, Some(NodeSet::Share(0.1)), Some(NodeSet::Builders(true))]),
             per_second: self.one_of(&[20.0, 100.0, 300.0]),
             k: self.one_of(&[2, 5, 20]),
+            knows_followers: false,
         }
     }
 }

@@ -77,5 +77,6 @@ fn attack(kind: AttackKind) -> Attack {
         target: None,
         per_second,
         k: 20,
+        knows_followers: false,
     }
 }
