@@ -935,3 +935,29 @@ These came from the [second hunt for chance failures](chance-failures.md). No as
 | `quorum_slots` in `test_own_values.py` | It stops reading after 60 s, so a missing event fails the test, which used to hang. Asked for an event that never comes, it failed in that way. |
 | `test_two_nodes_beside_different_forks_` | Its nodes cannot draw the ports of the second etcd member. |
 | the operator's `bad_input_has_its_exit_code_` and `sigterm_ends_a_process_that_is_stuck` | They run in a temporary folder, and no longer leave `data/` in the checkout. |
+
+## From `a1767648` to `486416a9`
+
+Judged by a model that wrote none of them. It read them, and ran none. "With its rule" means that the product's rule was changed on purpose.
+
+| test | verdict | note |
+| --- | --- | --- |
+| the judge's ceiling, in `lab/evidence/src/run.rs` | **looser,** with its rule | It grows with slots over 4 s, with members, and with half of a merger's votes above 16,384. If any fault takes a whole column, every node gets that column's votes as its own, in every slot of the run. Nothing changes in `larchmont` with no such fault. |
+| `test_356_a_restarted_node_` | **looser,** with [its rule](bugs/1153-an-old-epoch-was-not-checked-against-blocks.md) | The idle key had to be answered as soon as the live one was. It may now get a 503 until slot 12, when the last check is skipped. The answer needs slot 11's block, so under a slot is left for that check. |
+| `no_statement_can_take_a_number_` | **looser** than its first form, with [its rule](bugs/1401-a-high-number-split-the-releases.md) | It now tries only the check that `admit` makes. For a chain's epoch, `known_issue_1282_` is expected to fail. |
+| the audit's P143 | **looser,** with [its rule](bugs/1234-a-restored-lone-signer-believed-its-clock.md) | A roster of one now waits after a reboot. The clause was not changed, and still demands a vote there. Its made-up reboot leaves `signed-in-boot` alone, so it no longer plays a whole one. |
+| `other_work_waits_for_few_of_the_readers_` | **looser** in what it covers | The same text, but replies are now cut into pieces in another layer, which it does not pass through. |
+| the signer's `contact.rs` | with its rule | Ten replies on an untrusted connection ended the contact. Now a thousand must neither end it nor earn trust, and the loss of a majority must end it. |
+| `a_record_of_validators_` | with its rule | A save is due after 4 slots in place of 8. The sizes stand. |
+| `an_old_epoch_that_cannot_be_compared_` | with its rule | The two running epochs must be asked for again too, and must still be held. |
+| `a_node_that_missed_a_change_` | with its rule | Its client repeats every dropped epoch, since streams now wait at one. No assertion changed. |
+| `keys/retired.rs`, `keys/returns.rs`, `doctor.rs`, `vouches.rs`, `kept.rs`, and the signing API's tests in `interop/` | with their rules | They add `--new-keystores`, a confirmed time, a passed key, a later version or an `Accept`, and demand all that they did. |
+| `a_lost_question_is_repeated_` | as strict | The answer of a peer that does not compare must now leave the slot in doubt. |
+| `known_issue_580_a_last_vote_`, `known_issue_501_`, `known_issue_57_a_full_network_` | stricter | They must now pass. The first keeps its assertion, and the second has a form that also votes. Bug 57 is still open, and [no test now shows that case](bugs/57-full-size-under-faults.md). |
+| `a_slow_clock_does_not_make_the_last_lifes_votes_anothers`, and the rest of `watched.rs` | as strict | They have moved to `tests/shared/watch.rs`, run with both kinds of record, and demand a vote. A draft left out the epoch of the start, which is back. Peers now tell the time throughout, and not once. |
+| `under_drawn_faults_no_key_is_denied_` | stricter | The same seeds. Large rosters alone must meet the floors that both sizes met together, and small ones have their own. |
+| `a_post_that_rests_holds_up_no_other` | stricter | It also pins the longest rest. |
+| the signer's `benches/shared.rs` | stricter | It judges the slower signer again. |
+| the rooms' two tests, `moves.rs`, `round_trips.rs`, the rigs and `lab/devnet` | as strict | They have moved, or have a new parameter or count. |
+
+No saved seed changed. But [saved seeds decided](moving-saved-seeds.md) the form of one fix, and kept those of bugs 1311 and 1314 out, so that they pass says little about the core.

@@ -17,7 +17,7 @@ The promises that are known to break are the [known issues](../docs/known-issues
 In the node:
 
 - `cargo bench -p sealcast-operator --bench restart` [fails](bugs/774-slow-to-be-ready.md): with nearly all peers down, a node took up to 2.4 s to be ready, where 2 s is the aim.
-- Builders offer detours to nodes of the previous release, which drop them.
+- Builders offer detours to nodes of `a812170d`, which drop them.
 - A secret that equals a name or a number in a relayed reply's `data` [passes](bugs/574-key-in-a-success.md) there, and a short one gets only a warning. Under Gloas a beacon node is called slow only after a quarter of a slot.
 - With a third of the roster behind NAT, guests may witness no slot.
 - Release 0.1.0 signs with retired development keys. Those wait for `import-history` if a data folder that was moved is then lost.
@@ -35,6 +35,7 @@ In the checks:
 - The excuse for overlaps is wide: one doubled key beyond a cut cost two nodes 107 votes ([audit](audit.md), finding 3).
 - `settle_ms` leaves out a vote that its signer refuses because it has signed another, which its definition does not name ([two-more-verdicts](two-more-verdicts.md)).
 - No test of real nodes needs an orderly stop's wait for the built-in signer's late votes ([bug 94](bugs/94-orderly-stop-drops-votes.md)).
+- The audit's made-up reboot leaves `signed-in-boot` as it is, so `the_whole_roster_waits_for_nobody` still demands the rule from before [bug 1234](bugs/1234-a-restored-lone-signer-believed-its-clock.md).
 - The audit hears the pushes of only two mergers, and its peers were ported by a model that had read the node ([one-core](one-core.md)).
 - The audit once saw six checks of repeated messages, which must cost none. The cause was never found ([audit](audit.md), finding 13).
 

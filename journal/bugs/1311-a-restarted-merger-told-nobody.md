@@ -8,7 +8,7 @@
 
 **Test.** `known_issue_1311_followers_get_late_totals_from_mergers_that_have_restarted`. All 8 seeds lose votes, and with the patch none does (simulated).
 
-**Why it waits.** With it, the saved random seed 156 has 4 misses, in the slot after half of the nodes have restarted. That shape misses on 8 of 18 other seeds without this round's changes, and on 10 with them and the patch.
+**Why it waits.** With it, the saved random seed 156 has 4 misses, in the slot after half of the nodes have restarted. That shape misses on 8 of 18 other seeds without the fixes of bugs 1310 to 1319, and on 10 with them and the patch.
 The slot before it ends with a fifth of the votes, and nodes learn their expected turnout from that. We suspect this, and did not try it.
 
 **Cost.** One frame to each node of the row after a start. Followers in other rows are not told, and still rely on digests.
