@@ -936,7 +936,7 @@ These came from the [second hunt for chance failures](chance-failures.md). No as
 | `test_two_nodes_beside_different_forks_` | Its nodes cannot draw the ports of the second etcd member. |
 | the operator's `bad_input_has_its_exit_code_` and `sigterm_ends_a_process_that_is_stuck` | They run in a temporary folder, and no longer leave `data/` in the checkout. |
 
-## From `a1767648` to `486416a9`
+## From `a1767648` to `bada3ef7`
 
 Judged by a model that wrote none of them. It read them, and ran none. "With its rule" means that the product's rule was changed on purpose.
 
@@ -958,6 +958,8 @@ Judged by a model that wrote none of them. It read them, and ran none. "With its
 | `under_drawn_faults_no_key_is_denied_` | stricter | The same seeds. Large rosters alone must meet the floors that both sizes met together, and small ones have their own. |
 | `a_post_that_rests_holds_up_no_other` | stricter | It also pins the longest rest. |
 | the signer's `benches/shared.rs` | stricter | It judges the slower signer again. |
+| `on_a_fifth_they_lose_few_`, `the_line_under_a_headroom_`, and the simulator's tests with [saved counts](saved-counts.md) | stricter | The first may lose none, the second needs both seeds, and the rest gain a cap. Their seeds and attackers are as before. |
+| the scorecard's `day-1500ms/short` | an easier load | It has four times the cores, without which no vote was owed. It is now played by default. |
 | the rooms' two tests, `moves.rs`, `round_trips.rs`, the rigs and `lab/devnet` | as strict | They have moved, or have a new parameter or count. |
 
 No saved seed changed. But [saved seeds decided](moving-saved-seeds.md) the form of one fix, and kept those of bugs 1311 and 1314 out, so that they pass says little about the core.

@@ -26,7 +26,7 @@ In the node:
 
 In the checks:
 
-- The laboratory's attackers [overlook followers whose requests stand](censors.md#the-laboratorys-censor-has-become-weaker), so they are weaker against this core than against `622ec361`.
+- The laboratory's attackers [overlook followers whose requests stand](censors.md#the-laboratorys-censor-has-become-weaker), unless a scenario sets [`knows_followers`](bugs/1381-censors-who-know-their-followers.md). So in the older scenarios they are weaker against this core than against `622ec361`.
 - `outlives_restart` is not tried in simulations, or after a script's kill. The simulator charges nothing for hellos.
 - `late_delivered` owes a second value that an attacker's key signs in a second signer on an honest node, though that validator is dishonest.
 - Random seed 156, the day under `withhold`, the tidy day under attack, the cut-off tenth of 2,500 nodes and the long tests of overload pass with little to spare, so any change to the core may flip them.

@@ -11,7 +11,7 @@ Each answer lists the nodes that its sender has so heard ([bug 1060](1060-a-fres
 
 **Tests.** `a_vote_at_a_roster_node_that_was_lately_cut_off_is_not_denied_nor_by_a_node_that_has_started_since`, `a_vote_at_a_roster_node_that_has_long_been_cut_off_is_not_denied`, and those of bug 1060.
 
-**Cost.** On a small roster no key is called idle while any node is down and not named. On a large one that holds for the epoch in which a node stops, and those that begin within 3 slots. So a watch begins again, and `missed` reads `unknown`. `known_issue_1383_` shows how few idle keys a small roster clears under faults.
+**Cost.** On a small roster no key is called idle while any node is down and not named. On a large one that holds for the epoch in which a node stops, and those that begin within 3 slots. So a watch begins again, and `missed` reads `unknown`. Under faults a small roster [clears few idle keys](1383-checks-that-were-loosened.md).
 A member or builder cannot ask a node that has since left the roster, and so cannot tell for that node's epochs. The audit's clause for idle keys demanded the old answer, and now demands the new one.
 
 **What was tried.** The wait was first 64 slots, which covers most cuts, and passed its tests. But if each of 2,500 nodes has one long outage a month, that stops every watch for a quarter of the time with 4 s slots (calculated). With 3 slots it is under 2%.
