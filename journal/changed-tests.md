@@ -963,3 +963,6 @@ Judged by a model that wrote none of them. It read them, and ran none. "With its
 | the rooms' two tests, `moves.rs`, `round_trips.rs`, the rigs and `lab/devnet` | as strict | They have moved, or have a new parameter or count. |
 
 No saved seed changed. But [saved seeds decided](moving-saved-seeds.md) the form of one fix, and kept those of bugs 1311 and 1314 out, so that they pass says little about the core.
+
+`3907e61c` changed the launcher, and was missing from this page. It is **looser**: a paused or restarted node with a slow clock, which is owed no vote, may give its deadline's reading later. The report [now counts those readings](bugs/1383-checks-that-were-loosened.md).
+[The strict forms](bugs/1382-the-cores-tests-were-loosened.md) of several tests on this page are back, and simulated tests are held to [saved counts](saved-counts.md).
