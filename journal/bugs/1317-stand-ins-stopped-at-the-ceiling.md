@@ -8,7 +8,7 @@
 A favour is acknowledged only with a promise, which no quota takes back. Without one it is still checked if there is room, and its source goes on.
 
 **Tests.** `a_stand_in_counts_all_the_votes_of_lost_mergers` (7,340 of 16,000 before) and `a_node_acknowledges_no_more_favours_than_it_will_do` (8,000 acknowledged and 4,096 held before). The real case now ends every slot with all 18,000.
-The checker's ceiling grows only by the committees whose whole column a scenario kills or pauses, which is less than the node allows itself.
+The checker's ceiling grows only by the committees whose whole column a scenario kills or pauses, for roster nodes, and for the whole run, since it has one ceiling for each node.
 
 **Cost.** A flood of favours can get 2,048 more checks.
 

@@ -9,6 +9,6 @@ Totals for a follower of the node's own row count as waves, as long as it has as
 
 **Tests.** `a_long_slot_has_room_for_all_its_totals` and `the_ceiling_grows_with_what_members_follow`. The real case with 40 members now loses nothing.
 
-**Cost.** A flood can take more in a long slot, or at a node with many members. Nothing changes at 4 s with none.
+**Cost.** A flood can take more in a long slot, or at a node with many members. At 4 s with none, only a node that merges over 16,384 votes has a higher ceiling.
 
 **What is left.** Three roster nodes with 57 members and four heads still miss (2,807 before, 2,617 now, simulated). Their checks take the whole slot.

@@ -38,9 +38,7 @@ pub(crate) struct Calendar {
     checked: Arc<Checked>,
     /// Homes, and what they were made from.
     homes: Option<(EpochInfo, Arc<Homes>)>,
-    /// How many presumed statements had turned out false by then.
-    disproved: usize,
-    /// The same homes after the last draw of mergers, and the committees that it was made from.
+    /// The same after the last draw of mergers, and the committees that it was made from.
     drawn: Option<(Weak<Committees>, Arc<Homes>)>,
     own_validators: OwnValidators,
     told: ToldSoFar,
@@ -67,7 +65,6 @@ impl Calendar {
             verifier,
             checked,
             homes: None,
-            disproved: 0,
             drawn: None,
             own_validators: OwnValidators::default(),
             told: ToldSoFar::default(),
@@ -239,11 +236,7 @@ impl Calendar {
     }
 
     fn homes(&mut self, info: &EpochInfo) -> Arc<Homes> {
-        if self.homes.is_none() {
-            self.checked.presume(info.roster.statements(), &info.registry);
-        }
-        let disproved = std::mem::replace(&mut self.disproved, self.checked.disproved());
-        let earlier = self.homes.take().filter(|_| disproved == self.disproved);
+        let earlier = self.homes.take();
         let same_roster = earlier.filter(|(from, _)| Arc::ptr_eq(&from.roster, &info.roster));
         let homes = match same_roster {
             Some((from, homes)) if Arc::ptr_eq(&from.registry, &info.registry) => homes,

@@ -1,13 +1,11 @@
 //! The homes that operators have stated, as far as this node has found them truly signed.
 //!
 //! Statements are checked as soon as they are known, so that no slot's preparation waits for that. The verdicts are kept in
-//! the data folder, since thousands take seconds. If that file is lost, they are checked again, and if
-//! they are many, while the node already counts votes.
+//! the data folder, since thousands take seconds. If that file is lost, they are only checked again.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use chain::stated::{Checked, latest};
 use chain::{EpochInfo, Network};
@@ -21,8 +19,6 @@ use crate::Handle;
 
 /// Some feeds know every epoch.
 const EPOCHS_AHEAD: usize = 10;
-/// After each turn of checking presumed statements, the votes have the cores for so many times as long.
-const REST_PER_TURN: u32 = 7;
 
 /// The verdicts of earlier lives.
 pub(crate) fn open(network: &Network, data_dir: &Path) -> (Arc<Checked>, PathBuf) {
@@ -91,7 +87,6 @@ pub(crate) async fn check_ahead(node: Handle, checked: Arc<Checked>, file: PathB
         if all().next().is_none() || seen == state {
             continue;
         }
-        check_presumed(&checked, &latest).await;
         let (all, checked, file) = (Vec::from_iter(all().cloned()), checked.clone(), file.clone());
         let work = move || {
             checked.true_among(&all, &latest.registry);
@@ -103,15 +98,5 @@ pub(crate) async fn check_ahead(node: Handle, checked: Arc<Checked>, file: PathB
         {
             warn!(%error, "cannot note which stated homes are checked, so the next start will be slower");
         }
-    }
-}
-
-async fn check_presumed(checked: &Arc<Checked>, latest: &EpochInfo) {
-    loop {
-        let (began, checked, registry) = (Instant::now(), checked.clone(), latest.registry.clone());
-        if !tokio::task::spawn_blocking(move || checked.check_presumed(&registry)).await.unwrap_or(false) {
-            return;
-        }
-        tokio::time::sleep(began.elapsed() * REST_PER_TURN).await;
     }
 }

@@ -22,7 +22,7 @@ use crate::{PeerId, Registry};
 const CONSENT: &[u8] = b"sealcast stated home";
 const LONGEST_REGION: usize = 256;
 /// So many share a joint check, and a core.
-pub(super) const CHECKED_AT_ONCE: usize = 64;
+const CHECKED_AT_ONCE: usize = 64;
 
 /// Where validators vote from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

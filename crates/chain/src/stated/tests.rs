@@ -153,20 +153,3 @@ fn no_statement_can_take_a_number_that_leaves_none_for_the_next() {
         held.push(statement(seq, Some("eu"), 0..4));
     }
 }
-
-#[test]
-fn a_start_waits_for_few_statements_and_checks_many_afterwards() {
-    let (network, registry) = network();
-    let all =
-        Vec::from_iter([forgery(0, 0..2)].into_iter().chain((1..600).map(|it| statement(it, None, 0..1))));
-    for (count, presumed) in [(10, 0), (600, 1)] {
-        let (checked, statements) = (Checked::new(&network), &all[..count]);
-        checked.presume(statements, &registry);
-        assert_eq!(checked.true_among(statements, &registry).len(), count - 1 + presumed);
-        while checked.check_presumed(&registry) {}
-        assert_eq!(
-            (checked.true_among(statements, &registry).len(), checked.disproved()),
-            (count - 1, presumed)
-        );
-    }
-}

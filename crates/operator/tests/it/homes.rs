@@ -229,7 +229,7 @@ fn the_validators_of_a_node_that_has_left_can_state_a_home_but_not_pin_it() {
 }
 
 #[test]
-fn a_forgery_among_more_statements_than_a_start_waits_for_is_soon_passed_over() {
+fn a_forgery_among_hundreds_of_statements_is_passed_over() {
     let mut net = by_index(Shape::default());
     let signed = |seq, validator: u32| {
         let unsigned = Unsigned { seq, home: Some(Home { node: None, region: Some("west".into()) }) };
