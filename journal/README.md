@@ -189,6 +189,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [fuzzing-the-new-decoders](fuzzing-the-new-decoders.md) | Do the decoders that are new since the first release panic? |
 | [promise-checks](promise-checks.md) | Which promises held on real processes after each batch of fixes, and how is that check repeated? |
 | [changed-tests](changed-tests.md) | Which tests changed while those bugs were mended, and are they as strict? |
+| [testing-a1767648](testing-a1767648.md) | What did testers find in that release and in its fixes, and which leads are left? |
 
 ### Failures that were traced
 

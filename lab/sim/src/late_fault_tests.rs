@@ -41,6 +41,12 @@ fn known_issue_1312_so_does_one_that_waits_with_them_for_the_deadline() {
 }
 
 #[test]
+#[should_panic(expected = "BROKEN [LateDelivered]")]
+fn known_issue_1322_a_late_vote_spreads_when_a_lone_rows_mergers_fail() {
+    assert_nothing_breaks(case!("1322-one-row-loses-its-mergers"), [48]);
+}
+
+#[test]
 fn many_singles_turn_from_dead_mergers_as_soon_as_one_would() {
     assert_nothing_breaks(case!("1313-many-singles"), [1]);
 }
