@@ -2,16 +2,19 @@
 //!
 //! A key has one vote in an epoch. A signer on a stuck or minority branch would spend it on a false duty or source, where no
 //! block can hold it, and the healthy signer would then be refused. Only the others' recorded votes show that.
-//! This guards no signature against slashing, so it refuses only votes that are worth nothing.
+//! This guards no signature against slashing, so it refuses only while the other's lead is present, and else only waits a little.
 
 use rustc_hash::FxHashMap;
 use ssz::Decode;
 use types::{AttestationData, Epoch, Hash256, Slot, Spec};
 
-use crate::Record;
+use crate::record::{KeySet, Record};
 
 /// For so many epochs a head of our own is known as ours.
 const EPOCHS_REMEMBERED: u64 = 3;
+
+/// For so many slots after the last vote on it, a branch that has grown counts as alive.
+const ALIVE_FOR_SLOTS: u64 = 2;
 
 /// What the signer's own feed has given it in this life.
 pub(crate) struct OwnView {
@@ -28,9 +31,11 @@ pub(crate) struct OwnView {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lag {
     None,
-    /// Another has had a new head, and ours has stood for so many slots. Blocks can still hold our vote, but theirs is better.
+    /// Another has had a new head or a later source, and our head has stood for so many slots. Blocks may still hold our vote.
     Head(u64),
-    /// Another has a later source, or has had new heads while ours stood for a whole epoch, which gives other committees.
+    /// As [`Self::Branch`], but the other has voted with none of our keys, so it would not cast a vote that we left to it.
+    BranchOfOtherKeys,
+    /// Another has a later source now, or has had new heads while ours stood for a whole epoch, which gives other committees.
     Branch,
 }
 
@@ -52,23 +57,39 @@ impl OwnView {
     }
 
     /// Going by the votes that are recorded for this epoch and the last. Those from before this life may be our own.
-    pub(crate) fn lag(&self, spec: &Spec, record: &Record, slot: Slot) -> Lag {
+    pub(crate) fn lag(&self, spec: &Spec, record: &Record, slot: Slot, our_keys: &KeySet) -> Lag {
         let last_epoch = spec.first_slot(spec.epoch_of(slot).saturating_sub(1));
-        let shown_by = |theirs: AttestationData| {
+        let recorded = last_epoch.max(self.first_slot).through(slot).flat_map(|it| record.votes(it));
+        let votes = Vec::from_iter(
+            recorded.filter_map(|(value, keys)| Some((AttestationData::from_ssz_bytes(value).ok()?, keys))),
+        );
+        let has_later_source = |theirs: &AttestationData| theirs.source.epoch > self.highest_source;
+        // A later source may be that of one orphaned block. It counts until somebody votes in a later slot or we get a
+        // new head, and beyond that head only if their branch is growing too.
+        let still_leads = |theirs: &AttestationData| {
+            let has_grown = || {
+                votes
+                    .iter()
+                    .any(|(it, _)| has_later_source(it) && it.beacon_block_root != theirs.beacon_block_root)
+            };
+            votes.last().is_some_and(|(latest, _)| latest.slot == theirs.slot)
+                && (theirs.slot >= self.head_since || slot <= theirs.slot + ALIVE_FOR_SLOTS && has_grown())
+        };
+        let shown_by = |(theirs, keys): &(AttestationData, &KeySet)| {
             // One that is itself behind votes for a head that we have had, or with an older source.
             let is_newer = theirs.slot > self.head_since
                 && !self.heads.contains_key(&theirs.beacon_block_root)
                 && theirs.source.epoch >= self.highest_source;
-            if theirs.source.epoch > self.highest_source || is_newer && self.head_since < last_epoch {
-                Lag::Branch
+            if has_later_source(theirs) && still_leads(theirs) || is_newer && self.head_since < last_epoch {
+                if keys.is_disjoint(our_keys) { Lag::BranchOfOtherKeys } else { Lag::Branch }
             } else if is_newer {
                 Lag::Head(slot.0.saturating_sub(self.head_since.0))
+            } else if has_later_source(theirs) {
+                Lag::Head(0)
             } else {
                 Lag::None
             }
         };
-        let recorded = last_epoch.max(self.first_slot).through(slot).flat_map(|it| record.votes(it));
-        let values = recorded.filter_map(|(value, _)| AttestationData::from_ssz_bytes(value).ok());
-        values.map(shown_by).max().unwrap_or(Lag::None)
+        votes.iter().map(shown_by).max().unwrap_or(Lag::None)
     }
 }

@@ -59,7 +59,9 @@ impl<S: Scheme> Signer<S> {
 
     /// How far its chain is behind the other signers' in this slot.
     pub(crate) fn lag(&self, slot: Slot) -> Lag {
-        self.own_view.as_ref().map_or(Lag::None, |view| view.lag(&self.spec, &self.record, slot))
+        self.own_view
+            .as_ref()
+            .map_or(Lag::None, |view| view.lag(&self.spec, &self.record, slot, &self.keyring.ids()))
     }
 
     /// What each of these keys is to vote for: the value that another signer has decided on, or else `own`.

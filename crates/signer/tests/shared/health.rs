@@ -100,6 +100,34 @@ fn a_signer_on_a_minority_branch_decides_nothing() {
 }
 
 #[test]
+fn a_partners_vote_on_an_orphaned_block_stops_no_vote_on_the_next_block() {
+    let Some(mut pair) = Pair::on(FeedKind::Beacon) else { return };
+    play(&mut pair, 3, (3, 2), (3, 2));
+    pair.enter(4);
+    let orphan = value(&pair, 4, 44, 3);
+    assert_eq!(pair.a.cast_as_decided(&orphan, &SOME, |_, _| ()), []);
+    pair.enter(5);
+    settle(&mut pair.b);
+    let of_b = value(&pair, 5, 5, 2);
+    // The other keys would surround their own vote.
+    let (sent, refused) = cast(&mut pair.b, &of_b);
+    assert!(sent.len() == SOME.len() && !refused.contains(&"chain_behind"), "{refused:?}");
+}
+
+#[test]
+fn a_signer_leaves_no_vote_to_a_partner_that_has_other_keys() {
+    let Some(mut pair) = Pair::on(FeedKind::Beacon) else { return };
+    pair.b = pair.rig.start(&pair.etcd, SOME.iter().map(|it| it.0));
+    settle(&mut pair.b);
+    (3..=6).for_each(|slot| pair.enter(slot));
+    let (of_a, of_b) = (value(&pair, 6, 6, 5), value(&pair, 6, 66, 4));
+    assert_eq!(pair.a.cast_as_decided(&of_a, &SOME, |_, _| ()), []);
+    let (sent, refused) = cast(&mut pair.b, &of_b);
+    assert_eq!((sent.len(), refused), (SOME.len(), vec![]));
+    assert_eq!(hindrance(&pair.b), Some("chain_behind"));
+}
+
+#[test]
 fn signers_on_a_chain_with_no_blocks_go_on_voting() {
     let Some(mut pair) = Pair::on(FeedKind::Beacon) else { return };
     for slot in 3..8 {
