@@ -11,7 +11,7 @@
 | a later source than it has ever had, or a new head while its own has stood for a whole epoch | decides nothing new, as `chain_behind`. It still signs what the other decides |
 | a new head since its own came | waits an eighth of a slot for the other to decide. After two slots its health says `chain_behind` |
 
-It refuses only votes that no block could hold, since it cannot know whether the other signer lives, or holds the same keys. To refuse whenever the record has a later source than the present one would also stop a healthy signer after a deep reorg.
+It refuses only votes that no block could hold, since it cannot know whether the other signer lives, or holds the same keys. To refuse whenever the record has a later source than the present one would also stop a healthy signer after a deep reorg. This rule still refused too much, and [1460](1460-a-vote-on-an-orphan-stopped-the-partner.md) narrows it.
 
 **Tests.** `a_signer_whose_chain_is_stuck_spends_no_vote_and_says_so`, `a_signer_on_a_minority_branch_decides_nothing` and `signers_on_a_chain_with_no_blocks_go_on_voting`. The wait has no test of its own. The finder's case now has 64 of 64 in each epoch.
 
