@@ -83,6 +83,7 @@ A page that was mended in steps names the expected failures of its day. Those be
 | 1420 to 1439 | what the review of the watch and of health found; 1420 is a risk of slashing |
 | 1440 to 1459 | found by attacking the fixes for keys that leave a shared record; 1441 to 1443 are risks of slashing |
 | 1460 | found by attacking the fix of 1351 |
+| 1462 | `witnessed` on a roster where many nodes have no inbound port; it is open |
 | 1380 to 1399 | checks that hid bugs; 1381 is open |
 
 The open ones are the [known issues](../../docs/known-issues.md). Each has a test named `known_issue_NN_...`, which runs in CI and is expected to fail, but for the few that are listed there as having none.

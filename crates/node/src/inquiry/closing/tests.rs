@@ -178,6 +178,16 @@ fn peers_that_do_not_compare_may_hold_a_last_vote() {
 
 /// Node 0 has dealt with its own side alone, and counts on all. Gives whether it finds a quorum, and how many it asks.
 fn poll(closing: &mut Closing, view: &Arc<SlotView>, is_in_reach: impl Fn(NodeId) -> bool) -> (bool, usize) {
+    poll_with_ports(closing, view, |_| true, is_in_reach)
+}
+
+/// The same, where only some nodes have an inbound port.
+fn poll_with_ports(
+    closing: &mut Closing,
+    view: &Arc<SlotView>,
+    has_port: impl Fn(NodeId) -> bool,
+    is_in_reach: impl Fn(NodeId) -> bool,
+) -> (bool, usize) {
     let others = Vec::from_iter(view.topology().rows().concat().into_iter().filter(|it| it.0 > 0));
     let (peer, mut now, mut asked) = (holding(view, &Voters::new()), Duration::ZERO, 0);
     closing.ended(view, &Voters::new(), &[Hash256::ZERO]);
@@ -186,7 +196,7 @@ fn poll(closing: &mut Closing, view: &Arc<SlotView>, is_in_reach: impl Fn(NodeId
         Some(NodeId(0)),
         others.iter().copied().filter(|it| is_in_reach(*it)).take(1).collect(),
     );
-    closing.poll(Some(NodeId(0)), &others, |_| true);
+    closing.poll(Some(NodeId(0)), &others, has_port);
     loop {
         let mut answers = Vec::new();
         closing.ask(now, |node, question| {
@@ -244,4 +254,25 @@ fn a_guests_poll_counts_the_nodes_that_refuse_it() {
     assert!(closing.awaits_quorum());
     closing.take_refusals(|_| all.clone());
     assert!(!closing.awaits_quorum());
+}
+
+/// 25 of 48 are in reach, and among them are all 16 that have a port.
+#[test]
+#[should_panic(expected = "half of the roster passes for a quorum")]
+fn known_issue_1462_no_quorum_is_found_when_those_cut_off_have_no_inbound_port() {
+    let has_quorum =
+        |ports| poll_with_ports(&mut Closing::seeded(0), &view(48), |it| it.0 < ports, |it| it.0 < 25).0;
+    assert!(!has_quorum(48), "it fails even where all have a port");
+    assert!(!has_quorum(16), "half of the roster passes for a quorum");
+}
+
+/// 27 of 30 are in reach. The three that are dead are among the six that have a port.
+#[test]
+#[should_panic(expected = "nine tenths of the roster are no quorum")]
+fn known_issue_1462_a_quorum_is_found_when_a_few_nodes_with_a_port_are_dead() {
+    let is_alive = |node: NodeId| !(3..6).contains(&node.0);
+    let has_quorum =
+        |ports| poll_with_ports(&mut Closing::seeded(0), &view(30), |it| it.0 < ports, is_alive).0;
+    assert!(has_quorum(30), "it fails even where all have a port");
+    assert!(has_quorum(6), "nine tenths of the roster are no quorum");
 }
