@@ -23,6 +23,12 @@ pub(crate) enum Doubt {
     #[error("{} is still listing its validators, and validator {validator} may be among them", name(Some(*by)))]
     Unlisted { validator: ValidatorIndex, by: Peer },
     #[error(
+        "{} may have had votes of validators that this node does not know, such as {validator}; see whether this node has \
+         missed a deposit, or ask another",
+        name(Some(*by))
+    )]
+    Unknown { validator: ValidatorIndex, by: Peer },
+    #[error(
         "a peer says that node {0} runs with another network file, release or committees, and the keys may be voting \
          there; have it mended or stopped, or take it off the roster"
     )]
@@ -64,7 +70,10 @@ fn name(peer: Option<Peer>) -> String {
 impl Doubt {
     /// Whether it is only that somebody has not answered. Another node may have had that answer.
     pub(crate) fn is_silence(self) -> bool {
-        !matches!(self, Self::Named { .. } | Self::Unlisted { .. } | Self::Estranged(_))
+        !matches!(
+            self,
+            Self::Named { .. } | Self::Unlisted { .. } | Self::Unknown { .. } | Self::Estranged(_)
+        )
     }
 }
 
@@ -90,6 +99,8 @@ pub(crate) struct Replies {
     /// The guests that were once on the roster, with their ids there.
     departed: Vec<(Peer, NodeId)>,
     named: RoaringBitmap,
+    /// How many validators this node knows, and a peer whose list goes beyond them. That part is neither kept nor asked for.
+    beyond: Option<(u32, Peer)>,
     /// From each one's first name to its last. Only to tell the owner whose word it was.
     spans: BTreeMap<Peer, RangeInclusive<u32>>,
     /// Where the next page begins of those that have more to say, and the least that one has covered so far.
@@ -171,6 +182,9 @@ impl Replies {
             if answer.is_whole { Demand::WholeEpoch } else { Demand::LastSlots(answer.slots_run.into()) };
         let covers = self.unfinished.remove(&peer).map_or(covers, |(_, so_far)| so_far.min(covers));
         insert_below(&mut self.named, &answer.validators, validators);
+        if answer.next_page().or(answer.validators.last().map(|run| *run.end())) >= Some(validators) {
+            self.beyond = Some((validators, peer));
+        }
         if let Some((first, last)) = answer.validators.first().zip(answer.validators.last()) {
             let span = self.spans.entry(peer).or_insert(first.clone());
             *span = *span.start().min(first.start())..=*span.end().max(last.end());
@@ -209,7 +223,9 @@ impl Replies {
         if let Some((&by, _)) = self.unfinished.iter().find(|(_, (from, _))| *from <= validator.0) {
             return Err(Doubt::Unlisted { validator, by });
         }
-        self.estranged.first().map_or(Ok(()), |node| Err(Doubt::Estranged(*node)))
+        self.estranged.first().map_or(Ok(()), |node| Err(Doubt::Estranged(*node)))?;
+        let beyond = self.beyond.filter(|(known, _)| *known <= validator.0);
+        beyond.map_or(Ok(()), |(_, by)| Err(Doubt::Unknown { validator, by }))
     }
 
     /// Fails unless the validator's operator has answered, on the roster or off it, those of its `other_operators`

@@ -352,6 +352,25 @@ fn a_node_that_is_named_as_stopped_and_runs_is_believed() {
 }
 
 #[test]
+fn a_list_that_goes_beyond_the_known_validators_leaves_only_the_unknown_in_doubt() {
+    let a_full_page = (0..wire::RUNS_PER_PAGE as u32).map(|it| VALIDATORS - 1 - 2 * it);
+    for (voters, is_in_doubt) in [
+        (vec![VALIDATORS - 1], false),
+        (vec![VALIDATORS], true),
+        (vec![VALIDATORS - 1, VALIDATORS], true),
+        (a_full_page.chain([VALIDATORS + 1]).collect(), true),
+    ] {
+        let mut net = Network::new(4, 0);
+        net.vote(1, voters);
+        let (replies, validator) = (net.ask(), ValidatorIndex(VALIDATORS + 1));
+        let doubt = is_in_doubt.then_some(Doubt::Unknown { validator, by: Peer::Node(NodeId(1)) });
+        assert_eq!(replies.have_no_sign_of(validator).err(), doubt);
+        assert_eq!(replies.have_no_sign_of(ValidatorIndex(VALIDATORS)).is_err(), is_in_doubt);
+        assert_eq!(replies.have_no_sign_of(ValidatorIndex(VALIDATORS - 2)), Ok(()));
+    }
+}
+
+#[test]
 fn word_of_an_estranged_node_holds_unless_that_node_answers() {
     for (is_reachable, expected) in [(false, Err(Doubt::Estranged(NodeId(3)))), (true, Ok(()))] {
         let mut net = Network::new(4, 0);
