@@ -169,6 +169,7 @@ What these have not solved is in [open](open.md). Each bug that was found in the
 | [mending-the-laboratory](mending-the-laboratory.md) | What did the simulator leave out, how are waits counted, and what is the baseline for a new core? |
 | [shortest-slot](shortest-slot.md) | How is the shortest slot found, when runs are dear and passing is not monotone? |
 | [moving-saved-seeds](moving-saved-seeds.md) | Why does a small change to the core fail saved seeds, and what did we do about it? |
+| [scorecard-after-small-fixes](scorecard-after-small-fixes.md) | Did the fixes 1310 to 1321 make any row worse? |
 
 ### Checking the promises
 

@@ -10,7 +10,7 @@
 
 **Cost.** Two more frames for such a vote, and none at the round trips of `larchmont`.
 
-**What failed.** At first the rule held before the deadline too, and under lag. In slots of 2 s a quarter of all votes then went twice as often, beside the owed wave: the scorecard's `day-2s/stalled` rose from 249 misses to 1,688 on one seed. So those two cases still have two holders.
+**What failed.** At first the rule held before the deadline too, and under lag. In slots of 2 s a quarter of all votes then went twice as often, beside the owed wave: the scorecard's `day-2s/stalled` rose from 249 misses to 1,688 on one seed. So we left those two cases with two holders. That evidence was [mostly chance](../scorecard-after-small-fixes.md): the row rose as much without the copies. Try them again, on many seeds.
 
 **What is left.** A model that tested the fix lost such votes in just those two cases, on real processes: with a vote at 2,600 ms (2 of 2 runs, and simulated), and in the first case on a crowded machine, where nodes lagged by 60 to 120 ms (7 of 9).
 For a vote that waits for the wave at the deadline, the source should ask its mergers again as that wave leaves. `recheck_late` does so, but only under the plan. `known_issue_1312_` shows it.
